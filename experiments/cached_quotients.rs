@@ -10,11 +10,13 @@ use std::{error::Error, iter, time::Instant};
 
 use rand::RngExt;
 use rayon::prelude::*;
-use tallyhouse_commit::{BatchVerifier, OpeningTerm, ProverKey};
+use tallyhouse_commit::{
+    BatchVerifier, OpeningTerm, ProverKey,
+    msm::{CombTable, WindowTable, compute_joint_msms},
+};
 use tallyhouse_curve::{
-    CombTable, CompressedPoint, CurveAffine, G1Affine, G1Projective, G2Affine, Group, Msm,
-    WindowTable, clear_cofactors, compute_joint_msms, compute_msm, compute_msms, decompress_points,
-    is_pairing_product_one, normalize_points,
+    CompressedPoint, CurveAffine, G1Affine, G1Projective, G2Affine, Group, Msm, clear_cofactors,
+    compute_msm, compute_msms, decompress_points, is_pairing_product_one, normalize_points,
 };
 use tallyhouse_field::{Field, Scalar, ScalarExt, build_eq_table, compute_dot_product};
 use tallyhouse_primitives::{Geometry, IntSlice, Level, codec};

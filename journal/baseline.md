@@ -25,7 +25,24 @@ One core, about the time of the tag: Q1 at 11 to 21 million rows/s.
 
 ## Against release 0.1.0
 
-On 6 million rows, 4 nodes and 600 queries a minute, three alternating runs missed 82, 97 and 97% of the queries at the baseline, and none at 14adee8 (p99 3.8, 2.5 and 3.5 s). The idle whole-table scan went from 1.6 to 2.8 s. That has not been explained, and the partitioning and scheduling that it ran on have since been replaced.
+On 6 million rows, 4 nodes and 600 queries a minute, three alternating runs missed 82, 97 and 97% of the queries at the baseline, and none at 14adee8 (p99 3.8, 2.5 and 3.5 s). The idle whole-table scan went from 1.6 to 2.8 s.
+
+### Why the idle scan got slower
+
+It went from eight threads to one.
+
+**From the code.** Six million rows are one run, so one piece. The baseline gave every piece estimated above 120 ms all of a node's threads. Release 0.1.0 ran pieces estimated at up to 400 ms on one thread, which is more efficient under load, and did so on an idle node too. It divided a piece among its holders only above 700 ms. Estimates were constants for AVX-512 IFMA, and no measurement corrected them.
+
+**Measured**, with release 0.1.0 on 6 million rows and 4 nodes of 8 threads, from each thread's CPU time:
+
+| Backend | Runs | Latency | Threads that proved the piece |
+|---|---|---|---|
+| IFMA | 4 | 0.6 to 1.0 s, of which 0.1 to 0.4 s was waiting for a core | One, for 0.33 to 0.39 s |
+| `TALLYHOUSE_PORTABLE=1` | 3 | 2.2, 2.4 and 2.7 s | One, for 2.0 to 2.4 s. Two more ran for 0.9 to 2.7 s together, as hedges would |
+
+**Inferred.** The logs of the original comparison were not available, and the baseline was not built again. The portable backend reproduces its 2.8 s, so its machine probably lacked IFMA or was as slow. The baseline's 1.6 s then means that eight threads were about 1.5 to 1.8 times as fast as one, or more if its prover was slower.
+
+Today a proof of over 80 ms takes idle cores, and measured times correct the estimates.
 
 ## Release 0.1.0 against b8fdd8c
 

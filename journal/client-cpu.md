@@ -91,3 +91,81 @@ These changes hardly affect a large answer, whose points are new. One of 1.6 MB 
 | Batch weights `a + b λ` with 64-bit halves, which halve the doublings of 45 short MSMs | 0.5 ms |
 | One preallocated buffer in `Digest::hash_value` | 50 ms of the first query |
 | Uncompressed points in answers | All square roots, for twice the bytes |
+
+## Second pass
+
+The incident of `dashboards` sends 1,100 queries in 3 s, or 2,200 at twice the rate. Eight cores answer the
+latter within 2 s only below 16 core-ms a query, so the goal was 8. It was missed.
+
+Eight buyers replayed 68 s of `dashboards` on 4 local nodes with 8 million rows and 3,000 streamed rows a
+second, under `perf`. Payment and day bounds changed between the two versions, so each had its own network
+and the runs did not alternate. Answers averaged 65 KB before, and 77 to 89 KB after. The buyers were not
+saturated, which is when batches are smallest.
+
+| Version | Core-ms a query | Load average |
+|---|---|---|
+| Before | 14.0 | 60 |
+| After all changes below but the last | 12.5 | 40 |
+| After all | 12.0, 12.9, 15.6 | 30, 85, 130 |
+
+Each change's gain is that of its own part of the first two profiles.
+
+| Change | Part | Before | After |
+|---|---|---|---|
+| Answers that wait share one batch | Miller loops, and Horner's rule of the short MSMs | 1.71 | 0.77 |
+| | Bucket additions | 1.08 | 0.9 |
+| Digit parts only for the columns that a scan reads | `Scan::new` | 0.35 | Under 0.08 |
+| Own threads, of which the last one runs the next job | Page faults a query | 221 | 148 |
+| An equal plan waits, and verdicts of final steps are cached | Applies to the 8 to 12% of a burst that the same buyer repeats within 2 s | | Not separated |
+| One buffer in `Digest::hash_value`; a direct-mapped point cache | The cache's own time | 0.16 | 0.03 |
+| Statements share holds; narrow look-up tables are hashed without 128-bit arithmetic | | | Not separated |
+
+The rest is flat: 2.0 for the field checks, 0.8 for square roots, 1.2 for statements and circuits, 0.6 for
+encodings and the manifest, 0.9 for SQL, and about 3 for three calls, state files and wake-ups. Square roots
+and additions run at about 70% of the IFMA rate. So 8 needs fewer points and proofs in an answer, or batches
+that only saturation produces.
+
+At setup H, one run each, the median verification in the burst's second and third second fell from 513 and
+824 ms to 20 and 22 ms. The later run's faulty cluster missed the burst. At twice the rate the machine is still
+saturated, with 340 to 710 ms.
+
+### What failed
+
+| Tried | Result |
+|---|---|
+| Equal statements share one priced answer, and each signs a voucher | Vouchers exceeded the escrow in two payment tests. A client sees neither its pending charges nor other machines of its key. Now each asks the coordinator, which omits the pieces, and the verdicts are cached |
+| Touching 60 MB of heap at the start | 18,400 to 13,100-14,700 page faults in 249 queries. It only moves the cost |
+| Not keeping the pieces of earlier answers | 16,500 to 15,600 faults, so caches are not their cause |
+| glibc's allocator with one arena | 16,500 to 3,300 faults: mimalloc keeps each size class and thread apart. Not built: nodes share the binary and its allocator, and a fault is expensive only on some virtual machines. There, clearing pages was 13% of the buyers' CPU time, so this is the next thing to try |
+| 2 runtime threads in place of 32 | 8% less CPU time and 25% fewer faults, and no gain with 8. Not built: writers share that runtime |
+
+### Extremes of times
+
+A tile that asks for the earliest and latest time has no window. It was 7% of the burst's queries and 22 to
+26% of its bytes. Its answer may now omit the units whose day bounds cannot change the result. Three plans with
+windows would have needed no new check, and cost three prices and a guess of each window. The test table reads
+at most 10 of 40 units; at setup H the tile went from 294 KB (p99 2,733) to 149 KB (p99 308).
+
+### Overload
+
+Above its capacity, a client let answers expire in its queue and repeated them, which overloaded the servers
+too. It now refuses new statements by its backlog. Eight buyers on one core sent 500 cached queries a second
+for 30 s, one run each:
+
+| | Answers | Failures |
+|---|---|---|
+| Before | 0 of 15,000 | Timeouts after 31 s |
+| After | 6,033; 192 to 229 a second after the first 5 s, with a median of 1.0 to 1.9 s | Refusals after 10 ms, p99 70 ms |
+
+That run lowered the limit after 6 s of any backlog, which would also refuse a fixed pool of many workers. It is
+now lowered only after a refusal, and statements with a long timeout wait. This variant was not timed.
+
+The age of the oldest job would be a simpler signal, and lags: at ten times the capacity, the queue is ten
+times too long when it fires. Two runs with new queries were void, because the loaded machine starved the nodes.
+
+### One retry loop
+
+A statement had five nested loops, and a SQLSTATE as the signal of an overtaken answer. It now has one, over
+typed failures. Failover within an attempt stays: a new attempt would discard the fetched answers of the other
+plans. A stalled download is recognized by the connection's received bytes, because a probe queues behind a
+large answer. It is abandoned only for another reply, since it can use up a slot of the credit window.

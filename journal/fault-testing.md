@@ -1,6 +1,6 @@
 # Fault testing
 
-The question was whether the promises in `docs/guarantees.md` hold on real processes under load. The check was done by someone who had written none of the code. All figures are from one 32-core machine that other jobs kept at a load average of 25 to 150, so latencies are upper bounds.
+The question was whether the promises in `docs/guarantees.md` hold on real processes under load. The check was done by a model that had written none of the code. All figures are from one 32-core machine that other jobs kept at a load average of 25 to 150, so latencies are upper bounds.
 
 ## What the checker missed
 
@@ -100,7 +100,7 @@ The records do not test revocation, loss of quorum or the dimension rule. Their 
 
 ## A third check, for format 2
 
-The scheduler, the tree of proofs, indexes, read replicas, repair and payment had been rewritten. Someone who wrote none of them checked the release build of ac92ef6, and after the fixes that of bbb9fc5, with views, indexes, caches, suppression and payment on. Several networks ran at once on tmpfs, at a load average of 17 to 200, so no latency here is a benchmark result.
+The scheduler, the tree of proofs, indexes, read replicas, repair and payment had been rewritten. A model that wrote none of them checked the release build of ac92ef6, and after the fixes that of bbb9fc5, with views, indexes, caches, suppression and payment on. Several networks ran at once on tmpfs, at a load average of 17 to 200, so no latency here is a benchmark result.
 
 Besides the history checker, a script that shares no code with the product read each history. Every kind of warning and error in the nodes' logs was read too.
 
@@ -156,3 +156,79 @@ Adding `never-answer` to the benchmark changed the random draws. So the failed s
 ### Changed fault tests
 
 The same reader compared the simulation, `chain_faults.rs`, `durability.rs`, `warehouse/{outages,bad_pieces,endpoints}.rs` and the consensus crate's tests with 14adee8. No timeout, seed or attempt limit was eased. The simulation now counts only synced copies, which is stricter. Two scenarios and one endpoint test let read replicas store rows or receive partial results. That is a wider rule by design, and they still refuse every other node. `bad_pieces.rs` loads twice the rows, so that a coordinator still needs workers, with the same assertions.
+
+## After vote relays and paced repair
+
+| Run | Result |
+|---|---|
+| Simulation, seeds 0 to 9,999, before repair reacted to late chunks | All pass, in 80 core-minutes |
+| Fuzzing: 100,000 rounds for each call and public type, for batches, objects, block hints, deltas and the calls and files of generations; 20,000 for validators' messages and the chain and state files | No panic and no excess allocation |
+| The run of 20 clusters above (seed 8, 280 s, random faults), now with relays | Clean: 456 answers equal the oracle |
+
+## A fourth check, after merged generations
+
+Someone who wrote none of the code checked the release builds of 8f2a94e and, after the fixes, of 90e4492, with views, caches, suppression and payment on. Up to eight networks ran at once on tmpfs, at a load average of up to 230, so no latency here is a benchmark result. The promises and their checks are those of the third check, plus the memory budget.
+
+Five runs used `tallyhouse bench`, its checker and a separate script. The flags are as above, with `--ingest-rate 100`.
+
+| Run | Seed, seconds | Answers at 90e4492 | Writes | Both builds |
+|---|---|---|---|---|
+| Kinds A | 1, 250 | 380 | 8,920 | Clean |
+| Kinds B, 13 clusters | 2, 250 | 385 | 8,920 | Clean |
+| No quorum | 3, 80 | 92 of 126 | 2,847 | Clean |
+| 20 clusters, random faults | 8, 280 | 456 | 9,992 | Clean |
+| 12 clusters, `--page-bits 10`, 2.15 million rows, 1,500 rows/s, 512 MiB, eight faults | 5, 230 | 546 | 9,200 | Clean |
+
+Four more drove the command line and proxies on the smallest geometry, and DuckDB computed every result, with suppression, from the rows that were sent. The table had two merged views and a merged index, and grew from 13,000 to as many as 70,000 rows, so generations of 8 to 64 segments replaced each other. The queries included inclusive ranges, extremes of times, days at the edges of bounds, and hidden inner groups. One key paid from four state directories, which were also copied and deleted. Most faults hit the merge node that had just answered the most queries from shards.
+
+| Run | Faults | Answers at 90e4492 | 8f2a94e | 90e4492 |
+|---|---|---|---|---|
+| Holders, 13 clusters | `wrong-result`, `wipe`, damaged view files, `omit-segment`, `rollback`, `kill`, `corrupt`, `stale-state`, `pause`; a burst | 1,074 | One answer unpaid | **Overpaid** |
+| Relays, 17 clusters | `partition`, every node's view files deleted, `never-answer`, all killed, an index and the read replicas changed under a liar, six killed, `drop-data`, `false-commitment`, `slow` | 749 | Clean | Clean |
+| Losses, 13 clusters | A burst; three clusters destroyed, 68 s apart; 16 large queries at once | 1,507 | **Writes stopped for 22 s** | **Overpaid** |
+| Clients, 12 clusters | A burst; a revocation during a partition; 16 large queries at once | 740 | **Overpaid** | **Overpaid** |
+
+In *Holders* and *Losses* at 8f2a94e the burst's client had a whole core, and refused nothing. In the other bursts it had about a seventh of one or less, for 720 statements on 240 connections.
+
+In all, 90e4492 gave 5,929 answers, 2,474 of them with suppressed groups, and saved 40,562 writes. Neither build gave a wrong answer, lost a row or logged a panic. At 90e4492:
+
+- 192 queries for rows or identifiers were denied and none was answered. 490 saved answers verified offline.
+- The oldest state was 9.0 s old, in runs with a burst, and otherwise 5.2 s. The first answer came 2.7 s after all nodes were restarted.
+- The logs show about 2,600 answers assembled from generations, and rejected pages, shards and directories of lying holders.
+- A read replica with 2.2 MB downloaded 0.39 MB after a restart, which is what its store grew by.
+- Anonymous memory, sampled every 250 ms, peaked at 147 of 160 MiB. Eleven large queries were refused for memory and five as an overload.
+
+### Findings
+
+**A fast lane kept its dead candidate.** Only reports on the open segment replace a candidate, and an auditor dropped its suspect when that segment was sealed. So the 30 s of silence rarely accumulated in a lane that sealed faster, which at the default geometry means 35,000 rows/s. When a second candidate was destroyed 137 s after the first, the lane had two of the three signers that it needs. A failure now also makes the lane's open segment a suspect. `a_dead_candidate_is_replaced_although_each_segment_is_sealed_before_the_loss_timeout` failed before. With the fix, seeds 0 to 999 of the simulation pass, and the slowest write of *Losses* took 1.7 s.
+
+**A client without CPU time pays for answers that it does not return. This is not fixed.** By the code, answers expire or are overtaken in the client's own queue, and after 16 such answers at a coordinator the client pays for the verified ones, to keep its credit window open. No result reports those payments. The manual did not name this cause, and now does. These are the answers that were paid for but not returned, over those that the burst returned:
+
+| | 8f2a94e | 90e4492 |
+|---|---|---|
+| Bursts alone, both builds side by side | 19 / 295, 26 / 294 | 31 / 306, 102 / 383 |
+| Other runs, at 90e4492 on a busier machine | 47 / 297, 58 / 269 | 140 / 408, 150 / 425, 42 / 16 |
+
+In the last one, 222 statements timed out. The later build admits all statements at the start of a burst and lets repeats wait, which may explain the difference. Not paying would fill the window for the day. A limit on the answers that are fetched but not yet returned was not tried.
+
+**Lesser observations.** The unpaid answer came in a run that destroyed both coordinators' vouchers and a client's state, which loses a payment by design; the record does not show which answer it was. The ledger records a loss for each segment, so a dead node is still chosen for new segments and as a replacement, and is reported again 30 s later. One segment was in that state when *Losses* ended. The separate model was wrong once: it expected a withheld count where a buyer got a true 0, for days beyond the table's rows.
+
+### Not covered
+
+Scale, real networks and disks, power loss, and several nodes in a cluster. No generation was merged during the run with larger pages. Vote relays ran, but no fault was aimed at the current relays, and repair moved too few bytes to test its pacing. Channels did not expire. The dimension rule, query budgets, a full disk, an upgrade from format 1 and the Python client were not run.
+
+### Changed tests
+
+The same reader compared every changed test at 90e4492 with 0940dcd. No fault test's timeout, seed, size or limit was eased. `an_overload_causes_few_hedges` is again as at 14adee8, with 12 hedges. Five tests accept something that they did not:
+
+| Test | Change |
+|---|---|
+| `check_unit` of the storage crate | Rounded bounds in place of exact ones, by design. They must contain the rows, but the expected rounding comes from the product's function |
+| `unsynced_objects_serve_reads_and_stay_unsynced_after_a_restart` | Copies survive a restart, by design. They still never count as synced |
+| `the_number_of_views_in_an_answer_is_limited` | Follows the limit from 32 to 40. Here and in `warehouse/views.rs`, an index on a measure is now valid |
+| `a_burst_may_queue_more_than_a_sustained_overload`, which is newer than 0940dcd | Follows the wider admission rule above: a first backlog of 5 s is admitted, where 0.7 s was refused |
+| `machines_that_share_a_key_pay_for_all_their_answers` | Starts from copies of a state directory, because an empty one raced with the grant. The assertions are the same |
+
+## The soak at 90e4492
+
+The 30-minute soak of [guarantees.md](../docs/guarantees.md) ran with `--seed 211` on an 8-core machine that did nothing else. It recovered from 43 random faults. None of 4,589 queries or 72,000 writes failed, every answer equalled the oracle, and the checker found no violation. Query p99 was 0.48 s. Write p99 was 1.9 s, above the target of 1.5 s.

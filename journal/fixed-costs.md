@@ -71,3 +71,72 @@ has to come from fewer pieces. These options were counted and not built:
 | Workers send their folded page, and the coordinator opens once | An opening a piece | The page of a short piece reveals its rows |
 | Cache the first quotient of each tail page | 2.5 ms a tail piece | It pays only after six uses |
 | Commit to the fractions of a tree's layer 10, in place of the layers above it | 4 KB a tree | 2 ms more. A scan of 500 million rows would still take 1.6 MB, against a target of 1.5 |
+
+## A second pass, for bursts
+
+In a burst of `dashboards` on ten machines, final steps took 46 ms on average and 24 ms at the tenth
+percentile. The goal was half of that. **It was missed: a final step gained about a tenth.**
+
+| A final step of `dashboards`, before | Share |
+|---|---|
+| The opening's MSMs | 27 to 30% |
+| Fraction trees | 22% |
+| Witness generation, with 2 points for the deferral search | 14% |
+| Commitments to the pad, pushforwards, products and closing masks | 8 to 9% |
+| Commitments to witnesses | 6 to 8% |
+| The closing sumcheck | 4 to 6% |
+| Row sumchecks; reading inputs | 3 to 5%; 2 to 3% |
+
+**Roofline.** The typical step scans 20,000 to 90,000 rows, since the newest pages have no views. It
+has two leaves a row, one for the filter and one for the groups: 5 ms at 40 ns for 16 pages. The opening
+takes about 104,000 additions: 3.4 ms at the multiplier's limit, twice that when both hardware threads
+prove, and 9 ms now. Only the opening exceeds a quarter, so halving needs fewer openings and rows.
+
+### Each change's gain
+
+The same 75 distinct queries ran on 4 freshly started nodes with 2.2 million rows, alternating between
+two builds on a loaded machine. Times are the sums of `perf` samples over the 81 final steps, in ms.
+Witness generation, which hardly changed, shows the machine's drift: 276, 258, 240 before and 282, 258, 303 after.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| [Prefetched bases](msm.md#cold-bases) | Openings | 833, 773, 771 | 683, 668, 740 |
+| Masks committed on idle cores. Shorter pads and fewer pushforwards, from the next row, are included | Auxiliary commitments; the closing masks count only after | 289, 276, 274 | 171, 167, 192 |
+| Committed look-ups for a filter of up to 64 pages | Trees, pushforwards and witness commitments | 1,392, 1,308, 1,263 | 1,322, 1,218, 1,373 |
+| | Median; mean answer, KB | 46.9; 58.5 | 40.2; 54.7 |
+| The paddings of short witnesses share one eq table | Closing sumcheck | 179, 167, 167 | 139, 127, 155 |
+| Wide columns of partial tables as one byte string | Codecs of wide integers, on all threads | 79, 38, 37 | 10, 12, 11 |
+| Wide values are split into limbs by vector | Loading them, in pieces | 24, 23, 19 | 12, 14, 17 |
+| All | Median step, CPU ms | 42.2, 40.4, 39.2 | 36.8, 35.7, 40.2 |
+| | Mean step | 55.3, 52.5, 57.9 | 52.2, 52.7, 57.4 |
+
+**Masks.** Precomputation moves about 5% of a step out of a burst, and saves nothing in a lasting
+overload. An entry is a seed and a point. Pads are rounded down to 32 elements, and the proof commits
+to the rest. The pool holds as many entries of a length as proofs have requested, up to 512, so an idle
+node computes none. The runs above began with an empty pool.
+
+**Committed filters are a trade-off.** The cost model priced every committed result as a 16-bit value,
+so a scan of 17 pages took a virtual look-up, whose tree raised a proof from about 500 scalars to 930.
+On 67 final steps of `lanes`, mostly of 35 to 60 pages, three runs each:
+
+| Limit on pages times indexes | Steps with a virtual look-up | Median; 75th percentile, KB | Mean CPU ms |
+|---|---|---|---|
+| None committed | 60 | 70.7; 75.2 | 66.5, 71.9, 75.8 |
+| 64, counting padding (the table above) | 20 | 58.9; 72.7 | 74.4, 82.7, 77.4 |
+| 128, not counting padding | 5 | 58.7; 63.4 | 80.8, 78.3, 75.0 |
+
+The last is used, because answers of `lanes` exceeded their 100 KB. Its 9% cancel the other gains on
+that workload. Scans of more than 64 pages were then excluded without a further measurement.
+
+### Wrong guesses, and options not built
+
+- **Plans' look-up tables** were suspected of the serialization on the I/O threads. It was mostly the
+  wide columns of partial tables.
+- **Suppression and reveal** mostly work on tables of 8 to 1,024 rows, beside scans of tens of thousands.
+- **Padding of witnesses** costs no leaves: the solver already drops trailing zeros.
+
+| Option, estimated only | Would save | Why not |
+|---|---|---|
+| One opening for eight concurrent final steps | A quarter of a step, and only in a burst | It needs a new masked sumcheck, and tasks that wait for each other. It is the largest gain left |
+| One leaf for an equality filter and its GROUP BY | 3 to 5% | Each failing value becomes a cell, or each leaf gets a wider key |
+| 128-bit coefficients in the folded page | A fifth of the opening | Only the first quotient shrinks, and each unit adds 32 bytes |

@@ -18,3 +18,26 @@ A reservation bounds estimates, not allocations. The chain's state has no consum
 - moka admits a key to a full cache only if it was requested more often than the victim. A piece is inserted after one request, so a full cache kept 11% of new pieces. All caches of the pool are LRU.
 - mimalloc multiplies the purge delay of its arenas by 4, so 15 minutes were an hour. The multiplier is now 1.
 - With all reservations within their limits, a node under `analysts` still reached 8,006 MiB of 8,192: the arena and the heap each keep their own peak. A thread now has mimalloc return all freed memory above 80% of the budget.
+
+## Enforcing the budget on the resident size
+
+At setup M nodes still reached 2,750 MiB of 2,560. The suspects were the chain's state, unfetched answers and compiled plans. **That guess was wrong**: the snapshot had 1.6 MB. Four local nodes with 4 threads and a budget of 160 MiB showed the cause, with about 20 MiB reserved:
+
+| Build | Peak of each node, MiB | Queries answered, of 96 |
+|---|---|---|
+| Purge above 80% | 203 to 225 | 96 |
+| + release the arena, idle threads and caches, and cancel the largest proof | 171 to 185 | **48** |
+| + purge parts of huge pages | 136 to 152 | 96 |
+| + no huge pages | 104 to 108 | 96 |
+
+With transparent huge pages, mimalloc purges only ranges of 2 MiB that are entirely free, so one small block kept each of them. The second row shows the danger of a watchdog alone: it cancelled every proof and freed nothing. Nodes now purge in units of 64 KiB, and use no huge pages under a budget of 512 MiB.
+
+At 512 MiB, with huge pages, a backfill and then 900 queries a minute beside four very large ones peaked at 437 MiB. No proof was cancelled, the caches were emptied once, and two of the large queries were refused before proving.
+
+| Option | Verdict |
+|---|---|
+| A consumer for the chain's state | Not built: 60 s of states share most of their nodes, so it has no cheap measure. The resident size covers it, and whatever else is added later |
+| Reservations for unfetched answers | Built. They take at most half of the limit of partial results, except for one larger answer |
+| A check of the resident size in each large allocation | Not built: it cannot stop the allocation either. The polling interval instead shrinks with the remaining room |
+
+At setup M the peak was then 1,904 MiB in a run of 180 s, with three purges and no cancelled proof. The earlier overrun was in a run of 600 s.

@@ -102,6 +102,22 @@ portable path therefore keeps separate MSMs, and subtracts a dominant value.
 additions per row in a page and 0.087 in a block. The three levels of `one_core` take about 19
 additions a row, which is 1.6 million rows/s at 33 ns.
 
+## Cold bases
+
+The tuning above repeated one MSM on a quiet cache. In a node, other work evicts the 16 MB table
+between two openings, and half of the forward pass's own samples were at its loads. Variants ran
+pinned to one CPU at the same time, which evicts it likewise. CPU ms, three runs:
+
+| | MSMs of an opening | 400 field elements | One window of a block |
+|---|---|---|---|
+| Before | 10.2, 10.5, 10.5 | 1.10, 1.14, 1.16 | 5.8, 6.1, 6.1 |
+| After | 8.8, 9.5, 8.9 | 0.97, 1.01, 0.98 | 5.0, 5.2, 5.1 |
+
+Prefetching a base into L2 as it enters its bucket, in address order, gives 10 points of the opening's
+13, and all of the block's. Loading and storing whole points without masks gives 2 to 3. These changed
+less than 2%, and were dropped: one set of batches for all of an opening's MSMs, batches of 2,048, a
+prefetch distance of 3, and prefetches between the multiplications.
+
 ## Wrong guesses
 
 - **Memory latency.** The profile put 60% of the kernel's own time, outside multiplications, in the

@@ -96,6 +96,7 @@ Wrong guesses about `date-picker`, whose answer for the busiest port has 1.25 MB
 
 - **Cancelling rows from a worker.** Checking key bounds would have fixed the reported case. A worker could also split or unsort groups, or name a huge capacity and so have the query refused. The coordinator now accepts only the one canonical table.
 - **The length of an encrypted answer.** Padding the values would leave the number of groups, the capacity classes and the proof's size. The reply is now a ticket, which the delivery exchanges for the answer. It takes the same two round trips.
+- **Late refusals.** A result above its limit was found after all pieces, and after the final proof if that scanned the rows or counted contributors. The pieces are now counted as they arrive, each time they have grown by half, and a final step checks its result between the witness and the proof. An unproved pass that counts the groups first would refuse sooner, but would read the rows of every wide query twice. A dictionary's length is no lower bound, since a value may have no row.
 - **Worst-case memory.** Once estimates were enforced, a selective `SELECT *` could not be admitted, since each row might be a group. The prover now assumes 65,536 groups, stops before any proving if it finds more, and starts again with the most that fit.
 - **Key ranges of a coarser `ROLLUP` level.** They were cut by the keys of the finer plan, whose pieces the level shares, so the coordinator rejected honest ranges. Only the cluster run had levels large enough. A level now gets ranges only if its keys are a prefix of the finer plan's, and by its own keys.
 - Wrong guess: "a unit's attestations only grow, so a cached cover stays valid". A segment's own attestation replaces its inherited one. A cached piece is now checked against a rebuilt statement whenever attestations, dictionaries or day bounds change.
@@ -108,4 +109,3 @@ Wrong guesses about `date-picker`, whose answer for the busiest port has 1.25 MB
 - The manifest is sent and hashed whole. It is the only cost of a repeated query that grows with the history: 0.7 ms for 450 more segments.
 - A plan whose look-up table depends on a dictionary, as for `LIKE` or a join, is a new plan when a new entry changes that table.
 - The levels of a `ROLLUP` share their pieces, but are requested at once, so each reply contains them all.
-- A query's rank ignores how many requests wait for its answer.

@@ -6,7 +6,7 @@ A scan spends nearly all its time in fraction trees (one for the buses, one leaf
 
 ## How the figures were taken
 
-`cargo run --release -p tallyhouse-proof --example kernels -- 20`, on a virtual AMD EPYC (Zen 5) at about 3.1 GHz. Other jobs kept its load average between 10 and 180 on 32 hardware threads, and a busy sibling thread slows the same code by up to 1.8 times. Tables give **fastest / median** nanoseconds a row over 8 to 10 alternating processes, each of which adds up the fastest run of every round. Differences below 10% are noise. No figure comes from an idle machine.
+`cargo run --release -p tallyhouse-prover --example kernels -- 20`, on a virtual AMD EPYC (Zen 5) at about 3.1 GHz. Other jobs kept its load average between 10 and 180 on 32 hardware threads, and a busy sibling thread slows the same code by up to 1.8 times. Tables give **fastest / median** nanoseconds a row over 8 to 10 alternating processes, each of which adds up the fastest run of every round. Differences below 10% are noise. No figure comes from an idle machine.
 
 ## Roofline
 
@@ -71,7 +71,7 @@ Four threads gave 2.4 to 3.0 times the speed of one on 2^23 leaves, and sixteen 
 
 ## Whole queries
 
-`cargo run --release -p tallyhouse-circuit --example one_core -- q1 q2 q3 --shuffled`: 2^24 rows on one core, with hiding, opening and the final step, at a load average of 70 to 170. Each figure is the fastest run of one process, in millions of rows a second.
+`cargo run --release -p tallyhouse-witness --example one_core -- q1 q2 q3 --shuffled`: 2^24 rows on one core, with hiding, opening and the final step, at a load average of 70 to 170. Each figure is the fastest run of one process, in millions of rows a second.
 
 | Query | Goal | Processes | Slowest single run |
 |---|---|---|---|

@@ -70,6 +70,14 @@ no rules of their own.
 blocks of rows. Pieces per query fell from 4.5 to 2.1, but bulk lanes were grouped in the same
 interval and the table differed, so this change's own share (one piece) is by construction only.
 
+**Inclusive ranges are an option.** `t BETWEEN a AND b` includes one instant of day `b`, so no view
+by day could answer it. With `inclusive_ranges`, a view also stores each sum over midnight and over
+the end of the last second, and the range is a linear combination of the three. An extra sort key
+(reasoned) would need a new layout. On 4.2 million rows, four such views took five `analysts`
+templates from 0.10-0.22 to 0.04-0.12 core-seconds a query. It is no default, because deriving two
+views on four holders took 15.2 and 11.2 core-seconds against 8.0 and 5.1, and 1.7 times the disk
+space (single runs, loaded machine). `analysts.sql` has none, since those templates are unpublished.
+
 ## Wrong guesses
 
 - An index was expected to cost 3 us per row. It costs 1.3 to 1.7, since zero digits are free.

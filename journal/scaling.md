@@ -129,3 +129,44 @@ started in two lanes and not one. That may be why 500,000 rows/s took 45 s to sp
 | Merge pieces in a tree | The only way to bound the answers and the client's time at 20 billion rows |
 | Refuse a scan whose estimate exceeds what the network can prove in its timeout | Such scans now take idle cores for 30 s and then fail |
 | No indexes on the blocks of fast lanes | Saves 0.5 cores a candidate, and adds 0.2 to 0.45 of raw scans. Rejected |
+
+## Backfill with default indexes
+
+At M the backfill took about 125 core-seconds a segment, where one computation and seven checks of each index should take about 80. Ten workers share each machine, so a computation lasts about 14 s, and the other holders waited only 10 s before they took its turn. The timeout now grows by six times the node's own slowest recent derivation.
+
+| Two segments, four nodes on two shared cores | Indexes computed | Of those, duplicates | Core-seconds |
+|---|---|---|---|
+| Fixed timeout | 40 | 10 | 157 |
+| Adaptive timeout | 32 | 0 | 114 |
+
+The second build also had one more index and faster gathers, so only the duplicates are this change's own gain. At M, half of the time is in point additions, at about one for each value.
+
+## 2,000 segments on one machine
+
+Twelve nodes with segments of 1,024 rows and no views loaded 2,000 segments in 36 s. A validator then had 217 MiB and 66 descriptors, and a follower 120 MiB and 33. All restarted in 1.3 s. A whole-table sum took 1.2 s, with an answer of 1.8 MB. Setup L has as many nodes as M, so its connections are the same.
+
+## Four runs of format 2
+
+`freight` at 500 million rows, with six faulty stream candidates from second 88. Each build has several changes, which [scheduler.md](scheduler.md), [generations.md](generations.md) and [measure-indexes.md](measure-indexes.md) separate where they can.
+
+| Commit | Seconds, seed | p99, s | Ad hoc p99 | Write p99 | Published KB | Busy cores | New |
+|---|---|---|---|---|---|---|---|
+| 8ea8676 | 180, 1 | 3.8 | 18 | 5.8 | 128 | 126 | |
+| e50b8f0 | 180, 1 | 1.98 | 12.8 | 2.3 | 115 | 97 | Generations, indexes on measures, one run order for a machine, vote relays |
+| 8f2a94e | 200, 1 | 1.78 | 7.1 | 0.9 | 88 | 93 | Spread holders, slower repair, one proof for small queries |
+| 8f2a94e | 600, 201 | 2.9 | 10.7 | 1.0 | 102 | 108 | |
+
+The short runs on the tuning seed were misleading. The last run followed the third on the same network, so up to 40 million streamed rows were in every window. Its misses gather in bursts, most densely in that of the faults and the next one, in which repair runs.
+
+## 50,000 rows/s and queries on one machine
+
+`bench --rows 2000000 --seed 71 --ingest-rate 50000 --query-rate 600 --no-faults` overloads 50 nodes on 32 cores, in release 0.1.0 and at e773e20. They ran alternately. Neither finished a run of 600 s within 900 s. Two runs of 60 s each had no violation:
+
+| | 0.1.0 | e773e20 |
+|---|---|---|
+| Write p99, s | 41, 30 | 33, 33 |
+| Query p50, s | 2.3, 1.8 | 1.6, 1.6 |
+| Missed queries | 7, 9% | 18, 14% |
+| Peak memory of a node, MiB | 1,663, 1,647 | 2,752, 2,764 |
+
+The newer build misses more. It also derives default indexes and copies rows to read replicas, but the cause was not profiled.

@@ -1,6 +1,6 @@
 # The cost of a scanned row
 
-This continues [ad-hoc-scans.md](ad-hoc-scans.md) and [prover-kernels.md](prover-kernels.md).
+This continues [ad-hoc-scans.md](ad-hoc-scans.md) and [prover-kernels.md](prover-kernels.md). Later figures are in [measure-indexes.md](measure-indexes.md).
 
 ## Problem
 

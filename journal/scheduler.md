@@ -16,7 +16,7 @@
 
 `query/src/scheduler/simulation` runs the real scheduler, failover and calls on ten simulated machines of 3.4 effective cores. Every query starts in the newest run, which four of them hold. Estimates are 0.6 times the truth, with noise. One seed each, and one rule changed in each row.
 
-| | Burst of 290 a second: p99, s | 6% scans: late or refused of 8,000 | 30% scans: within 2 s | 10 times the capacity: answers a second, within 2 s | Polite p99 beside a greedy key, s |
+| | Burst of 290 a second: p99, s | 6% scans: late or refused of 8,000 | 30% scans: within 2 s | 10 times the capacity: answers a second, within 2 s | p99 of other keys beside an overloading one, s |
 |---|---|---|---|---|---|
 | All rules, a thread for each 0.4 s | 0.45 | 55 | 84.9% | 160, 144 | 0.79 (alone: 0.52) |
 | In order of arrival | 2.60 | 223 | 60.3% | 176, 64 | 1.02 |
@@ -34,7 +34,7 @@ Refusals take 19 ms at p99. The busiest machine does 1.07 times the mean work, a
 ## What failed
 
 - **Uncorrected estimates did better on scans.** Being too low, they gave each job fewer threads, and four threads are only three times as fast as one. That is how the last row was found.
-- **Faster aging**, to bound the wait of the last query admitted in an overload (p99 19 s). Halving the cost every 2 s made that 10 s, but doubled the polite p99 beside a greedy table.
+- **Faster aging**, to bound the wait of the last query admitted in an overload (p99 19 s). Halving the cost every 2 s made that 10 s, but doubled the other keys' p99 beside an overloaded table.
 - **Admitting by the backlog alone** until a node is saturated, to avoid the last refusal in 8,000 below capacity. It stayed, and the slowest query of an overload took 41 s in place of 26.
 - **Hedging every late job.** Without load probes, hedges of scans at both levels kept the hot nodes busy with copies, and some queries never finished. A node that completes other calls now gets six times as long, and at most `f + 1` clusters work on one call.
 - **Deferring each further hedge of a client in proportion.** The hedges of a long query then began after its header had expired, so one coordinator could withhold it for good.
@@ -54,7 +54,7 @@ The first runs, one each, with a cluster turning bad: `freight` had a p99 of 1.1
 | Preempted proofs of those queries held up to 3.5 of 4 GiB, and cheaper queries had to wait for them | The more a query costs, the more memory it leaves free, up to half |
 | `lanes` refused 0.1% of its queries at 45% load, for a wait of 1.3 to 2.3 s at one hot node | A saturated node allows 2 s in place of 1 |
 
-After these changes the simulation had a polite p99 of 1.37 s beside a greedy table, against 0.63 s alone: an equal share left the cheapest half of the flood undemoted. A share of `n` accounts is now `1 / (n + 1)`.
+After these changes the simulation gave the other keys a p99 of 1.37 s beside an overloaded table, against 0.63 s alone: an equal share left the cheapest half of the flood undemoted. A share of `n` accounts is now `1 / (n + 1)`.
 
 ## What 60 machines showed
 
@@ -63,3 +63,102 @@ With these rules, ten machines finished 98.7% of `dashboards` and 78% of `analys
 Ranking checks at a quarter of their query's cost was wrong there: each waited 2.8 s for 15 ms of work. That wait counted as the worker's lateness, so the job was sent again, and every reply waited for its own check, outside the memory pool. There were 2.5 further attempts for each job.
 
 A check now ranks as at most 1 s, no attempt starts while a reply is being checked, and a waiting reply has a reservation. These three were tested in the simulation and on a local network only.
+
+## The hedge budget
+
+To get a burst past a stalled node, the budget had been raised from 3 hedges plus one in 20 calls to 16 plus one in 10. An overload then caused 35 hedges in 200 calls in place of 12, and the 17th call of a burst still waited six delays.
+
+The budget is the old one again, and only limits hedges that lose. A silent node costs no credits, a hedge that wins is refunded, and the penalty that it earns the stalled node releases every other late call on that node. In a burst of 200 calls, all leave a stalled node after one delay plus one service time. One charge for all late calls on a node would save that service time, but would also repeat all 200 calls on a node that is only slow.
+
+## Five nodes on one machine
+
+With debug logs from 60 machines, 21% of the ad hoc queries missed 2 s while the machines were 45% idle. The threads of scans waited 4.8 s for a core for each second that they ran.
+
+| Cause in the logs | Change |
+|---|---|
+| Each of five nodes took the machine's four cores for its own. A scan of 200 core-seconds and one of 5 shared them equally, and a coordinator put up to ten pieces on one machine | Siblings exchange the ranks of their tasks, and report one load |
+| The last pieces of a scan ran on stream candidates, where ingest and views left them 0.07 to 0.25 cores. The reported speed came from finished single-threaded tasks, and missed that | Each node reports its CPU time outside tasks, twice a second. Small pieces are not united on such a machine |
+| A node has memory for one large piece at a time, and pieces queued for up to 14 s | Placement counts that wait. The task that holds the memory inherits the rank of one that waits for it |
+| The checks of a large query ranked as exactly 1 s, so they got the nice value of scans. 2.2 core-seconds of them took 5 s | They run at the priority of cheap queries, and pass a task that waits for memory |
+| A holder that missed its probe counted as idle | It counts as 1 s behind |
+| 23% of the CPU time went to requests that were then cancelled, mostly a query's slower coordinator. Its pieces are shared, but not its checks and merges | A client's hedge weighs an eighth |
+| A wide scan has more late jobs than any hedge budget | A late job is repeated for free on a spare core |
+
+The simulation now has this topology, with the kernel's weights and the memory limit. Its load is about 1.7 times the real one. Each row changes one rule, and the mixed load is the mean of four seeds.
+
+| Seconds | Mixed load, scans of 1 to 30 core-seconds: p50, p90 | Larger scans: p50 | Lone scan of 200 core-seconds | The same, 3 busy machines | The same, 6 stalled machines |
+|---|---|---|---|---|---|
+| All rules | 0.87, 1.47 | 2.50 | 2.11 | 2.11 | 5.4 |
+| Nodes ignore their siblings | 1.78, 4.40 | 5.02 | 3.19 | 6.52 | 5.8 |
+| Other services are not reported | | | 2.11 | 5.61 | 5.4 |
+| Placement ignores memory | 0.86, 1.39 | 2.78 | 2.45 | 2.84 | 5.4 |
+| No inherited rank | 0.87, 1.42 | 2.64 | 2.11 | 2.11 | 5.4 |
+| A hedge has full weight | 0.87, 1.39 | 2.89 | | | |
+| No free hedges | 0.86, 1.39 | 2.46 | | | 13.1 |
+
+Nice values by rank would need no messages. They were not built: an unprivileged thread cannot lower its value as its query's remaining cost falls, and a coordinator would still not know the machine's load.
+
+## Late refusals
+
+At three times the capacity, refusals took 39 ms at p50 and 12.8 s at p99. Most slow ones were due in the first 15 s, before any node counted as saturated: a query was admitted, starved until its answer was stale or overtaken, and its repetition was refused. A second admission, for a final step that was larger than estimated, also refused queries after their pieces were proved. It now only changes the rank.
+
+The simulated first 20 s of an overload, with a repetition of each answer that took over 1 s:
+
+| At 3 and 10 times the capacity | Refusals after over 200 ms | Slowest answer, s | Answers a second within 2 s |
+|---|---|---|---|
+| Before | 112; 1,249 | Until the load ends | 77; 35 |
+| Quadratic aging, queued work counts toward saturation, 1 s when saturated | 250; 1,289 | 12.8; 14.5 | 66; 47 |
+| **And a statement's further requests are continuations** | 0; 0 | 13.2; 15.5 | 66; 48 |
+
+A client can call every request a continuation. It is still demoted, and another key's p99 then goes from 0.68 to 0.98 s.
+
+A limit of 1 s on every machine gave 105 timely answers a second and a slowest of 5.4 s. It was not kept, because a small network would then refuse a burst that it can finish in two seconds. Aging after 2 s turned the order into that of arrival, with 23 timely answers a second.
+
+## Waiters
+
+After a coordinator fails, its hot plans start cold on the next one, where they ranked as any scan. In a simulated burst, the slowest of 50 requests for one scan of 1 core-second took 5.2 s, and takes 0.8 s now that its cost is divided by their number. Workers learn of each doubling.
+
+The successor is not kept warm. It may prove only what a buyer has signed for it, so clients would have to send it a share of their requests, and verify a second tree of pieces.
+
+## What a repeated query still costs
+
+In `dashboards` on ten machines, a repeated query took 7 ms of planning and a final step of 44 ms, over 56,000 rows. With 22,000 rows that step took 33 ms. So about 25 ms are the fixed cost of a proof, and making pieces sooner would only add proofs.
+
+- **Compilation** was 3 ms, of which nine tenths decided which views can answer the plan. Nodes cache those decisions. In one local profile each, of different builds, compilation fell from 10% to 5.6% of the final steps' time, new plans included. The circuit itself takes about 0.2 ms, and is not cached. A first key included all dictionaries, and hardly changed the profile: a stream keeps adding entries.
+- **The history.** A reply has the manifest of all selected units, so its cost stays linear in them. In a development build at the smallest geometry, a repeated `GROUP BY` took 2 to 4 ms of planning for 590 segments and 23 to 35 ms for 5,900, with a final step of 4 to 8 ms for both. 500 million rows are about 500 segments. The first query was linear too, at 0.3 and 3.2 core-seconds.
+- **Threads.** In wide scans, 13% of the samples lay outside parallel loops: 4 points in the opening, 3 in witnesses, and most of the rest in short sumcheck rounds. Splitting the opening over two threads would save about 5 ms of a proof, and was not built. Nor were batched checks, which would save a coordinator about a quarter of each.
+
+## Balance
+
+In the runs whose busiest machine worked 1.4 to 1.56 times the mean, that was always a stream candidate, and mostly one with slow cores: it coordinated as many queries as the others, and also derived the views. With at least as many read replicas as candidates, the candidates now come last for a quarter of the plans. That share was computed from those runs.
+
+## The second run on 60 machines
+
+With siblings, and other changes, p99 fell from 3.8 to 1.98 s, and the wait of scans for a core from 4.8 to 1.4 s a second. The ad hoc p99 was still 12.8 s.
+
+In each of seven slow scans that were traced, the last pieces ran on stream candidates, and had no other holder. A run's eight holders and the 14 candidates were both consecutive clusters, so about an eighth of the table lay only on machines that ingest. Holders are now 23 of 60 clusters apart, and at most two are candidates. Leaving the candidates out altogether was not built: it would add 30% to the storage of the others. The stride was first applied to 12 clusters too, where a test showed that it puts the first streamed run back on a candidate.
+
+On ten machines, `analysts` spent 43% of its CPU time on queries that were late or cancelled, and nearly all merges belonged to those. Their number of groups is unknown at admission, so it is now predicted from the last query of the same plan or shape.
+
+Two changes failed in the simulation:
+
+- **Saturation at 70% in place of 85%**, to admit fewer of the largest scans. It gained nothing there, refused a scan on 60 machines, and raised the other keys' p99 beside an overloaded table from 1.08 to 1.77 s.
+- **Refusing continuations behind 4 s of work, not 10.** It brought back 53 late refusals. It was meant for a collapse of `lanes` at three times its rate, in which the servers' p50 stayed under 0.2 s and answers went stale in the clients' queue.
+
+Ranking by the true cost of the final step had a side effect: the published queries of `analysts` within 2 s fell from 99.2 to 98.5%. The late ones came in pairs of one buyer while the servers were fast, so they probably waited in the client for the repetition of an overtaken report. A continuation now weighs eight requests. That has run in the simulation only.
+
+In the burst of `dashboards`, local steps of 50 to 230 ms queued for up to 3 s while the network used half its cores. Clients choose a coordinator by the plan alone, and a final step cannot move.
+
+## Faster aging in a burst
+
+The late queries of that burst were its larger ones, of 100 to 300 core-ms, which cheaper ones overtook until it ended. Aging them sooner was tried in the simulation, with a burst of 3 s, and was not kept. The cells count the queries later than 2 s.
+
+| Aging | 400 a second | 470 | 600 | Cost elsewhere |
+|---|---|---|---|---|
+| One rank after 4 s plus the query's cost (kept) | 29 | 84 | 231 | |
+| After 8 times the cost, at least 0.5 s | 26 | 64 | 223 | The slowest answer at the onset of an overload takes 17.1 s, from 16.3 |
+| After 4 times the cost | 12 | 48 | 174 | 17.5 s |
+| Up to 2 more ranks from 0.6 s on, for queries under 0.5 core-s | 10 | 45 | 200 | The p99 beside an overloaded table is 1.78 s, from 1.08 |
+| Up to 4 more | 3 | 6 | 149 | 1.84 s, and refusals take over 200 ms |
+
+Each fails an existing test of overload or fairness. The gain is real, so aging that applies only while a machine is not saturated, and not to demoted keys, is worth trying.

@@ -1,6 +1,6 @@
 # Security review
 
-Two reviews, each by a model that wrote none of the code, read everything that a client trusts and tested what they suspected. The second added [mutation testing](#mutation-testing). Neither found a way to make the verifier accept a wrong or partial answer. A third, of [format 2](#format-2) before its release, found one. There is no formal proof, and no cryptographer has read the system.
+Two reviews, each by a model that wrote none of the code, read everything that a client trusts and tested what they suspected. The second added [mutation testing](#mutation-testing). Neither found a way to make the verifier accept a wrong or partial answer. A third, of [format 2](#format-2) before its release, found one. A fourth read [generations, audits and inner groups](#generations-audits-and-inner-groups). There is no formal proof, and no cryptographer has read the system.
 
 ## Fixed
 
@@ -85,9 +85,44 @@ The first two have one cause: an argument that held for format 1 was kept after 
 | `codec::Extension` | Each use precedes a varint, and a marked default is rejected |
 | Withheld values in local SQL; tickets and vouchers | No operator treats a withheld value as NULL. Only the buyer's own signature or the signed state raises its totals |
 
-Not read: the binder and the calendar, the prover's kernels, the limb bounds and line formulas of the packed pairing, reservations, read replicas, the exchange of views between holders, and the proxy. The checks of format 2 have had no mutation testing.
+Not read: the binder and the calendar, the prover's kernels, the limb bounds and line formulas of the packed pairing, reservations, read replicas, the exchange of views between holders, and the proxy.
+
+## Generations, audits and inner groups
+
+The fourth review, again by a model that wrote none of the code, read the changes after 0940dcd and the audit of views. It found no way for a node to make a client accept a wrong, partial or stale answer over views that SQL can define. Each test below fails when its fix is disabled.
+
+| Finding | Fix | Test |
+|---|---|---|
+| **One sum could show one invoice.** The policy took every inner count for a measure. But `count(DISTINCT day >= d)` is 2 exactly for the invoices that span `d`, so `sum((that - 1) * total)` passed suppression with one non-zero term. It needs `arithmetic` and `distinct_counts` | Only the distinct count of a whole column may be combined with another operand | `a_distinct_count_of_an_expression_…` |
+| **A voucher counted twice once its channel had expired.** The state deletes the channel's totals, and the coordinator still kept the voucher: 60 answers became 120. That uses up budget and escrow, and later payments free no credit window until they reach the false total. A buyer that queries daily gets there after three days | An expired voucher has nothing unsettled | `a_voucher_counts_once_…` |
+| A merge node disclosed the blinder of the fingerprints' difference even if that was not zero. A requester that mixes the shards of two merges of one generation could then test guesses about the rows between their cuts. Found by reading; the test shows only the disclosure | The blinder is disclosed only for equal totals | `view_audit.rs` |
+| The rewrite of an inclusive range multiplied stored sums by a function of the day, without checking that the day is a key of the view. A view with edge sums and `MAX(time)` but no day key would supply the day of its sample row. SQL defines no such view, but a transaction can hold its plan | The factor must read only keys | `sums_over_day_edges_…` |
+
+| Open | Why it stays |
+|---|---|
+| An inner `FILTER` may leave out fewer than `k` rows, and chosen inner keys can put a few rows into a group that the outer `min` shows | Two plain answers show as much by their difference. Refusing both would end conditional totals and "the quietest day". Stated in `docs/security.md` |
+| A buyer can add one state entry for each voucher, for up to 7 days, by naming a new channel each time | It needs a limit or a deposit for channels |
+
+| Read and found sound | Why |
+|---|---|
+| The cover by generations | Intervals are disjoint and in the state. A subtree has a range of numbers only if all its units have one, under its parent's digest. A shard is a unit without commitments, so it needs a cover |
+| Shards | Inputs are checked with their positions, trees and the range of their values. Adjacent shards read the same rows after their common cut. Padding rows keep no extreme, and no row counts more than a segment |
+| Audits | The challenge follows the root. A tree's position in the chain is fixed, so no further tree can hide behind the secret digest. Classes are fixed |
+| Outer aggregations and reductions | Ranges are disjoint under any mix of gap classes, because the keys at a cut are bounded. An invented group has the count 0 and so no weight. A histogram's counts are non-negative in each range and match its groups |
+| Omitted units for extremes | Rows only raise the counts that suppression reads. Bounds cover non-NULL values, and NULLs are skipped |
+| Shared pairing checks and cached verdicts | The weights hash all equations of the union. The cache is filled after the check, and its keys cover the plans, children, scan, result and proof |
+| Non-zero tests; committed filters; blocks opened from pages; precomputed masks | The root's denominator is the product of all leaves and has an inverse. The others change no equation, and each part and mask is still fresh and used once |
+| Indexes on measures; rounded day bounds | Separators need `measure_thresholds`; every rounding contains the exact range |
+| Vote relays | They only delay and route signed messages |
+| The removal of panics | A missing item is an error, or makes `Builder::finish` fail. The remaining defaults follow a validation that excludes them. `EncodedRows::get_vector` reads untrusted rows only after `unpack_rows` has counted their vectors |
+
+The planner of nested aggregations is trusted code, so `sql/tests/plans/nested_queries.rs` now compares 200 of them with PostgreSQL. None differed.
+
+Not read: the scheduler, the memory budget, the loader, ingest and repair, the proxy, the rest of the SQL planner, the prover's kernels and witness generation, the coordinator's planning and caches, the inventory and task loop of merges, the wallet apart from its channels, and most of the packed curve arithmetic.
 
 ## Mutation testing
+
+### Format 1
 
 A script parsed a scratch copy of the verifying code and guarded each check by a switch that is read from an environment variable, so one build served all mutants. A first run logged in which tests each check fired, and only those tests ran for its mutant. The script is not in the repository.
 
@@ -117,3 +152,25 @@ Most survivors had one cause: a forgery that changes one value fails several che
 | Overflow of view ids and of revenue | 2 | Unreachable in a test |
 | Order of coordinators, deadline, overload, retries of stale requests and receipts, a joined table's release point, the client's check of its own record | 9 | They select a retry or an error message, not what is accepted |
 | The covers in a known piece's digest; the early version check of a reply | 2 | The restored answer is verified as a whole |
+
+### Format 2
+
+The method was the same, but each mutant was listed individually, as a span of source text with its replacement. A disabled constraint keeps its witnesses. The list covers the checks since format 1 in `verifier`, `views` and `circuit`, and the ledger's generations. It does not cover `proof`, the grant policy, or what nodes check before they sign or serve.
+
+| | Mutants | Killed | Survived |
+|---|---|---|---|
+| Before | 260 | 144 | 116 |
+| After, with the checks that were added meanwhile | 265 | 258 | 7 |
+
+"Before" counts the tests of those crates and of `plan`, `witness` and `materializer`, the audits, the saved answers, and the network tests of proof trees and forgeries. A mutant that many tests reach skipped some of the slowest, so the whole suite may have killed more.
+
+No test had needed the pairing check that several answers share, the openings of merges and reductions, seven of the eight components of the keys of cached merges and final steps, the second result of a shared look-up, three of the five constraints around a cut, either constraint of a fingerprint, or the signatures on a generation. None of them was wrong. Two kinds of test had given false comfort. An audit of a forged view runs an honest prover, so it never tries a false witness. And a changed witness that leaves the result intact passes, whether a constraint rejects it or not.
+
+| Remaining survivors | Count | Why |
+|---|---|---|
+| Equal keys in a shared batch | 1 | Redundant: a transcript starts with its key, and the union would fail |
+| The number of keys in a tree's digest | 1 | Redundant: its position in the chain fixes it |
+| The range of a shard's counts | 1 | Redundant: the test for a positive count proves it again |
+| Deferred cells are marked as unproved | 1 | Their weights are never Boolean, and no key range reads them |
+| Separate labels for the coefficients of a fingerprint's keys and weights | 1 | No forgery was found that needs equal ones |
+| A percentile of a text has no width class; a deferred filter has Boolean factors | 2 | No test plan reaches them |

@@ -89,3 +89,7 @@ It can be done per row, once. Partition the keys by hash, keep each partition's 
 For a foreign key, each fact row commits a copy of the `c` limbs that it needs from the other table, and sends `(key, limbs)` over a bus. The other table receives its rows with committed multiplicities, after its keys are proved distinct (a sort, 2.3 us a row, which can be cached while the table is unchanged). Unmatched keys are proved absent against gaps in the sorted keys, at 4 more limbs. With `c = 3` this is about 0.5 us a fact row for an inner join on a total key and 1.1 us otherwise, or 1 to 2 M rows/s/core.
 
 The obstacle is distribution. A bus needs one challenge after both sides are committed, and pieces share none. Either every piece reads the whole other table, which multiplies its cost by the number of pieces, or both sides are first reduced to sparse partial results by join key and shuffled by hash to pieces that join one partition each. The shuffle adds a round, about 2.3 us for each distinct key on each side, and padding of every partition to a public capacity. It also shows one table's rows to operators that store only the other. TPC-H Q3 at scale factor 1 (6 M and 1.5 M rows) would take about 10 core-seconds; at billions of rows, thousands. Co-partitioning both tables by the key at ingest removes the shuffle, and is the design to build if this is needed.
+
+## Nested logic
+
+The differential seeds 178 and 308 each had a query that a buyer could not run. A plan is a tree, and "is true" and "is not NULL" of a compared or tested boolean each repeat it, so a few levels exceeded 100,000 steps. A higher limit would gain one level. Such a statement is now planned again with one integer for false, NULL or true, which is linear in its size. It costs a look-up for each operator, and would change the plans of saved answers, so it is only the second attempt.

@@ -1,13 +1,22 @@
-//! The cost model. Its constants select among equivalent circuits, so changing one changes the
-//! proof format.
+//! The costs from which both sides derive the parts of a circuit that a proof does not name.
+//! Changing one changes the proof format.
 
 use tallyhouse_primitives::{Geometry, Level};
 
+<<<<<<< HEAD
 use crate::{
     CircuitError, TreeStorage,
     builder::{Builder, Circuit, Role},
 };
 
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use crate::{
+    CircuitError,
+    builder::{Builder, Circuit, Role},
+};
+
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 /// One row of one interaction or virtual look-up.
 pub(crate) const LEAF_NS: u64 = 40;
 /// One committed cell of at most 16 bits.
@@ -22,6 +31,7 @@ pub(crate) const PUBLIC_CELL_NS: u64 = 100;
 /// fraction tree's share of the proof, 6 to 13 KB.
 const LOOKUP_PHASE_NS_PER_PAGE_ROW: u64 = 2_000;
 
+<<<<<<< HEAD
 /// The temporary values for one row of the longest witness, and for one cell above 16 bits, most of
 /// which are sums of groups. They are freed before the proof starts.
 pub(crate) const TEMPORARY_ROW_BYTES: u64 = 112;
@@ -37,6 +47,24 @@ pub struct Cost {
     pub memory_bytes: u64,
 }
 
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+/// The temporary values for one row of the longest witness, and for one cell above 16 bits, most of
+/// which are sums of groups. They are freed before the proof starts.
+const TEMPORARY_ROW_BYTES: u64 = 112;
+const TEMPORARY_CELL_BYTES: u64 = 72;
+
+/// The resources that proving needs, besides the memory of its inputs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// The prover's classes are not known yet, so this is the geometric mean of the times for
+    /// typical and for the most expensive ones.
+    pub cpu_nanoseconds: u64,
+    /// For the most expensive classes.
+    pub memory_bytes: u64,
+}
+
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 /// Returns the cost of a look-up in a table of `length` entries from `row_count` rows: if it is
 /// virtual, and if its results are committed.
 pub(crate) fn estimate_lookup(geometry: Geometry, row_count: usize, length: usize) -> (u64, u64) {
@@ -47,6 +75,7 @@ pub(crate) fn estimate_lookup(geometry: Geometry, row_count: usize, length: usiz
         (row_count + length) * (LEAF_NS + SMALL_CELL_NS),
     )
 }
+<<<<<<< HEAD
 
 /// Estimates the cost of the circuit that `build` adds to a builder.
 pub(crate) fn estimate_cost(
@@ -121,3 +150,76 @@ fn estimate_witness_bytes(circuit: &Circuit) -> (u64, u64) {
     let cell_bytes = wide_cell_count.saturating_mul(TEMPORARY_CELL_BYTES);
     (stored_bytes, row_bytes.saturating_add(cell_bytes))
 }
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+
+/// Estimates the cost of the circuit that `build` adds to a builder.
+pub(crate) fn estimate_cost(
+    geometry: Geometry,
+    build: impl for<'a> Fn(&'a Builder<'a>) -> Result<(), CircuitError>,
+) -> Result<Cost, CircuitError> {
+    estimate_bounded_cost(geometry, usize::MAX, build)
+}
+
+/// As [`estimate_cost`], for a prover that stops at more than `max_group_count` groups.
+pub(crate) fn estimate_bounded_cost(
+    geometry: Geometry,
+    max_group_count: usize,
+    build: impl for<'a> Fn(&'a Builder<'a>) -> Result<(), CircuitError>,
+) -> Result<Cost, CircuitError> {
+    let build_circuit = |is_worst_case: bool| -> Result<Circuit, CircuitError> {
+        let mut builder = Builder::new(geometry, Role::Estimator { is_worst_case });
+        builder.max_group_count = max_group_count;
+        build(&builder)?;
+        Ok(builder.finish())
+    };
+    let typical = build_circuit(false)?;
+    if typical.program.tables.is_empty() {
+        return Ok(Cost::default());
+    }
+    let typical_cost = tallyhouse_proof::estimate_cost(geometry, &typical.program)?;
+    let largest = match typical.capacity_classes[..] {
+        [] => typical,
+        _ => build_circuit(true)?,
+    };
+    // A worst case beyond the program limits does not make the typical case unprovable.
+    let largest_cost = tallyhouse_proof::estimate_cost(geometry, &largest.program);
+    let (largest_time, proof_bytes) = largest_cost.map_or((typical_cost.cpu_time, u64::MAX), |x| {
+        (x.cpu_time, x.peak_memory_bytes)
+    });
+    let (witness_bytes, temporary_bytes) = estimate_witness_bytes(&largest);
+    Ok(Cost {
+        cpu_nanoseconds: (typical_cost.cpu_time.as_nanos() * largest_time.as_nanos()).isqrt()
+            as u64,
+        memory_bytes: proof_bytes
+            .max(temporary_bytes)
+            .saturating_add(witness_bytes),
+    })
+}
+
+/// Returns the size of the witnesses, and that of the temporary values that compute them.
+fn estimate_witness_bytes(circuit: &Circuit) -> (u64, u64) {
+    let (mut stored_bytes, mut wide_cell_count, mut max_row_count) = (0u64, 0u64, 0u64);
+    for (shape, bounds) in circuit
+        .program
+        .witnesses
+        .iter()
+        .zip(&circuit.witness_bounds)
+    {
+        let row_count = shape.row_count as u64;
+        let cell_bytes = match bounds {
+            _ if bounds.min >= 0 && bounds.fits_bits(16) => 2,
+            _ if bounds.fits_bits(63) => 8,
+            _ => 32,
+        };
+        stored_bytes = stored_bytes.saturating_add(row_count.saturating_mul(cell_bytes));
+        if cell_bytes > 2 {
+            wide_cell_count = wide_cell_count.saturating_add(row_count);
+        }
+        max_row_count = max_row_count.max(row_count);
+    }
+    let row_bytes = max_row_count.saturating_mul(TEMPORARY_ROW_BYTES);
+    let cell_bytes = wide_cell_count.saturating_mul(TEMPORARY_CELL_BYTES);
+    (stored_bytes, row_bytes.saturating_add(cell_bytes))
+}
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)

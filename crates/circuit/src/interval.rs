@@ -5,7 +5,7 @@ use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntSlice, match_int_slice};
 
 /// Operations on [`Interval`] that never fail. A saturated end means "unbounded".
-pub(crate) trait IntervalExt: Copy {
+pub trait IntervalExt: Copy {
     fn add(self, other: Self) -> Self;
     fn subtract(self, other: Self) -> Self;
     fn multiply(self, other: Self) -> Self;
@@ -84,7 +84,7 @@ impl IntervalExt for Interval {
 
 /// Returns the least and the greatest of `values`, or 0 if there are none.
 #[allow(clippy::useless_conversion, reason = "one body for all widths")]
-pub(crate) fn find_bounds(values: IntSlice) -> Interval {
+pub fn find_bounds(values: IntSlice) -> Interval {
     match_int_slice!(values, values => {
         let first = values.first().copied().unwrap_or_default();
         let (min, max) = Backend::default().vectorize(
@@ -104,12 +104,12 @@ fn combine_corners(left: Interval, right: Interval, operate: fn(I256, I256) -> I
 }
 
 /// Returns the bit length of `value`, or 0 if it is negative.
-pub(crate) fn count_bits(value: I256) -> u32 {
+pub fn count_bits(value: I256) -> u32 {
     I256::BITS - value.max(I256::ZERO).leading_zeros()
 }
 
 /// Returns `floor(dividend / max(divisor, 1))`.
-pub(crate) fn divide_floor(dividend: I256, divisor: I256) -> I256 {
+pub fn divide_floor(dividend: I256, divisor: I256) -> I256 {
     let divisor = divisor.max(I256::ONE);
     match (i64::try_from(dividend), i64::try_from(divisor)) {
         (Ok(dividend), Ok(divisor)) => dividend.div_euclid(divisor).into(),
@@ -118,7 +118,7 @@ pub(crate) fn divide_floor(dividend: I256, divisor: I256) -> I256 {
 }
 
 /// Serializes a list of intervals as the list of their ends. Use with `#[serde(with)]`.
-pub(crate) mod interval_list {
+pub mod interval_list {
     use serde::{Deserializer, Serializer};
     use tallyhouse_plan::Interval;
     use tallyhouse_primitives::codec::wide_integers;
@@ -136,12 +136,12 @@ pub(crate) mod interval_list {
 }
 
 /// Returns the element-wise union of lists of equal length.
-pub(crate) fn unite_bounds(lists: impl IntoIterator<Item = Vec<Interval>>) -> Vec<Interval> {
+pub fn unite_bounds(lists: impl IntoIterator<Item = Vec<Interval>>) -> Vec<Interval> {
     combine_lists(lists, Interval::union)
 }
 
 /// Returns the element-wise sum of lists of equal length.
-pub(crate) fn add_bounds(lists: impl IntoIterator<Item = Vec<Interval>>) -> Vec<Interval> {
+pub fn add_bounds(lists: impl IntoIterator<Item = Vec<Interval>>) -> Vec<Interval> {
     combine_lists(lists, Interval::add)
 }
 

@@ -8,11 +8,11 @@ use tallyhouse_primitives::I256;
 use crate::interval::IntervalExt;
 
 /// Words stay below 2^200 unless one field alone is wider, so that sums of them cannot wrap.
-pub(crate) const MAX_WORD_BITS: u32 = 200;
+pub const MAX_WORD_BITS: u32 = 200;
 
 /// One bit field, which holds `value - bounds.min`.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct BitField {
+pub struct BitField {
     pub bounds: Interval,
     pub shift: u32,
     pub width: u32,
@@ -20,7 +20,7 @@ pub(crate) struct BitField {
 
 /// The fields of one word. The first field is the most significant.
 #[derive(Debug, Clone)]
-pub(crate) struct Packing {
+pub struct Packing {
     pub fields: Vec<BitField>,
 }
 
@@ -57,9 +57,10 @@ impl Packing {
             bit_count += field.count_bits();
         }
         ranges.push(start..bounds.len());
-        (ranges.into_iter())
-            .map(|range| (range.clone(), Self::new(bounds[range].iter().copied())))
-            .collect()
+        let mut fields = bounds.iter().copied();
+        let pack_range =
+            |range: Range<usize>| (range.clone(), Self::new(fields.by_ref().take(range.len())));
+        ranges.into_iter().map(pack_range).collect()
     }
 
     pub fn count_bits(&self) -> u32 {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::Interval;
+use tallyhouse_primitives::{CheckedSlice, InvariantError};
 
 use crate::{
     builder::{Builder, Wire},
@@ -13,7 +14,7 @@ use crate::{
 /// The public description of one output table. Its committed columns are the keys (unless it is
 /// dense), then the sums, then the extremes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct OutputTable {
+pub struct OutputTable {
     pub shape: GroupShape,
     pub layout: GroupLayout,
     #[serde(with = "interval_list")]
@@ -23,13 +24,13 @@ pub(crate) struct OutputTable {
 }
 
 /// Everything that contributes to one partial table.
-pub(crate) struct TableSources<'a> {
+pub struct TableSources<'a> {
     pub shape: GroupShape,
     pub extreme_bounds: Vec<Interval>,
     pub sources: Vec<SourceRows<'a>>,
 }
 
-pub(crate) struct SourceRows<'a> {
+pub struct SourceRows<'a> {
     pub rows: Rows<'a>,
     /// The value of each extreme on `rows`, or else a bound on it in each of some cells.
     pub extremes: Vec<(Wire<'a>, Option<ExtremeCells<'a>>)>,
@@ -37,7 +38,7 @@ pub(crate) struct SourceRows<'a> {
 
 /// Groups of the rows of a [`SourceRows`]. They have the sums that the extreme's bus carries.
 #[derive(Clone)]
-pub(crate) struct ExtremeCells<'a> {
+pub struct ExtremeCells<'a> {
     pub rows: Rows<'a>,
     /// See [`ExtremeSource::is_exact`].
     pub is_exact: Wire<'a>,
@@ -85,14 +86,15 @@ impl<'a> TableSources<'a> {
     }
 
     /// Keeps the keys with the given indexes, so that the groups become coarser.
-    pub fn select_keys(&mut self, indexes: &[usize]) {
-        self.shape.key_bounds = indexes.iter().map(|x| self.shape.key_bounds[*x]).collect();
+    pub fn select_keys(&mut self, indexes: &[usize]) -> Result<(), InvariantError> {
+        self.shape.key_bounds = self.shape.key_bounds.try_select(indexes)?;
         for SourceRows { rows, extremes } in &mut self.sources {
             let cells = extremes.iter_mut().filter_map(|extreme| extreme.1.as_mut());
             for rows in cells.map(|cells| &mut cells.rows).chain([rows]) {
-                rows.keys = indexes.iter().map(|index| rows.keys[*index]).collect();
+                rows.keys = indexes.iter().map(|index| rows.get_key(*index)).collect();
             }
         }
+        Ok(())
     }
 
     pub fn list_rows(&self) -> Vec<Rows<'a>> {
@@ -107,33 +109,42 @@ impl<'a> TableSources<'a> {
         index: usize,
         sums: &[usize],
         target: &Rows<'a>,
-    ) -> Wire<'a> {
+    ) -> Result<Wire<'a>, InvariantError> {
         let group_keys = partials.list_group_keys();
-        let sources = Vec::from_iter(self.sources.iter().map(|source| {
-            let (value, cells) = (source.extremes[index].0, source.extremes[index].1.as_ref());
-            ExtremeSource {
+        let sources = self.sources.iter().map(|source| {
+            let (value, cells) = source.extremes.try_get(index)?;
+            let (value, cells) = (*value, cells.as_ref());
+            Ok(ExtremeSource {
                 rows: cells
                     .map_or(&source.rows, |x| &x.rows)
                     .select_columns(&group_keys, sums),
                 value,
                 is_exact: cells.map(|cells| cells.is_exact),
-            }
-        }));
+            })
+        });
+        let sources = sources.collect::<Result<Vec<_>, _>>()?;
         let target = target.select_columns(&group_keys, sums);
-        let (direction, bounds) = (partials.extremes[index].0, self.extreme_bounds[index]);
-        prove_extreme(direction, &sources, &target, &self.shape, bounds)
+        let (direction, _) = *partials.extremes.try_get(index)?;
+        let bounds = *self.extreme_bounds.try_get(index)?;
+        Ok(prove_extreme(
+            direction,
+            &sources,
+            &target,
+            &self.shape,
+            bounds,
+        ))
     }
 }
 
 /// Groups the totals and each histogram of `inputs`. Returns the tables, whose columns are the
 /// program's outputs in order.
-pub(crate) fn commit_outputs<'a>(
+pub fn commit_outputs<'a>(
     builder: &'a Builder<'a>,
     partials: &Partials,
     inputs: &[TableSources<'a>],
-) -> Vec<OutputTable> {
+) -> Result<Vec<OutputTable>, InvariantError> {
     let commit_output = |input: &TableSources<'a>| {
-        let extremes = &partials.extremes[..input.extreme_bounds.len()];
+        let extremes = partials.extremes.try_get(..input.extreme_bounds.len())?;
         let carrier = partials.find_carrier().filter(|_| !extremes.is_empty());
         let sources = input.list_rows();
         let grouping = Grouping::new(builder, &sources, &input.shape);
@@ -149,9 +160,9 @@ pub(crate) fn commit_outputs<'a>(
                 true => Vec::from_iter(0..partials.sum_count),
                 false => vec![sample.count],
             };
-            (input.prove_extreme(partials, index, &sums, &rows)).mark_output();
+            (input.prove_extreme(partials, index, &sums, &rows)?).mark_output();
         }
-        OutputTable {
+        Ok(OutputTable {
             shape: GroupShape {
                 max_group_count: input.shape.max_group_count.min(rows.row_count),
                 ..input.shape.clone()
@@ -159,7 +170,7 @@ pub(crate) fn commit_outputs<'a>(
             layout,
             extreme_bounds: input.extreme_bounds.clone(),
             has_fixed_layout: builder.has_fixed_classes(),
-        }
+        })
     };
     inputs.iter().map(commit_output).collect()
 }

@@ -4,15 +4,16 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, AggregatePolicy, Expr, QueryPlan, StepFunction, TableBounds,
 };
-use tallyhouse_primitives::{Digest, Geometry, I256, codec};
+use tallyhouse_primitives::{CheckedSlice, Digest, Geometry, I256, codec};
 use tallyhouse_proof::ProgramError;
-use tallyhouse_schema::{ColumnIndex, DayRange, Layout, TableSchema, VectorIndex};
+use tallyhouse_schema::{ColumnIndex, DayRange, Layout, Role, TableSchema, VectorIndex};
 
 use crate::{CircuitError, builder::FormatVersion, gadgets::Direction};
 
 /// A validated plan, ready to be specialized to pieces.
 #[derive(Debug, Clone)]
 pub struct QueryCircuit {
+<<<<<<< HEAD
     pub(crate) geometry: Geometry,
     pub(crate) version: FormatVersion,
     pub(crate) schema: TableSchema,
@@ -20,24 +21,41 @@ pub struct QueryCircuit {
     pub(crate) bounds: TableBounds,
     pub(crate) plan: QueryPlan,
     pub(crate) plan_digest: Digest,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pub(crate) geometry: Geometry,
+    pub(crate) schema: TableSchema,
+    pub(crate) layout: Layout,
+    pub(crate) bounds: TableBounds,
+    pub(crate) plan: QueryPlan,
+    pub(crate) plan_digest: Digest,
+=======
+    pub geometry: Geometry,
+    pub schema: TableSchema,
+    pub layout: Layout,
+    pub bounds: TableBounds,
+    pub plan: QueryPlan,
+    pub plan_digest: Digest,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// The plan's group keys, followed by the arguments of extremes and histograms.
-    pub(crate) keys: Vec<Expr>,
+    pub keys: Vec<Expr>,
     /// What each row adds to its group. The first is the constant 1.
-    pub(crate) sums: Vec<Expr>,
-    pub(crate) partials: Partials,
+    pub sums: Vec<Expr>,
+    pub partials: Partials,
     /// One for each of the plan's aggregates.
-    pub(crate) aggregates: Vec<AggregateParts>,
+    pub aggregates: Vec<AggregateParts>,
     /// The index of the histogram of contributors.
-    pub(crate) contributors: Option<usize>,
+    pub contributors: Option<usize>,
     /// Whether the prover names no classes, which would tell a buyer about withheld rows.
-    pub(crate) has_fixed_classes: bool,
+    pub has_fixed_classes: bool,
     /// Set if the partial results are those of a finer plan: the index there of each group key.
-    pub(crate) key_indexes: Option<Vec<usize>>,
+    pub key_indexes: Option<Vec<usize>>,
+    /// The plan's outer aggregation, whose rows are the groups of this circuit.
+    pub outer: Option<Box<Self>>,
 }
 
 /// The tables that every piece of a query outputs: one of sums and extremes, then the histograms.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Partials {
+pub struct Partials {
     pub group_key_count: usize,
     pub sum_count: usize,
     pub extremes: Vec<(Direction, Sample)>,
@@ -46,7 +64,7 @@ pub(crate) struct Partials {
 
 /// The values of an argument on the rows that one of the sums counts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Sample {
+pub struct Sample {
     /// An index into [`QueryCircuit::keys`].
     pub argument: usize,
     /// An index into [`QueryCircuit::sums`].
@@ -55,7 +73,7 @@ pub(crate) struct Sample {
 
 /// Where the final step finds the inputs of an aggregate.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct AggregateParts {
+pub struct AggregateParts {
     /// The index of the sum that counts the rows that pass the aggregate's filter.
     pub included_count: usize,
     pub contributing_count: usize,
@@ -92,7 +110,23 @@ impl QueryCircuit {
             bounds = TableBounds::new(schema, &get_max_code, days);
             plan.validate(&bounds)?;
         }
+        let mut circuit = Self::decompose_plan(geometry, plan, schema, bounds);
+        circuit.has_fixed_classes = is_allowed_by_default(plan, schema);
+        if let Some(outer) = plan.to_outer_plan() {
+            // The layout of an identifier is one vector, and its validity.
+            let schema = plan.build_group_schema(Role::Identifier)?;
+            let bounds = circuit.bounds.bound_groups(plan)?;
+            circuit.outer = Some(Self::decompose_plan(geometry, &outer, &schema, bounds).into());
+        }
+        Ok(circuit)
+    }
 
+    fn decompose_plan(
+        geometry: Geometry,
+        plan: &QueryPlan,
+        schema: &TableSchema,
+        bounds: TableBounds,
+    ) -> Self {
         let contributors = plan.suppression.and_then(|rule| rule.contributors);
         let contributors = contributors.map(|minimum| count_contributors(schema, minimum.column));
         let requirements = Vec::from_iter(
@@ -134,7 +168,7 @@ impl QueryCircuit {
         };
         let mut aggregates = Vec::from_iter(requirements.iter().map(to_parts));
         let contributors = contributors.and_then(|_| Some(aggregates.pop()?.source));
-        Ok(Self {
+        Self {
             geometry,
             version: FormatVersion::LATEST,
             schema: schema.clone(),
@@ -153,8 +187,17 @@ impl QueryCircuit {
             aggregates,
             contributors,
             key_indexes: None,
+<<<<<<< HEAD
             has_fixed_classes: is_allowed_by_default(plan, schema, FormatVersion::LATEST),
         })
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            has_fixed_classes: is_allowed_by_default(plan, schema),
+        })
+=======
+            has_fixed_classes: false,
+            outer: None,
+        }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Selects the programs of a table with `format_version`, in place of the latest.
@@ -182,7 +225,7 @@ impl QueryCircuit {
         let aggregates = (coarser.aggregates.iter()).map(|x| find_index(&source.aggregates, x));
         Ok(Self {
             key_indexes: Some(keys.collect()),
-            aggregates: aggregates.map(|index| self.aggregates[index]).collect(),
+            aggregates: self.aggregates.try_select(&Vec::from_iter(aggregates))?,
             plan_digest: Digest::hash_value("tallyhouse/circuit/plans/v2", &(source, coarser)),
             plan: coarser.clone(),
             ..self
@@ -248,7 +291,19 @@ impl QueryCircuit {
     /// hidden groups, and need tables that are sorted by the result's keys.
     pub fn allows_key_ranges(&self) -> bool {
         let is_prefix = (self.key_indexes.iter().flatten().enumerate()).all(|(x, y)| x == *y);
-        !self.has_fixed_classes && is_prefix && !self.plan.group_keys.is_empty()
+        !self.has_fixed_classes
+            && is_prefix
+            && self.outer.is_none()
+            && !self.plan.group_keys.is_empty()
+    }
+
+    /// Returns whether a percentile reads the histogram with this index, and so needs its order.
+    pub(crate) fn has_percentile(&self, histogram: usize) -> bool {
+        use AggregateFunction::{PercentileContinuous, PercentileDiscrete};
+        (self.plan.aggregates.iter().zip(&self.aggregates)).any(|(x, parts)| {
+            parts.source == histogram
+                && matches!(x.function, PercentileDiscrete(_) | PercentileContinuous(_))
+        })
     }
 
     /// Returns, in increasing order, every vector that a piece of this query may read.
@@ -293,7 +348,7 @@ impl Requirement {
         let argument = fold_validity(&aggregate.argument, schema);
         let operand = match aggregate.function {
             AggregateFunction::Count => contributing.clone(),
-            AggregateFunction::Sum => {
+            AggregateFunction::Sum | AggregateFunction::Average => {
                 // A NULL is stored as 0, so its validity need not be a factor of the sum.
                 let is_implied =
                     |x: &Expr| matches!(x, Expr::IsValid(column) if has_factor(&argument, *column));
@@ -314,7 +369,7 @@ impl Requirement {
     fn is_additive(&self) -> bool {
         matches!(
             self.function,
-            AggregateFunction::Count | AggregateFunction::Sum
+            AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Average
         )
     }
 

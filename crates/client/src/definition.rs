@@ -1,23 +1,50 @@
 //! Statements that create, drop and share tables and views.
 
+<<<<<<< HEAD
 mod grants;
 
 use std::sync::Arc;
 
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use std::sync::Arc;
+
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_ledger::{
+<<<<<<< HEAD
     Grantee, Header, Operation, Privilege, ProvenState, StateQuery, StateReader, Table, TableId,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    Grant, Grantee, Operation, Privilege, ProvenState, StateQuery, StateReader, Table,
+=======
+    Grant, Grantee, Operation, Privilege, ProvenState, Replication, StateQuery, StateReader, Table,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_schema::TableSchema;
+<<<<<<< HEAD
 use tallyhouse_sql::{Bindings, IndexKey, Insert, Query, TableName};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_sql::{Bindings, GrantStatement, IndexKey, Insert, Query, TableName};
+=======
+use tallyhouse_sql::{
+    Bindings, GrantStatement, IndexDefinition, Insert, Query, ReplicationOptions, TableName,
+    ViewOptions,
+};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_views::ViewLayout;
 use tokio::time::Instant;
 
 use crate::{
+<<<<<<< HEAD
     Client, ClientError, Response,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    Client, ClientError, HeaderChoice, Response,
+=======
+    Client, ClientError, HeaderChoice, Response,
+    attempts::RemoteCatalog,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     catalog::resolve_name,
     error::DUPLICATE_TABLE_SQLSTATE,
-    query::{Attempt, RemoteCatalog},
     retry_until,
     tables::{UNKNOWN_TABLE_SQLSTATE, report_unknown_table},
 };
@@ -136,11 +163,20 @@ impl Client {
         &self,
         name: &TableName,
         schema: TableSchema,
+        options: ReplicationOptions,
         if_not_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
+        let defaults = Replication::default();
+        let replication = Replication {
+            max_read_replicas: (options.max_read_replicas).unwrap_or(defaults.max_read_replicas),
+            replicated_segments: (options.replicated_segments)
+                .unwrap_or(defaults.replicated_segments),
+        };
         let operation = Operation::CreateIndexedTable {
+            indexes_measures: true,
             name: self.resolve_own_name(name)?,
+            replication,
             schema,
         };
         ignore_error(
@@ -218,20 +254,23 @@ impl Client {
         &'a self,
         view: &TableName,
         query: &Query,
+        options: ViewOptions,
         if_not_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let name = self.resolve_own_name(view)?;
-        let define = |catalog: Arc<RemoteCatalog<'a>>| async move {
-            let (table, definition) = query.define_view(catalog.as_ref()).await?;
+        let define = |catalog: RemoteCatalog<'a>| async move {
+            let (table, definition) = query.define_view(&catalog).await?;
             Ok((
                 catalog.open_table(&table).await?.0.table.clone(),
                 definition,
             ))
         };
-        let ((table, definition), _) = self
-            .evaluate_at_header(Attempt::new(self)?, deadline, define)
-            .await?;
+        let (table, mut definition) = self.run_attempts(deadline, define).await?;
+        definition.is_merged = options.is_merged;
+        if options.has_edge_sums {
+            (definition.plan).add_edge_aggregates(&table.definition.schema);
+        }
         self.submit_view(&table, name, definition, if_not_exists, deadline)
             .await?;
         Ok(Response::from_tag("CREATE MATERIALIZED VIEW"))
@@ -242,7 +281,7 @@ impl Client {
         index: &TableName,
         has_name: bool,
         table: &TableName,
-        keys: &[IndexKey],
+        definition: &IndexDefinition,
         if_not_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
@@ -251,6 +290,7 @@ impl Client {
             self.find_table(table, deadline).await?,
         );
         let (schema, table_name) = (&table.definition.schema, &table.definition.name.name);
+<<<<<<< HEAD
         let key_list = Vec::from_iter(keys.iter().map(IndexKey::to_string)).join(", ");
         let expressions = keys.iter().map(|key| key.to_expression(schema));
         let mut definition =
@@ -274,6 +314,15 @@ impl Client {
             name = tallyhouse_sql::generate_index_name(table_name, keys, collision_count);
         }
         definition.sql = format!("CREATE INDEX {name:?} ON {table_name:?} ({key_list})");
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let key_list = Vec::from_iter(keys.iter().map(IndexKey::to_string)).join(", ");
+        let sql = format!("CREATE INDEX {name:?} ON {table_name:?} ({key_list})");
+        let keys = keys.iter().map(|key| key.to_expression(schema));
+        let definition = ViewDefinition::for_index(sql, keys.collect::<Result<_, _>>()?);
+=======
+        let sql = format!("CREATE INDEX {name:?} ON {table_name:?} {definition}");
+        let definition = definition.define_view(schema, sql)?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         self.submit_view(&table, name, definition, if_not_exists, deadline)
             .await?;
         Ok(Response::from_tag("CREATE INDEX"))

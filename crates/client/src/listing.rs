@@ -1,8 +1,16 @@
 //! Statements that describe tables, grants and plans from the verified state.
 
+<<<<<<< HEAD
 use std::sync::Arc;
 
 use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table, TableId};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use std::sync::Arc;
+
+use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table};
+=======
+use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_schema::{Column, Role, TableSchema};
 use tallyhouse_sql::{
@@ -11,9 +19,17 @@ use tallyhouse_sql::{
 use tokio::time::Instant;
 
 use crate::{
+<<<<<<< HEAD
     Advance, Client, ClientError, QueryResponse,
     catalog::{compile_query, compute_plan_id},
     query::{Attempt, RemoteCatalog},
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    Advance, Client, ClientError, QueryResponse,
+    catalog::compile_query,
+    query::{Attempt, RemoteCatalog},
+=======
+    Advance, Client, ClientError, QueryResponse, attempts::RemoteCatalog, catalog::compile_query,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     retry_until,
 };
 
@@ -25,6 +41,7 @@ pub(crate) enum Listing {
     Views,
     ViewAudit,
     Usage,
+    Replication,
     Plan,
     Account,
     Audit,
@@ -59,6 +76,8 @@ impl Listing {
                 ("attested_units", BigInt),
                 ("total_units", BigInt),
                 ("row_count", BigInt),
+                ("generations", BigInt),
+                ("merged_segments", BigInt),
             ],
             Self::ViewAudit => &[
                 ("name", Text),
@@ -73,6 +92,10 @@ impl Listing {
                 ("proofs", BigInt),
                 ("rows_read", BigInt),
                 ("suggested_index", Text),
+            ],
+            Self::Replication => &[
+                ("max_read_replicas", BigInt),
+                ("replicated_segments", BigInt),
             ],
             Self::Account => &[
                 ("balance", BigInt),
@@ -225,6 +248,22 @@ impl Client {
         ))
     }
 
+    pub(crate) async fn show_replication(
+        &self,
+        name: &TableName,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let table = self.find_table(name, deadline).await?.id;
+        let queries = vec![StateQuery::Replication(table)];
+        let read = self.read_current_state(queries, deadline, |state| state.get_replication(table));
+        let replication = read.await?;
+        let limits: [u64; 2] = [
+            replication.max_read_replicas.into(),
+            replication.replicated_segments.into(),
+        ];
+        Ok(Listing::Replication.build_response([limits.map(to_integer).to_vec()]))
+    }
+
     pub(crate) async fn show_grants(
         &self,
         name: Option<&TableName>,
@@ -286,9 +325,19 @@ impl Client {
         bindings: &Bindings,
         deadline: Instant,
     ) -> Result<QueryResponse, ClientError> {
+<<<<<<< HEAD
         let explain = |catalog: Arc<RemoteCatalog<'a>>| async move {
             let explanation = query.explain(catalog.as_ref(), bindings).await?;
             let (mut lines, mut numbers) = (explanation.lines, std::collections::HashMap::new());
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let explain = |catalog: Arc<RemoteCatalog<'a>>| async move {
+            let explanation = query.explain(catalog.as_ref(), bindings).await?;
+            let mut lines = explanation.lines;
+=======
+        let explain = |catalog: RemoteCatalog<'a>| async move {
+            let explanation = query.explain(&catalog, bindings).await?;
+            let mut lines = explanation.lines;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             for (number, (name, plan)) in (1..).zip(&explanation.plans) {
                 let (table, _) = catalog.open_table(name).await?;
                 let rounded = catalog.round_time_bounds(&table, plan);
@@ -321,6 +370,7 @@ impl Client {
             }
             Ok(lines)
         };
+<<<<<<< HEAD
         let explain = |catalog: Arc<RemoteCatalog<'a>>| async move {
             let result = explain(catalog.clone()).await;
             catalog.complete_remedy(query, bindings, result).await
@@ -347,6 +397,13 @@ impl Client {
             attempt.delivery.end_attempt();
             attempt.delivery.begin_retry();
         };
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let (lines, _) = self
+            .evaluate_at_header(Attempt::new(self)?, deadline, explain)
+            .await?;
+=======
+        let lines = self.run_attempts(deadline, explain).await?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         Ok(Listing::Plan.build_response(lines.into_iter().map(|line| vec![to_text(line)])))
     }
 }

@@ -61,8 +61,10 @@ pub(crate) async fn rank_coordinators(
             replication,
         ),
     };
-    // The candidates also ingest, so they come last if the replicas can do without them.
-    let prefers_replicas = replicas.len() >= 2 * candidates.len();
+    // The candidates also ingest. So they come last if the replicas can do without them, and
+    // otherwise for a quarter of the plans.
+    let min_replica_ratio = if plan_id.0[0] < 64 { 1 } else { 2 };
+    let prefers_replicas = replicas.len() >= min_replica_ratio * candidates.len();
     let mut nodes = [candidates.as_slice(), &replicas].concat();
     nodes.sort_by_cached_key(|node| {
         (

@@ -6,7 +6,8 @@ mod usage;
 use std::sync::Arc;
 
 use tallyhouse_ledger::{
-    ManifestQuery, ManifestUnit, ProvenState, StateQuery, StateReader, TableId, TableName, View,
+    Generation, ManifestQuery, ManifestUnit, ProvenState, StateQuery, StateReader, TableId,
+    TableName, View,
 };
 use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_rpc::messages::state::{HeaderChoice, ReadManifest};
@@ -30,6 +31,18 @@ pub struct ViewProgress {
     /// The table's full blocks and segments.
     pub unit_count: usize,
     pub attested_unit_count: usize,
+    /// Without those that a larger one replaces.
+    pub generations: Vec<Generation>,
+}
+
+/// A view with its [`ViewProgress::generations`].
+type MergedView = (Arc<View>, Vec<Generation>);
+
+fn count_merged_segments<'a>(generations: impl IntoIterator<Item = &'a Generation>) -> u32 {
+    generations
+        .into_iter()
+        .map(|x| x.id.segments.count_segments())
+        .sum()
 }
 
 /// The read that [`StateQuery::View`] proves: the table and the definition of a materialized view.
@@ -74,7 +87,7 @@ impl Client {
         &self,
         selection: ManifestQuery,
         header: HeaderChoice,
-    ) -> Result<(Vec<Arc<View>>, Vec<ManifestUnit>), ClientError> {
+    ) -> Result<(Vec<MergedView>, Vec<ManifestUnit>), ClientError> {
         let table = selection.table;
         let (session, queries) = (self.session(), vec![StateQuery::Views(table)]);
         let read = session
@@ -93,7 +106,40 @@ impl Client {
             Ok(proof.verify(read.header(), &request.query)?.units)
         };
         let units = session.call_any_node(READ_HEDGE_DELAY, attempt).await?;
-        Ok((read.value, units))
+        Ok((
+            self.read_generations(table, &read.value, request.height)
+                .await?,
+            units,
+        ))
+    }
+
+    async fn read_generations(
+        &self,
+        table: TableId,
+        views: &[Arc<View>],
+        height: u64,
+    ) -> Result<Vec<MergedView>, ClientError> {
+        let merged_views = views.iter().filter(|view| view.definition.is_merged);
+        let queries =
+            Vec::from_iter(merged_views.map(|x| StateQuery::Generations { table, view: x.id }));
+        if queries.is_empty() {
+            return Ok(views.iter().map(|x| (x.clone(), Vec::new())).collect());
+        }
+        let list_largest = |state: &ProvenState<'_>, view: &View| {
+            let all = match view.definition.is_merged {
+                true => state.list_generations(table, view.id),
+                false => &[],
+            };
+            let is_largest =
+                |own: &&Generation| !all.iter().any(|x| x.id.replaces_generation(own.id));
+            all.iter().filter(is_largest).cloned().collect()
+        };
+        let read = self
+            .session()
+            .read_state(HeaderChoice::AtHeight(height), queries, |state| {
+                Vec::from_iter(views.iter().map(|x| (x.clone(), list_largest(state, x))))
+            });
+        Ok(read.await?.value)
     }
 
     /// Returns the progress of each view of `table`, in a state that is newer than this call.
@@ -107,7 +153,8 @@ impl Client {
             self.read_views(ManifestQuery::new(table), header)
         })
         .await?;
-        let to_progress = |view: &Arc<View>| ViewProgress {
+        let to_progress = |(view, generations): &MergedView| ViewProgress {
+            generations: generations.clone(),
             name: view.name.clone(),
             unit_count: units
                 .iter()
@@ -131,13 +178,13 @@ impl Client {
             self.read_views(ManifestQuery::new(table.id), header)
         })
         .await?;
-        views.sort_by_key(|view| view.id);
+        views.sort_by_key(|(view, _)| view.id);
         let (geometry, schema) = (
             self.session().genesis().geometry(),
             &table.definition.schema,
         );
         let unit_count = units.iter().filter(|x| is_attestable(x.id.level)).count();
-        let describe_view = |view: &Arc<View>| {
+        let describe_view = |(view, generations): &MergedView| {
             let layout = ViewLayout::new(geometry, schema, &view.definition);
             let page_counts = list_page_counts(view, &units);
             let page_count: u64 = page_counts.iter().copied().map(u64::from).sum();
@@ -151,6 +198,8 @@ impl Client {
                 to_integer(page_counts.len() as u64),
                 to_integer(unit_count as u64),
                 to_integer(page_count << geometry.page_bits),
+                to_integer(generations.len() as u64),
+                to_integer(u64::from(count_merged_segments(generations))),
             ]
         };
         Ok(Listing::Views.build_response(views.iter().map(describe_view)))
@@ -169,18 +218,20 @@ impl Client {
         let (views, units) = self.read_views(selection, header).await?;
         let (geometry, schema) = (query.circuit().geometry(), &table.table.definition.schema);
         let row_count: u64 = units.iter().map(|x| u64::from(x.info.row_count)).sum();
-        let describe_view = |view: &Arc<View>| {
+        let describe_view = |(view, generations): &MergedView| {
             let layout = ViewLayout::new(geometry, schema, &view.definition).ok()?;
             let mut keys = layout.get_keys().to_vec();
             keys.retain(|key| query.filter().restricts_column(key.column));
             let decided_columns = (query.check_layout(&layout))
                 .filter(|_| layout.get_rollup().is_some() || !keys.is_empty())?;
-            let is_served = |unit: &&ManifestUnit| {
-                let facts = (query.filter())
-                    .describe_unit(&query.list_column_days(unit.info.days, &unit.column_days));
+            let serves_days = |days| {
+                let facts = query.filter().describe_unit(&days);
                 decided_columns
                     .iter()
                     .all(|x| facts.outcomes.contains_key(x))
+            };
+            let is_served = |x: &&ManifestUnit| {
+                serves_days(query.list_column_days(x.info.days, &x.column_days))
             };
             let mut page_counts = list_page_counts(view, units.iter().filter(is_served));
             page_counts.retain(|count| *count > 0);
@@ -195,6 +246,19 @@ impl Client {
                 line += &format!(
                     ", of which only the pages that can pass by {}",
                     format_keys(schema, &keys)
+                );
+            }
+            let usable = Vec::from_iter(generations.iter().filter(|generation| {
+                let days = query.list_column_days(generation.days, &generation.column_days);
+                query.filter().selects_unit(&days) && serves_days(days)
+            }));
+            if !usable.is_empty() {
+                line += &format!(
+                    "; or {} generations of {} segments: {} rows",
+                    usable.len(),
+                    count_merged_segments(usable.iter().copied()),
+                    usable.iter().map(|x| u64::from(x.page_count)).sum::<u64>()
+                        << geometry.page_bits,
                 );
             }
             Some(line)

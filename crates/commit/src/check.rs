@@ -7,12 +7,10 @@
 use rand::{Rng, RngExt};
 use tallyhouse_curve::{G1Affine, Msm, compute_msms, decompress_points, normalize_points};
 use tallyhouse_field::{Field, Scalar, ScalarExt};
+use tallyhouse_opening::{count_secrets, get_secret_range};
 use tallyhouse_primitives::{I256, IntSlice, Level};
 
-use crate::{
-    Commitment, ProverKey, UnblindedCommitment,
-    reference_string::{count_secrets, get_secret_range},
-};
+use crate::{Commitment, ProverKey, UnblindedCommitment};
 
 /// A random subset's sum reveals a point outside G1 with a probability of at least one half.
 const SUBSET_COUNT: usize = 64;
@@ -135,7 +133,7 @@ impl<'a> CommitmentCheck<'a> {
         let page_sum = sums.pop().expect("the last MSM is that of the pages");
         let claim_sum = sums.pop().expect("the last terms are the claims");
         sums.push(page_sum - claim_sum);
-        (self.key.verifier_key().pairings).is_product_one(&normalize_points(&sums))
+        (self.key.verifier_key().pairings()).is_product_one(&normalize_points(&sums))
     }
 
     /// Returns the claim's weight.

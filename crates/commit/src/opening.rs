@@ -1,45 +1,20 @@
 //! The prover of openings: two KZH steps for the upper levels, then PST for the page.
 
 use rand::CryptoRng;
-use serde::{Deserialize, Serialize};
-use tallyhouse_curve::{CompressedPoint, G1Affine, G1Projective, Msm, compute_msms};
+use tallyhouse_curve::{G1Affine, G1Projective, Msm, compute_msms};
 use tallyhouse_field::{Field, Scalar, build_eq_table, compute_dot_product};
+use tallyhouse_opening::{LEVELS, OpeningProof, OpeningStep, build_fold_weights};
 use tallyhouse_primitives::{Geometry, Level};
 
 use crate::{ProverKey, UnitHint};
 
-/// Proves the value at a point of a linear combination of commitments of mixed levels.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpeningProof {
-    /// One step per level, from the page level up to the highest level in the combination.
-    pub steps: Vec<OpeningStep>,
-}
-
-/// The points of one pairing equation.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpeningStep {
-    /// One freshly blinded commitment per secret of the level: to a quotient for the page level,
-    /// and to a sub-unit for the other levels.
-    pub parts: Vec<CompressedPoint>,
-    /// Accounts for the blinders of both sides of the equation.
-    pub correction: CompressedPoint,
-}
-
-/// Returns the weights that bind the variables that `level` adds to the level below it.
-pub(crate) fn build_fold_weights(
-    geometry: Geometry,
-    level: Level,
-    point: &[Scalar],
-) -> Vec<Scalar> {
-    let end = geometry.row_bits(level) as usize;
-    build_eq_table(&point[end - usize::from(geometry.fanout_bits)..end])
-}
-
-/// The unblinded commitments and coefficients whose sums are the parts of one step.
+/// The commitments and coefficients whose sums are the parts of one step.
 struct PartSums {
     /// One list of points per part.
     points: Vec<Vec<G1Affine>>,
     coefficients: Vec<Scalar>,
+    /// The blinder that each part's sum already includes.
+    included_blinders: Vec<Scalar>,
 }
 
 impl ProverKey {
@@ -66,7 +41,7 @@ impl ProverKey {
             .map(|(_, hint)| hint.level())
             .max()
             .unwrap_or(Level::Page);
-        let levels = &crate::LEVELS[..=top_level as usize];
+        let levels = &LEVELS[..=top_level as usize];
         let quotients = compute_quotients(geometry, folded_page, point);
         let part_sums: Vec<_> = levels[1..]
             .iter()
@@ -95,8 +70,16 @@ impl ProverKey {
             msms.push(Msm::new(self.get_secret_bases(*level), &correction[..]));
         }
         let sums: Vec<G1Projective> = compute_msms(&msms);
+        let mut missing_blinders = part_blinders.clone();
+        let included_blinders = part_sums.iter().flat_map(|sums| &sums.included_blinders);
+        for (missing, included) in missing_blinders[quotients.len()..]
+            .iter_mut()
+            .zip(included_blinders)
+        {
+            *missing -= included;
+        }
         // The corrections come last and get no blinder.
-        let mut parts = self.blind_points(sums, &part_blinders);
+        let mut parts = self.blind_points(sums, &missing_blinders);
         let corrections = parts.split_off(part_blinders.len());
         let steps = level_blinders
             .iter()
@@ -146,6 +129,7 @@ fn collect_part_sums(
     let mut sums = PartSums {
         points: vec![Vec::new(); geometry.fanout()],
         coefficients: Vec::new(),
+        included_blinders: vec![Scalar::ZERO; geometry.fanout()],
     };
     for (coefficient, hint) in terms.iter().filter(|(_, hint)| hint.level() >= level) {
         let upper_variables =
@@ -153,6 +137,10 @@ fn collect_part_sums(
         let weights = build_eq_table(&point[upper_variables]);
         sums.coefficients
             .extend(weights.iter().map(|weight| weight * coefficient));
+        // Only blocks have blinded pages, so their weight is 1.
+        for (sum, blinder) in sums.included_blinders.iter_mut().zip(&*hint.page_blinders) {
+            *sum += blinder * coefficient;
+        }
         for (index, part) in hint.parts[level as usize - 1].iter().enumerate() {
             sums.points[index % geometry.fanout()].push(part.0);
         }
@@ -169,7 +157,7 @@ fn compute_corrections(
 ) -> Vec<Vec<Scalar>> {
     let mut corrections = vec![Vec::new(); level_blinders.len()];
     let mut folded_blinder = Scalar::ZERO;
-    for (level, part_blinders) in crate::LEVELS.into_iter().zip(level_blinders).rev() {
+    for (level, part_blinders) in LEVELS.into_iter().zip(level_blinders).rev() {
         let level_terms = terms.iter().filter(|(_, hint)| hint.level() == level);
         let mut blinder = folded_blinder
             + level_terms
@@ -178,8 +166,9 @@ fn compute_corrections(
         if level == Level::Page {
             blinder += compute_dot_product(part_blinders, &point[..part_blinders.len()]);
         } else {
+            let weights = build_fold_weights(geometry, level, point);
             folded_blinder =
-                compute_dot_product(part_blinders, &build_fold_weights(geometry, level, point));
+                compute_dot_product(part_blinders, &weights.expect("point is too short"));
         }
         let negated_blinders = part_blinders.iter().map(|blinder| -blinder);
         corrections[level as usize] = [blinder].into_iter().chain(negated_blinders).collect();

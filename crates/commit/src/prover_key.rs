@@ -17,17 +17,18 @@ use std::{
 
 use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use tallyhouse_curve::{
-    Bases, CombTable, CurveAffine, G1Affine, G1Projective, MappedFile, Msm, Scalars, WindowTable,
-    compute_msms, normalize_points, view_as_bytes, view_as_points,
+    Bases, CurveAffine, G1Affine, G1Projective, Msm, Scalars, compute_msms, normalize_points,
 };
 use tallyhouse_field::Scalar;
+use tallyhouse_opening::{HIDING_INDEX, LEVELS, count_secrets, get_secret_range};
 use tallyhouse_primitives::{Digest, Geometry, Level};
 
 use crate::{
-    Commitment, LEVELS, RowRun, VerifierKey,
-    reference_string::{
-        HIDING_INDEX, ReferenceString, Secrets, count_secrets, get_basis_range, get_secret_range,
-    },
+    Commitment, RowRun, VerifierKey,
+    mapped::{MappedFile, view_as_bytes, view_as_points},
+    msm::{CombTable, WindowTable},
+    random_prefixes::PrefixPool,
+    reference_string::{ReferenceString, Secrets, get_basis_range},
 };
 
 const FILE_HEADER: &[u8; 64] = b"tallyhouse prover key v1                                       \n";
@@ -73,6 +74,7 @@ impl KeyError {
 pub struct ProverKey {
     verifier_key: VerifierKey,
     file: Arc<MappedFile>,
+    pub(crate) prefix_pool: Arc<PrefixPool>,
 }
 
 impl ProverKey {
@@ -114,8 +116,15 @@ impl ProverKey {
         ])
         .map_err(KeyError::Allocation)?;
         Ok(Self {
-            verifier_key: VerifierKey::new(string, hash_file(&file)),
+            verifier_key: VerifierKey::new(
+                string.geometry,
+                hash_file(&file),
+                string.g1_secrets[HIDING_INDEX],
+                &string.bases,
+                &string.g2_secrets,
+            ),
             file: Arc::new(file),
+            prefix_pool: Arc::default(),
         })
     }
 
@@ -141,7 +150,7 @@ impl ProverKey {
                 actual: file.len(),
             });
         }
-        let (expected, actual) = (verifier_key.fields.prover_digest, hash_file(&file));
+        let (expected, actual) = (verifier_key.prover_digest(), hash_file(&file));
         if actual != expected {
             return Err(KeyError::WrongDigest {
                 path,
@@ -152,6 +161,7 @@ impl ProverKey {
         Ok(Self {
             verifier_key: verifier_key.clone(),
             file: Arc::new(file),
+            prefix_pool: Arc::default(),
         })
     }
 

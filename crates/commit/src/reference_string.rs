@@ -4,33 +4,17 @@ use std::ops::Range;
 
 use rand::CryptoRng;
 use rayon::prelude::*;
-use tallyhouse_curve::{
-    CombTable, G1Affine, G1Projective, G2Affine, G2Projective, Group, normalize_points,
-};
+use tallyhouse_curve::{G1Affine, G1Projective, G2Affine, G2Projective, Group, normalize_points};
 use tallyhouse_field::{Field, Scalar};
+use tallyhouse_opening::{LEVELS, count_secrets, get_secret_range};
 use tallyhouse_primitives::{Geometry, Level};
 use zeroize::Zeroizing;
 
-/// The index of the hiding secret `xi` in a list with one item per secret.
-pub(crate) const HIDING_INDEX: usize = 0;
-
-/// Returns the indexes of the secrets that `level` adds: `tau`, `alpha` or `beta`.
-pub(crate) fn get_secret_range(geometry: Geometry, level: Level) -> Range<usize> {
-    let tau_end = 1 + usize::from(geometry.page_bits);
-    match level {
-        Level::Page => 1..tau_end,
-        Level::Block => tau_end..tau_end + geometry.fanout(),
-        Level::Segment => tau_end + geometry.fanout()..tau_end + 2 * geometry.fanout(),
-    }
-}
-
-pub(crate) fn count_secrets(geometry: Geometry) -> usize {
-    get_secret_range(geometry, Level::Segment).end
-}
+use crate::msm::CombTable;
 
 /// Returns the indexes of the basis of `level` in the concatenation of the three bases.
 pub(crate) fn get_basis_range(geometry: Geometry, level: Level) -> Range<usize> {
-    let lower_levels = crate::LEVELS[..level as usize].iter();
+    let lower_levels = LEVELS[..level as usize].iter();
     let start = lower_levels
         .map(|lower| geometry.row_capacity(*lower))
         .sum();

@@ -3,13 +3,10 @@
 use rand::CryptoRng;
 use tallyhouse_curve::{CompressedPoint, G1Projective, Group, compute_msm, decompress_points};
 use tallyhouse_field::{Field, Scalar};
+use tallyhouse_opening::{HIDING_INDEX, LEVELS, find_top_level, list_step_sums};
 use tallyhouse_primitives::Geometry;
 
-use crate::{
-    LEVELS, OpeningProof, OpeningStep, OpeningTerm, ProverKey,
-    batch::{find_top_level, list_step_sums},
-    reference_string::{HIDING_INDEX, Secrets},
-};
+use crate::{OpeningProof, OpeningStep, OpeningTerm, ProverKey, reference_string::Secrets};
 
 /// The secrets of a reference string. They open any commitment to any value.
 pub struct Trapdoor {
@@ -55,7 +52,8 @@ impl Trapdoor {
                 correction: CompressedPoint::IDENTITY,
             });
         }
-        let sums = list_step_sums(self.key.verifier_key(), terms, point, value, &steps);
+        let sums = list_step_sums(self.key.verifier_key(), terms, point, value, &steps)
+            .expect("point is too short");
         let hiding_inverse = self.secrets.values[HIDING_INDEX]
             .invert()
             .expect("xi is not zero");

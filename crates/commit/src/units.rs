@@ -9,11 +9,12 @@ use std::{
 
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-use tallyhouse_curve::{G1Affine, G1Projective, Group, compute_joint_msms, normalize_points};
+use tallyhouse_curve::{G1Affine, G1Projective, Group, decompress_points, normalize_points};
 use tallyhouse_field::{Scalar, ScalarExt};
+use tallyhouse_opening::LEVELS;
 use tallyhouse_primitives::{IntSlice, Level, codec};
 
-use crate::{Commitment, ProverKey, Scalars};
+use crate::{Commitment, ProverKey, Scalars, msm::compute_joint_msms};
 
 /// Bounds the memory of one joint MSM. More runs than this would save almost nothing.
 const MAX_JOINT_RUNS: usize = 64;
@@ -41,6 +42,8 @@ pub struct UnitHint {
     blinder: Scalar,
     /// The unit's pages and blocks, for the levels below `level`.
     pub(crate) parts: [Arc<[UnblindedCommitment]>; 2],
+    /// The blinder that each page in `parts` includes. Empty if they include none.
+    pub(crate) page_blinders: Arc<[Scalar]>,
 }
 
 impl UnitHint {
@@ -50,6 +53,7 @@ impl UnitHint {
             level: Level::Page,
             blinder,
             parts: Default::default(),
+            page_blinders: Arc::default(),
         }
     }
 
@@ -57,9 +61,21 @@ impl UnitHint {
     pub fn for_block(blinder: Scalar, pages: impl Into<Arc<[UnblindedCommitment]>>) -> Self {
         Self {
             level: Level::Block,
-            blinder,
             parts: [pages.into(), Arc::default()],
+            ..Self::for_page(blinder)
         }
+    }
+
+    /// As [`Self::for_block`], given the hiding commitment and the blinder of each page. An opening
+    /// cancels those blinders in the field, which costs far less than unblinding each point. Returns
+    /// `None` if a commitment is not a point of the curve.
+    pub fn for_blinded_pages(blinder: Scalar, pages: &[(Commitment, Scalar)]) -> Option<Self> {
+        let (encodings, page_blinders): (Vec<_>, Vec<_>) = pages.iter().copied().unzip();
+        let points = decompress_points(&encodings).ok()?.into_iter();
+        Some(Self {
+            page_blinders: page_blinders.into(),
+            ..Self::for_block(blinder, Vec::from_iter(points.map(UnblindedCommitment)))
+        })
     }
 
     /// Returns the hint of a segment, given its `fanout` block-level and `fanout^2` page-level
@@ -71,8 +87,8 @@ impl UnitHint {
     ) -> Self {
         Self {
             level: Level::Segment,
-            blinder,
             parts: [pages.into(), blocks.into()],
+            ..Self::for_page(blinder)
         }
     }
 
@@ -169,7 +185,7 @@ impl ProverKey {
             level,
             ..UnitHint::for_page(*blinder)
         }));
-        for part_level in crate::LEVELS.into_iter().filter(|other| *other < level) {
+        for part_level in LEVELS.into_iter().filter(|other| *other < level) {
             let capacity = self.geometry().row_capacity(part_level);
             let starts = (0..self.geometry().row_capacity(level)).step_by(capacity);
             let parts = (vectors.iter())

@@ -6,8 +6,10 @@ use blstrs::{G1Affine, G1Projective};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-/// About 3 ms of work, so that a small answer never starts the thread pool.
+/// About 3 ms of work.
 const POINTS_PER_TASK: usize = 1024;
+/// A batch of small answers never starts the thread pool.
+const MAX_SEQUENTIAL_POINTS: usize = 4 * POINTS_PER_TASK;
 
 /// A G1 point in the standard compressed encoding, held undecoded and possibly invalid.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,7 +44,7 @@ impl CompressedPoint {
 pub fn decompress_points(points: &[CompressedPoint]) -> Result<Vec<G1Affine>, InvalidPoint> {
     // Clients call this, and a forked one has the global pool without its threads.
     static POOL_PROCESS_ID: LazyLock<u32> = LazyLock::new(process::id);
-    if points.len() > POINTS_PER_TASK && *POOL_PROCESS_ID == process::id() {
+    if points.len() > MAX_SEQUENTIAL_POINTS && *POOL_PROCESS_ID == process::id() {
         let chunks = points.par_chunks(POINTS_PER_TASK).map(decompress_points);
         return Ok(chunks.collect::<Result<Vec<_>, _>>()?.concat());
     }

@@ -2,13 +2,21 @@
 //!
 //! Nothing here runs in constant time.
 
-#![allow(unsafe_code, reason = "calls into blst, SIMD and memory mapping")]
+// No panics: `clippy.toml` lists the functions and macros that can panic.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::disallowed_macros,
+        clippy::disallowed_methods,
+        clippy::indexing_slicing,
+        clippy::string_slice
+    )
+)]
+#![allow(unsafe_code, reason = "calls into blst, and SIMD")]
 
-mod comb;
 mod compressed;
 #[cfg(target_arch = "x86_64")]
-mod ifma;
-mod mapped;
+pub mod ifma;
 mod msm;
 mod pairing;
 mod point_cache;
@@ -17,11 +25,9 @@ mod points;
 mod tests;
 
 pub use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
-pub use comb::CombTable;
 pub use compressed::{CompressedPoint, InvalidPoint, decompress_points};
 pub use group::{Curve, CurveAffine, Group};
-pub use mapped::{MappedFile, view_as_bytes, view_as_points};
-pub use msm::{Bases, Msm, Scalars, WindowTable, compute_joint_msms, compute_msm, compute_msms};
+pub use msm::{Bases, Msm, Scalars, TABLE_WINDOW_BITS, compute_msm, compute_msms, portable};
 pub use pairing::{PreparedPairings, is_pairing_product_one};
 pub use point_cache::PointCache;
 pub use points::{clear_cofactors, normalize_points};

@@ -1,28 +1,29 @@
 //! Recently decompressed points. A square root takes about 50 times as long as a look-up.
 
-use std::{
-    collections::HashMap,
-    sync::{Mutex, MutexGuard, PoisonError},
-};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use blstrs::G1Affine;
 
 use crate::{CompressedPoint, InvalidPoint, decompress_points};
 
-/// Fills a hash table of 4.8 MB.
-const GENERATION_CAPACITY: usize = 28_672;
-/// A larger list would evict the points that recur.
-const MAX_CACHED_LIST_LENGTH: usize = GENERATION_CAPACITY / 4;
+/// The slots take 4.7 MB.
+const SLOT_COUNT: usize = 1 << 15;
+/// More points of one list would evict those that recur. Its last ones belong to the newest rows.
+const MAX_INSERTED_POINTS: usize = SLOT_COUNT / 8;
 
-/// The newer generation comes first.
-type Generations = [HashMap<CompressedPoint, G1Affine>; 2];
-
+/// A direct-mapped cache. The coordinates of commitments are uniform, and a collision only evicts.
 #[derive(Default)]
-pub struct PointCache(Mutex<Generations>);
+pub struct PointCache(Mutex<Vec<(CompressedPoint, G1Affine)>>);
+
+fn get_slot_index(&CompressedPoint([.., high, low]): &CompressedPoint) -> usize {
+    usize::from(u16::from_be_bytes([high, low])) % SLOT_COUNT
+}
 
 impl PointCache {
-    fn lock_generations(&self) -> MutexGuard<'_, Generations> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock_slots(&self) -> MutexGuard<'_, Vec<(CompressedPoint, G1Affine)>> {
+        let mut slots = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        slots.resize(SLOT_COUNT, (CompressedPoint::IDENTITY, G1Affine::default()));
+        slots
     }
 
     /// Returns the same as [`decompress_points`].
@@ -30,32 +31,31 @@ impl PointCache {
         &self,
         encodings: &[CompressedPoint],
     ) -> Result<Vec<G1Affine>, InvalidPoint> {
-        if encodings.len() > MAX_CACHED_LIST_LENGTH {
-            return decompress_points(encodings);
-        }
-        let (mut points, mut missing_indexes) =
-            (vec![G1Affine::default(); encodings.len()], Vec::new());
-        let generations = self.lock_generations();
-        for (index, encoding) in encodings.iter().enumerate() {
-            match generations.iter().find_map(|table| table.get(encoding)) {
-                Some(point) => points[index] = *point,
-                None => missing_indexes.push(index),
+        let mut points = vec![G1Affine::default(); encodings.len()];
+        let (mut missing, mut outputs, slots) = (Vec::new(), Vec::new(), self.lock_slots());
+        for (encoding, output) in encodings.iter().zip(&mut points) {
+            match slots.get(get_slot_index(encoding)) {
+                Some((cached, point)) if cached == encoding => *output = *point,
+                _ => {
+                    missing.push(*encoding);
+                    outputs.push(output);
+                }
             }
         }
-        drop(generations);
-        let missing = Vec::from_iter(missing_indexes.iter().map(|index| encodings[*index]));
-        for (index, point) in missing_indexes
+        drop(slots);
+        let decompressed = decompress_points(&missing)?;
+        (outputs.into_iter().zip(&decompressed)).for_each(|(output, point)| *output = *point);
+        let mut slots = self.lock_slots();
+        for entry in missing
             .into_iter()
-            .zip(decompress_points(&missing)?)
+            .zip(decompressed)
+            .rev()
+            .take(MAX_INSERTED_POINTS)
         {
-            points[index] = point;
+            if let Some(slot) = slots.get_mut(get_slot_index(&entry.0)) {
+                *slot = entry;
+            }
         }
-        let [newer, older] = &mut *self.lock_generations();
-        if newer.len() + encodings.len() > GENERATION_CAPACITY {
-            std::mem::swap(newer, older);
-            newer.clear();
-        }
-        newer.extend(encodings.iter().zip(&points));
         Ok(points)
     }
 }

@@ -1,11 +1,22 @@
 //! Scalar and packed arithmetic in the BLS12-381 scalar field.
 
+// No panics: `clippy.toml` lists the functions and macros that can panic.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::disallowed_macros,
+        clippy::disallowed_methods,
+        clippy::indexing_slicing,
+        clippy::string_slice
+    )
+)]
+
 mod challenge;
 mod multilinear;
 pub mod packed;
-pub mod pool;
 mod prefetch;
 mod scalar;
+mod vectors;
 
 pub use blstrs::Scalar;
 pub use challenge::Challenge;
@@ -14,3 +25,4 @@ pub use multilinear::{build_eq_table, compute_dot_product, evaluate_eq, evaluate
 pub use packed::Backend;
 pub use prefetch::prefetch;
 pub use scalar::{ScalarExt, invert_batch};
+pub use vectors::{evaluate_integers, scale_integers, scale_values};

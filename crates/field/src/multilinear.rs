@@ -10,16 +10,62 @@ const MIN_PACKED_LENGTH: usize = 32;
 
 /// Returns `eq(point, index)` for every index below `2^point.len()`.
 pub fn build_eq_table(point: &[Scalar]) -> Vec<Scalar> {
-    let mut table = Vec::with_capacity(1 << point.len());
-    table.push(Scalar::ONE);
+    if 1 << point.len() >= MIN_PACKED_LENGTH {
+        return Backend::default().run(EqTable(point));
+    }
+    let mut table = vec![Scalar::ONE];
     for coordinate in point {
-        for index in 0..table.len() {
-            let high = table[index] * coordinate;
-            table[index] -= high;
-            table.push(high);
-        }
+        let highs = Vec::from_iter(table.iter().map(|weight| weight * coordinate));
+        table
+            .iter_mut()
+            .zip(&highs)
+            .for_each(|(low, high)| *low -= high);
+        table.extend(highs);
     }
     table
+}
+
+/// Returns [`build_eq_table`] times `factor`. Lanes past its end are zero.
+pub(crate) fn build_packed_eq_table<P: Packed>(point: &[Scalar], factor: Scalar) -> Vec<P> {
+    let (lane_point, upper_point) =
+        (point.split_at_checked(LANE_COUNT.ilog2() as usize)).unwrap_or((point, &[]));
+    let lanes = pad_lanes(
+        build_eq_table(lane_point)
+            .iter()
+            .map(|weight| weight * factor),
+    );
+    let mut table = vec![P::from_scalars(&lanes); 1 << upper_point.len()];
+    for (bit, coordinate) in upper_point.iter().enumerate() {
+        let coordinate = P::broadcast(*coordinate);
+        let (lows, highs) = table.split_at_mut_checked(1 << bit).unwrap_or_default();
+        P::vectorize(
+            #[inline(always)]
+            || {
+                for (low, high) in lows.iter_mut().zip(highs) {
+                    *high = low.mul(&coordinate);
+                    *low = low.sub(high);
+                }
+            },
+        );
+    }
+    table
+}
+
+/// Returns the first eight `values`, extended with zeros.
+#[inline(always)]
+pub(crate) fn pad_lanes<T: Default>(mut values: impl Iterator<Item = T>) -> [T; LANE_COUNT] {
+    std::array::from_fn(|_| values.next().unwrap_or_default())
+}
+
+struct EqTable<'a>(&'a [Scalar]);
+
+impl Kernel for EqTable<'_> {
+    type Output = Vec<Scalar>;
+
+    fn run<P: Packed>(self) -> Vec<Scalar> {
+        let table = build_packed_eq_table::<P>(self.0, Scalar::ONE);
+        Vec::from_iter(table.iter().map(P::to_scalars)).into_flattened()
+    }
 }
 
 /// Returns `eq(left, right)`. The shorter point is extended with zeros.
@@ -39,13 +85,9 @@ pub fn evaluate_eq(left: &[Scalar], right: &[Scalar]) -> Scalar {
 pub fn evaluate_multilinear(values: &[Scalar], point: &[Scalar]) -> Scalar {
     let mut values = values.to_vec();
     for coordinate in point {
-        let length = values.len().div_ceil(2);
-        values.resize(2 * length, Scalar::ZERO);
-        for index in 0..length {
-            let low = values[2 * index];
-            values[index] = low + (values[2 * index + 1] - low) * coordinate;
-        }
-        values.truncate(length);
+        values.resize(values.len().next_multiple_of(2), Scalar::ZERO);
+        let pairs = values.as_chunks().0.iter();
+        values = Vec::from_iter(pairs.map(|[low, high]| low + (high - low) * coordinate));
     }
     values.first().copied().unwrap_or(Scalar::ZERO)
 }
@@ -56,7 +98,7 @@ pub fn compute_dot_product(left: &[Scalar], right: &[Scalar]) -> Scalar {
     if length < MIN_PACKED_LENGTH {
         return left.iter().zip(right).map(|(x, y)| x * y).sum();
     }
-    let [left, right] = [left, right].map(|values| values[..length].as_chunks());
+    let [left, right] = [left, right].map(|x| x.get(..length).unwrap_or(x).as_chunks());
     Backend::default().run(DotProduct([left.0, right.0])) + compute_dot_product(left.1, right.1)
 }
 

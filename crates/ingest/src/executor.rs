@@ -3,16 +3,24 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
-use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tallyhouse_ledger::LaneId;
 use tokio::sync::oneshot;
 
 /// Enough that completing a block in each streaming lane does not delay the checks of batches.
 const MIN_STREAM_THREADS: usize = 4;
+/// A streaming lane's job of fewer values runs on one thread. Idle Rayon threads yield their core in
+/// a loop, so on a busy machine every parallel step would wait for other threads' time slices.
+const MIN_PARALLEL_VALUES: usize = 1 << 20;
+
+type Job = Box<dyn FnOnce() + Send>;
 
 pub(crate) enum Executor {
-    /// Streaming lanes have their own pool, because jobs on the global pool wait behind proofs.
-    Threads { stream_pool: ThreadPool },
+    /// Streaming lanes have their own threads, because jobs on the global pool wait behind proofs.
+    Threads {
+        stream_pool: ThreadPool,
+        serial_jobs: crossbeam_channel::Sender<Job>,
+    },
     /// Runs all work on the calling thread, with seeded randomness.
     #[cfg(feature = "testing")]
     Inline(Box<InlineExecutor>),
@@ -40,12 +48,26 @@ impl InlineExecutor {
 }
 
 impl Executor {
-    pub fn start_threads() -> Result<Self, ThreadPoolBuildError> {
+    pub fn start_threads() -> anyhow::Result<Self> {
         let stream_pool = ThreadPoolBuilder::new()
             .num_threads(rayon::current_num_threads().max(MIN_STREAM_THREADS))
             .thread_name(|index| format!("ingest-{index}"))
             .build()?;
-        Ok(Self::Threads { stream_pool })
+        let (serial_jobs, receiver) = crossbeam_channel::unbounded::<Job>();
+        for jobs in std::iter::repeat_n(receiver, stream_pool.current_num_threads()) {
+            let run_jobs = move || {
+                let pool = ThreadPoolBuilder::new().num_threads(1).use_current_thread();
+                let _pool = pool.build().expect("a new thread is in no pool");
+                jobs.iter().for_each(|job| job());
+            };
+            std::thread::Builder::new()
+                .name("ingest".into())
+                .spawn(run_jobs)?;
+        }
+        Ok(Self::Threads {
+            stream_pool,
+            serial_jobs,
+        })
     }
 
     /// Returns fresh entropy from the operating system, which a restored disk cannot repeat.
@@ -57,21 +79,26 @@ impl Executor {
         }
     }
 
-    /// Runs CPU-bound `work` for `lane` off the async threads.
+    /// Runs CPU-bound `work` on `value_count` values of `lane` off the async threads.
     pub async fn run_compute<T: Send + 'static>(
         &self,
         lane: LaneId,
+        value_count: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match self {
-            Self::Threads { stream_pool } => {
+            Self::Threads {
+                stream_pool,
+                serial_jobs,
+            } => {
                 let (sender, receiver) = oneshot::channel();
                 let job = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
                 match lane {
                     LaneId::Bulk(_) => rayon::spawn_fifo(job),
-                    _ => stream_pool.spawn_fifo(job),
+                    _ if value_count >= MIN_PARALLEL_VALUES => stream_pool.spawn_fifo(job),
+                    _ => _ = serial_jobs.send(Box::new(job)),
                 }
-                let outcome = receiver.await.expect("Rayon runs every spawned job");
+                let outcome = receiver.await.expect("the threads run every job");
                 outcome.unwrap_or_else(|panic| resume_unwind(panic))
             }
             #[cfg(feature = "testing")]

@@ -129,12 +129,14 @@ impl Node {
         let mut receiver = self.context.chain.subscribe();
         let mut previous_ms = receiver.borrow_and_update().header().timestamp_ms;
         while receiver.changed().await.is_ok() {
-            let timestamp_ms = receiver.borrow_and_update().header().timestamp_ms;
+            let block = receiver.borrow_and_update().clone();
+            let timestamp_ms = block.header().timestamp_ms;
             let step_ms = timestamp_ms
                 .saturating_sub(previous_ms)
                 .min(MAX_PROGRESS_STEP_MS);
             self.progress_ms.fetch_add(step_ms, Ordering::Relaxed);
             previous_ms = timestamp_ms;
+            (self.repair.pacer).record_block(&block, self.get_progress_ms());
             self.block_arrival.notify_waiters();
             for lane in self.lanes.lock().values() {
                 lane.change.notify_waiters();

@@ -5,6 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Geometry, Identity, Level};
 
+use crate::GenerationId;
+
 /// Assigned in order of creation and never reused, so a re-created name has a new id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u64);
@@ -29,6 +31,8 @@ pub enum LaneId {
     Late,
     /// For bulk loads. The index is below `Parameters::bulk_lane_count`.
     Bulk(u16),
+    /// Names the shards of a generation in queries. No record or stored unit has it.
+    Generation(GenerationId),
 }
 
 /// A full or open segment: the unit of storage and repair.
@@ -121,6 +125,7 @@ impl fmt::Display for LaneId {
             Self::Stream(index) => write!(formatter, "stream-{index}"),
             Self::Late => formatter.write_str("late"),
             Self::Bulk(index) => write!(formatter, "bulk-{index}"),
+            Self::Generation(id) => id.fmt(formatter),
         }
     }
 }

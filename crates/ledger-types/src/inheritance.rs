@@ -6,10 +6,10 @@
 
 use tallyhouse_primitives::Digest;
 
-use crate::{CompressedPoint, ViewAttestation, ViewId};
+use crate::{CompressedPoint, ViewAttestation, ViewId, state::manifest::VIEW_COLUMN_COUNT};
 
 /// The limit on a table's default indexes, which do not count towards `max_views_per_table`.
-pub const MAX_DEFAULT_INDEXES: usize = 16;
+pub const MAX_DEFAULT_INDEXES: usize = 24;
 
 impl ViewId {
     /// The views that an owner creates have smaller ids.
@@ -17,6 +17,13 @@ impl ViewId {
     const INHERITED_BIT: u32 = 1 << 31;
     /// Names the hash chain in a chunk's segment. The state does not keep it.
     pub const BLOCK_CHAIN: Self = Self(u32::MAX);
+
+    /// Returns the first of the consecutive ids of `count` default indexes. They share their columns of
+    /// the manifest with the fewest declared views.
+    pub fn get_first_default(count: usize) -> Self {
+        let offset = count.next_multiple_of(VIEW_COLUMN_COUNT) - count;
+        Self(Self::FIRST_DEFAULT.0 + offset as u32)
+    }
 
     pub fn is_default_index(self) -> bool {
         self >= Self::FIRST_DEFAULT

@@ -3,17 +3,19 @@
 //! A client checks a [`CertifiedHeader`], and then runs [`StateReader`] methods on a [`StateProof`]
 //! with [`StateProof::verify`]. All of that runs on untrusted input and must not panic.
 
+// No panics: `clippy.toml` lists the functions and macros that can panic.
 #![cfg_attr(
     not(test),
     deny(
+        clippy::disallowed_macros,
+        clippy::disallowed_methods,
         clippy::indexing_slicing,
-        clippy::unwrap_used,
-        clippy::expect_used,
-        clippy::panic
+        clippy::string_slice
     )
 )]
 
 mod chain;
+mod generations;
 mod genesis;
 mod ids;
 mod inheritance;
@@ -24,6 +26,7 @@ mod rejection;
 mod state;
 
 pub use chain::*;
+pub use generations::*;
 pub use genesis::*;
 pub use ids::*;
 pub use inheritance::*;

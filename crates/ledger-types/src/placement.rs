@@ -3,6 +3,8 @@
 //! Nodes are arranged in one cyclic sequence that visits the clusters round-robin. A replica set is
 //! a window of `2f + 2` consecutive nodes, of which the first `f + 2` normally hold the rows.
 //! Consecutive runs start `f + 2` nodes apart, so their holders tile the network exactly.
+//! In a large network the sequence of the runs takes the clusters in another order than that of the
+//! stream lanes, so that few holders of any run are busy with ingest.
 
 use tallyhouse_primitives::{ClusterId, Digest, Level, NodeId};
 
@@ -22,7 +24,7 @@ impl LaneId {
         match self {
             Self::Stream(index) => Some(index / Self::STREAM_SET_SIZE),
             Self::Late => Some(0),
-            Self::Bulk(_) => None,
+            Self::Bulk(_) | Self::Generation(_) => None,
         }
     }
 }
@@ -33,6 +35,7 @@ impl Genesis {
             LaneId::Stream(index) => index < self.parameters().stream_lane_count,
             LaneId::Late => true,
             LaneId::Bulk(index) => index < self.parameters().bulk_lane_count,
+            LaneId::Generation(_) => false,
         }
     }
 
@@ -80,24 +83,41 @@ impl Genesis {
 
     /// As [`Self::list_repair_order`], for a numbered segment.
     pub fn list_run_order(&self, table: TableId, segment_number: u64) -> Vec<NodeId> {
-        self.list_nodes_from(self.locate_run(table, segment_number))
+        self.list_nodes_from(
+            self.locate_run(table, segment_number),
+            self.compute_run_stride(),
+        )
     }
 
-    /// Returns one node of every cluster, from `first_position` of the node sequence.
-    fn list_nodes_from(&self, first_position: u64) -> Vec<NodeId> {
-        let clusters = &self.config().clusters;
-        let cluster_count = clusters.len() as u64;
-        let cycle = (0..).zip(clusters).cycle();
-        (first_position..first_position + cluster_count)
-            .zip(cycle.skip((first_position % cluster_count) as usize))
-            .map(|(position, (cluster, config))| {
-                let node_count = config.nodes.len() as u64;
-                NodeId {
-                    cluster: ClusterId(cluster),
-                    index: (position / cluster_count % node_count) as u16,
-                }
-            })
-            .collect()
+    /// Returns the distance between the clusters of a run's consecutive holders. Near the golden
+    /// section of the cycle, it spreads any number of them evenly. With `f` = 1 the holders stay
+    /// consecutive, which keeps the first runs of a table entirely off its stream candidates.
+    fn compute_run_stride(&self) -> u64 {
+        if self.config().version == 1
+            || self.max_faulty_clusters() < 2
+            || !self.has_spare_clusters()
+        {
+            return 1;
+        }
+        let cluster_count = self.cluster_count() as u64;
+        let is_coprime = |stride: &u64| {
+            (2..=*stride).all(|x| !(stride.is_multiple_of(x) && cluster_count.is_multiple_of(x)))
+        };
+        let mut strides = (cluster_count * 382).div_ceil(1_000)..cluster_count;
+        strides.find(is_coprime).unwrap_or(1)
+    }
+
+    /// Returns one node of every cluster, from `first_position` of the node sequence that advances
+    /// by `stride` clusters.
+    fn list_nodes_from(&self, first_position: u64, stride: u64) -> Vec<NodeId> {
+        let cluster_count = self.cluster_count() as u64;
+        let get_node = |position: u64| {
+            let cluster = ClusterId((position % cluster_count * stride % cluster_count) as u16);
+            let node_count = self.get_cluster(cluster)?.nodes.len() as u64;
+            let index = (position / cluster_count % node_count) as u16;
+            Some(NodeId { cluster, index })
+        };
+        Vec::from_iter((first_position..first_position + cluster_count).filter_map(get_node))
     }
 
     /// Returns one node of every cluster, in the order in which they become holders of `segment`
@@ -116,13 +136,16 @@ impl Genesis {
             _ => run + hash_to_integer(&self.get_lane_group(lane)) as u64,
         };
         let offset = self.candidate_count() as u64 + window_index * self.append_quorum() as u64;
-        self.list_nodes_from(self.locate_candidates(table, lane) + offset)
+        self.list_nodes_from(self.locate_candidates(table, lane) + offset, 1)
     }
 
     /// Returns the order in which nodes become candidates of a lane. It is the same for the lanes of
     /// one stream set, and for those of one bulk group.
     pub fn list_lane_order(&self, table: TableId, lane: LaneId) -> Vec<NodeId> {
-        self.list_nodes_from(self.locate_candidates(table, lane))
+        match lane {
+            LaneId::Bulk(index) => self.list_run_order(table, index.into()),
+            _ => self.list_nodes_from(self.locate_candidates(table, lane), 1),
+        }
     }
 
     /// Returns `order`, which has one node of every cluster, followed by all other nodes. They

@@ -103,6 +103,7 @@ fn main() {
                 table: TableId(0),
                 days,
                 column_days: Default::default(),
+                merged_segments: Default::default(),
                 vectors: (0..6).collect(),
                 includes_views: false,
             };

@@ -4,9 +4,12 @@
 //! table has *read replicas*. Both kinds are *coordinators*: they keep a copy of the newest segments,
 //! for which they sign nothing, see partial results before suppression, and bill buyers.
 
-use tallyhouse_primitives::NodeId;
+use std::sync::Arc;
 
-use crate::{LaneId, Rejection, SegmentId, State, StateReader, TableId};
+use tallyhouse_primitives::NodeId;
+use tallyhouse_schema::{ColumnDays, DayRange};
+
+use crate::{LaneId, Rejection, SegmentId, SegmentInterval, State, StateReader, TableId, Unit};
 
 impl State {
     pub fn list_read_replicas(&self, table: TableId) -> Result<Vec<NodeId>, Rejection> {
@@ -53,9 +56,42 @@ impl State {
         Ok(segments)
     }
 
+<<<<<<< HEAD
     /// Returns whether `node` may fetch the rows and views of `segment`.
     pub fn can_fetch_segment(&self, segment: SegmentId, node: NodeId) -> bool {
         self.list_assigned_nodes(segment).contains(&node) || self.is_read_replica(segment, node)
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    /// Returns the nodes that derive and hold the generations of `table`.
+    pub fn list_merge_nodes(&self, table: TableId) -> Vec<NodeId> {
+        (self.genesis()).list_merge_nodes(table, self.get_replication(table))
+    }
+
+    pub fn count_numbered_segments(&self, table: TableId) -> u32 {
+        (self.tables.get(&table)).map_or(0, |content| content.numbered_segments.len() as u32)
+    }
+
+    pub fn get_numbered_segment(&self, table: TableId, number: u32) -> Option<&Arc<Unit>> {
+        self.get_unit(
+            table,
+            *self.tables.get(&table)?.numbered_segments.get(&number)?,
+        )
+    }
+
+    /// Returns the union of the bounds of `segments`, if they all exist.
+    pub fn bound_segments(
+        &self,
+        table: TableId,
+        segments: SegmentInterval,
+    ) -> Option<(DayRange, ColumnDays)> {
+        let first = self.get_numbered_segment(table, segments.start)?;
+        let mut bounds = (first.days, first.column_days.clone());
+        for number in segments.start..segments.end {
+            let unit = self.get_numbered_segment(table, number)?;
+            bounds = (bounds.0.union(unit.days), bounds.1.union(&unit.column_days));
+        }
+        Some(bounds)
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Returns whether `node` may copy `segment` because it coordinates the table's queries.

@@ -198,6 +198,7 @@ impl TestChain {
             };
             Unit {
                 id,
+                number: None,
                 row_count: row_count as u32,
                 column_days: Default::default(),
                 days: get_days(id.first_row..id.first_row + row_count),

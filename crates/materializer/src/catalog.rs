@@ -8,7 +8,9 @@ use tallyhouse_circuit::Rollup;
 use tallyhouse_ledger::{State, StateReader, Table, TableId, Unit, ViewAttestation, ViewId};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{Layout, TableSchema, VectorIndex};
-use tallyhouse_views::{PartTree, ViewLayout};
+use tallyhouse_views::{ViewLayout, is_comparable_number};
+
+use crate::PartTree;
 
 const MAX_CACHED_VIEWS: u64 = 16_384;
 
@@ -32,8 +34,8 @@ pub struct PreparedView {
     pub(crate) table_layout: Arc<Layout>,
     /// The vectors of each part, in the order of its commitments.
     pub(crate) vectors: Vec<VectorIndex>,
-    /// Whether the first key is a date or timestamp, of which queries select long ranges.
-    pub(crate) is_sorted_by_time: bool,
+    /// Whether the first key is a number, date or timestamp, of which queries select long ranges.
+    pub(crate) has_range_key: bool,
     demand: Mutex<Demand>,
     sample: Mutex<Option<Arc<Unit>>>,
 }
@@ -54,7 +56,8 @@ impl PreparedView {
             id,
             layout_digest: layout.compute_digest(),
             vectors: layout.list_vectors(&table_layout),
-            is_sorted_by_time: first_column.is_some_and(|x| x.data_type.ticks_per_day().is_some()),
+            has_range_key: first_column
+                .is_some_and(|x| is_comparable_number(x) || x.data_type.ticks_per_day().is_some()),
             layout,
             table_layout,
             demand: Mutex::default(),
@@ -68,6 +71,15 @@ impl PreparedView {
             root: tree.compute_root(self.layout_digest),
             page_count: tree.count_pages() as u32,
         }
+    }
+
+    /// Returns the index of `vector` among the view's vectors.
+    ///
+    /// # Panics
+    ///
+    /// If the view lacks it.
+    pub(crate) fn find_position(&self, vector: VectorIndex) -> usize {
+        (self.vectors.iter().position(|other| *other == vector)).expect("the view has the vector")
     }
 
     /// Returns the rollup, if that of a segment follows from those of its blocks.

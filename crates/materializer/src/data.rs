@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tallyhouse_commit::{Commitment, ProverKey, UnitHint, derive_blinder};
+use tallyhouse_commit::{Commitment, UnitHint, derive_blinder};
 use tallyhouse_field::Scalar;
 use tallyhouse_primitives::{Geometry, IntVector, Level};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_storage::{PackedVector, StorageError, UnitReader, concatenate_vectors};
-use tallyhouse_views::{OpenedVectors, PartId, PartTree};
+use tallyhouse_views::{OpenedVectors, PartId};
 
-use crate::PreparedView;
+use crate::{PartTree, PreparedView};
 
 /// A view as it is derived. As secret as the unit's rows.
 #[derive(Default, Serialize, Deserialize)]
@@ -19,15 +20,15 @@ pub struct ViewData {
     pub(crate) parts: BTreeMap<PartId, StoredPart>,
 }
 
-/// A block has no rows of its own, and an index has no values of its own.
+/// A block has no rows of its own, and an index of a unit has no values of its own.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct StoredPart {
     /// One for each of the view's vectors.
     pub commitments: Vec<Commitment>,
     /// The rows of the unit in a page of an index.
     pub rows: RowList,
-    /// Each vector of a page of a materialized view.
-    pub groups: Vec<PackedVector>,
+    /// Each vector of a page of a materialized view or of a shard.
+    pub values: Vec<PackedVector>,
 }
 
 /// Increasing row indexes in the Elias-Fano encoding: at most 10 bits each for a page of a segment.
@@ -44,6 +45,9 @@ pub struct LoadedPart {
     block: Option<StoredPart>,
     pages: Vec<StoredPart>,
 }
+
+/// The unit of a view, which a shard lacks, and the seed of the view's blinders.
+pub(crate) type RowSource<'a> = (Option<UnitReader<'a>>, [u8; 32]);
 
 pub(crate) fn derive_part_blinder(seed: &[u8; 32], part: PartId, vector: VectorIndex) -> Scalar {
     derive_blinder(seed, &(part, vector))
@@ -84,20 +88,20 @@ impl ViewData {
     /// Returns every vector of a materialized view, or `None` if it has no parts.
     pub(crate) fn read_groups(&self, geometry: Geometry) -> Option<Vec<IntVector>> {
         let pages = self.parts.values().take(self.tree.count_pages());
-        let positions = 0..pages.clone().next()?.groups.len();
+        let positions = 0..pages.clone().next()?.values.len();
         Some(Vec::from_iter(positions.map(|position| {
-            unpack_groups(geometry, pages.clone(), position)
+            unpack_values(geometry, pages.clone(), position)
         })))
     }
 }
 
-fn unpack_groups<'a>(
+fn unpack_values<'a>(
     geometry: Geometry,
     pages: impl Iterator<Item = &'a StoredPart>,
     position: usize,
 ) -> IntVector {
     let pages = Vec::from_iter(pages.map(|page| {
-        (page.groups[position].unpack(geometry.row_capacity(Level::Page)))
+        (page.values[position].unpack(geometry.row_capacity(Level::Page)))
             .expect("a checksummed page has all its rows")
     }));
     concatenate_vectors(&Vec::from_iter(pages.iter().map(|page| page.as_slice())))
@@ -123,44 +127,105 @@ impl LoadedPart {
         view: &PreparedView,
         is_read: impl Fn(VectorIndex) -> bool,
     ) -> OpenedVectors {
-        let part = self.block.as_ref().unwrap_or(&self.pages[0]);
-        OpenedVectors::new(&view.vectors, &part.commitments, is_read)
+        OpenedVectors::new(&view.vectors, &self.get_stored_part().commitments, is_read)
     }
 
-    /// Returns the values and the hint of each of `vectors`.
-    ///
-    /// # Panics
-    ///
-    /// If the part was not derived from `unit` and `view`, or lacks one of `vectors`.
-    pub(crate) fn read_inputs(
-        &self,
-        key: &ProverKey,
-        unit: &UnitReader,
-        view: &PreparedView,
-        vectors: &[VectorIndex],
-    ) -> Result<Vec<(IntVector, UnitHint)>, StorageError> {
-        let (geometry, seed) = (key.geometry(), unit.derive_seed(view.layout_digest));
-        let mut rows = Vec::with_capacity(geometry.row_capacity(self.id.level));
-        (self.pages.iter()).for_each(|page| page.rows.append_to(&mut rows));
-        let read_input = |&vector: &VectorIndex| {
-            let position = (view.vectors.iter().position(|other| *other == vector))
-                .expect("the statement reads only vectors of the part");
-            let values = match view.layout.get_rollup() {
-                None => unit.gather_vector(vector, &rows)?,
-                Some(_) => unpack_groups(geometry, self.pages.iter(), position),
-            };
-            let blinder = derive_part_blinder(&seed, self.id, vector);
-            if self.block.is_none() {
-                return Ok((values, UnitHint::for_page(blinder)));
-            }
-            let ids = self.id.list_pages(geometry).map(PartId::from_page);
-            let pages = Vec::from_iter(ids.zip(&self.pages).map(|(id, page)| {
-                let blinder = derive_part_blinder(&seed, id, vector);
-                (page.commitments[position], blinder)
-            }));
-            let pages = (key.unblind_commitments(&pages)).ok_or(StorageError::WrongCommitments)?;
-            Ok((values, UnitHint::for_block(blinder, pages)))
-        };
-        vectors.iter().map(read_input).collect()
+    pub(crate) fn get_stored_part(&self) -> &StoredPart {
+        self.block.as_ref().unwrap_or(&self.pages[0])
     }
+
+    /// Returns the rows of the unit, if the part does not store their values.
+    pub(crate) fn list_rows(&self) -> Vec<u32> {
+        let mut rows = Vec::with_capacity(self.pages.len() * self.pages[0].rows.low_bytes.len());
+        (self.pages.iter()).for_each(|page| page.rows.append_to(&mut rows));
+        rows
+    }
+
+    fn build_hint(
+        &self,
+        geometry: Geometry,
+        seed: &[u8; 32],
+        (vector, position): (VectorIndex, usize),
+        values: &IntVector,
+    ) -> Result<UnitHint, StorageError> {
+        let blinder = derive_part_blinder(seed, self.id, vector);
+        if self.block.is_none() {
+            return Ok(UnitHint::for_page(blinder));
+        }
+        // The highest digits of a number, and the lowest of a time, are often zero on every row.
+        if matches!(values, IntVector::U8(bytes) if bytes.iter().fold(0, |x, y| x | y) == 0) {
+            return Ok(UnitHint::for_block(
+                blinder,
+                vec![Default::default(); self.pages.len()],
+            ));
+        }
+        let ids = self.id.list_pages(geometry).map(PartId::from_page);
+        let pages = Vec::from_iter(ids.zip(&self.pages).map(|(id, page)| {
+            (
+                page.commitments[position],
+                derive_part_blinder(seed, id, vector),
+            )
+        }));
+        UnitHint::for_blinded_pages(blinder, &pages).ok_or(StorageError::WrongCommitments)
+    }
+}
+
+/// Returns the values and the hint of each of `requests`, on the current Rayon pool.
+///
+/// # Panics
+///
+/// If a part was not derived from `unit` and `view`, or lacks its requested vector.
+pub(crate) fn read_part_inputs(
+    geometry: Geometry,
+    (unit, seed): &RowSource,
+    view: &PreparedView,
+    requests: &[(&LoadedPart, VectorIndex)],
+) -> Result<Vec<(IntVector, UnitHint)>, StorageError> {
+    let parts = BTreeMap::from_iter(requests.iter().map(|(part, _)| (part.id, *part)));
+    let has_values = parts.values().any(|part| !part.pages[0].values.is_empty());
+    let index_rows = unit.as_ref().filter(|_| !has_values).map(|unit| {
+        let select_rows =
+            |(id, part): (&PartId, &&LoadedPart)| (*id, unit.select_rows(part.list_rows()));
+        (
+            unit,
+            BTreeMap::from_par_iter(parts.par_iter().map(select_rows)),
+        )
+    });
+    let mut order = Vec::from_iter(0..requests.len());
+    order.sort_by_key(|index| requests[*index].1);
+    let read_vector = |indexes: &[usize]| {
+        let (vector, parts) = (
+            requests[indexes[0]].1,
+            indexes.iter().map(|x| requests[*x].0),
+        );
+        let position = view.find_position(vector);
+        let values = match &index_rows {
+            Some((unit, rows)) => {
+                unit.gather_vector(vector, &Vec::from_iter(parts.clone().map(|x| &rows[&x.id])))?
+            }
+            None => Vec::from_iter(
+                parts
+                    .clone()
+                    .map(|x| unpack_values(geometry, x.pages.iter(), position)),
+            ),
+        };
+        let add_hint = |(part, values): (&LoadedPart, IntVector)| {
+            let hint = part.build_hint(geometry, seed, (vector, position), &values)?;
+            Ok((values, hint))
+        };
+        parts
+            .zip(values)
+            .map(add_hint)
+            .collect::<Result<Vec<_>, StorageError>>()
+    };
+    let groups = order.par_chunk_by(|left, right| requests[*left].1 == requests[*right].1);
+    let inputs: Vec<_> = groups.map(read_vector).collect::<Result<_, _>>()?;
+    Ok(restore_order(order, inputs))
+}
+
+/// Concatenates `groups`, and moves each item to its entry of `indexes`, which is a permutation.
+pub(crate) fn restore_order<T>(indexes: Vec<usize>, groups: Vec<Vec<T>>) -> Vec<T> {
+    let mut items = Vec::from_iter(indexes.into_iter().zip(groups.into_iter().flatten()));
+    items.sort_by_key(|(index, _)| *index);
+    items.into_iter().map(|(_, item)| item).collect()
 }

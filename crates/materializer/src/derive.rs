@@ -1,22 +1,38 @@
 //! The derivation of a view from a unit. Every holder computes the same bytes.
 
+<<<<<<< HEAD
 use std::{collections::BTreeMap, io::ErrorKind};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use std::collections::BTreeMap;
+=======
+use std::sync::LazyLock;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use rayon::prelude::*;
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ledger::ViewAttestation;
-use tallyhouse_primitives::{Digest, IntVector, Level, codec};
+use tallyhouse_primitives::{IntVector, Level};
 use tallyhouse_schema::{Dictionaries, VectorIndex};
-use tallyhouse_storage::{PackedVector, StorageError, UnitReader};
-use tallyhouse_views::{OpenedVectors, PartId, PartTree, Separator, SortKey};
+use tallyhouse_storage::{PackedVector, StorageError, UnitReader, concatenate_vectors};
 
 use crate::{
     PreparedView, ViewCommitments, ViewData,
+<<<<<<< HEAD
     commitments::PartCommitter,
     data::{RowList, StoredPart},
     memory::MemoryLimit,
     rows::{group_rows, merge_groups, select_rows},
     sorting::{SortedRows, compute_key_values},
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    commitments::PartCommitter,
+    data::{RowList, StoredPart},
+    rows::{group_rows, merge_groups, select_rows},
+    sorting::{SortedRows, compute_key_values},
+=======
+    parts::PartBuilder,
+    rows::{compact_groups, group_rows, pad_groups},
+    sorting::SortedRows,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
 /// The groups of a block are held packed, unpacked and concatenated, and may all remain after a merge.
@@ -85,6 +101,7 @@ impl Derivation<'_> {
                 .map(|vector| memory.add_vector(vector, MERGE_COPY_COUNT))
                 .collect()
         };
+<<<<<<< HEAD
         match blocks
             .par_iter()
             .map(read_groups)
@@ -96,6 +113,21 @@ impl Derivation<'_> {
             }
             parts => self.commit_rows(Some(merge_groups(&parts?, rollup.key_vectors.len())), None),
         }
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let parts: Vec<_> = (blocks.par_iter().map(read_groups)).collect::<Result<_, _>>()?;
+        self.commit_rows(Some(merge_groups(&parts, rollup.key_vectors.len())), None)
+=======
+        let parts: Vec<_> = (blocks.par_iter().map(read_groups)).collect::<Result<_, _>>()?;
+        let join_vector = |index: usize| {
+            concatenate_vectors(&Vec::from_iter(parts.iter().map(|x| x[index].as_slice())))
+        };
+        let vectors = Vec::from_iter((0..self.view.vectors.len()).map(join_vector));
+        let max_count = self.key.geometry().row_capacity(Level::Segment);
+        self.commit_rows(
+            Some(compact_groups(&vectors, self.view, rollup, max_count)),
+            None,
+        )
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// `groups` has each vector of a materialized view. An index has the unit's rows instead.
@@ -110,33 +142,28 @@ impl Derivation<'_> {
         if row_count > self.count_max_rows() {
             return Ok(ViewData::default());
         }
-        let groups = groups.map(|x| BTreeMap::from_iter(view.vectors.iter().copied().zip(x)));
-        let compute_key = |key: &SortKey| {
-            compute_key_values(*key, &view.table_layout, self.dictionaries, |vector| {
-                let values = groups.as_ref().map(|groups| groups[&vector].clone());
-                values.map_or_else(|| unit.read_dense_vector(vector), Ok)
-            })
+        let read_source = |vector| match &groups {
+            Some(groups) => Ok(groups[view.find_position(vector)].clone()),
+            None => unit.read_dense_vector(vector),
         };
-        let keys = view.layout.get_keys();
-        let key_values = keys.par_iter().map(compute_key).collect::<Result<_, _>>()?;
-        let (separators, mut order) = {
-            let sorted = SortedRows::new(row_count, key_values);
-            (sorted.list_separators(geometry), sorted.order)
-        };
-        match groups {
-            // The last group is repeated with sums of 0, which hides the number of groups.
-            Some(_) => order.resize(row_count.next_multiple_of(page_rows), order[row_count - 1]),
+        let sorted = SortedRows::from_vectors(view, self.dictionaries, row_count, read_source)?;
+        let (separators, mut order) = (sorted.list_separators(geometry), sorted.into_order());
+        if groups.is_none() {
             // No query depends on the order within a page, and this one is the shortest to store.
-            None => (order.par_chunks_mut(page_rows)).for_each(<[u32]>::sort_unstable),
+            (order.par_chunks_mut(page_rows)).for_each(<[u32]>::sort_unstable);
         }
+        let selection = LazyLock::new(|| unit.select_rows(order.clone()));
         let read_vector = |vector: VectorIndex| match &groups {
-            Some(groups) => {
-                let is_sum = usize::from(vector) >= view.table_layout.vector_count();
-                let rows = if is_sum { &order[..row_count] } else { &order };
-                Ok(select_rows(groups[&vector].as_slice(), rows, order.len()))
-            }
-            None => unit.gather_vector(vector, &order),
+            Some(groups) => Ok(pad_groups(
+                geometry,
+                view,
+                vector,
+                groups[view.find_position(vector)].as_slice(),
+                &order,
+            )),
+            None => Ok(unit.gather_vector(vector, &[&selection])?.remove(0)),
         };
+<<<<<<< HEAD
 
         let ids = self.list_parts(&separators);
         let committer = PartCommitter {
@@ -173,6 +200,46 @@ impl Derivation<'_> {
         };
         let parts = BTreeMap::from_iter(ids.iter().enumerate().map(build_part));
         Ok(self.build_tree(separators, parts))
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+
+        let ids = self.list_parts(&separators);
+        let committer = PartCommitter {
+            key: self.key,
+            seed: unit.derive_seed(view.layout_digest),
+            parts: &ids,
+            vectors: &view.vectors,
+            read_vector: &read_vector,
+        };
+        let ViewCommitments(commitments) = match claims {
+            Some(claims) => committer.check_commitments(&claims).map(|()| claims)?,
+            None => committer.compute_commitments()?,
+        };
+        let group_vectors = view.vectors.iter().filter(|_| groups.is_some());
+        let sorted_groups: Vec<_> =
+            (group_vectors.map(|vector| read_vector(*vector))).collect::<Result<_, _>>()?;
+        let build_part = |(index, id): (usize, &PartId)| {
+            let mut part = StoredPart {
+                commitments: Vec::from_iter(
+                    commitments[index..].iter().step_by(ids.len()).copied(),
+                ),
+                ..StoredPart::default()
+            };
+            let rows = index * page_rows..(index + 1) * page_rows;
+            let pack =
+                |values: &IntVector| PackedVector::new(values.as_slice().slice(rows.clone()));
+            match (id.level, &groups) {
+                (Level::Page, Some(_)) => part.groups = sorted_groups.iter().map(pack).collect(),
+                (Level::Page, None) => part.rows = RowList::new(&order[rows]),
+                _ => {}
+            }
+            (*id, part)
+        };
+        let parts = BTreeMap::from_iter(ids.iter().enumerate().map(build_part));
+        Ok(self.build_tree(separators, parts))
+=======
+        let unit_rows = groups.is_none().then_some(&order[..]);
+        (self.create_builder()).build_view(separators, &read_vector, unit_rows, claims)
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Returns the same as [`Self::derive_view`] from another node's untrusted `copy`, at the cost of
@@ -182,59 +249,28 @@ impl Derivation<'_> {
         copy: ViewData,
         attested: ViewAttestation,
     ) -> Result<ViewData, StorageError> {
+<<<<<<< HEAD
         let data = match attested.page_count {
             0 => ViewData::default(),
             _ => self.build_tree(copy.tree.separators().to_vec(), copy.parts),
         };
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let data = self.build_tree(copy.tree.separators().to_vec(), copy.parts);
+=======
+        let data = (self.create_builder()).build_tree(copy.tree.separators().to_vec(), copy.parts);
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let is_attested = self.view.build_attestation(&data.tree) == attested;
         is_attested
             .then_some(data)
             .ok_or(StorageError::WrongCommitments)
     }
 
-    fn build_tree(
-        &self,
-        separators: Vec<Separator>,
-        parts: BTreeMap<PartId, StoredPart>,
-    ) -> ViewData {
-        let (view, seed) = (self.view, self.unit.derive_seed(self.view.layout_digest));
-        let content = Digest::hash_bytes(
-            "tallyhouse/view-parts/v2",
-            &codec::encode(&(&separators, &parts)),
-        );
-        let vector_trees = (parts.iter()).map(|(id, x)| {
-            (
-                *id,
-                OpenedVectors::new(&view.vectors, &x.commitments, |_| false),
-            )
-        });
-        let (geometry, key_count) = (self.key.geometry(), view.layout.get_keys().len());
-        let tree = PartTree::new(
-            geometry,
-            &seed,
-            content,
-            key_count,
-            separators,
-            vector_trees,
-        );
-        ViewData { tree, parts }
-    }
-
-    /// Returns every page, and then the blocks that a query is likely to read whole. A block adds
-    /// about 70% to the cost of its pages. The choice depends only on the first key's separators, so
-    /// it reveals nothing more.
-    fn list_parts(&self, separators: &[Separator]) -> Vec<PartId> {
-        let (fanout, page_count) = (self.key.geometry().fanout(), separators.len() + 1);
-        let is_read_whole = |first_page: &usize| {
-            let ranges = separators[*first_page..][..fanout - 1].iter();
-            let ranges = Vec::from_iter(ranges.map(Separator::to_range));
-            let has_frequent_value =
-                (ranges.windows(fanout / 2)).any(|run| run[0].low[0] == run[run.len() - 1].high[0]);
-            self.view.layout.get_rollup().is_some()
-                || page_count > fanout && (self.view.is_sorted_by_time || has_frequent_value)
-        };
-        let first_pages = (0..page_count / fanout).map(|block| block * fanout);
-        let blocks = first_pages.filter(is_read_whole).map(PartId::from_block);
-        Vec::from_iter((0..page_count).map(PartId::from_page).chain(blocks))
+    fn create_builder(&self) -> PartBuilder<'_> {
+        PartBuilder {
+            key: self.key,
+            view: self.view,
+            seed: self.unit.derive_seed(self.view.layout_digest),
+            pack_page: PackedVector::new,
+        }
     }
 }

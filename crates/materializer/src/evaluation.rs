@@ -81,3 +81,16 @@ pub(crate) fn evaluate_rows(
         Expr::Not(x) => combine(evaluate(&Expr::TRUE), evaluate(x), I256::wrapping_sub),
     }
 }
+
+/// Returns the step functions that are factors or conjuncts of `expression`.
+pub(crate) fn list_step_factors(expression: &Expr) -> Vec<&Expr> {
+    match expression {
+        Expr::Step(..) => vec![expression],
+        Expr::Multiply(..) | Expr::And(_) => (expression
+            .list_operands()
+            .into_iter()
+            .flat_map(list_step_factors))
+        .collect(),
+        _ => Vec::new(),
+    }
+}

@@ -33,6 +33,12 @@ const URGENT_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that delivers other indexes meanwhile gets this many timeouts.
 const MAX_TIMEOUT_FACTOR: u32 = 12;
+/// Those timeouts grow by these multiples of the node's own time to derive a view. On saturated
+/// machines a source is as slow, and taking its turn would only repeat its work.
+const URGENT_TIME_FACTOR: u32 = 2;
+const BACKGROUND_TIME_FACTOR: u32 = 6;
+const MAX_DERIVATION_TIME: Duration = Duration::from_secs(30);
+const DERIVATION_TIME_LIFETIME: Duration = Duration::from_secs(120);
 /// The fixed cost of a check is about that of computing the commitments to this many rows.
 const MIN_CHECKED_BLOCK_ROWS: u32 = 1 << 14;
 
@@ -89,6 +95,9 @@ pub(crate) enum Step {
 /// One worker's record of the other nodes.
 pub(crate) struct Exchange {
     timeout: Duration,
+    time_factor: u32,
+    /// The duration and the end of the longest recent derivation.
+    slowest_derivation: Option<(Duration, Instant)>,
     failure_times: HashMap<NodeId, Instant>,
     delivery_times: HashMap<NodeId, Instant>,
 }
@@ -153,11 +162,14 @@ impl Materializer {
 
 impl Exchange {
     pub fn new(is_urgent: bool) -> Self {
+        let (timeout, time_factor) = match is_urgent {
+            true => (URGENT_TIMEOUT, URGENT_TIME_FACTOR),
+            false => (BACKGROUND_TIMEOUT, BACKGROUND_TIME_FACTOR),
+        };
         Self {
-            timeout: match is_urgent {
-                true => URGENT_TIMEOUT,
-                false => BACKGROUND_TIMEOUT,
-            },
+            timeout,
+            time_factor,
+            slowest_derivation: None,
             failure_times: HashMap::new(),
             delivery_times: HashMap::new(),
         }
@@ -165,6 +177,15 @@ impl Exchange {
 
     pub fn record_failure(&mut self, source: NodeId) {
         self.failure_times.insert(source, Instant::now());
+    }
+
+    pub fn record_derivation(&mut self, duration: Duration) {
+        let is_superseded = |(longest, end): (Duration, Instant)| {
+            duration >= longest || end.elapsed() > DERIVATION_TIME_LIFETIME
+        };
+        if self.slowest_derivation.is_none_or(is_superseded) {
+            self.slowest_derivation = Some((duration.min(MAX_DERIVATION_TIME), Instant::now()));
+        }
     }
 
     pub async fn choose_step(
@@ -214,7 +235,7 @@ impl Exchange {
                 Ok(CommitmentsReply::Pending) if !is_attested => {
                     task.awaited.take_if(|(awaited, _)| *awaited != source);
                     let (_, start) = *task.awaited.get_or_insert((source, Instant::now()));
-                    if !self.has_timed_out(source, start) {
+                    if !self.has_timed_out(source, start, Instant::now()) {
                         return Step::Wait;
                     }
                     self.record_failure(source);
@@ -229,6 +250,7 @@ impl Exchange {
         Step::Compute
     }
 
+<<<<<<< HEAD
     /// Faulty clusters alone cannot make this true, and so cannot stall the worker with slow replies.
     fn is_link_slow(&self, max_faulty_clusters: usize) -> bool {
         let failures =
@@ -250,9 +272,18 @@ impl Exchange {
     }
 
     fn has_timed_out(&self, source: NodeId, start: Instant) -> bool {
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    fn has_timed_out(&self, source: NodeId, start: Instant) -> bool {
+=======
+    fn has_timed_out(&self, source: NodeId, start: Instant, now: Instant) -> bool {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let delivery_time = self.delivery_times.get(&source).copied();
-        start.max(delivery_time.unwrap_or(start)).elapsed() > self.timeout
-            || start.elapsed() > MAX_TIMEOUT_FACTOR * self.timeout
+        let own_time = self
+            .slowest_derivation
+            .map_or(Duration::ZERO, |(duration, _)| duration);
+        let timeout = self.timeout + self.time_factor * own_time;
+        now > start.max(delivery_time.unwrap_or(start)) + timeout
+            || now > start + MAX_TIMEOUT_FACTOR * timeout
     }
 }
 
@@ -274,6 +305,7 @@ fn list_sources(state: &State, task: &ViewTask) -> Vec<NodeId> {
 
 #[cfg(test)]
 mod tests {
+<<<<<<< HEAD
     use bytes::Bytes;
     use futures::future::BoxFuture;
     use tallyhouse_ledger::LaneId;
@@ -349,5 +381,28 @@ mod tests {
             }
             assert_eq!(actual, expected, "{clusters:?}, {transfer_seconds} s");
         }
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    use tallyhouse_primitives::ClusterId;
+
+    use super::*;
+
+    #[test]
+    fn a_slow_node_waits_for_an_equally_slow_source_but_not_forever() {
+        let source = NodeId {
+            cluster: ClusterId(0),
+            index: 0,
+        };
+        let (mut exchange, start) = (Exchange::new(false), Instant::now());
+        let mut list_timeouts = |own_seconds| {
+            exchange.record_derivation(Duration::from_secs(own_seconds));
+            [15, 30, 200]
+                .map(|x| exchange.has_timed_out(source, start, start + Duration::from_secs(x)))
+        };
+        assert_eq!(list_timeouts(1), [false, true, true]);
+        assert_eq!(list_timeouts(14), [false, false, true]);
+        assert_eq!(list_timeouts(1), [false, false, true]);
+        assert_eq!(list_timeouts(1_000), [false, false, true]);
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 }

@@ -1,10 +1,11 @@
 //! The maintenance of indexes and materialized views on the nodes that hold a table's rows.
 //!
 //! A node finds the units that lack views (`tracker`), and works through them (`queue`, `worker`).
-//! Every holder of a full unit derives the same [`ViewData`] from it (`derive`, `rows`, `sorting`),
-//! keeps it in a file (`store`), and signs its root. One of them submits the certificate
+//! Every holder of a full unit derives the same [`ViewData`] from it (`derive`, `rows`, `sorting`,
+//! `parts`), keeps it in a file (`store`), and signs its root. One of them submits the certificate
 //! (`attestation`). One computes an index's commitments, and the others check them (`exchange`,
-//! `commitments`). All of it can be recomputed, so no write or answer waits for it.
+//! `commitments`). The views of many segments are merged into [`generations`]. All of it can be
+//! recomputed, so no write or answer waits for it.
 
 mod attestation;
 mod audit;
@@ -14,7 +15,13 @@ mod data;
 mod derive;
 mod evaluation;
 mod exchange;
+<<<<<<< HEAD
 mod memory;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+pub mod generations;
+mod parts;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 mod queue;
 mod reading;
 mod rows;
@@ -24,6 +31,7 @@ mod service;
 mod sorting;
 mod store;
 mod tracker;
+mod tree;
 mod usage;
 mod worker;
 
@@ -34,6 +42,7 @@ pub use data::{LoadedPart, ViewData};
 pub use derive::{BlockView, Derivation};
 pub use exchange::GetViewCommitments;
 pub use reading::{Selection, ViewReader};
-pub use selection::{UsableView, list_usable_views};
+pub use selection::{UsableView, list_usable_views, list_usable_views_with};
 pub use service::{Materializer, start_service};
 pub use store::{ViewFile, ViewStore, compute_file_id};
+pub use tree::PartTree;

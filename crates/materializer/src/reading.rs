@@ -2,14 +2,21 @@
 
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use tallyhouse_commit::{ProverKey, UnitHint};
 use tallyhouse_ledger::{Unit, compute_inherited_root, extend_block_chain};
+use tallyhouse_plan::RowFacts;
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_storage::{StorageError, Store, UnitVector, compute_block_commitments};
-use tallyhouse_views::{Cover, InheritedProof, PartFilter, PartId};
+use tallyhouse_verifier::Source;
+use tallyhouse_views::{Cover, InheritedProof, PartFilter, PartId, RowFilter};
 
-use crate::{LoadedPart, PreparedView, UsableView, ViewFile, ViewStore, store::SegmentBlocks};
+use crate::{
+    LoadedPart, PreparedView, UsableView, ViewFile, ViewStore,
+    data::{RowSource, read_part_inputs, restore_order},
+    store::SegmentBlocks,
+};
 
 /// Reads a node's views for queries. Its methods block on the disk, and return `None` if the node
 /// lacks an intact copy of what the state attests.
@@ -39,7 +46,53 @@ struct Run {
     parts: Vec<PartId>,
 }
 
+/// Where the values of a part are stored.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Location {
+    /// An index into the runs of a selection.
+    Run(usize),
+    /// The content of a unit.
+    Rows(Digest),
+}
+
 impl ViewReader<'_> {
+    /// Loads the parts of the one of `candidates` that costs the least to prove for a `unit` with these
+    /// `facts`, if that saves a quarter of the cost of the unit's own rows.
+    pub fn choose_parts<'v>(
+        &self,
+        unit: &Unit,
+        facts: &RowFacts,
+        filter: &RowFilter,
+        candidates: impl Iterator<Item = &'v UsableView>,
+    ) -> Option<Selection> {
+        let geometry = self.key.geometry();
+        let (mut best, mut cost_limit) =
+            (None, 0.75 * f64::from(unit.row_count >> geometry.page_bits));
+        // A shard has no rows besides its view.
+        if unit.id.is_shard() {
+            cost_limit = f64::INFINITY;
+        }
+        for usable in candidates.filter(|_| filter.selects_unit(&facts.days)) {
+            let filter = filter.for_view(usable.view.layout.get_keys(), &facts.days);
+            let max_page_count = (1.5 * cost_limit) as usize;
+            let Some(selection) = self.select_parts(unit, usable, &filter, max_page_count) else {
+                continue;
+            };
+            let row_count: usize = selection
+                .list_levels()
+                .map(|x| geometry.row_capacity(x))
+                .sum();
+            // Each part also counts as half a page, for its commitments in the answer.
+            let cost = usable
+                .estimate_equivalent_pages(facts, (row_count >> geometry.page_bits) as f64)
+                + selection.list_levels().count() as f64 / 2.0;
+            if cost < cost_limit || best.is_none() && cost == cost_limit {
+                (best, cost_limit) = (Some(selection), cost);
+            }
+        }
+        self.load_parts(best?)
+    }
+
     /// Selects the parts that can pass `filter`. Also returns `None` if a run has more than
     /// `max_page_count` such pages.
     pub fn select_parts(
@@ -94,38 +147,73 @@ impl ViewReader<'_> {
         Some(selection)
     }
 
-    /// Returns the values and the hint of each of `vectors` in one part of a loaded selection, or
-    /// else in `unit` itself.
+    /// Returns the values and the hint of each of `requests`, on the current Rayon pool. A source
+    /// indexes `units`, each of which is read through its loaded selection if it has one.
     pub fn read_inputs(
         &self,
-        unit: &Unit,
-        part: Option<(&Selection, usize)>,
+        units: &[(&Unit, Option<&Selection>)],
+        requests: &[(Source, VectorIndex)],
+    ) -> Result<Vec<(UnitVector, UnitHint)>, StorageError> {
+        let locate_request = |index: &usize| {
+            let Source { unit, part } = requests[*index].0;
+            let (stored, selection) = units[unit];
+            (
+                unit,
+                selection.map_or(Location::Rows(stored.content), |x| x.locate_part(part)),
+            )
+        };
+        let read_group = |indexes: &[usize]| {
+            let requests = indexes.iter().map(|index| requests[*index]);
+            match locate_request(&indexes[0]) {
+                (_, Location::Rows(content)) => {
+                    self.read_vectors(content, &Vec::from_iter(requests.map(|x| x.1)))
+                }
+                (unit, Location::Run(run)) => {
+                    let selection = units[unit].1.expect("only a selection has runs");
+                    let (run, view) = (&selection.runs[run], &selection.usable.view);
+                    let rows = self.open_rows(run.content, &run.file, view)?;
+                    let requests = Vec::from_iter(
+                        requests.map(|(source, vector)| (&selection.parts[source.part].1, vector)),
+                    );
+                    let inputs = read_part_inputs(self.key.geometry(), &rows, view, &requests)?;
+                    Ok(Vec::from_iter(
+                        inputs.into_iter().map(|(x, hint)| (x.into(), hint)),
+                    ))
+                }
+            }
+        };
+        let mut order = Vec::from_iter(0..requests.len());
+        order.sort_by_cached_key(locate_request);
+        let groups =
+            order.par_chunk_by(|left, right| locate_request(left) == locate_request(right));
+        let inputs = groups.map(read_group).collect::<Result<_, _>>()?;
+        Ok(restore_order(order, inputs))
+    }
+
+    /// Returns the values and the hint of each of `vectors` of the unit with this `content`.
+    pub fn read_vectors(
+        &self,
+        content: Digest,
         vectors: &[VectorIndex],
     ) -> Result<Vec<(UnitVector, UnitHint)>, StorageError> {
-        let mut content = unit.content;
-        if let Some((
-            Selection {
-                usable,
-                runs,
-                blocks,
-                parts,
-            },
-            index,
-        )) = part
-        {
-            if let Some((run, part)) = parts.get(index) {
-                let rows = self.units.open_unit(runs[*run].content)?;
-                let inputs = part.read_inputs(self.key, &rows, &usable.view, vectors)?;
-                return Ok(Vec::from_iter(
-                    inputs.into_iter().map(|(x, hint)| (x.into(), hint)),
-                ));
-            }
-            let blocks = blocks.as_ref().expect("the other parts are blocks");
-            content = blocks.contents[runs.len() + index - parts.len()];
-        }
         let rows = self.units.open_unit(content)?;
         let read_input = |x: &VectorIndex| Ok((rows.read_vector(*x)?, rows.read_hint(*x)?));
         vectors.iter().map(read_input).collect()
+    }
+
+    /// `file` is that of `view` for the unit or shard with this `content`.
+    pub(crate) fn open_rows(
+        &self,
+        content: Digest,
+        file: &ViewFile,
+        view: &PreparedView,
+    ) -> Result<RowSource<'_>, StorageError> {
+        if let Some(seed) = file.shard_seed {
+            return Ok((None, seed));
+        }
+        let rows = self.units.open_unit(content)?;
+        let seed = rows.derive_seed(view.layout_digest);
+        Ok((Some(rows), seed))
     }
 
     fn open_run(&self, content: Digest, view: &PreparedView) -> Option<Run> {
@@ -155,6 +243,14 @@ impl ViewReader<'_> {
 }
 
 impl Selection {
+    fn locate_part(&self, index: usize) -> Location {
+        if let Some((run, _)) = self.parts.get(index) {
+            return Location::Run(*run);
+        }
+        let blocks = self.blocks.as_ref().expect("the other parts are blocks");
+        Location::Rows(blocks.contents[self.runs.len() + index - self.parts.len()])
+    }
+
     /// Returns the level of each part.
     pub fn list_levels(&self) -> impl Iterator<Item = Level> {
         let block_count = (self.blocks.as_ref()).map_or(0, |x| x.contents.len() - self.runs.len());

@@ -1,17 +1,27 @@
 //! The groups of a unit's rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
+};
 
 use rayon::prelude::*;
 use tallyhouse_circuit::Rollup;
 use tallyhouse_plan::Expr;
-use tallyhouse_primitives::{I256, IntSlice, IntVector, match_int_slice};
+use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, match_int_slice};
 use tallyhouse_schema::{ColumnIndex, Layout, VectorIndex};
-use tallyhouse_storage::{StorageError, UnitReader, concatenate_vectors, find_bounds};
+use tallyhouse_storage::{StorageError, UnitReader, find_bounds};
 
 use crate::{
+<<<<<<< HEAD
     evaluation::{ColumnValues, evaluate_rows},
     memory::MemoryLimit,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use crate::evaluation::{ColumnValues, evaluate_rows};
+=======
+    PreparedView,
+    evaluation::{ColumnValues, evaluate_rows, list_step_factors},
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
 /// The intermediate values of this many rows stay in the processor's cache.
@@ -59,11 +69,30 @@ fn sort_rows(rows: &mut Vec<u32>, values: IntSlice<'_>) {
 }
 
 /// Returns the `values` at `rows`, followed by zeros up to `length`.
-pub(crate) fn select_rows(values: IntSlice<'_>, rows: &[u32], length: usize) -> IntVector {
+fn select_rows(values: IntSlice<'_>, rows: &[u32], length: usize) -> IntVector {
     let (min, max) = find_bounds(values);
     let selected = rows.iter().map(|row| values.get_padded(*row as usize));
     let padded = selected.chain(std::iter::repeat_n(I256::ZERO, length - rows.len()));
     IntVector::collect_in_range(padded, min.min(I256::ZERO), max.max(I256::ZERO))
+}
+
+/// Returns the `values` of one `vector` of a materialized view at `rows`, in whole pages. The last group
+/// is repeated with sums of 0, which hides the number of groups.
+pub(crate) fn pad_groups(
+    geometry: Geometry,
+    view: &PreparedView,
+    vector: VectorIndex,
+    values: IntSlice<'_>,
+    rows: &[u32],
+) -> IntVector {
+    let length = rows
+        .len()
+        .next_multiple_of(geometry.row_capacity(Level::Page));
+    let mut rows = rows.to_vec();
+    if usize::from(vector) < view.table_layout.vector_count() {
+        rows.resize(length, rows[rows.len() - 1]);
+    }
+    select_rows(values, &rows, length)
 }
 
 /// Returns the rollup's vectors of the table and then its sums, in order of its key vectors.
@@ -98,6 +127,7 @@ pub(crate) fn group_rows(
         |column| ColumnValues::new(get_column(column), get_vector, 0..row_count).values;
     let extremes = rollup.extreme_columns.iter().map(read_extreme);
     let groups = Groups::new(row_count, &copied[..rollup.key_vectors.len()], extremes);
+<<<<<<< HEAD
     if groups.sample_rows.len() > max_group_count {
         return Ok(None);
     }
@@ -112,12 +142,53 @@ pub(crate) fn group_rows(
             };
             let columns = BTreeMap::from_iter(summand.list_columns().into_iter().map(read_column));
             evaluate_rows(summand, &columns, rows.len())
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    let compute_sums = |summand: &Expr| {
+        let evaluate_batch = |start: usize| {
+            let rows = start..row_count.min(start + BATCH_ROW_COUNT);
+            let read_column = |x| {
+                (
+                    x,
+                    ColumnValues::new(get_column(&x), get_vector, rows.clone()),
+                )
+            };
+            let columns = BTreeMap::from_iter(summand.list_columns().into_iter().map(read_column));
+            evaluate_rows(summand, &columns, rows.len())
+=======
+    let list_batches = || {
+        let starts = (0..row_count).step_by(BATCH_ROW_COUNT);
+        starts.map(|start| start..row_count.min(start + BATCH_ROW_COUNT))
+    };
+    let evaluate_batch = |expression: &Expr, rows: Range<usize>| {
+        let read_column = |x| {
+            (
+                x,
+                ColumnValues::new(get_column(&x), get_vector, rows.clone()),
+            )
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
-        groups.sum_rows(
-            (0..row_count)
-                .step_by(BATCH_ROW_COUNT)
-                .flat_map(evaluate_batch),
-        )
+        let columns = BTreeMap::from_iter(expression.list_columns().into_iter().map(read_column));
+        evaluate_rows(expression, &columns, rows.len())
+    };
+    // Sums often share a condition that few batches pass, such as a time of exactly midnight.
+    let mut passing_batches = HashMap::<&Expr, Vec<bool>>::new();
+    let conditions = Vec::from_iter(rollup.summands.iter().flat_map(list_step_factors));
+    for (index, condition) in conditions.iter().enumerate() {
+        if conditions[..index].contains(condition) {
+            let can_pass = |rows| evaluate_batch(condition, rows).iter().any(|x| *x != 0);
+            (passing_batches.entry(condition))
+                .or_insert_with(|| list_batches().map(can_pass).collect());
+        }
+    }
+    let compute_sums = |summand: &Expr| {
+        let factors = list_step_factors(summand).into_iter();
+        let masks = Vec::from_iter(factors.filter_map(|factor| passing_batches.get(factor)));
+        groups.sum_rows(list_batches().enumerate().flat_map(|(index, rows)| {
+            match masks.iter().all(|mask| mask[index]) {
+                true => evaluate_batch(summand, rows),
+                false => vec![I256::ZERO; rows.len()],
+            }
+        }))
     };
     let copies = copied.par_iter().map(|values| groups.copy_rows(*values));
     let vectors = copies.chain(rollup.summands.par_iter().map(compute_sums));
@@ -125,17 +196,32 @@ pub(crate) fn group_rows(
     vectors.collect::<Result<_, _>>().map(Some)
 }
 
-/// Returns what [`group_rows`] does for the union of the rows of which `parts` are its results, for a
-/// rollup without extreme columns.
-pub(crate) fn merge_groups(parts: &[Vec<IntVector>], key_count: usize) -> Vec<IntVector> {
-    let join_vector = |index: usize| {
-        concatenate_vectors(&Vec::from_iter(parts.iter().map(|x| x[index].as_slice())))
+/// Combines the rows of a materialized view that have equal keys. `vectors` are those of `view`.
+///
+/// # Soundness
+///
+/// Circuits bound a stored sum as that of one segment, so `max_count` is at most its rows. No row of
+/// the result stands for more.
+pub(crate) fn compact_groups(
+    vectors: &[IntVector],
+    view: &PreparedView,
+    rollup: &Rollup,
+    max_count: usize,
+) -> Vec<IntVector> {
+    let (slices, row_count) = (
+        Vec::from_iter(vectors.iter().map(IntVector::as_slice)),
+        vectors[0].len(),
+    );
+    let (copied, sums) = slices.split_at(slices.len() - rollup.summands.len());
+    let read_extreme = |column: &ColumnIndex| {
+        let column = &view.table_layout.columns()[usize::from(*column)];
+        ColumnValues::new(column, |x| copied[view.find_position(x)], 0..row_count).values
     };
-    let vectors = Vec::from_iter((0..parts[0].len()).map(join_vector));
-    let slices = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
-    let (keys, sums) = slices.split_at(key_count);
-    let groups = Groups::new(slices[0].len(), keys, std::iter::empty());
-    let copies = keys.par_iter().map(|key| groups.copy_rows(*key));
+    let extremes = rollup.extreme_columns.iter().map(read_extreme);
+    let mut groups = Groups::new(row_count, &copied[..rollup.key_vectors.len()], extremes);
+    // The first sum counts the rows that the others add up.
+    groups.limit_counts(sums[0], max_count);
+    let copies = copied.par_iter().map(|values| groups.copy_rows(*values));
     (copies.chain(sums.par_iter().map(|x| groups.sum_rows(x.iter())))).collect()
 }
 
@@ -198,16 +284,37 @@ impl Groups {
         }
     }
 
+    /// Divides the sets, so that the `counts` of none add up to more than `max_count`.
+    fn limit_counts(&mut self, counts: IntSlice<'_>, max_count: usize) {
+        let get_count = |row: u32| counts.get_padded(row as usize).as_usize();
+        // The last part of each set, and its total.
+        let mut parts = Vec::from_iter((0..).zip(self.sample_rows.iter().copied().map(get_count)));
+        for (row, set) in (0..).zip(&mut self.set_indexes) {
+            if self.sample_rows[*set as usize] == row {
+                continue;
+            }
+            let (part, total) = &mut parts[*set as usize];
+            if *total + get_count(row) > max_count {
+                (*part, *total) = (self.sample_rows.len() as u32, 0);
+                self.sample_rows.push(row);
+            }
+            (*set, *total) = (*part, *total + get_count(row));
+        }
+    }
+
     fn copy_rows(&self, values: IntSlice<'_>) -> IntVector {
         select_rows(values, &self.sample_rows, self.sample_rows.len())
     }
 
     fn sum_rows(&self, values: impl Iterator<Item = I256>) -> IntVector {
         let mut sums = vec![I256::ZERO; self.sample_rows.len()];
-        values.enumerate().for_each(|(row, value)| {
-            let sum = &mut sums[self.set_indexes[row] as usize];
-            *sum = sum.wrapping_add(value);
-        });
+        values
+            .enumerate()
+            .filter(|x| x.1 != 0)
+            .for_each(|(row, value)| {
+                let sum = &mut sums[self.set_indexes[row] as usize];
+                *sum = sum.wrapping_add(value);
+            });
         IntVector::from_values(&sums)
     }
 }

@@ -3,10 +3,24 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use tallyhouse_ledger::{Access, Unit, ViewAttestation};
+<<<<<<< HEAD
 use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts, Suppression};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts};
+=======
+use tallyhouse_plan::{DimensionUse, RowFacts};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_schema::ColumnIndex;
+<<<<<<< HEAD
 use tallyhouse_verifier::{CompiledQuery, allows_separators};
 use tallyhouse_views::{Cover, SortKey};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_verifier::CompiledQuery;
+use tallyhouse_views::SortKey;
+=======
+use tallyhouse_verifier::CompiledQuery;
+use tallyhouse_views::{SortKey, build_count_plan};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use crate::PreparedView;
 
@@ -21,6 +35,8 @@ pub struct UsableView {
     pub separator_rule: Option<Suppression>,
     /// The columns whose conditions the days of a unit must decide.
     decided_columns: Vec<ColumnIndex>,
+    /// The first key of an index, if the filter selects a range of that number, date or timestamp.
+    range_column: Option<ColumnIndex>,
 }
 
 impl UsableView {
@@ -35,12 +51,27 @@ impl UsableView {
         attestation.filter(|attestation| attestation.page_count > 0)
     }
 
+<<<<<<< HEAD
     /// Returns whether `cover` reads this view of `unit`, and shows only separators that the
     /// requester may see.
     pub fn allows_cover(&self, unit: &Unit, cover: &Cover) -> bool {
         self.find_attestation(unit)
             .is_some_and(|x| x.view == cover.get_attested_view())
             && cover.count_keys() <= self.key_count
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    /// Returns how many pages of a unit with these `facts` cost as much to prove as `page_count` pages
+    /// of the view. Only the two pages at the ends of a range compare its column, and a comparison is
+    /// about a third of a row's cost.
+    pub fn estimate_equivalent_pages(&self, facts: &RowFacts, page_count: f64) -> f64 {
+        match self
+            .range_column
+            .filter(|column| !facts.outcomes.contains_key(column))
+        {
+            Some(_) => page_count - (page_count - 2.0).max(0.0) / 3.0,
+            None => page_count,
+        }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     pub fn get_keys(&self) -> &[SortKey] {
@@ -58,6 +89,18 @@ pub fn list_usable_views(
     views: Vec<Arc<PreparedView>>,
     query: &CompiledQuery,
     access: Option<&Access>,
+) -> Vec<UsableView> {
+    list_usable_views_with(views, query, access, |view| {
+        query.check_layout(&view.layout)
+    })
+}
+
+/// As [`list_usable_views`], with an equivalent of [`CompiledQuery::check_layout`].
+pub fn list_usable_views_with(
+    views: Vec<Arc<PreparedView>>,
+    query: &CompiledQuery,
+    access: Option<&Access>,
+    check_layout: impl Fn(&PreparedView) -> Option<Vec<ColumnIndex>>,
 ) -> Vec<UsableView> {
     let is_restricted = |key: &&SortKey| query.filter().restricts_column(key.column);
     let separator_rule = query.circuit().plan().suppression.filter(|rule| {
@@ -77,10 +120,21 @@ pub fn list_usable_views(
         let is_visible = |count: &usize| {
             *count == 0 || access.is_some_and(|access| covers_keys(access, query, &keys[..*count]))
         };
+        let range_key =
+            (keys.first()).filter(|key| is_index && view.has_range_key && is_restricted(key));
         Some(UsableView {
+<<<<<<< HEAD
             key_count: (min_key_count..=max_key_count).rfind(is_visible)?,
             separator_rule,
             decided_columns: query.check_layout(&view.layout)?,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            key_count: (min_key_count..=keys.len()).rfind(is_visible)?,
+            decided_columns: query.check_layout(&view.layout)?,
+=======
+            range_column: range_key.map(|key| key.column),
+            key_count: (min_key_count..=keys.len()).rfind(is_visible)?,
+            decided_columns: check_layout(&view)?,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             view,
         })
     };
@@ -104,13 +158,8 @@ pub fn list_usable_views(
 /// Separators tell roughly how many rows each range of keys has, so a requester may see them only if
 /// its grant lets it count rows by those keys.
 fn covers_keys(access: &Access, query: &CompiledQuery, keys: &[SortKey]) -> bool {
-    let plan = query.circuit().plan();
-    let counts = QueryPlan {
-        filter: Expr::TRUE,
-        group_keys: keys.iter().map(|key| key.to_expression()).collect(),
-        aggregates: vec![Aggregate::COUNT_ROWS],
-        suppression: plan.suppression,
-    };
+    let (plan, schema) = (query.circuit().plan(), &query.table().definition.schema);
+    let counts = build_count_plan(keys, schema, plan.suppression);
     let find_missing_use = |plan| access.find_missing_use(query.table(), plan).ok();
     // The claim that `query` itself needs may be later than `access`.
     let is_claimed = |missing: Option<DimensionUse>| {

@@ -18,6 +18,7 @@ use crate::{
     PreparedView, ViewStore,
     attestation::UnattestedBatches,
     catalog::Catalog,
+    generations::Generations,
     queue::JobQueue,
     tracker::{Changes, Tracker},
     usage::UsageLog,
@@ -25,9 +26,9 @@ use crate::{
 };
 
 /// Backfill runs below all proving.
-const BACKGROUND_NICENESS: i32 = 15;
-/// Urgent views are derived in short bursts, ahead of all proofs.
-const URGENT_NICENESS: i32 = 2;
+pub(crate) const BACKGROUND_NICENESS: i32 = 15;
+/// Urgent views are derived in short bursts on several threads: ahead of scans, and behind chunks.
+const URGENT_NICENESS: i32 = 5;
 const MIN_URGENT_THREADS: usize = 4;
 /// A second worker keeps the threads busy while the first one sorts, or waits for a reply.
 const WORKERS_PER_POOL: usize = 2;
@@ -45,6 +46,7 @@ pub struct Materializer {
     pub(crate) active_files: Mutex<HashSet<Digest>>,
     pub(crate) unattested: UnattestedBatches,
     pub(crate) usage: UsageLog,
+    pub(crate) generations: Generations,
     pub(crate) derive_seconds: Counter<f64, AtomicU64>,
 }
 
@@ -53,6 +55,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
     let (backlog, changes) = (Gauge::default(), Arc::<Changes>::default());
     let service = Arc::new(Materializer {
         files: ViewStore::open(context.data_dir.join("views"), &context.memory)?.into(),
+        generations: Generations::new(&context)?,
         context,
         units,
         catalog: Catalog::new(),
@@ -96,6 +99,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
     }
     tokio::spawn(Tracker::new(service.clone()).follow_state());
     tokio::spawn(service.clone().attest_views());
+    service.start_compaction();
     Ok(service)
 }
 

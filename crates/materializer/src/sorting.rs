@@ -1,11 +1,15 @@
 //! The order of a view's rows, and the separators between its pages.
 
+use rayon::prelude::*;
 use tallyhouse_primitives::{Geometry, I256, IntVector, Level, match_int_slice};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, Value, VectorIndex};
 use tallyhouse_storage::StorageError;
 use tallyhouse_views::{KeyRange, NULL_KEY, Separator, SortKey};
 
-use crate::rows::{MAX_COUNTED_SPAN, sort_by_bucket};
+use crate::{
+    PreparedView,
+    rows::{MAX_COUNTED_SPAN, sort_by_bucket},
+};
 
 /// The rows of a view in the order of its keys.
 pub(crate) struct SortedRows {
@@ -16,7 +20,7 @@ pub(crate) struct SortedRows {
 }
 
 /// Returns the value of `key` in each row. `dictionaries` must have every code of the rows.
-pub(crate) fn compute_key_values(
+fn compute_key_values(
     key: SortKey,
     table: &Layout,
     dictionaries: &Dictionaries,
@@ -50,9 +54,10 @@ pub(crate) fn compute_key_values(
     }
     let validity = column.validity.map(&read_vector).transpose()?;
     for (row, value) in values.iter_mut().enumerate() {
-        // Dates, timestamps and Booleans fit in 64 bits, where division is faster.
         *value = match validity.as_ref().map(|x| x.as_slice().get_padded(row)) {
             Some(I256::ZERO) => NULL_KEY,
+            _ if key.divisor == 1 => *value,
+            // Timestamps fit in 64 bits, where division is faster.
             _ => (*value as i64).div_euclid(key.divisor as i64).into(),
         };
     }
@@ -60,7 +65,20 @@ pub(crate) fn compute_key_values(
 }
 
 impl SortedRows {
-    pub fn new(row_count: usize, keys: Vec<Vec<i128>>) -> Self {
+    /// Sorts `row_count` rows by the keys of `view`.
+    pub fn from_vectors(
+        view: &PreparedView,
+        dictionaries: &Dictionaries,
+        row_count: usize,
+        read_vector: impl Fn(VectorIndex) -> Result<IntVector, StorageError> + Sync,
+    ) -> Result<Self, StorageError> {
+        let compute_key =
+            |x: &SortKey| compute_key_values(*x, &view.table_layout, dictionaries, &read_vector);
+        let keys = view.layout.get_keys().par_iter().map(compute_key);
+        Ok(Self::new(row_count, keys.collect::<Result<_, _>>()?))
+    }
+
+    fn new(row_count: usize, keys: Vec<Vec<i128>>) -> Self {
         let mut order = Vec::from_iter(0..row_count as u32);
         for values in keys.iter().rev() {
             let others = values.iter().copied().filter(|value| *value != NULL_KEY);
@@ -79,19 +97,39 @@ impl SortedRows {
         Self { order, keys }
     }
 
-    /// Returns the separator before each page but the first: the longest prefix of the keys of its
-    /// first row that many rows share.
-    pub fn list_separators(&self, geometry: Geometry) -> Vec<Separator> {
-        let read_keys = |row: u32| self.keys.iter().map(move |values| &values[row as usize]);
+    /// Releases the memory of the keys.
+    pub fn into_order(self) -> Vec<u32> {
+        self.order
+    }
+
+    /// Returns the keys of a row of the source.
+    pub fn iter_keys(&self, row: u32) -> impl Iterator<Item = &i128> {
+        self.keys.iter().map(move |values| &values[row as usize])
+    }
+
+    /// Returns the longest prefix of the keys of `order[index]` that many rows share.
+    pub fn find_separator(&self, geometry: Geometry, index: usize) -> Separator {
         let is_shared = |KeyRange { low, high }: &KeyRange| {
             let [low, high] = [low, high].map(|bound| &bound[..self.keys.len()]);
-            let start = self.order.partition_point(|row| read_keys(*row).lt(low));
+            let start = self
+                .order
+                .partition_point(|row| self.iter_keys(*row).lt(low));
             let last_row = (self.order).get(start + Separator::get_min_row_count(geometry) - 1);
-            last_row.is_some_and(|row| read_keys(*row).le(high))
+            last_row.is_some_and(|row| self.iter_keys(*row).le(high))
         };
-        let first_rows = (self.order.iter()).step_by(geometry.row_capacity(Level::Page));
-        (first_rows.skip(1))
-            .map(|row| Separator::from_row(&Vec::from_iter(read_keys(*row).copied()), is_shared))
-            .collect()
+        Separator::from_row(
+            &Vec::from_iter(self.iter_keys(self.order[index]).copied()),
+            is_shared,
+        )
+    }
+
+    /// Returns the separator before each page but the first.
+    pub fn list_separators(&self, geometry: Geometry) -> Vec<Separator> {
+        let starts = (0..self.order.len()).step_by(geometry.row_capacity(Level::Page));
+        Vec::from_iter(
+            starts
+                .skip(1)
+                .map(|index| self.find_separator(geometry, index)),
+        )
     }
 }

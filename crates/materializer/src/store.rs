@@ -23,10 +23,16 @@ use tallyhouse_commit::Commitment;
 use tallyhouse_plan::Suppression;
 use tallyhouse_primitives::{Digest, Geometry, codec};
 use tallyhouse_runtime::{Consumer, MemoryPool};
+<<<<<<< HEAD
 use tallyhouse_storage::{check_free_space, is_resource_error};
 use tallyhouse_views::{PartId, PartTree};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_views::{PartId, PartTree};
+=======
+use tallyhouse_views::PartId;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
-use crate::{LoadedPart, PreparedView, ViewData, data::StoredPart};
+use crate::{LoadedPart, PartTree, PreparedView, ViewData, data::StoredPart};
 
 /// The memory of a [`ViewFile`]: digests, a separator and a section for each part.
 const CACHED_BYTES_PER_PART: usize = 256;
@@ -58,6 +64,9 @@ struct FileEntry {
 pub struct ViewFile {
     id: Digest,
     pub tree: PartTree,
+    /// The seed of a shard's blinders. That of any other view follows from its unit.
+    #[serde(with = "codec::Extension::<2>")]
+    pub(crate) shard_seed: Option<[u8; 32]>,
     sections: BTreeMap<PartId, Range<u64>>,
     /// Whether a rule shows the rows of every separator of a number of keys.
     #[serde(skip)]
@@ -82,6 +91,25 @@ fn append_section(bytes: &mut Vec<u8>, id: Digest, value: &impl Serialize) -> Ra
     bytes.extend(compute_checksum(id, start, &content).0);
     bytes.extend(content);
     start..bytes.len() as u64
+}
+
+/// Returns the content of the file `id`.
+pub(crate) fn encode_view(
+    id: Digest,
+    ViewData { tree, parts }: ViewData,
+    shard_seed: Option<[u8; 32]>,
+) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let sections = (parts.into_iter()).map(|(part, x)| (part, append_section(&mut bytes, id, &x)));
+    let file = ViewFile {
+        id,
+        tree,
+        shard_seed,
+        sections: sections.collect(),
+    };
+    let range = append_section(&mut bytes, id, &file);
+    bytes.extend(((range.end - range.start) as u32).to_le_bytes());
+    bytes
 }
 
 fn read_section<T: DeserializeOwned>(file: &File, id: Digest, range: &Range<u64>) -> Option<T> {
@@ -187,6 +215,7 @@ impl ViewStore {
         Some(ViewData { tree, parts })
     }
 
+<<<<<<< HEAD
     pub fn write_view(&self, id: Digest, ViewData { tree, parts }: ViewData) -> io::Result<()> {
         let mut bytes = Vec::new();
         let sections = (parts.iter()).map(|(part, x)| (*part, append_section(&mut bytes, id, x)));
@@ -202,8 +231,41 @@ impl ViewStore {
         // The directory may have been deleted. Any other error recurs below.
         _ = fs::create_dir(&self.directory);
         check_free_space(&self.directory, bytes.len())?;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pub fn write_view(&self, id: Digest, ViewData { tree, parts }: ViewData) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        let sections = (parts.iter()).map(|(part, x)| (*part, append_section(&mut bytes, id, x)));
+        let sections = sections.collect();
+        let range = append_section(&mut bytes, id, &ViewFile { id, tree, sections });
+        bytes.extend(((range.end - range.start) as u32).to_le_bytes());
+=======
+    /// Checks every section, one at a time.
+    pub(crate) fn check_view(&self, id: Digest) -> Option<()> {
+        self.cache.invalidate(&id);
+        let view = self.open_file(id)?;
+        self.read_file(id, |file| {
+            (view.sections.keys()).try_for_each(|x| view.read_part(file, *x).map(drop))
+        })
+    }
+
+    /// Returns up to `length` unchecked bytes of a file.
+    pub(crate) fn read_bytes(&self, id: Digest, offset: usize, length: usize) -> Option<Vec<u8>> {
+        let mut bytes =
+            vec![0; length.min((self.get_file_size(id)? as usize).checked_sub(offset)?)];
+        self.read_file(id, |file| {
+            file.read_exact_at(&mut bytes, offset as u64).ok()
+        })?;
+        Some(bytes)
+    }
+
+    pub fn write_view(&self, id: Digest, data: ViewData) -> io::Result<()> {
+        self.write_bytes(id, &encode_view(id, data, None))
+    }
+
+    pub fn write_bytes(&self, id: Digest, bytes: &[u8]) -> io::Result<()> {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-        file.write_all(&bytes)?;
+        file.write_all(bytes)?;
         file.persist(self.directory.join(id.to_string()))?;
         self.insert_entry(id, bytes.len() as u64);
         Ok(())

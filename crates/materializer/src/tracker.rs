@@ -320,6 +320,8 @@ mod tests {
     fn only_a_change_of_views_or_demand_lists_every_segment() {
         let (mut chain, owner, table) = (TestChain::new(4, 1), derive_user_key(0), TableId(0));
         let operation = Operation::CreateIndexedTable {
+            indexes_measures: true,
+            replication: Default::default(),
             name: "events".into(),
             schema: TableSchema::new(vec![Column::new("day", DataType::Date, Role::Time)]).unwrap(),
         };

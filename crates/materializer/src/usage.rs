@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use moka::{policy::EvictionPolicy, sync::Cache};
+use moka::sync::Cache;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{StateReader, TableId};
 use tallyhouse_plan::Expr;
@@ -11,6 +11,7 @@ use tallyhouse_rpc::{
     RpcError,
     messages::usage::{ListScanUsage, ScanShape, ScanUsage},
 };
+use tallyhouse_runtime::build_lru_cache;
 use tallyhouse_verifier::CompiledQuery;
 
 use crate::Materializer;
@@ -21,14 +22,14 @@ pub(crate) struct UsageLog(Cache<(TableId, ScanShape), Arc<Mutex<ScanUsage>>>);
 
 impl UsageLog {
     pub fn new() -> Self {
-        let cache = Cache::builder().eviction_policy(EvictionPolicy::lru());
-        Self(cache.max_capacity(MAX_SHAPE_COUNT).build())
+        Self(build_lru_cache(MAX_SHAPE_COUNT))
     }
 }
 
 impl Materializer {
     /// Records a proof for `query` that reads `row_count` rows.
     pub fn record_scan(&self, query: &CompiledQuery, row_count: u64) {
+        *self.generations.last_scan_time.lock() = Some(std::time::Instant::now());
         let plan = query.circuit().plan();
         let mut shape = ScanShape {
             filter_columns: plan.filter.list_columns(),

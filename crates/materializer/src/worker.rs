@@ -150,7 +150,9 @@ impl Worker {
             (memory.reserve(consumer, byte_count.min(memory.get_limit(consumer) / 2))).await;
         let (pool, own_task) = (self.pool.clone(), task.clone());
         let job = move || pool.install(|| service.derive_file(&state, id, &own_task, claim));
+        let start = Instant::now();
         let mut outcome = tokio::task::spawn_blocking(job).await;
+        self.exchange.record_derivation(start.elapsed());
         // A file is hashed on its first read only. Later damage must start a repair, and must not
         // count against the source.
         if !matches!(outcome, Ok(Ok(()))) {

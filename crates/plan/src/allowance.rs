@@ -142,7 +142,7 @@ impl AggregatePolicy {
                 _ => self.combines_null_tests(&aggregate.is_valid, column, schema),
             };
             let is_breakdown =
-                !plan.aggregates.iter().any(is_selective) && is_breakdown(plan, column, &values);
+plan.outer.is_none() &&                 !plan.aggregates.iter().any(is_selective) && is_breakdown(plan, column, &values);
             DimensionUse {
                 column,
                 breakdown_row_count: is_breakdown.then_some(row_count),
@@ -188,7 +188,8 @@ impl AggregatePolicy {
             has_function |= matches!(node, Expr::Step(..) | Expr::FloorDivide(..))
                 && !list_other_columns(node).is_empty();
         });
-        let is_nullable = |index: &ColumnIndex| schema.columns()[usize::from(*index)].is_nullable;
+        let is_nullable =
+            |index: &ColumnIndex| schema.get_column(*index).is_none_or(|x| x.is_nullable);
         has_function
             || !columns.is_disjoint(&self.extensions.weight_columns)
             || columns.len() > 1 && columns.iter().any(is_nullable)
@@ -253,12 +254,12 @@ impl DimensionAllowance {
 
 /// Returns every value that a row can have in the dimension `index`. `None` is NULL.
 fn list_values(schema: &TableSchema, index: ColumnIndex, max_code: u32) -> Vec<Option<I256>> {
-    let column = &schema.columns()[usize::from(index)];
-    let codes = match column.has_dictionary() {
+    let column = schema.get_column(index);
+    let codes = match column.is_none_or(|x| x.has_dictionary()) {
         true => 1..=max_code,
         false => 0..=1,
     };
-    let null = column.is_nullable.then_some(None);
+    let null = column.is_none_or(|x| x.is_nullable).then_some(None);
     codes.map(|code| Some(code.into())).chain(null).collect()
 }
 

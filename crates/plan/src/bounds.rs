@@ -3,10 +3,11 @@
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{Column, ColumnIndex, DayRange, MAX_ENCODED_TEXT, Role, TableSchema};
 
-use crate::{Expr, PlanError};
+use crate::{AVERAGE_FACTOR, Aggregate, AggregateFunction, Expr, PlanError, QueryPlan};
 
 /// Results of arithmetic stay below 2^200, so that a sum of 2^48 of them cannot wrap in the field.
 pub(crate) const MAX_ARITHMETIC_BITS: u32 = 200;
+const MAX_ROW_COUNT: u64 = 1 << 48;
 
 /// An inclusive range of integers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -132,6 +133,37 @@ impl TableBounds {
         Self {
             columns: schema.iter_columns().map(bound_column).collect(),
         }
+    }
+
+    /// Returns the bounds of nullable columns whose other values lie in `values`.
+    pub fn from_values(values: impl IntoIterator<Item = Interval>) -> Self {
+        let bound_column = |value: Interval| ColumnBounds {
+            value: value.union(Interval::from_point(0)),
+            validity: Interval::BOOLEAN,
+        };
+        Self {
+            columns: values.into_iter().map(bound_column).collect(),
+        }
+    }
+
+    /// Returns the bounds of the columns that an outer aggregation of `plan` reads.
+    pub fn bound_groups(&self, plan: &QueryPlan) -> Result<Self, PlanError> {
+        let keys = plan.group_keys.iter().map(|x| self.bound_expression(x));
+        let columns = keys.chain(plan.aggregates.iter().map(|x| self.bound_aggregate(x)));
+        Ok(Self::from_values(columns.collect::<Result<Vec<_>, _>>()?))
+    }
+
+    /// Returns an interval that contains every non-NULL value of `aggregate`.
+    pub fn bound_aggregate(&self, aggregate: &Aggregate) -> Result<Interval, PlanError> {
+        use AggregateFunction::*;
+        let factor = match aggregate.function {
+            Count | CountDistinct => return Ok(Interval::new(0, MAX_ROW_COUNT)),
+            Sum => Interval::new(0, MAX_ROW_COUNT),
+            Min | Max | PercentileDiscrete(_) => Interval::from_point(1),
+            PercentileContinuous(fraction) => Interval::from_point(fraction.denominator),
+            Average => Interval::from_point(AVERAGE_FACTOR),
+        };
+        (self.bound_expression(&aggregate.argument)?).combine_corners(factor, I256::checked_mul)
     }
 
     /// Returns an interval that contains every value of `expression`, and checks its operands.

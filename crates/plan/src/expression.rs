@@ -76,9 +76,10 @@ impl Expr {
     pub fn all(predicates: impl IntoIterator<Item = Self>) -> Self {
         let mut conjuncts: Vec<Self> = Vec::new();
         for predicate in predicates.into_iter().flat_map(Self::into_conjuncts) {
-            let merge = |(index, other)| Some((index, merge_conjuncts(other, &predicate)?));
-            match conjuncts.iter().enumerate().find_map(merge) {
-                Some((index, merged)) => conjuncts[index] = merged,
+            let merge = (conjuncts.iter_mut())
+                .find_map(|other| Some((merge_conjuncts(other, &predicate)?, other)));
+            match merge {
+                Some((merged, other)) => *other = merged,
                 None => conjuncts.push(predicate),
             }
         }

@@ -8,7 +8,7 @@ use tallyhouse_schema::{ColumnIndex, DayRange};
 use crate::Expr;
 
 /// The days of the non-NULL values of dates and timestamps. Those of an absent column are unknown.
-pub type ColumnDays = BTreeMap<ColumnIndex, DayRange>;
+pub type DaysByColumn = BTreeMap<ColumnIndex, DayRange>;
 
 /// The value, on a set of rows, of those conjuncts of a filter that read only one column.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,7 +20,7 @@ pub enum FilterOutcome {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct RowFacts {
-    pub days: ColumnDays,
+    pub days: DaysByColumn,
     pub outcomes: BTreeMap<ColumnIndex, FilterOutcome>,
 }
 

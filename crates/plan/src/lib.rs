@@ -1,10 +1,23 @@
 //! Provable query plans and the grant policy.
 
+// No panics: `clippy.toml` lists the functions and macros that can panic.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::disallowed_macros,
+        clippy::disallowed_methods,
+        clippy::indexing_slicing,
+        clippy::string_slice
+    )
+)]
+
 mod allowance;
 mod bounds;
 mod code_limits;
+mod day_edges;
 mod expression;
 mod facts;
+mod outer;
 mod policy;
 mod query;
 pub mod reference;
@@ -15,12 +28,14 @@ mod step;
 pub use allowance::{DimensionAllowance, DimensionUse, SMALL_TABLE_ROW_LIMIT, allows_breakdown};
 pub use bounds::{Interval, TableBounds};
 pub use code_limits::CodeLimits;
+pub use day_edges::DayFilter;
 pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
-pub use facts::{ColumnDays, FilterOutcome, RowFacts, RowSet};
+pub use facts::{DaysByColumn, FilterOutcome, RowFacts, RowSet};
+pub use outer::OuterAggregation;
 pub use policy::{AggregatePolicy, PolicyExtensions, PolicyViolation, format_column_sets};
 pub use query::{
-    Aggregate, AggregateFunction, ContributorMinimum, Fraction, PlanError, QueryPlan, Suppression,
-    ViewDefinition, ViewKind,
+    AVERAGE_DIGITS, AVERAGE_FACTOR, Aggregate, AggregateFunction, ContributorMinimum, Fraction,
+    PlanError, QueryPlan, Suppression, ViewDefinition, ViewKind,
 };
 pub use result::{Cell, QueryResult, ResultRow};
 pub use sample::{MAX_SAMPLE_ROWS, round_sample_size};

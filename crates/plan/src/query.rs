@@ -1,16 +1,23 @@
 //! The provable part of a query: one filtered GROUP BY over one table.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{I256, codec::Extension};
 use tallyhouse_schema::{ColumnIndex, DayRange, MAX_COLUMNS, TableSchema};
 
-use crate::{Expr, Interval, MAX_EXPRESSION_DEPTH, TableBounds, bounds::MAX_ARITHMETIC_BITS};
+use crate::{
+    Expr, Interval, MAX_EXPRESSION_DEPTH, OuterAggregation, TableBounds,
+    bounds::MAX_ARITHMETIC_BITS,
+};
 
 /// A raw `SELECT *` groups by the value and the validity of every column.
 const MAX_GROUP_KEYS: usize = 2 * MAX_COLUMNS;
 const MAX_AGGREGATES: usize = 128;
 const MAX_NODES: usize = 8192;
 const MAX_STEPS: usize = 1 << 19;
+
+/// The decimal digits that [`AggregateFunction::Average`] has beyond those of its argument.
+pub const AVERAGE_DIGITS: u32 = 16;
+pub const AVERAGE_FACTOR: i128 = 10i128.pow(AVERAGE_DIGITS);
 
 /// Groups the rows that pass `filter` by `group_keys`, and computes `aggregates` for each group.
 ///
@@ -20,6 +27,9 @@ pub struct QueryPlan {
     pub filter: Expr,
     pub group_keys: Vec<Expr>,
     pub aggregates: Vec<Aggregate>,
+    /// If set, the result is that of this aggregation of the groups.
+    #[serde(with = "Extension::<2>")]
+    pub outer: Option<Box<OuterAggregation>>,
     /// Set exactly when the requester holds only an aggregate grant.
     pub suppression: Option<Suppression>,
 }
@@ -48,6 +58,8 @@ pub enum AggregateFunction {
     PercentileDiscrete(Fraction),
     /// The linear interpolation at index `fraction * (n - 1)`, times the fraction's denominator.
     PercentileContinuous(Fraction),
+    /// The mean times [`AVERAGE_FACTOR`], rounded half up. Only an outer aggregation needs it.
+    Average,
 }
 
 /// A rational number from 0 to 1.
@@ -83,8 +95,12 @@ pub enum ViewKind {
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ViewDefinition {
     pub kind: ViewKind,
+    /// Whether the views of many segments are merged into generations.
+    #[serde(with = "tallyhouse_primitives::codec::Extension::<4>")]
+    pub is_merged: bool,
     /// The defining statement. Clients run that of a materialized view that is read by name.
     pub sql: String,
+    /// If that of an index has aggregates, the index holds only their columns and its keys.
     pub plan: QueryPlan,
 }
 
@@ -111,10 +127,12 @@ impl ViewDefinition {
             filter: Expr::TRUE,
             group_keys: keys,
             aggregates: Vec::new(),
+            outer: None,
             suppression: None,
         };
         Self {
             kind: ViewKind::Index,
+            is_merged: false,
             sql,
             plan,
         }
@@ -135,6 +153,13 @@ impl Suppression {
     pub fn shows_value(&self, contributing_count: u64, excluded_count: u64) -> bool {
         let minimum = self.min_group_size.into();
         contributing_count >= minimum && (excluded_count == 0 || excluded_count >= minimum)
+    }
+}
+
+impl AggregateFunction {
+    /// Returns whether the function is 0, and not NULL, over no rows.
+    pub fn is_count(self) -> bool {
+        matches!(self, Self::Count | Self::CountDistinct)
     }
 }
 
@@ -169,6 +194,9 @@ impl Aggregate {
                 Err(PlanError::Malformed("a percentile is not between 0 and 1"))
             }
             Count | CountDistinct => Ok(()),
+            AggregateFunction::Average if !argument.fits_bits(i128::BITS) => {
+                Err(PlanError::Overflow)
+            }
             _ if argument.fits_bits(MAX_ARITHMETIC_BITS) => Ok(()),
             _ => Err(PlanError::Overflow),
         }
@@ -200,11 +228,18 @@ impl QueryPlan {
             .suppression
             .and_then(|suppression| suppression.contributors)
         {
+            if self.outer.is_some() {
+                return Err(PlanError::Malformed(
+                    "an outer aggregation cannot count contributors",
+                ));
+            }
             bounds.bound_expression(&Expr::Value(minimum.column))?;
         }
-        self.aggregates
-            .iter()
-            .try_for_each(|aggregate| aggregate.validate(bounds))
+        (self.aggregates.iter()).try_for_each(|aggregate| aggregate.validate(bounds))?;
+        match self.to_outer_plan() {
+            Some(outer) => outer.validate(&bounds.bound_groups(self)?),
+            None => Ok(()),
+        }
     }
 
     fn validate_structure(&self) -> Result<(), PlanError> {

@@ -4,24 +4,36 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_primitives::I256;
-use tallyhouse_schema::{EncodedRows, Layout};
+use tallyhouse_schema::{ColumnIndex, EncodedRows, Layout};
 
-use crate::{AggregateFunction, Cell, Expr, QueryPlan, QueryResult, ResultRow};
+use crate::{AVERAGE_FACTOR, AggregateFunction, Cell, Expr, QueryPlan, QueryResult, ResultRow};
 
 /// Executes a validated plan over `batches`.
 pub fn execute_plan(plan: &QueryPlan, layout: &Layout, batches: &[EncodedRows]) -> QueryResult {
-    let evaluate = |expression: &Expr, (batch, row): (&EncodedRows, usize)| {
-        expression.evaluate(&|column| {
-            layout
-                .get_column(column)?
-                .read_row(|vector| batch.get_vector(vector), row)
-        })
+    let rows = (batches.iter()).flat_map(|batch| (0..batch.row_count).map(move |row| (batch, row)));
+    let read_column = |(batch, row): (&EncodedRows, usize), column| {
+        (layout.get_column(column)?).read_row(|vector| batch.get_vector(vector), row)
     };
+    let Some(outer) = plan.to_outer_plan() else {
+        return group_rows(plan, rows, read_column);
+    };
+    let inner = QueryPlan {
+        suppression: None,
+        ..plan.clone()
+    };
+    let groups = group_rows(&inner, rows, read_column).rows;
+    group_rows(&outer, groups.iter(), ResultRow::read_column)
+}
+
+/// Executes `plan` without its outer aggregation.
+fn group_rows<R: Copy>(
+    plan: &QueryPlan,
+    rows: impl Iterator<Item = R>,
+    read_column: impl Fn(R, ColumnIndex) -> Option<I256>,
+) -> QueryResult {
+    let evaluate = |expression: &Expr, row: R| expression.evaluate(&|x| read_column(row, x));
     let mut groups = BTreeMap::<Vec<I256>, Vec<_>>::new();
-    for row in batches
-        .iter()
-        .flat_map(|batch| (0..batch.row_count).map(move |row| (batch, row)))
-    {
+    for row in rows {
         if evaluate(&plan.filter, row) == 1 {
             let keys = plan
                 .group_keys
@@ -73,6 +85,10 @@ fn aggregate_values(function: AggregateFunction, mut values: Vec<I256>) -> Optio
     match function {
         AggregateFunction::Count => Some(count.into()),
         AggregateFunction::Sum => values.into_iter().reduce(|sum, value| sum + value),
+        AggregateFunction::Average => {
+            let (sum, count) = (values.into_iter().sum::<I256>(), I256::from(count));
+            (2 * AVERAGE_FACTOR * sum + count).checked_div_euclid(2 * count)
+        }
         AggregateFunction::Min => values.first().copied(),
         AggregateFunction::Max => values.last().copied(),
         AggregateFunction::CountDistinct => {
@@ -87,8 +103,8 @@ fn aggregate_values(function: AggregateFunction, mut values: Vec<I256>) -> Optio
         AggregateFunction::PercentileContinuous(fraction) => {
             let denominator = u64::from(fraction.denominator);
             let scaled_index = count.checked_sub(1)? * u64::from(fraction.numerator);
-            let low = values[(scaled_index / denominator) as usize];
-            let high = values[scaled_index.div_ceil(denominator) as usize];
+            let low = *values.get((scaled_index / denominator) as usize)?;
+            let high = *values.get(scaled_index.div_ceil(denominator) as usize)?;
             Some(
                 low * I256::from(denominator)
                     + (high - low) * I256::from(scaled_index % denominator),

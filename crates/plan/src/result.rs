@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::I256;
+use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 
-use crate::QueryPlan;
+use crate::{AggregateFunction, QueryPlan};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryResult {
@@ -14,10 +15,10 @@ pub struct QueryResult {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultRow {
-    /// One value for each of the plan's `group_keys`.
+    /// One value for each key of [`QueryPlan::get_result_columns`].
     #[serde(with = "tallyhouse_primitives::codec::wide_integers")]
     pub keys: Vec<I256>,
-    /// One cell for each of the plan's `aggregates`.
+    /// One cell for each of its aggregates.
     pub cells: Vec<Cell>,
 }
 
@@ -30,10 +31,35 @@ pub enum Cell {
     Value(#[serde(with = "tallyhouse_primitives::codec::wide_integer")] I256),
 }
 
+impl ResultRow {
+    /// Returns one of the keys and then the cells, as an outer aggregation reads it.
+    pub fn read_column(&self, column: ColumnIndex) -> Option<I256> {
+        let keys = self.keys.iter().copied().map(Cell::Value);
+        match keys.chain(self.cells.iter().copied()).nth(column.into())? {
+            Cell::Value(value) => Some(value),
+            Cell::Null | Cell::Withheld => None,
+        }
+    }
+}
+
 impl QueryPlan {
+    /// Returns whether it counts the distinct values of anything but dimensions.
+    pub fn counts_unbounded_values(&self, schema: &TableSchema) -> bool {
+        (self.aggregates.iter())
+            .filter(|aggregate| aggregate.function == AggregateFunction::CountDistinct)
+            .flat_map(|aggregate| aggregate.argument.list_columns())
+            .any(|index| {
+                schema
+                    .get_column(index)
+                    .is_some_and(|x| x.role != Role::Dimension)
+            })
+    }
+
     /// Returns whether the result of `coarser` follows from this plan's partial results.
     pub fn refines_plan(&self, coarser: &Self) -> bool {
         (&self.filter, self.suppression) == (&coarser.filter, coarser.suppression)
+            && self.outer.is_none()
+            && coarser.outer.is_none()
             && (coarser.group_keys.iter()).all(|key| self.group_keys.contains(key))
             && (coarser.aggregates.iter()).all(|aggregate| self.aggregates.contains(aggregate))
     }

@@ -73,9 +73,19 @@ impl StepFunction {
 
     pub fn evaluate(&self, input: I256) -> i128 {
         let step_count = self.steps.partition_point(|step| step.start <= input);
-        self.steps[..step_count]
-            .last()
-            .map_or(self.initial_value, |step| step.value)
+        (self.steps.get(step_count.wrapping_sub(1))).map_or(self.initial_value, |step| step.value)
+    }
+
+    /// If the function has one value on all of `domain` but one input, returns that input and value.
+    pub fn find_only_exception(&self, domain: Interval) -> Option<(I256, i128)> {
+        let function = self.restrict_domain(domain);
+        let first = function.initial_value();
+        match *Vec::from_iter(function.iter_steps().take(3)) {
+            [(start, _)] if start == domain.max => Some((start, first)),
+            [(start, usual)] if start - 1 == domain.min => Some((domain.min, usual)),
+            [(start, _), (end, last)] if end - 1 == start && last == first => Some((start, first)),
+            _ => None,
+        }
     }
 
     /// Returns the function with the fewest steps that equals this one on `domain`.

@@ -1,5 +1,17 @@
 //! Canonical encoding, digests, signatures and integer vectors.
 
+// No panics: `clippy.toml` lists the functions and macros that can panic.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::disallowed_macros,
+        clippy::disallowed_methods,
+        clippy::indexing_slicing,
+        clippy::string_slice
+    )
+)]
+
+mod checked;
 pub mod codec;
 mod digest;
 mod format;
@@ -8,6 +20,7 @@ mod identity;
 mod node_id;
 mod vector;
 
+pub use checked::{CheckedSlice, InvariantError, require_item};
 pub use digest::Digest;
 pub use ethnum::I256;
 pub use format::{FORMAT_VERSION, FormatRules};

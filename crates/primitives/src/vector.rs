@@ -107,14 +107,13 @@ impl<'a> IntSlice<'a> {
 
     /// Returns the values in `range`, clipped to the length.
     pub fn slice(self, range: Range<usize>) -> Self {
-        let end = range.end.min(self.len());
-        let range = range.start.min(end)..end;
+        let range = range.start..range.end.min(self.len());
         match self {
-            Self::U8(values) => Self::U8(&values[range]),
-            Self::U16(values) => Self::U16(&values[range]),
-            Self::I32(values) => Self::I32(&values[range]),
-            Self::I64(values) => Self::I64(&values[range]),
-            Self::Wide(values) => Self::Wide(&values[range]),
+            Self::U8(values) => Self::U8(values.get(range).unwrap_or_default()),
+            Self::U16(values) => Self::U16(values.get(range).unwrap_or_default()),
+            Self::I32(values) => Self::I32(values.get(range).unwrap_or_default()),
+            Self::I64(values) => Self::I64(values.get(range).unwrap_or_default()),
+            Self::Wide(values) => Self::Wide(values.get(range).unwrap_or_default()),
         }
     }
 

@@ -6,13 +6,13 @@ use tallyhouse_field::{Field, Scalar};
 ///
 /// Round `i` sends the coefficients `c0` and `c2` of its polynomial plus masks `2i` and `2i + 1`.
 /// One more mask hides the opened value.
-pub(crate) struct ClosingClaim {
+pub struct ClosingClaim {
     pub constant: Scalar,
     pub weights: Vec<Scalar>,
 }
 
 /// Returns the length of the second pad for a sumcheck of `round_count` rounds.
-pub(crate) fn count_masks(round_count: usize) -> usize {
+pub fn count_masks(round_count: usize) -> usize {
     2 * round_count + 1
 }
 

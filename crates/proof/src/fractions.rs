@@ -1,6 +1,7 @@
 //! The numerators and denominators of both fraction trees, as functions of the challenges.
 
 use tallyhouse_field::{Field, Scalar};
+use tallyhouse_primitives::{CheckedSlice, InvariantError};
 
 use crate::{
     layers::{Layer, TableLayer},
@@ -11,13 +12,13 @@ use crate::{
 };
 
 /// `constant + sum(coefficient * expression)`, over the expressions of one table.
-pub(crate) struct Combination {
+pub struct Combination {
     pub constant: Scalar,
     pub terms: Vec<(Scalar, Expr)>,
 }
 
 /// The challenges of the bus identity, drawn after the witnesses are committed.
-pub(crate) struct BusChallenges {
+pub struct BusChallenges {
     alpha: Scalar,
     beta: Scalar,
     gamma: Scalar,
@@ -39,14 +40,19 @@ impl BusChallenges {
         }
     }
 
-    /// Returns `sum_i gamma^i weight_i` and `alpha + delta bus + sum_i beta^i key_i`.
+    /// Returns `sum_i gamma^i weight_i` and `alpha + delta bus + sum_i beta^i key_i`. On
+    /// [`Interaction::NONZERO_BUS`] the denominator is the key alone, and the tree proves that no
+    /// denominator is zero.
     pub fn build_fraction(&self, interaction: &Interaction) -> [Combination; 2] {
         let numerator = Combination {
             constant: Scalar::ZERO,
             terms: combine_by_powers(&interaction.weights, self.gamma),
         };
         let denominator = Combination {
-            constant: self.alpha + self.delta * Scalar::from(u64::from(interaction.bus)),
+            constant: match interaction.bus {
+                Interaction::NONZERO_BUS => Scalar::ZERO,
+                bus => self.alpha + self.delta * Scalar::from(u64::from(bus)),
+            },
             terms: combine_by_powers(&interaction.key, self.beta),
         };
         [numerator, denominator]
@@ -59,7 +65,7 @@ impl BusChallenges {
         layout: &Layout,
         point: &[Scalar],
         mu: Scalar,
-    ) -> Vec<Combination> {
+    ) -> Result<Vec<Combination>, InvariantError> {
         let mut powers = iterate_powers(mu).skip(2);
         let mut polynomials: Vec<Combination> = (layout.program.tables.iter())
             .map(|table| Combination {
@@ -71,22 +77,23 @@ impl BusChallenges {
             .collect();
         for segment in &layout.bus_tree.segments {
             let (table, interaction) = segment.source;
-            let (_, weight) = segment.split_point(&point[..layout.bus_tree.depth]);
+            let (_, weight) = segment.split_point(point.try_get(..layout.bus_tree.depth)?)?;
+            let polynomial = polynomials.try_get_mut(table)?;
             let [numerator, mut denominator] = self.build_fraction(interaction);
             denominator.constant -= Scalar::ONE;
             for (part, factor) in [(numerator, weight), (denominator, weight * mu)] {
-                polynomials[table].constant += part.constant * factor;
+                polynomial.constant += part.constant * factor;
                 let terms = part.terms.into_iter();
-                (polynomials[table].terms).extend(terms.map(|(c, term)| (c * factor, term)));
+                (polynomial.terms).extend(terms.map(|(c, term)| (c * factor, term)));
             }
         }
-        polynomials
+        Ok(polynomials)
     }
 }
 
 /// Returns each table's polynomial in the layer after `layer`: the definitions of all inputs, in
 /// order, times the powers of a challenge. The inputs' evaluations must be in `transcript`.
-pub(crate) fn combine_inputs(layer: &Layer, transcript: &mut Transcript) -> Vec<Combination> {
+pub fn combine_inputs(layer: &Layer, transcript: &mut Transcript) -> Vec<Combination> {
     let mut powers = iterate_powers(transcript.draw_scalar());
     let combine_table = |part: &TableLayer| Combination {
         constant: Scalar::ZERO,
@@ -98,13 +105,13 @@ pub(crate) fn combine_inputs(layer: &Layer, transcript: &mut Transcript) -> Vec<
 }
 
 /// The challenges of the look-up identity, drawn after the pushforwards are committed.
-pub(crate) struct LookupChallenges {
+pub struct LookupChallenges {
     alpha: Scalar,
     delta: Scalar,
 }
 
 /// The challenges that combine the claims on all look-ups' pairs, drawn after those are sent.
-pub(crate) struct PairChallenges {
+pub struct PairChallenges {
     /// Between the two pairs of a node.
     pub selector: Scalar,
     /// The weight of the numerator.
@@ -131,10 +138,10 @@ impl LookupChallenges {
     }
 
     /// Returns `alpha + delta group + index`, the denominator of each row of `group`.
-    pub fn build_row_denominator(&self, layout: &Layout, group: usize) -> Combination {
+    pub fn build_row_denominator(&self, group: usize, index: Expr) -> Combination {
         Combination {
             constant: self.compute_offset(group),
-            terms: vec![(Scalar::ONE, layout.lookup_groups[group].index)],
+            terms: vec![(Scalar::ONE, index)],
         }
     }
 

@@ -1,13 +1,13 @@
 //! The public division of the row sumcheck into layers, at the tables' derived columns.
 
 use crate::{
-    kernels::iterate_binding_order,
     program::{Column, Expr, Program, Table},
+    variables::iterate_binding_order,
 };
 
 /// One table's share of one layer.
 #[derive(Default)]
-pub(crate) struct TableLayer {
+pub struct TableLayer {
     /// The degree of its summand, or 0 if it takes part in no round.
     pub degree: usize,
     /// The columns whose evaluations the prover sends after the rounds, each with the expression
@@ -16,7 +16,7 @@ pub(crate) struct TableLayer {
 }
 
 /// One sumcheck over the rows of all tables.
-pub(crate) struct Layer {
+pub struct Layer {
     pub tables: Vec<TableLayer>,
     /// The coordinate and the degree of each round.
     pub rounds: Vec<(usize, usize)>,
@@ -30,7 +30,7 @@ impl Layer {
 }
 
 /// Returns at least one layer. The first sums the constraints and interactions of `program`.
-pub(crate) fn list_layers(program: &Program) -> Vec<Layer> {
+pub fn list_layers(program: &Program) -> Vec<Layer> {
     let tables = &program.tables;
     let mut roots = Vec::from_iter(tables.iter().map(|x| Vec::from_iter(x.iterate_roots())));
     let mut layers = Vec::new();
@@ -61,7 +61,7 @@ fn plan_table(table: &Table, roots: &[Expr]) -> TableLayer {
     let is_used = table.mark_operands(roots.iter().copied());
     // A look-up has a value only at the table's last point, so earlier layers pass it on.
     let find_input = |(expression, column): (Expr, &Column)| match column {
-        _ if !is_used[expression.index()] => None,
+        _ if is_used.get(expression.index()) == Some(&false) => None,
         Column::Derived(definition) => Some([expression, *definition]),
         Column::Lookup { .. } => Some([expression; 2]),
         _ => None,

@@ -3,32 +3,36 @@
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use tallyhouse_field::Scalar;
-use tallyhouse_primitives::{Geometry, I256, Level};
+use tallyhouse_primitives::{CheckedSlice, Geometry, I256, InvariantError, Level, require_item};
 
-use crate::kernels::{LOOKUP_ROW_ALIGNMENT, SLOT_BITS, iterate_binding_order};
-use crate::layers::{Layer, list_layers};
-use crate::multilinear::evaluate_eq_at_index;
-use crate::program::{
-    Column, Expr, Interaction, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape, VectorId,
+use crate::{
+    layers::{Layer, list_layers},
+    multilinear::evaluate_eq_at_index,
+    program::{
+        Column, Expr, Interaction, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape, VectorId,
+    },
+    transcript::Transcript,
+    variables::{LOOKUP_ROW_ALIGNMENT, SLOT_BITS, iterate_binding_order},
 };
-use crate::transcript::Transcript;
 
 /// An aligned range of `2^row_bits` leaves of a fraction tree.
-pub(crate) struct Segment<Source> {
+pub struct Segment<Source> {
     pub source: Source,
     pub row_bits: u32,
     pub offset: usize,
 }
 
 /// Segments in descending size, followed by fractions 0/1 up to `2^depth` leaves.
-pub(crate) struct Tree<Source> {
+pub struct Tree<Source> {
     pub segments: Vec<Segment<Source>>,
     pub depth: usize,
 }
 
 /// The look-ups of one table that have the same index and length.
-pub(crate) struct LookupGroup {
+pub struct LookupGroup {
     pub table: usize,
+    /// Those of the table.
+    pub row_bits: u32,
     pub index: Expr,
     /// The group's part of the concatenated pushforwards.
     pub entries: Range<usize>,
@@ -36,19 +40,21 @@ pub(crate) struct LookupGroup {
     pub row_count: usize,
 }
 
-pub(crate) enum LookupSource {
+pub enum LookupSource {
     /// The nodes, of four rows each, of an entry of [`Layout::lookup_groups`].
     Group(usize),
     Pushforwards,
 }
 
-pub(crate) struct Layout<'a> {
+pub struct Layout<'a> {
     pub geometry: Geometry,
     pub program: &'a Program,
     /// The units of all inputs, then the pages of all witnesses.
     pub units: Vec<UnitShape>,
     /// The index into `units` at which each vector starts, and the end of the last.
     unit_starts: Vec<usize>,
+    /// The unit range of each output witness.
+    output_ranges: Vec<Range<usize>>,
     /// The interactions, each with the index of its table.
     pub bus_tree: Tree<(usize, &'a Interaction)>,
     pub lookup_groups: Vec<LookupGroup>,
@@ -102,15 +108,15 @@ impl<'a> Layout<'a> {
         });
         let lookup_groups = list_lookup_groups(geometry, program);
         let mut sources: Vec<_> = (lookup_groups.iter().enumerate())
-            .map(|(index, group)| {
-                let row_bits = program.tables[group.table].row_bits;
-                (LookupSource::Group(index), row_bits - SLOT_BITS as u32)
-            })
+            .map(|(index, x)| (LookupSource::Group(index), x.row_bits - SLOT_BITS as u32))
             .collect();
         if let Some(last) = lookup_groups.last() {
             let row_bits = last.entries.end.next_power_of_two().ilog2();
             sources.push((LookupSource::Pushforwards, row_bits.max(MIN_ROW_BITS)));
         }
+        let witness_ranges = unit_starts.array_windows().skip(program.inputs.len());
+        let outputs = (program.witnesses.iter().zip(witness_ranges)).filter(|x| x.0.is_output);
+        let output_ranges = outputs.map(|(_, [start, end])| *start..*end).collect();
         let top_level = units.iter().map(|unit| unit.level).max();
         Ok(Self {
             opening_bits: geometry.row_bits(top_level.unwrap_or(Level::Page)) as usize,
@@ -118,6 +124,7 @@ impl<'a> Layout<'a> {
             program,
             units,
             unit_starts,
+            output_ranges,
             bus_tree: Tree::new(interactions.collect()),
             lookup_groups,
             lookup_tree: Tree::new(sources),
@@ -126,23 +133,21 @@ impl<'a> Layout<'a> {
     }
 
     /// Returns the indexes into [`Self::units`] of `vector`.
-    pub fn get_unit_range(&self, vector: VectorId) -> Range<usize> {
+    pub fn get_unit_range(&self, vector: VectorId) -> Result<Range<usize>, InvariantError> {
         let index = match vector {
             VectorId::Input(index) => index,
             VectorId::Witness(index) => self.program.inputs.len() + index,
         };
-        self.unit_starts[index]..self.unit_starts[index + 1]
+        Ok(*self.unit_starts.try_get(index)?..*self.unit_starts.try_get(index + 1)?)
     }
 
     /// Returns the unit range of each output witness.
     pub fn iterate_outputs(&self) -> impl Iterator<Item = Range<usize>> {
-        (self.program.witnesses.iter().enumerate())
-            .filter(|(_, witness)| witness.is_output)
-            .map(|(index, _)| self.get_unit_range(VectorId::Witness(index)))
+        self.output_ranges.iter().cloned()
     }
 
     pub fn count_witness_units(&self) -> usize {
-        self.units.len() - self.unit_starts[self.program.inputs.len()]
+        self.units.len() - self.program.inputs.iter().map(Vec::len).sum::<usize>()
     }
 
     pub fn page_bits(&self) -> usize {
@@ -175,11 +180,8 @@ impl<'a> Layout<'a> {
 
     /// Returns the variables of the nodes of the largest look-up group.
     pub fn count_node_bits(&self) -> usize {
-        let tables = (self.lookup_groups.iter()).map(|group| &self.program.tables[group.table]);
-        (tables
-            .map(|table| table.row_bits as usize - SLOT_BITS)
-            .max())
-        .unwrap_or(0)
+        let row_bits = self.lookup_groups.iter().map(|group| group.row_bits).max();
+        row_bits.map_or(0, |row_bits| row_bits as usize - SLOT_BITS)
     }
 
     /// Returns the messages of the look-ups' tree, and of the sumchecks over nodes and pairs.
@@ -202,11 +204,16 @@ impl<'a> Layout<'a> {
         self.bus_tree.count_messages() + row_messages + self.count_lookup_messages() + 1
     }
 
-    pub fn find_lookup_group(&self, table: usize, index: Expr, length: usize) -> &LookupGroup {
+    pub fn find_lookup_group(
+        &self,
+        table: usize,
+        index: Expr,
+        length: usize,
+    ) -> Result<&LookupGroup, InvariantError> {
         let start = (self.lookup_groups).partition_point(|group| {
             (group.table, group.index, group.entries.len()) < (table, index, length)
         });
-        &self.lookup_groups[start]
+        self.lookup_groups.try_get(start)
     }
 }
 
@@ -219,7 +226,7 @@ fn list_lookup_groups(geometry: Geometry, program: &Program) -> Vec<LookupGroup>
                 let end = find_column_end(geometry, program, table, column)
                     .next_multiple_of(LOOKUP_ROW_ALIGNMENT)
                     .min(table.row_count());
-                let key = (table_index, *index, values.len());
+                let key = (table_index, *index, values.len(), table.row_bits);
                 let row_count = row_counts.entry(key).or_insert(end);
                 *row_count = end.max(*row_count);
             }
@@ -227,10 +234,11 @@ fn list_lookup_groups(geometry: Geometry, program: &Program) -> Vec<LookupGroup>
     }
     let mut end = 0;
     (row_counts.into_iter())
-        .map(|((table, index, length), row_count)| {
+        .map(|((table, index, length, row_bits), row_count)| {
             end += length;
             LookupGroup {
                 table,
+                row_bits,
                 index,
                 entries: end - length..end,
                 row_count,
@@ -240,7 +248,7 @@ fn list_lookup_groups(geometry: Geometry, program: &Program) -> Vec<LookupGroup>
 }
 
 /// Returns a row from which `column` of `table` is zero, whatever the assignment.
-pub(crate) fn find_column_end(
+pub fn find_column_end(
     geometry: Geometry,
     program: &Program,
     table: &Table,
@@ -258,14 +266,15 @@ pub(crate) fn find_column_end(
             if table.find_padding_value(*index, values) == Some(I256::ZERO) =>
         {
             let (_, terms) = table.expand_affine(*index);
-            let columns = terms.iter().map(|(column, _)| &table.columns()[*column]);
+            let columns = terms.iter().filter_map(|x| table.columns().get(x.0));
             let ends = columns.map(|column| find_column_end(geometry, program, table, column));
             ends.max().unwrap_or(0)
         }
         Column::Derived(definition) => {
             let is_used = table.mark_dependencies([*definition]);
             let columns = table.iterate_columns().filter(|(expression, column)| {
-                is_used[expression.index()] && !matches!(column, Column::Derived(_))
+                is_used.get(expression.index()) == Some(&true)
+                    && !matches!(column, Column::Derived(_))
             });
             let ends = columns.map(|(_, column)| find_column_end(geometry, program, table, column));
             ends.max().unwrap_or(0)
@@ -276,9 +285,12 @@ pub(crate) fn find_column_end(
 
 impl<Source> Segment<Source> {
     /// Splits a point on the leaves into a point on this segment and the segment's weight.
-    pub fn split_point<'p>(&self, point: &'p [Scalar]) -> (&'p [Scalar], Scalar) {
-        let (inner, outer) = point.split_at(self.row_bits as usize);
+    pub fn split_point<'p>(
+        &self,
+        point: &'p [Scalar],
+    ) -> Result<(&'p [Scalar], Scalar), InvariantError> {
+        let (inner, outer) = require_item(point.split_at_checked(self.row_bits as usize))?;
         let index = self.offset >> self.row_bits;
-        (inner, evaluate_eq_at_index(outer, index))
+        Ok((inner, evaluate_eq_at_index(outer, index)))
     }
 }

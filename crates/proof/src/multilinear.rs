@@ -3,12 +3,12 @@
 use tallyhouse_field::{Field, Scalar};
 
 /// Returns `1, base, base^2, ...`.
-pub(crate) fn iterate_powers(base: Scalar) -> impl Iterator<Item = Scalar> {
+pub fn iterate_powers(base: Scalar) -> impl Iterator<Item = Scalar> {
     std::iter::successors(Some(Scalar::ONE), move |power| Some(power * base))
 }
 
 /// Returns `eq(point, index)`, which is zero if `index` has more bits than `point`.
-pub(crate) fn evaluate_eq_at_index(point: &[Scalar], mut index: usize) -> Scalar {
+pub fn evaluate_eq_at_index(point: &[Scalar], mut index: usize) -> Scalar {
     let mut product = Scalar::ONE;
     for coordinate in point {
         product *= match index & 1 {
@@ -35,12 +35,12 @@ fn sum_products_below(factors: impl Iterator<Item = [Scalar; 2]>, mut end: usize
 }
 
 /// Returns the sum over `j < end` of `eq(point, j)`.
-pub(crate) fn sum_eq_below(point: &[Scalar], end: usize) -> Scalar {
+pub fn sum_eq_below(point: &[Scalar], end: usize) -> Scalar {
     sum_products_below(point.iter().map(|x| [Scalar::ONE - x, *x]), end)
 }
 
 /// Returns the sum over `j < end` of `eq(left, j) * eq(right, j)`, for points of equal length.
-pub(crate) fn sum_eq_products_below(left: &[Scalar], right: &[Scalar], end: usize) -> Scalar {
+pub fn sum_eq_products_below(left: &[Scalar], right: &[Scalar], end: usize) -> Scalar {
     let factors = (left.iter().zip(right)).map(|(x, y)| {
         let high = x * y;
         [Scalar::ONE - x - y + high, high]
@@ -49,7 +49,7 @@ pub(crate) fn sum_eq_products_below(left: &[Scalar], right: &[Scalar], end: usiz
 }
 
 /// Returns the sum over `j` of `eq(left, j) * eq(right, j + 1)`, for points of equal length.
-pub(crate) fn sum_shifted_eq_products(left: &[Scalar], right: &[Scalar]) -> Scalar {
+pub fn sum_shifted_eq_products(left: &[Scalar], right: &[Scalar]) -> Scalar {
     let (mut sum, mut carry) = (Scalar::ZERO, Scalar::ONE);
     for (x, y) in left.iter().zip(right) {
         let both = x * y;

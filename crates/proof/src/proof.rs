@@ -1,34 +1,34 @@
 //! The proof and the start of its transcript.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_commit::{Commitment, OpeningProof, VerifierKey};
 use tallyhouse_field::Scalar;
+use tallyhouse_opening::{Commitment, OpeningProof, VerifierKey};
 
 use crate::{Program, transcript::Transcript};
 
 /// A zero-knowledge proof that a [`Program`] holds. Its size depends on the program only.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof {
-    pub(crate) version: FormatVersion,
-    pub(crate) messages: Messages,
-    pub(crate) opening: OpeningProof,
+    pub version: FormatVersion,
+    pub messages: Messages,
+    pub opening: OpeningProof,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum FormatVersion {
+pub enum FormatVersion {
     V1,
 }
 
 /// The prover's messages of each type, in the order in which they are sent.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Messages {
+pub struct Messages {
     #[serde(with = "scalar_bytes")]
     pub scalars: Vec<Scalar>,
     pub commitments: Vec<Commitment>,
 }
 
 /// Starts the transcript with the whole statement.
-pub(crate) fn start_transcript(
+pub fn start_transcript(
     key: &VerifierKey,
     context: &[u8],
     program: &Program,
@@ -48,15 +48,19 @@ mod scalar_bytes {
     use tallyhouse_field::{Scalar, ScalarExt};
 
     pub fn serialize<S: Serializer>(scalars: &[Scalar], serializer: S) -> Result<S::Ok, S::Error> {
-        let bytes: Vec<u8> = scalars.iter().flat_map(Scalar::to_bytes_le).collect();
-        serializer.serialize_bytes(&bytes)
+        let encodings = Vec::from_iter(scalars.iter().map(Scalar::to_bytes_le));
+        serializer.serialize_bytes(encodings.as_flattened())
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Scalar>, D::Error> {
         let bytes = serde_bytes::ByteBuf::deserialize(input)?;
         let (chunks, remainder) = bytes.as_chunks();
-        let scalars: Option<_> = chunks.iter().map(Scalar::from_canonical_bytes).collect();
-        (scalars.filter(|_| remainder.is_empty()))
-            .ok_or_else(|| D::Error::custom("expected canonical 32-byte scalars"))
+        // Proofs are cached, so they get no spare capacity.
+        let mut scalars = Vec::with_capacity(chunks.len());
+        scalars.extend(chunks.iter().map_while(Scalar::from_canonical_bytes));
+        match scalars.len() == chunks.len() && remainder.is_empty() {
+            true => Ok(scalars),
+            false => Err(D::Error::custom("expected canonical 32-byte scalars")),
+        }
     }
 }

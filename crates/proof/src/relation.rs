@@ -2,11 +2,10 @@
 
 use std::rc::Rc;
 
-use tallyhouse_field::{Backend, Field, Scalar, compute_dot_product, evaluate_eq};
-use tallyhouse_primitives::Level;
+use tallyhouse_field::{Field, Scalar, compute_dot_product, evaluate_eq};
+use tallyhouse_primitives::{CheckedSlice, InvariantError, Level, require_item};
 
 use crate::{
-    kernels::build_eq_table,
     layout::Layout,
     multilinear::{evaluate_eq_at_index, sum_eq_products_below, sum_shifted_eq_products},
     program::VectorId,
@@ -14,14 +13,14 @@ use crate::{
 
 /// A linear form on an input or a witness.
 #[derive(Debug)]
-pub(crate) struct Claim {
+pub struct Claim {
     pub vector: VectorId,
     pub kind: ClaimKind,
     pub point: Rc<[Scalar]>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum ClaimKind {
+pub enum ClaimKind {
     /// The vector's multilinear extension at the point.
     Evaluation,
     /// The same, for the vector without its first row.
@@ -32,7 +31,7 @@ pub(crate) enum ClaimKind {
 
 /// The weight of row `j` of a page, for a point `r` on the page.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) enum PageWeight {
+pub enum PageWeight {
     /// `eq(r, j)` from `j = start` on, and zero before.
     Eq {
         start: usize,
@@ -45,14 +44,14 @@ pub(crate) enum PageWeight {
 /// A weight for each row of a unit of any level: the page weight, times `eq` with the upper
 /// coordinates of `point` for the index of the page in the unit.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct Weight {
+pub struct Weight {
     pub page: PageWeight,
     /// Missing coordinates are zero.
     pub point: Vec<Scalar>,
 }
 
 /// The dot product of `weight` with a linear combination of units.
-pub(crate) struct Group {
+pub struct Group {
     pub weight: Weight,
     /// Coefficients, with indexes into the list of inputs, witness pages and auxiliary pages.
     pub units: Vec<(Scalar, usize)>,
@@ -60,7 +59,7 @@ pub(crate) struct Group {
 
 /// The statement that `constant` and all groups sum to zero.
 #[derive(Default)]
-pub(crate) struct Relation {
+pub struct Relation {
     pub constant: Scalar,
     pub groups: Vec<Group>,
 }
@@ -79,28 +78,6 @@ impl Weight {
         }
     }
 
-    /// Returns the weights of a page's rows. Missing weights are zero.
-    pub fn build_page_table(&self, backend: Backend, page_bits: usize) -> Vec<Scalar> {
-        let build_eq = || build_eq_table(backend, &self.point[..page_bits.min(self.point.len())]);
-        match &self.page {
-            PageWeight::Eq { start } => {
-                let mut table = build_eq();
-                table
-                    .iter_mut()
-                    .take(*start)
-                    .for_each(|x| *x = Scalar::ZERO);
-                table
-            }
-            PageWeight::Shifted => {
-                let mut table = build_eq();
-                table.insert(0, Scalar::ZERO);
-                table.truncate(1 << page_bits);
-                table
-            }
-            PageWeight::Explicit(values) => values.clone(),
-        }
-    }
-
     /// Returns `upper_bits` coordinates of the point above those of a page.
     pub fn get_upper_point(&self, page_bits: usize, upper_bits: usize) -> Vec<Scalar> {
         slice_padded(&self.point, page_bits, upper_bits)
@@ -108,8 +85,13 @@ impl Weight {
 
     /// Evaluates the weight's multilinear extension at `point`, whose first `page_bits`
     /// coordinates have the eq table `page_table`.
-    pub fn evaluate(&self, page_bits: usize, point: &[Scalar], page_table: &[Scalar]) -> Scalar {
-        let (inner, upper) = point.split_at(page_bits);
+    pub fn evaluate(
+        &self,
+        page_bits: usize,
+        point: &[Scalar],
+        page_table: &[Scalar],
+    ) -> Result<Scalar, InvariantError> {
+        let (inner, upper) = require_item(point.split_at_checked(page_bits))?;
         let own = slice_padded(&self.point, 0, page_bits);
         let page_factor = match &self.page {
             PageWeight::Eq { start } => {
@@ -118,17 +100,22 @@ impl Weight {
             PageWeight::Shifted => sum_shifted_eq_products(&own, inner),
             PageWeight::Explicit(values) => compute_dot_product(page_table, values),
         };
-        page_factor * evaluate_eq(&self.get_upper_point(page_bits, upper.len()), upper)
+        Ok(page_factor * evaluate_eq(&self.get_upper_point(page_bits, upper.len()), upper))
     }
 }
 
 impl Relation {
     /// Adds `coefficient * claim`.
-    pub fn add_claim(&mut self, layout: &Layout, coefficient: Scalar, claim: &Claim) {
-        let unit_range = layout.get_unit_range(claim.vector);
-        let units = &layout.units[unit_range.clone()];
+    pub fn add_claim(
+        &mut self,
+        layout: &Layout,
+        coefficient: Scalar,
+        claim: &Claim,
+    ) -> Result<(), InvariantError> {
+        let unit_range = layout.get_unit_range(claim.vector)?;
+        let units = layout.units.try_get(unit_range.clone())?;
         let Some(last) = units.last() else {
-            return;
+            return Ok(());
         };
         let point = &claim.point;
         let mut offset = 0;
@@ -152,7 +139,7 @@ impl Relation {
                 let last_row = layout.geometry.row_capacity(Level::Page) - 1;
                 let inner = slice_padded(point, 0, layout.page_bits());
                 let factor = evaluate_eq_at_index(&inner, last_row);
-                let carries = (terms[..terms.len() - 1].iter())
+                let carries = (terms.iter().take(terms.len() - 1))
                     .map(|(coefficient, index)| (coefficient * factor, index + 1));
                 self.add_terms(Weight::from_values(vec![Scalar::ONE]), carries.collect());
                 self.add_terms(with_point(PageWeight::Shifted), terms);
@@ -163,6 +150,7 @@ impl Relation {
                 self.add_terms(with_point(PageWeight::Eq { start }), terms);
             }
         }
+        Ok(())
     }
 
     fn add_terms(&mut self, weight: Weight, units: Vec<(Scalar, usize)>) {
@@ -174,8 +162,12 @@ impl Relation {
     }
 
     /// Returns the value of each group's weight at `point`.
-    pub fn evaluate_weights(&self, point: &[Scalar], page_table: &[Scalar]) -> Vec<Scalar> {
-        let page_bits = page_table.len().ilog2() as usize;
+    pub fn evaluate_weights(
+        &self,
+        point: &[Scalar],
+        page_table: &[Scalar],
+    ) -> Result<Vec<Scalar>, InvariantError> {
+        let page_bits = require_item(page_table.len().checked_ilog2())? as usize;
         (self.groups.iter())
             .map(|group| group.weight.evaluate(page_bits, point, page_table))
             .collect()
@@ -183,14 +175,18 @@ impl Relation {
 
     /// Returns the coefficient of each of `unit_count` units in the final opening, followed by
     /// that of the second pad.
-    pub fn list_opening_coefficients(&self, weights: &[Scalar], unit_count: usize) -> Vec<Scalar> {
+    pub fn list_opening_coefficients(
+        &self,
+        weights: &[Scalar],
+        unit_count: usize,
+    ) -> Result<Vec<Scalar>, InvariantError> {
         let mut coefficients = vec![Scalar::ZERO; unit_count];
         for (group, weight) in self.groups.iter().zip(weights) {
             for (coefficient, index) in &group.units {
-                coefficients[*index] += coefficient * weight;
+                *coefficients.try_get_mut(*index)? += coefficient * weight;
             }
         }
         coefficients.push(Scalar::ONE);
-        coefficients
+        Ok(coefficients)
     }
 }

@@ -3,40 +3,50 @@
 //! A hidden value is an affine function of linear forms on committed vectors. The tape records
 //! how it was computed, and one backward pass turns all assertions into one linear relation.
 
-use std::ops::{Add, Mul, Neg, Sub};
+use std::{
+    ops::{Add, Mul, Neg, Sub},
+    sync::Arc,
+};
 
 use tallyhouse_field::{Field, Scalar};
+use tallyhouse_primitives::{CheckedSlice, IntVector, InvariantError};
 
-use crate::{ValueVector, multilinear::iterate_powers, relation::Claim};
+use crate::{multilinear::iterate_powers, relation::Claim};
 
 /// `constant + coefficient * node`.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Value {
-    constant: Scalar,
-    term: Option<Term>,
+pub struct Value {
+    pub constant: Scalar,
+    pub term: Option<Term>,
 }
 
 #[derive(Debug, Clone, Copy)]
-struct Term {
-    coefficient: Scalar,
-    node: usize,
+pub struct Term {
+    pub coefficient: Scalar,
+    pub node: usize,
 }
 
 /// A linear form on committed data.
 #[derive(Debug)]
-pub(crate) enum Form {
+pub enum Form {
     /// An entry of the auxiliary vector: pads, pushforwards and products, in order of commitment.
     Slot(usize),
     /// The dot product of `weights` with the auxiliary vector from index `start` on.
     Auxiliary {
         start: usize,
-        weights: ValueVector,
+        weights: Weights,
     },
     Vector(Claim),
 }
 
 #[derive(Debug)]
-enum Node {
+pub enum Weights {
+    Int(Arc<IntVector>),
+    Field(Vec<Scalar>),
+}
+
+#[derive(Debug)]
+pub enum Node {
     Form(Form),
     Sum(Term, Term),
     /// An index into [`Tape::products`].
@@ -45,14 +55,14 @@ enum Node {
 
 /// `left * right = result`, which the tape itself does not check.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Product {
+pub struct Product {
     pub left: Value,
     pub right: Value,
     pub result: Value,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Tape {
+pub struct Tape {
     nodes: Vec<Node>,
     products: Vec<Product>,
     assertions: Vec<Value>,
@@ -109,6 +119,10 @@ impl Neg for Value {
 }
 
 impl Tape {
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
     pub fn products(&self) -> &[Product] {
         &self.products
     }
@@ -169,64 +183,28 @@ impl Tape {
     pub fn expand_assertions(
         &self,
         base: Scalar,
-        mut add_form: impl FnMut(Scalar, &Form),
-    ) -> Scalar {
+        mut add_form: impl FnMut(Scalar, &Form) -> Result<(), InvariantError>,
+    ) -> Result<Scalar, InvariantError> {
         let mut coefficients = vec![Scalar::ZERO; self.nodes.len()];
         let mut constant = Scalar::ZERO;
         for (assertion, power) in self.assertions.iter().zip(iterate_powers(base)) {
             constant += assertion.constant * power;
             if let Some(term) = assertion.term {
-                coefficients[term.node] += term.coefficient * power;
+                *coefficients.try_get_mut(term.node)? += term.coefficient * power;
             }
         }
         for (index, node) in self.nodes.iter().enumerate().rev() {
-            let coefficient = coefficients[index];
+            let coefficient = *coefficients.try_get_mut(index)?;
             match node {
-                Node::Form(form) => add_form(coefficient, form),
+                Node::Form(form) => add_form(coefficient, form)?,
                 Node::Sum(x, y) => {
-                    coefficients[x.node] += x.coefficient * coefficient;
-                    coefficients[y.node] += y.coefficient * coefficient;
+                    *coefficients.try_get_mut(x.node)? += x.coefficient * coefficient;
+                    *coefficients.try_get_mut(y.node)? += y.coefficient * coefficient;
                 }
                 Node::Product(_) => {}
             }
         }
-        constant
-    }
-
-    /// Returns the two factors of every product. Calls `evaluate_form` only for the forms that a
-    /// factor depends on.
-    pub fn evaluate_factors(
-        &self,
-        mut evaluate_form: impl FnMut(&Form) -> Scalar,
-    ) -> Vec<[Scalar; 2]> {
-        let mut is_used = vec![false; self.nodes.len()];
-        let factors = || self.products.iter().map(|p| [p.left, p.right]);
-        for term in factors().flatten().filter_map(|factor| factor.term) {
-            is_used[term.node] = true;
-        }
-        for (index, node) in self.nodes.iter().enumerate().rev() {
-            if let (true, Node::Sum(x, y)) = (is_used[index], node) {
-                is_used[x.node] = true;
-                is_used[y.node] = true;
-            }
-        }
-        let mut values: Vec<Scalar> = Vec::with_capacity(self.nodes.len());
-        let evaluate_term = |values: &[Scalar], term: Term| values[term.node] * term.coefficient;
-        let evaluate_value = |values: &[Scalar], value: Value| {
-            value.constant + (value.term).map_or(Scalar::ZERO, |term| evaluate_term(values, term))
-        };
-        for (node, is_used) in self.nodes.iter().zip(is_used) {
-            values.push(match node {
-                _ if !is_used => Scalar::ZERO,
-                Node::Form(form) => evaluate_form(form),
-                Node::Sum(x, y) => evaluate_term(&values, *x) + evaluate_term(&values, *y),
-                Node::Product(index) => {
-                    let Product { left, right, .. } = self.products[*index];
-                    evaluate_value(&values, left) * evaluate_value(&values, right)
-                }
-            });
-        }
-        (factors().map(|pair| pair.map(|factor| evaluate_value(&values, factor)))).collect()
+        Ok(constant)
     }
 
     fn push_node(&mut self, node: Node) -> Value {

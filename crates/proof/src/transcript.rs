@@ -14,25 +14,32 @@ enum Tag {
 
 /// A BLAKE3 hash of the statement and of all messages and challenges so far.
 #[derive(Clone)]
-pub(crate) struct Transcript(blake3::Hasher);
+pub struct Transcript {
+    hasher: blake3::Hasher,
+    /// Runs before each challenge is drawn. A prover sets it so that a scheduler can pause it.
+    pub challenge_hook: fn(),
+}
 
 impl Transcript {
     pub fn new(statement: &impl Serialize) -> Self {
-        let mut transcript = Self(blake3::Hasher::new_derive_key("tallyhouse.proof.v1"));
+        let mut transcript = Self {
+            hasher: blake3::Hasher::new_derive_key("tallyhouse.proof.v1"),
+            challenge_hook: || {},
+        };
         transcript.absorb_value(statement);
         transcript
     }
 
     pub fn absorb_value(&mut self, value: &impl Serialize) {
         let bytes = codec::encode(value);
-        self.0.update(&[Tag::Value as u8]);
-        self.0.update(&(bytes.len() as u64).to_le_bytes());
-        self.0.update(&bytes);
+        self.hasher.update(&[Tag::Value as u8]);
+        self.hasher.update(&(bytes.len() as u64).to_le_bytes());
+        self.hasher.update(&bytes);
     }
 
     pub fn absorb_scalar(&mut self, scalar: &Scalar) {
-        self.0.update(&[Tag::Scalar as u8]);
-        self.0.update(&scalar.to_bytes_le());
+        self.hasher.update(&[Tag::Scalar as u8]);
+        self.hasher.update(&scalar.to_bytes_le());
     }
 
     /// Draws a uniform field element.
@@ -50,10 +57,10 @@ impl Transcript {
     }
 
     fn draw_bytes<const LENGTH: usize>(&mut self) -> [u8; LENGTH] {
-        crate::pass_checkpoint();
+        (self.challenge_hook)();
         let mut bytes = [0; LENGTH];
-        self.0.update(&[Tag::Challenge as u8]);
-        self.0.finalize_xof().fill(&mut bytes);
+        self.hasher.update(&[Tag::Challenge as u8]);
+        self.hasher.finalize_xof().fill(&mut bytes);
         bytes
     }
 }

@@ -122,8 +122,7 @@ impl QueryService {
             );
             return Err(RpcError::denied(reason));
         }
-        let views =
-            UsableViews::for_requester(&self.materializer, &block.state, &compiled, request.signer);
+        let views = UsableViews::for_requester(self, &block.state, &compiled, request.signer);
         let sizes = (message.plan.group_keys.len(), message.plan.aggregates.len());
         let view_ids = Vec::from_iter(views.bound.keys());
         ticket.set_shape((

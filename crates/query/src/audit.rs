@@ -1,10 +1,20 @@
-//! A holder's proof that one view of one unit was derived correctly.
+//! A holder's proof that one view of one unit was derived correctly, or of the fingerprint of a shard.
+
+pub(crate) mod generations;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+<<<<<<< HEAD
 use tallyhouse_circuit::{AuditProver, AuditStatement, CircuitError, Cost, InputData, TreeStorage};
 use tallyhouse_ledger::{Rejection, StateReader, Table, Unit};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_circuit::{AuditStatement, InputData};
+use tallyhouse_ledger::{Rejection, StateReader, Table, Unit};
+=======
+use tallyhouse_circuit::AuditStatement;
+use tallyhouse_ledger::{Rejection, State, StateReader, Table, Unit};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_materializer::{PreparedView, ViewData, ViewReader, compute_file_id};
 use tallyhouse_primitives::{Digest, IntVector, NodeId, Signed, codec};
 use tallyhouse_rpc::{
@@ -13,7 +23,9 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_verifier::{AuditEvidence, UnitAudit, check_freshness, count_auditable_keys};
 use tallyhouse_views::TreeDisclosure;
+use tallyhouse_witness::{AuditStatementExt, InputData};
 
+use self::generations::FingerprintId;
 use crate::{
     scheduler::{JobCost, TaskKind, Ticket},
     service::QueryService,
@@ -44,8 +56,15 @@ impl QueryService {
         _peer: Option<NodeId>,
         AuditView(request): AuditView,
     ) -> Result<Bytes, RpcError> {
+<<<<<<< HEAD
         let task = Arc::new(self.admit_audit(&request).await?);
         self.delay_if_slow().await;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let task = Arc::new(self.admit_audit(&request).await?);
+=======
+        let task =
+            Arc::new(self.build_audit_task(self.admit_audit(&request).await?, &request.message)?);
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let ViewAuditRequest {
             table, view, nonce, ..
         } = request.message;
@@ -76,6 +95,11 @@ impl QueryService {
         let views = self.materializer.list_views(&latest.state, table);
         let view = (views.iter().find(|view| view.id == message.view))
             .ok_or_else(|| RpcError::invalid(format!("view {} does not exist", message.view.0)))?;
+        let is_merged =
+            |x: &Arc<tallyhouse_ledger::View>| x.id == view.id && x.definition.is_merged;
+        if message.challenge.is_some() && !latest.state.list_views(table.id).iter().any(is_merged) {
+            return Err(RpcError::denied("only a merged view has fingerprints"));
+        }
         let max_key_count = count_auditable_keys(&access, table, view.layout.get_keys());
         if usize::from(message.key_count) > max_key_count {
             return Err(RpcError::denied(format!(
@@ -86,10 +110,11 @@ impl QueryService {
         Ok(access.can_select)
     }
 
+    /// Returns the state and the table that `request` names, if its signer may make it.
     async fn admit_audit(
-        self: &Arc<Self>,
+        &self,
         request: &Signed<ViewAuditRequest>,
-    ) -> Result<AuditTask, RpcError> {
+    ) -> Result<(Arc<State>, Table), RpcError> {
         let (chain, genesis, message) = (&self.chain, self.chain.genesis(), &request.message);
         (request.verify_signature(genesis.network_id())).map_err(RpcError::denied)?;
         if message.node != self.node {
@@ -118,8 +143,20 @@ impl QueryService {
         if !self.served_requests.entry(id).or_insert(()).is_fresh() {
             return Err(RpcError::denied("the request's nonce has been used"));
         }
+        Ok((state.clone(), table))
+    }
+
+    fn build_audit_task(
+        self: &Arc<Self>,
+        (state, table): (Arc<State>, Table),
+        message: &ViewAuditRequest,
+    ) -> Result<AuditTask, RpcError> {
+        let (genesis, state) = (self.chain.genesis(), &*state);
+        let shard_range = (message.unit.is_shard())
+            .then(|| self.find_shard_range(state, &table, message))
+            .transpose()?;
         let build_task = || {
-            let unit = state.get_unit(table.id, message.unit)?.clone();
+            let unit = self.materializer.find_unit(state, table.id, message.unit)?;
             let views = self.materializer.list_views(state, &table);
             let view = views.into_iter().find(|view| view.id == message.view)?;
             let audit = UnitAudit {
@@ -131,6 +168,8 @@ impl QueryService {
                 unit_level: unit.id.level,
                 unit_commitments: unit.commitments.to_vec(),
                 attested_root: unit.find_attestation(view.id)?.root,
+                challenge: message.challenge,
+                shard_range,
             };
             Some(AuditTask {
                 service: self.clone(),
@@ -161,7 +200,8 @@ impl AuditTask {
             let statement = self.audit.build_statement(&trees).ok()?;
             Some((data, trees, statement))
         };
-        (service.store.has_unit(content).then(load).flatten()).ok_or_else(|| {
+        let has_rows = self.unit.id.is_shard() || service.store.has_unit(content);
+        has_rows.then(load).flatten().ok_or_else(|| {
             RpcError::not_found(format!(
                 "node {} lacks the unit, or the view with the attested root",
                 service.node
@@ -219,9 +259,23 @@ impl AuditTask {
             units: &service.store,
             files: &service.materializer.files,
         };
+<<<<<<< HEAD
         let unit_inputs = (reader.read_inputs(&self.unit, None, statement.rows.unit_vectors()))
             .map_err(RpcError::unavailable)?;
         let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, data, vectors))
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let unit_inputs = (reader.read_inputs(&self.unit, None, statement.rows.unit_vectors()))
+            .map_err(RpcError::unavailable)?;
+        let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, &data))
+=======
+        let unit_inputs = match statement.rows.unit_vectors() {
+            [] => Vec::new(),
+            vectors => {
+                (reader.read_vectors(self.unit.content, vectors)).map_err(RpcError::unavailable)?
+            }
+        };
+        let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, &data))
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             .map_err(RpcError::unavailable)?;
         if service.misbehavior.is_active(Misbehavior::WrongResult) {
             let values = Vec::from_iter(view_inputs[0].0.as_slice().iter().map(|x| x ^ 1));
@@ -241,8 +295,28 @@ impl AuditTask {
                     hint: hint.clone(),
                 }),
         );
+<<<<<<< HEAD
         (prover.prove_substatement(&service.prover_key, statement, &inputs))
             .map_err(RpcError::invalid)
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let proof =
+            (statement.prove_audit(&service.prover_key, &inputs)).map_err(RpcError::invalid)?;
+        Ok(AuditEvidence { trees, proof })
+=======
+        let (proof, opening) =
+            (statement.prove_audit(&service.prover_key, &inputs)).map_err(RpcError::invalid)?;
+        if let Some(opening) = opening {
+            let id = FingerprintId {
+                table: self.table.id,
+                view: self.view.id,
+                unit: self.unit.id,
+                challenge: self.audit.challenge,
+                commitment: opening.compute_commitment(&service.prover_key),
+            };
+            service.fingerprints.insert(id, opening);
+        }
+        Ok(AuditEvidence { trees, proof })
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 }
 

@@ -22,7 +22,7 @@ use tallyhouse_runtime::{Consumer, MemoryPool};
 use crate::scheduler::messages::JobState;
 
 /// A caller does not wait for the computation of a query whose rank exceeds its own by more than this.
-/// It would be as late as that scan or that greedy key, or be refused with it.
+/// It would be as late as that scan or that demoted key, or be refused with it.
 const MAX_RANK_DIFFERENCE: f64 = 3.0;
 
 type Computations<T> = HashMap<Digest, Computation<T>>;

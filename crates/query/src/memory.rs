@@ -6,7 +6,14 @@ use std::{
     time::Duration,
 };
 
+<<<<<<< HEAD
 use tallyhouse_field::pool;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_field::pool;
+use tallyhouse_runtime::{Consumer, MemoryPool};
+=======
+use tallyhouse_prover::arena;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_runtime::{Consumer, MemoryPool, Reclaimable};
 use tallyhouse_storage::Store;
 
@@ -24,8 +31,15 @@ const HEAP_BLOCK_BYTES: usize = 16 << 20;
 pub(crate) fn start_prefaulting(store: &Arc<Store>, memory: &MemoryPool) -> std::io::Result<()> {
     // The arena stays resident, and so does the peak of the heap, where the rest of a proof lies.
     let arena_bytes = (memory.get_limit(Consumer::Proving) / 5 * 2) as usize;
+<<<<<<< HEAD
     pool::set_capacity(arena_bytes);
     memory.add_reclaimer(Reclaimable::FreeBuffers, pool::release_free_memory);
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pool::set_capacity(arena_bytes);
+=======
+    arena::set_capacity(arena_bytes);
+    memory.add_reclaimer(Reclaimable::FreeBuffers, arena::release_free_memory);
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let store = Arc::downgrade(store);
     let builder = std::thread::Builder::new().name("prefault".into());
     builder.spawn(move || follow_store(&store, arena_bytes))?;
@@ -39,7 +53,7 @@ fn follow_store(store: &Weak<Store>, arena_bytes: usize) {
         let needed_bytes = ARENA_BYTES_PER_STORED_BYTE * stored_bytes as usize;
         let size_bytes = arena_bytes.min(needed_bytes / STEP_BYTES * STEP_BYTES);
         if size_bytes > resident_bytes {
-            pool::prefault_arena(size_bytes);
+            arena::prefault_arena(size_bytes);
             // The node's allocator keeps freed blocks.
             let blocks =
                 (0..size_bytes / 2 / HEAP_BLOCK_BYTES).map(|_| vec![1u8; HEAP_BLOCK_BYTES]);

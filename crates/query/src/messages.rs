@@ -3,14 +3,15 @@
 use std::{marker::PhantomData, sync::Arc};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyhouse_circuit::{FinalProof, MergeSecret, MergeStatement, PieceProof, PieceSecret};
+use tallyhouse_circuit::{FinalProof, MergeStatement, PieceProof};
 use tallyhouse_ledger::UnitId;
 use tallyhouse_plan::{CodeLimits, QueryResult};
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::messages::query::MAX_REPLY_BYTES;
 use tallyhouse_views::Cover;
+use tallyhouse_witness::{MergeSecret, PieceSecret};
 
-pub use crate::scheduler::messages::{GetWorkerLoad, JobId, RunJob};
+pub use crate::scheduler::messages::{GetWorkerLoad, JobId, RunJob, SetWaiterCount, ShareDemand};
 
 pub type ProvePiece = RunJob<PieceId>;
 pub type ProveMerge = RunJob<Arc<MergeInput<ProvedPiece>>>;

@@ -58,7 +58,7 @@ impl QueryService {
                 encoded_request: Default::default(),
                 ticket: query.ticket.clone(),
                 views: UsableViews::for_requester(
-                    &self.materializer,
+                    self,
                     &block.state,
                     &compiled,
                     query.request.signer,

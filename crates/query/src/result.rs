@@ -70,6 +70,12 @@ impl AdmittedQuery {
         (self.compiled.get_max_result_rows()).min(granted_count.unwrap_or(usize::MAX))
     }
 
+    pub fn encode_checked_result(&self, result: &QueryResult) -> Result<EncodedResult, RpcError> {
+        self.check_result_rows(result.rows.len())?;
+        let encoded = EncodedResult::new(&self.compiled, result);
+        check_reply_size(encoded.count_bytes()).map(|()| encoded)
+    }
+
     pub fn check_result_rows(&self, row_count: usize) -> Result<(), RpcError> {
         if let Some(terms) = &self.terms {
             let checked = (terms.policy).check_result_size(&self.request.message.plan, row_count);

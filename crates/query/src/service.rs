@@ -12,15 +12,26 @@ use tallyhouse_runtime::{Consumer, MemoryPool};
 use tallyhouse_storage::Store;
 
 use crate::{
+    audit::generations::{Fingerprints, create_fingerprint_cache},
     billing::Billing,
     cache::ProofCache,
-    coordinator::{PlanHistory, ProvedAnswer, Subtree},
+    coordinator::{ExtremeSelection, PlanHistory, ProvedAnswer, Subtree},
     forwarding::ForwardedQueries,
+    layout_checks::LayoutChecks,
     memory::start_prefaulting,
     messages::GetWorkerLoad,
     metrics::Metrics,
+<<<<<<< HEAD
     scheduler::{Scheduler, register_job},
     worker::{CheckedPiece, LocalPiece, MergeJob, PieceTask, RangeJob, TextsJob},
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    scheduler::{Scheduler, register_job},
+    worker::{CheckedPiece, MergeJob, PieceTask, RangeJob, TextsJob},
+=======
+    precomputation::start_precomputing_masks,
+    scheduler::{Machine, Scheduler, register_job},
+    worker::{CheckedPiece, MergeJob, PieceTask, RangeJob, TextsJob},
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
 const MAX_REMEMBERED_REQUESTS: u64 = 1 << 20;
@@ -34,6 +45,7 @@ pub(crate) struct QueryService {
     pub materializer: Arc<Materializer>,
     pub scheduler: Arc<Scheduler>,
     pub forwarded_queries: ForwardedQueries,
+    pub layout_checks: LayoutChecks,
     pub billing: Arc<Billing>,
     pub metrics: Metrics,
     /// The pieces that this node proved, by [`PieceTask::cache_key`](crate::worker::PieceTask).
@@ -46,9 +58,13 @@ pub(crate) struct QueryService {
     pub answers: ProofCache<ProvedAnswer>,
     /// By the id of the plan, and the digest of its usable views.
     pub histories: moka::sync::Cache<(Digest, Digest), Arc<PlanHistory>>,
+    /// By the id of the plan.
+    pub extreme_selections: moka::sync::Cache<Digest, ExtremeSelection>,
     pub memory: MemoryPool,
     /// The requests that this node has coordinated and whose headers may still be fresh.
     pub served_requests: moka::sync::Cache<Digest, ()>,
+    pub fingerprints: Fingerprints,
+    pub pool: tallyhouse_rpc::Pool,
 }
 
 /// Answers queries from the rows in `store` and their views.
@@ -59,6 +75,7 @@ pub fn start_service(
 ) -> std::io::Result<()> {
     let memory = &context.memory;
     start_prefaulting(&store, memory)?;
+    start_precomputing_masks(&context.prover_key)?;
     let scheduler = Scheduler::new(
         context.node,
         rayon::current_num_threads(),
@@ -67,6 +84,13 @@ pub fn start_service(
         context.pool.clone(),
         &mut context.metrics.lock(),
     );
+    scheduler.register_methods(&context.router);
+    scheduler.start_measuring_background();
+    if let Some(machine) = Machine::detect_current() {
+        let nodes = context.genesis.list_nodes().map(|(node, _)| node);
+        let cluster_nodes = Vec::from_iter(nodes.filter(|x| x.cluster == context.node.cluster));
+        scheduler.share_machine(machine, &cluster_nodes);
+    }
     let request_lifetime =
         Duration::from_millis(2 * context.genesis.parameters().max_header_age_ms);
     let service = Arc::new(QueryService {
@@ -81,15 +105,23 @@ pub fn start_service(
         forwarded_queries: ForwardedQueries::new(memory),
         metrics: Metrics::register(&mut context.metrics.lock()),
         proved_pieces: ProofCache::new(memory, 20),
-        checked_pieces: ProofCache::new(memory, 25),
+        layout_checks: LayoutChecks::new(memory, 2),
+        checked_pieces: ProofCache::new(memory, 23),
         pending_pieces: ProofCache::new(memory, 0),
         answers: ProofCache::new(memory, 10),
         histories: memory.build_partial_cache(
             Consumer::QueryCaches,
-            45,
+            44,
             |_, x: &Arc<PlanHistory>| x.count_bytes(),
         ),
+        extreme_selections: memory.build_partial_cache(
+            Consumer::QueryCaches,
+            1,
+            |_, x: &ExtremeSelection| x.count_bytes(),
+        ),
         memory: memory.clone(),
+        fingerprints: create_fingerprint_cache(),
+        pool: context.pool.clone(),
         served_requests: moka::sync::Cache::builder()
             .eviction_policy(moka::policy::EvictionPolicy::lru())
             .max_capacity(MAX_REMEMBERED_REQUESTS)
@@ -100,6 +132,7 @@ pub fn start_service(
         .router
         .register_method(&service, QueryService::answer_query);
     (context.router).register_method(&service, QueryService::audit_view);
+    service.register_generation_audits(&context.router);
     register_job::<PieceTask>(&context.router, &service);
     register_job::<MergeJob>(&context.router, &service);
     register_job::<RangeJob>(&context.router, &service);

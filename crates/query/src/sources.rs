@@ -8,17 +8,32 @@ use std::{
     sync::Arc,
 };
 
+<<<<<<< HEAD
 use tallyhouse_circuit::{InputData, PieceStatement};
 use tallyhouse_ledger::{Rejection, State, StateReader, Unit, ViewAttestation, ViewId};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_circuit::{InputData, PieceStatement};
+use tallyhouse_ledger::{State, StateReader, Unit, ViewAttestation, ViewId};
+=======
+use tallyhouse_circuit::PieceStatement;
+use tallyhouse_ledger::{State, StateReader, Unit, ViewAttestation, ViewId};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_materializer::{
-    Demand, Materializer, Selection, UsableView, ViewReader, ViewStore, list_usable_views,
+    Demand, Selection, UsableView, ViewReader, ViewStore, list_usable_views_with,
 };
+<<<<<<< HEAD
 use tallyhouse_plan::{CodeLimits, ColumnDays, RowFacts};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::{ColumnDays, RowFacts};
+=======
+use tallyhouse_plan::{DaysByColumn, RowFacts};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_primitives::{Digest, Geometry, Identity, Level};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_verifier::{AnswerError, BoundView, CompiledQuery, Source};
 use tallyhouse_views::Cover;
+use tallyhouse_witness::InputData;
 
 use crate::{
     admission::AdmittedQuery, service::QueryService, statements::list_unit_vectors,
@@ -46,14 +61,7 @@ pub struct PieceSources {
 
 struct ChosenView {
     selection: Selection,
-    days: ColumnDays,
-}
-
-/// Each part also counts as half a page, for its commitments in the answer.
-fn compute_read_cost(geometry: Geometry, selection: &Selection) -> usize {
-    let compute_cost =
-        |level| geometry.row_capacity(level) + geometry.row_capacity(Level::Page) / 2;
-    selection.list_levels().map(compute_cost).sum()
+    days: DaysByColumn,
 }
 
 impl PieceSources {
@@ -65,14 +73,18 @@ impl PieceSources {
 
 impl UsableViews {
     pub fn for_requester(
-        materializer: &Materializer,
+        service: &QueryService,
         state: &State,
         query: &CompiledQuery,
         requester: Identity,
     ) -> Self {
         let access = state.get_access(query.table().id, requester);
+        let (materializer, check_layout) = (
+            &service.materializer,
+            service.layout_checks.bind_query(query),
+        );
         let views = materializer.list_views(state, query.table());
-        let views = list_usable_views(views, query, access.as_ref());
+        let views = list_usable_views_with(views, query, access.as_ref(), check_layout);
         let mut bound = BTreeMap::new();
         for UsableView { view, .. } in &views {
             view.record_demand(match bound.is_empty() {
@@ -87,6 +99,10 @@ impl UsableViews {
             views,
             bound,
         }
+    }
+
+    pub fn iter_views(&self) -> impl Iterator<Item = &UsableView> {
+        self.views.iter()
     }
 
     /// Equal for the requesters of one plan that may see the same covers.
@@ -119,7 +135,7 @@ impl UsableViews {
         (self.list_candidates(unit, &self.describe_unit(unit))).all(|(usable, attestation)| {
             // Only nodes that had the blocks of a segment have its rows this early.
             attestation.view != usable.view.id
-                || usable.view.get_demand() != Demand::Read
+                || usable.view.get_demand() != Demand::Read && !unit.id.is_shard()
                 || self.files.has_view(unit.content, &usable.view)
         })
     }
@@ -181,7 +197,9 @@ impl UsableViews {
                 // An inherited view has a partial page in each block, and a block of raw rows.
                 let extra_count =
                     2 * geometry.fanout() * usize::from(attestation.view != usable.view.id);
-                least_count = least_count.min((share * page_count).ceil() + extra_count as f64);
+                let page_count =
+                    usable.estimate_equivalent_pages(&facts, (share * page_count).ceil());
+                least_count = least_count.min(page_count + extra_count as f64);
             }
             least_count * page_rows
         };
@@ -219,6 +237,7 @@ impl UsableViews {
         })
     }
 
+<<<<<<< HEAD
     /// Returns the view that costs the least to read, if that saves a quarter of the unit's rows.
     fn choose_view(
         &self,
@@ -241,6 +260,29 @@ impl UsableViews {
             }
         }
         let selection = reader.load_parts(best?)?;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    /// Returns the view that costs the least to read, if that saves a quarter of the unit's rows.
+    fn choose_view(&self, reader: ViewReader, unit: &Unit) -> Option<ChosenView> {
+        let (geometry, facts) = (self.query.circuit().geometry(), self.describe_unit(unit));
+        let (mut best, mut cost_limit) = (None, unit.row_count as usize / 4 * 3 + 1);
+        for (usable, _) in self.list_candidates(unit, &facts) {
+            let filter = (self.query.filter()).for_view(usable.view.layout.get_keys(), &facts.days);
+            let max_page_count = cost_limit >> geometry.page_bits;
+            if self.query.filter().selects_unit(&facts.days)
+                && let Some(selection) = reader.select_parts(unit, usable, &filter, max_page_count)
+                && compute_read_cost(geometry, &selection) < cost_limit
+            {
+                cost_limit = compute_read_cost(geometry, &selection);
+                best = Some(selection);
+            }
+        }
+        let selection = reader.load_parts(best?)?;
+=======
+    fn choose_view(&self, reader: ViewReader, unit: &Unit) -> Option<ChosenView> {
+        let facts = self.describe_unit(unit);
+        let candidates = self.list_candidates(unit, &facts).map(|(view, _)| view);
+        let selection = reader.choose_parts(unit, &facts, self.query.filter(), candidates)?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         selection.usable.view.record_demand(Demand::Read);
         let days = facts.days;
         Some(ChosenView { selection, days })
@@ -300,7 +342,12 @@ impl QueryService {
             tracing::warn!(%error, "proving a piece without its views");
             build_sources(units.map(|_| None).collect())
         })
-        .map_err(RpcError::invalid)
+        .map_err(|error| match error {
+            AnswerError::UncoveredShard => {
+                RpcError::not_found(format!("node {} lacks a shard of the piece", self.node))
+            }
+            error => RpcError::invalid(error),
+        })
     }
 
     /// Calls `prove` with the inputs of the chosen statement. Also returns the cover of each unit.
@@ -313,33 +360,25 @@ impl QueryService {
     ) -> Result<(T, Vec<Option<Cover>>), RpcError> {
         let row_count = chosen.statement.count_rows() as u64;
         self.materializer.record_scan(&query.compiled, row_count);
-        // The vectors that the statement reads of each unit and part, and each input's position.
-        let (mut reads, mut positions) = (BTreeMap::<_, Vec<VectorIndex>>::new(), Vec::new());
-        for input in chosen.statement.list_inputs() {
-            let Source { unit, part } = chosen.sources[input.unit];
-            let vectors = reads.entry((unit, part)).or_default();
-            positions.push(((unit, part), vectors.len()));
-            vectors.push(input.vector);
-        }
-        let mut stored = BTreeMap::new();
-        for (&(unit, part), vectors) in &reads {
-            let source = chosen.views[unit]
-                .as_ref()
-                .map(|view| (&view.selection, part));
-            let inputs = self
-                .get_view_reader()
-                .read_inputs(&piece.units[unit], source, vectors);
-            stored.insert((unit, part), inputs.map_err(RpcError::unavailable)?);
-        }
-        let inputs = Vec::from_iter(positions.iter().map(|(source, index)| {
-            let (vector, hint) = &stored[source][*index];
-            InputData {
-                runs: vector.iter_runs().collect(),
-                hint: hint.clone(),
-            }
+        let ids = chosen.statement.list_inputs().iter();
+        let requests = Vec::from_iter(ids.map(|id| (chosen.sources[id.unit], id.vector)));
+        let selections = chosen
+            .views
+            .iter()
+            .map(|view| Some(&view.as_ref()?.selection));
+        let units = Vec::from_iter(piece.units.iter().map(Arc::as_ref).zip(selections));
+        let stored = self
+            .get_view_reader()
+            .read_inputs(&units, &requests)
+            .map_err(RpcError::unavailable)?;
+        let inputs = Vec::from_iter(stored.iter().map(|(vector, hint)| InputData {
+            runs: vector.iter_runs().collect(),
+            hint: hint.clone(),
         }));
+        let reads =
+            BTreeSet::from_iter(requests.iter().map(|(x, vector)| (x.unit, x.part, *vector)));
         let prove_cover = |(unit, view): (usize, &Option<ChosenView>)| {
-            let is_read = |part, x| reads.get(&(unit, part)).is_some_and(|all| all.contains(&x));
+            let is_read = |part, vector| reads.contains(&(unit, part, vector));
             Some(query.views.prove_cover(view.as_ref()?, is_read))
         };
         let covers = chosen.views.iter().enumerate().map(prove_cover).collect();

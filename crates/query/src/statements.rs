@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+<<<<<<< HEAD
 use tallyhouse_circuit::{
     CircuitError, Cost, FinalStatement, MIN_GROUP_LIMIT, MergeStatement, PieceStatement,
     TreeStorage,
@@ -9,10 +10,18 @@ use tallyhouse_circuit::{
 use tallyhouse_ledger::ManifestUnit;
 use tallyhouse_plan::CodeLimits;
 use tallyhouse_primitives::Digest;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_circuit::{Cost, FinalStatement, MergeStatement, PieceStatement};
+use tallyhouse_ledger::ManifestUnit;
+=======
+use tallyhouse_circuit::{FinalStatement, MergeStatement, PieceStatement};
+use tallyhouse_ledger::{CompressedPoint, LaneId, ManifestUnit};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::{AnswerError, Source, count_result_row_bytes};
 use tallyhouse_views::Cover;
+use tallyhouse_witness::{Cost, FinalStatementExt};
 
 use crate::{
     admission::AdmittedQuery, messages::ProvedPiece, scheduler::JobCost, units::PieceUnits,
@@ -94,8 +103,10 @@ impl AdmittedQuery {
         built.is_ok_and(|(statement, _)| statement.digest() == statement_digest)
     }
 
-    /// Returns the statement that reads no view.
+    /// Returns the statement that reads no view, for estimates and cache keys. A shard counts as a
+    /// segment with the same bounds.
     pub fn build_raw_statement(&self, units: &[ManifestUnit]) -> Result<PieceStatement, RpcError> {
+<<<<<<< HEAD
         self.build_limited_statement(units, &self.list_code_limits())
     }
 
@@ -106,6 +117,18 @@ impl AdmittedQuery {
         code_limits: &CodeLimits,
     ) -> Result<PieceStatement, RpcError> {
         let built = self.build_statement(units, &vec![None; units.len()], code_limits);
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let built = self.build_statement(units, &vec![None; units.len()]);
+=======
+        let (mut units, vector_count) =
+            (units.to_vec(), self.compiled.manifest_query().vectors.len());
+        for shard in units.iter_mut().filter(|unit| unit.id.is_shard()) {
+            shard.id.lane = LaneId::Late;
+            shard.info.row_count = self.get_geometry().row_capacity(shard.info.level) as u32;
+            shard.commitments = vec![CompressedPoint([0; 48]); vector_count];
+        }
+        let built = self.build_statement(&units, &vec![None; units.len()]);
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         Ok(built.map_err(RpcError::invalid)?.0)
     }
 

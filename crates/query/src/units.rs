@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tallyhouse_ledger::{ManifestUnit, SegmentId, Unit, UnitId};
+use tallyhouse_ledger::{ManifestQuery, ManifestUnit, SegmentId, Unit, UnitId};
 use tallyhouse_primitives::{Geometry, Level, NodeId};
 use tallyhouse_rpc::RpcError;
 
@@ -29,16 +29,23 @@ pub fn get_lifetime(id: UnitId) -> Level {
 
 impl PieceUnits {
     /// Returns the units that a coordinator names.
-    pub fn from_id(query: &AdmittedQuery, PieceId(ids): &PieceId) -> Result<Self, RpcError> {
+    pub fn from_id(
+        service: &QueryService,
+        query: &AdmittedQuery,
+        PieceId(ids): &PieceId,
+    ) -> Result<Self, RpcError> {
         if ids.is_empty() || !ids.is_sorted_by(|left, right| left < right) {
             return Err(RpcError::invalid(
                 "a piece must name at least one unit, in strictly increasing order",
             ));
         }
         let find_unit = |id: &UnitId| {
-            let unit = query.block.state.get_unit(query.request.message.table, *id);
-            (unit.cloned())
-                .ok_or_else(|| RpcError::invalid(format!("the table has no unit {id:?}")))
+            let unit = (service.materializer).find_unit(
+                &query.block.state,
+                query.request.message.table,
+                *id,
+            );
+            unit.ok_or_else(|| RpcError::invalid(format!("the table has no unit {id:?}")))
         };
         Ok(Self {
             units: ids.iter().map(find_unit).collect::<Result<_, _>>()?,
@@ -81,7 +88,8 @@ impl PieceUnits {
 impl QueryService {
     /// Returns whether this node has the rows of `unit`, and the views of it that `query` may read.
     pub(crate) fn can_read_unit(&self, query: &AdmittedQuery, unit: &Unit) -> bool {
-        self.store.has_unit(unit.content) && query.views.has_local_views(unit)
+        (unit.id.is_shard() || self.store.has_unit(unit.content))
+            && query.views.has_local_views(unit)
     }
 
     /// Returns each of `units` with its holders and its estimated rows. It may block on the disk.
@@ -111,16 +119,18 @@ impl QueryService {
                 holders: holders.into_iter().collect(),
             }
         };
-        units.iter().map(describe_unit).collect()
+        Vec::from_iter(units.iter().map(|x| {
+            self.describe_shard(query, x)
+                .unwrap_or_else(|| describe_unit(x))
+        }))
     }
 }
 
 impl AdmittedQuery {
-    /// Returns the units that the answer covers, sorted by id.
-    pub fn list_units(&self) -> Result<Vec<Arc<Unit>>, RpcError> {
-        let manifest = self.compiled.manifest_query();
+    /// Returns the units of `manifest` that the answer covers, sorted by id.
+    pub fn list_units(&self, manifest: &ManifestQuery) -> Result<Vec<Arc<Unit>>, RpcError> {
         let units = self.block.state.list_selected_units(manifest)?;
-        let mut units = Vec::from_iter(units.iter().map(|stored| stored.unit.clone()));
+        let mut units = Vec::from_iter(units.into_iter().cloned());
         (self.compiled).retain_covered_units(&mut units, |unit| unit.info());
         Ok(units)
     }

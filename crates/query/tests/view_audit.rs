@@ -1,14 +1,22 @@
 //! Audits of views that their holders have forged, committed to and attested.
 
+<<<<<<< HEAD
 use tallyhouse_circuit::{AuditProver, InputData, Rollup};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_circuit::{InputData, Rollup};
+=======
+use tallyhouse_circuit::Rollup;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_commit::{Commitment, ProverKey, RowRun, UnitHint, derive_blinder};
+use tallyhouse_materializer::PartTree;
 use tallyhouse_plan::Expr;
 use tallyhouse_primitives::{Digest, Geometry, IntSlice, Level, codec};
 use tallyhouse_schema::{Column, DataType, Dictionaries, Layout, Role, TableSchema, Value};
-use tallyhouse_verifier::{AuditEvidence, UnitAudit};
+use tallyhouse_verifier::{AuditEvidence, UnitAudit, verify_fingerprints};
 use tallyhouse_views::{
-    OpenedVectors, PartId, PartTree, Separator, SortKey, SortOrder, ViewLayout, ViewRows,
+    KeyRange, OpenedVectors, PartId, Separator, SortKey, SortOrder, ViewLayout, ViewRows,
 };
+use tallyhouse_witness::{AuditStatementExt, FingerprintOpening, InputData};
 
 const GEOMETRY: Geometry = Geometry::SMALLEST;
 const PAGE_ROWS: usize = 256;
@@ -50,6 +58,7 @@ fn commit_vector(key: &ProverKey, values: Vec<i64>) -> (Commitment, UnitHint, Ve
 }
 
 impl TestView {
+<<<<<<< HEAD
     /// Matches each row with an unused row of the unit: an equal one, or else one with its code.
     fn list_source_rows(&self) -> Vec<i32> {
         let mut unused = Vec::from_iter((0..).zip(list_unit_rows()));
@@ -61,6 +70,40 @@ impl TestView {
     }
 
     fn passes_audit(&self, key: &ProverKey, further_count: usize) -> bool {
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    fn passes_audit(&self, key: &ProverKey) -> bool {
+=======
+    fn passes_audit(&self, key: &ProverKey) -> bool {
+        self.run_audit(key, None, None).is_some()
+    }
+
+    /// Returns whether `self`, as the only shard within `range`, passes for a generation of `segment`.
+    fn passes_as_shard(&self, key: &ProverKey, segment: &Self, range: KeyRange) -> bool {
+        let challenge = Some(Digest([3; 32]));
+        let (commitment, opening) = segment.run_audit(key, challenge, None).unwrap().unwrap();
+        (self.run_audit(key, challenge, Some(range)).flatten()).is_some_and(|shard| {
+            let difference = FingerprintOpening::subtract_totals(&[opening], &[shard.1]);
+            // A dishonest node sends the true blinder in either case.
+            let blinder = codec::encode(&difference.blinder);
+            let passes =
+                verify_fingerprints(key.verifier_key(), &[commitment], &[shard.0], &blinder)
+                    .is_ok();
+            assert_eq!(
+                codec::encode(&difference.disclose_blinder()) == blinder,
+                passes
+            );
+            passes
+        })
+    }
+
+    /// Returns `None` if the audit fails, and else the fingerprint that `challenge` requests.
+    fn run_audit(
+        &self,
+        key: &ProverKey,
+        challenge: Option<Digest>,
+        shard_range: Option<KeyRange>,
+    ) -> Option<Option<(Commitment, FingerprintOpening)>> {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let schema = TableSchema::new(vec![
             Column::new("size", DataType::Integer, Role::Dimension),
             Column::new("dwell", DataType::Integer, Role::Measure),
@@ -137,9 +180,12 @@ impl TestView {
             key_count: 1,
             unit_level: Level::Block,
             unit_commitments: unit.iter().map(|x| x.0).collect(),
+            challenge,
+            shard_range,
         };
         let trees = tree.disclose_trees(1, commitments);
         let statement = audit.build_statement(&trees).unwrap();
+<<<<<<< HEAD
         let mut prover = AuditProver::new(self.list_source_rows());
         for substatement in statement.divide_vectors(further_count).unwrap() {
             let rows = &substatement.rows;
@@ -156,7 +202,42 @@ impl TestView {
             (prover.prove_substatement(key, &substatement, &Vec::from_iter(inputs))).unwrap();
         }
         let proof = prover.into_proof();
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let unit_inputs = statement
+            .rows
+            .unit_vectors()
+            .iter()
+            .map(|x| &unit[usize::from(*x)]);
+        let inputs = Vec::from_iter(unit_inputs.chain(parts.iter().flatten()).map(
+            |(_, hint, values)| InputData {
+                runs: vec![(0, IntSlice::I64(values))],
+                hint: hint.clone(),
+            },
+        ));
+        let proof = statement.prove_audit(key, &inputs).unwrap();
+=======
+        let unit_inputs = statement
+            .rows
+            .unit_vectors()
+            .iter()
+            .map(|x| &unit[usize::from(*x)]);
+        let inputs = Vec::from_iter(unit_inputs.chain(parts.iter().flatten()).map(
+            |(_, hint, values)| InputData {
+                runs: vec![(0, IntSlice::I64(values))],
+                hint: hint.clone(),
+            },
+        ));
+        let (proof, opening) = statement.prove_audit(key, &inputs).unwrap();
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let evidence = codec::encode(&AuditEvidence { trees, proof });
+        // Only the batch of openings reads the last point.
+        let mut false_opening = evidence.clone();
+        *false_opening.last_chunk_mut().unwrap() = Commitment::IDENTITY.0;
+        assert!(
+            audit
+                .verify_evidence(key.verifier_key(), &false_opening)
+                .is_err()
+        );
         let other = UnitAudit {
             attested_root: Digest::default(),
             ..audit.clone()
@@ -166,7 +247,12 @@ impl TestView {
                 .verify_evidence(key.verifier_key(), &evidence)
                 .is_err()
         );
-        audit.verify_evidence(key.verifier_key(), &evidence).is_ok()
+        Some(
+            audit
+                .verify_evidence(key.verifier_key(), &evidence)
+                .ok()?
+                .zip(opening),
+        )
     }
 }
 
@@ -250,6 +336,69 @@ fn a_forged_materialized_view_fails_its_audit() {
             }),
         ],
     );
+}
+
+#[test]
+fn a_generation_that_differs_from_its_segments_fails_its_audit() {
+    let (key, mut rows) = (ProverKey::generate(GEOMETRY).unwrap(), list_unit_rows());
+    rows.sort_by_key(|row| -row[0]);
+    let index = TestView {
+        is_index: true,
+        rows,
+        separators: vec![15],
+        block: None,
+    };
+    let mut rows = vec![
+        [2, 1, 255, 636],
+        [2, 4, 1, 4],
+        [1, 1, 255, 636],
+        [1, 4, 1, 4],
+    ];
+    rows.resize(PAGE_ROWS, [1, 4, 0, 0]);
+    let totals = TestView {
+        is_index: false,
+        rows,
+        separators: Vec::new(),
+        block: None,
+    };
+    let index_forgeries: &[Forgery] = &[
+        ("a changed value", |x| x.rows[3][1] += 1),
+        ("a repeated row", |x| x.rows[0] = x.rows[1]),
+        ("an omitted page", |x| {
+            (x.rows, x.separators) = (x.rows[..PAGE_ROWS].to_vec(), Vec::new())
+        }),
+        ("rows in the wrong pages", |x| x.rows.swap(0, 511)),
+        ("a block that differs from its pages", |x| {
+            x.block = Some(list_unit_rows())
+        }),
+    ];
+    let total_forgeries: &[Forgery] = &[
+        ("a changed sum", |x| x.rows[0][3] += 1),
+        ("a sum in another group", |x| {
+            (x.rows[1][3], x.rows[3][3]) = (5, 3)
+        }),
+        ("counts that cancel", |x| {
+            (x.rows[2][2], x.rows[9][2]) = (256, -1)
+        }),
+        ("sums that cancel", |x| {
+            (x.rows[8][3], x.rows[9][3]) = (1, -1)
+        }),
+    ];
+    for (segment, forgeries) in [(&index, index_forgeries), (&totals, total_forgeries)] {
+        let mut reordered = segment.clone();
+        reordered.rows.swap(0, 2);
+        assert!(reordered.passes_as_shard(&key, segment, KeyRange::FULL));
+        let narrow_range = Separator::from_row(&[10], |_| true).to_range();
+        assert!(!reordered.passes_as_shard(&key, segment, narrow_range));
+        for (label, forge_shard) in forgeries {
+            let mut shard = segment.clone();
+            forge_shard(&mut shard);
+            assert!(
+                !shard.passes_as_shard(&key, segment, KeyRange::FULL),
+                "{label}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A chain without consensus, for in-process tests and simulations.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
@@ -45,14 +45,6 @@ impl LocalChain {
         self.publisher.chain()
     }
 
-    /// Returns a separate handle at the latest block. It submits to this chain, and sees only the
-    /// blocks that the caller publishes to it, which models a node that lags.
-    pub fn create_lagging_chain(&self) -> ChainPublisher {
-        let chain = self.chain();
-        let (genesis, clock) = (chain.genesis().clone(), chain.clock().clone());
-        ChainPublisher::new(genesis, clock, self.pending.clone(), chain.get_latest())
-    }
-
     /// Finalizes and publishes one block of the submitted records.
     pub fn finalize_block(&mut self) -> Arc<Finalized> {
         let block = commit_block(
@@ -62,14 +54,6 @@ impl LocalChain {
         );
         self.publisher.publish_block(block.clone());
         block
-    }
-
-    /// Finalizes a block after every `interval`, until the future is dropped.
-    pub async fn finalize_periodically(mut self, interval: Duration) {
-        loop {
-            tokio::time::sleep(interval).await;
-            self.finalize_block();
-        }
     }
 }
 

@@ -1,11 +1,13 @@
 //! The resources that all services of a node share: its memory and its threads.
 
+mod cache;
 mod memory;
 mod metrics;
 mod pressure;
 mod resident;
 mod threads;
 
+pub use cache::build_lru_cache;
 pub use memory::{Consumer, MemoryError, MemoryPool, Reservation};
 pub use metrics::register_metrics;
 pub use pressure::Reclaimable;

@@ -139,8 +139,9 @@ impl RowBatch {
 }
 
 impl EncodedRows {
+    /// A `vector` outside the layout has no rows.
     pub fn get_vector(&self, vector: crate::VectorIndex) -> IntSlice<'_> {
-        self.vectors[usize::from(vector)].as_slice()
+        (self.vectors.get(usize::from(vector))).map_or(IntSlice::U8(&[]), IntVector::as_slice)
     }
 
     /// Returns the bounds of the time column's non-NULL values in `rows`.

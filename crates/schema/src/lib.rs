@@ -1,5 +1,16 @@
 //! Table schemas, values and their encoding as integer vectors.
 
+// No panics: `clippy.toml` lists the functions and macros that can panic.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::disallowed_macros,
+        clippy::disallowed_methods,
+        clippy::indexing_slicing,
+        clippy::string_slice
+    )
+)]
+
 mod batch;
 mod day_bounds;
 mod dictionary;

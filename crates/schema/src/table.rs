@@ -188,7 +188,8 @@ impl TableSchema {
         }
         for (index, column) in columns.iter().enumerate() {
             validate_name(&column.name)?;
-            if let Some(reason) = column.find_definition_error(&columns[..index]) {
+            let earlier_columns = columns.get(..index).unwrap_or_default();
+            if let Some(reason) = column.find_definition_error(earlier_columns) {
                 return Err(SchemaError::InvalidColumn {
                     name: column.name.clone(),
                     reason,

@@ -13,16 +13,15 @@ pub const MAX_ENCODED_TEXT: I256 = I256::from_words((1 << 120) - 1, -1);
 /// The low byte is a tag. A string of at most 30 bytes has the tag `length + 1`, followed by its
 /// bytes. A longer one has the tag 255, followed by 30 bytes of its digest.
 pub fn encode_text(text: &str) -> I256 {
-    let mut bytes = [0; 32];
+    let join_bytes = |tag, body: &[u8]| {
+        let mut bytes = std::iter::once(tag).chain(body.iter().copied().take(MAX_SHORT_TEXT_BYTES));
+        I256::from_le_bytes(std::array::from_fn(|_| bytes.next().unwrap_or(0)))
+    };
     if text.len() <= MAX_SHORT_TEXT_BYTES {
-        bytes[0] = text.len() as u8 + 1;
-        bytes[1..=text.len()].copy_from_slice(text.as_bytes());
-    } else {
-        let digest = Digest::hash_bytes("tallyhouse/text/v1", text.as_bytes());
-        bytes[0] = HASH_TAG;
-        bytes[1..=MAX_SHORT_TEXT_BYTES].copy_from_slice(&digest.0[..MAX_SHORT_TEXT_BYTES]);
+        return join_bytes(text.len() as u8 + 1, text.as_bytes());
     }
-    I256::from_le_bytes(bytes)
+    let digest = Digest::hash_bytes("tallyhouse/text/v1", text.as_bytes());
+    join_bytes(HASH_TAG, &digest.0)
 }
 
 /// Inverts [`encode_text`] for a short string. Returns `None` for a digest or an invalid encoding.

@@ -1,7 +1,7 @@
 //! The text of `EXPLAIN`.
 
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan};
-use tallyhouse_schema::TableSchema;
+use tallyhouse_schema::{Role, TableSchema};
 
 use crate::{
     TableName,
@@ -18,7 +18,7 @@ pub fn has_scans(relation: &Relation) -> bool {
 }
 
 /// Returns the inputs and the subqueries.
-fn list_children(relation: &Relation) -> Vec<&Relation> {
+pub fn list_children(relation: &Relation) -> Vec<&Relation> {
     let (mut children, mut scalars) = (
         Vec::from_iter(&relation.inputs),
         relation.node.list_scalars(),
@@ -45,6 +45,7 @@ pub fn describe_query(
     let mut lines = Vec::new();
     describe_relation(relation, 0, &mut lines);
     for (number, (name, plan)) in (1..).zip(plans) {
+<<<<<<< HEAD
         let schema = &tables[name].schema;
         let describe = |expression| describe_expression(expression, schema);
         let condition = match number > required_count {
@@ -65,12 +66,56 @@ pub fn describe_query(
                 .iter()
                 .map(|aggregate| format!("  aggregate: {}", describe_aggregate(aggregate, schema))),
         );
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let schema = &tables[name].schema;
+        let describe = |expression| describe_expression(expression, schema);
+        lines.push(format!("Proof #{number} on {name}"));
+        lines.extend(
+            (plan.filter != Expr::TRUE).then(|| format!("  filter: {}", describe(&plan.filter))),
+        );
+        lines.extend(
+            plan.group_keys
+                .iter()
+                .map(|key| format!("  key: {}", describe(key))),
+        );
+        lines.extend(
+            plan.aggregates
+                .iter()
+                .map(|aggregate| format!("  aggregate: {}", describe_aggregate(aggregate, schema))),
+        );
+=======
+        lines.push(format!("Proof #{number} on {name}"));
+        describe_grouping(plan, &tables[name].schema, &mut lines);
+        if let Some(outer) = plan.to_outer_plan()
+            && let Ok(schema) = plan.build_group_schema(Role::Plain)
+        {
+            lines.push("  over these hidden groups:".into());
+            describe_grouping(&outer, &schema, &mut lines);
+        }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         lines.extend(
             plan.suppression
                 .map(|rule| format!("  minimum group size: {}", rule.min_group_size)),
         );
     }
     lines
+}
+
+fn describe_grouping(plan: &QueryPlan, schema: &TableSchema, lines: &mut Vec<String>) {
+    let describe = |expression| describe_expression(expression, schema);
+    lines.extend(
+        (plan.filter != Expr::TRUE).then(|| format!("  filter: {}", describe(&plan.filter))),
+    );
+    lines.extend(
+        plan.group_keys
+            .iter()
+            .map(|key| format!("  key: {}", describe(key))),
+    );
+    lines.extend(
+        plan.aggregates
+            .iter()
+            .map(|aggregate| format!("  aggregate: {}", describe_aggregate(aggregate, schema))),
+    );
 }
 
 fn describe_relation(relation: &Relation, depth: usize, lines: &mut Vec<String>) {
@@ -109,6 +154,7 @@ fn describe_aggregate(aggregate: &Aggregate, schema: &TableSchema) -> String {
     let mut text = match aggregate.function {
         AggregateFunction::Count => "count(*)".into(),
         AggregateFunction::Sum => format!("sum({argument})"),
+        AggregateFunction::Average => format!("avg({argument})"),
         AggregateFunction::Min => format!("min({argument})"),
         AggregateFunction::Max => format!("max({argument})"),
         AggregateFunction::CountDistinct => format!("count(distinct {argument})"),

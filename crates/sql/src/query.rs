@@ -23,7 +23,7 @@ use crate::{
         interval_fields::mark_interval_fields, limit::narrow_limits, prune::prune_columns,
         session_zone::relation_uses_zone,
     },
-    lower::{Planner, Request, rewrite_totals},
+    lower::{Planner, Request, has_nested_aggregation, rewrite_totals},
 };
 
 /// A bound query, and the progress of its execution.
@@ -35,7 +35,13 @@ struct Execution {
     reads_views: bool,
     allocator: ColumnId,
     window_scope: WindowScope,
+<<<<<<< HEAD
     assumed_result: AssumedResult,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    /// See [`Planner::hides_inner_groups`].
+    hides_inner_groups: bool,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// The decoded result of each request so far.
     results: Vec<Rows>,
     /// The later requests, which are answered but not yet decoded.
@@ -44,10 +50,37 @@ struct Execution {
     output: QueryOutput,
 }
 
+<<<<<<< HEAD
 enum Binding {
     Complete(Box<Execution>),
     /// The query reads this table or view, which is not fetched yet.
     Missing(TableName),
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+/// A way to prove an aggregate of groups that a grant denies or withholds.
+#[derive(Clone, Copy)]
+enum Rewrite {
+    AggregateRows,
+    HideInnerGroups,
+}
+
+/// In order of cost.
+const REWRITES: [Rewrite; 2] = [Rewrite::AggregateRows, Rewrite::HideInnerGroups];
+
+impl Rewrite {
+    /// Returns whether `execution` has such an aggregate.
+    fn apply_to(self, execution: &mut Execution) -> bool {
+        match self {
+            Self::AggregateRows => {
+                rewrite_totals(&mut execution.relation, &mut execution.allocator)
+            }
+            Self::HideInnerGroups => {
+                execution.hides_inner_groups = true;
+                has_nested_aggregation(&execution.relation)
+            }
+        }
+    }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl Query {
@@ -70,6 +103,7 @@ impl Query {
         execution.prepare(Some(bindings))?;
         let mut with_totals = execution.clone();
         let mut result = execution.run(catalog, |_| true).await?;
+<<<<<<< HEAD
         let is_available = |request: &Request| request.can_execute(catalog);
         if result.as_ref().is_err_and(SqlError::is_data_error)
             && add_early_filters(&mut with_totals.relation)
@@ -78,6 +112,11 @@ impl Query {
             result = Ok(output);
         }
         let is_affected = match &result {
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let is_affected = match &result {
+=======
+        let is_affected = |result: &Result<QueryOutput, SqlError>| match result {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             Ok(_) if bindings.window_scope == WindowScope::ShownData => false,
             Ok(output) => {
                 output.partial_operation.is_some()
@@ -86,8 +125,23 @@ impl Query {
             Err(error) => error.state == SqlState::Denied,
         };
         // A total costs an answer, so it is proved only if the groups turn out not to add up to it.
+<<<<<<< HEAD
         if is_affected && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator) {
             match with_totals.run(catalog, is_available).await? {
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        if is_affected && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator) {
+            let is_available =
+                |request: &Request| catalog.can_execute_plan(&request.table, &request.plan);
+            match with_totals.run(catalog, is_available).await? {
+=======
+        for rewrite in REWRITES {
+            if !is_affected(&result) || !rewrite.apply_to(&mut with_totals) {
+                continue;
+            }
+            let is_available =
+                |request: &Request| catalog.can_execute_plan(&request.table, &request.plan);
+            match with_totals.clone().run(catalog, is_available).await? {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
                 Err(_) if result.is_ok() => {}
                 exact => result = exact,
             }
@@ -102,7 +156,70 @@ impl Query {
         catalog: &C,
         bindings: &Bindings,
     ) -> Result<Explanation, C::Error> {
+<<<<<<< HEAD
         (self.explain_with_result(catalog, bindings, AssumedResult::Empty)).await
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
+        execution.prepare(Some(bindings))?;
+        let (tables, mut plans) = (execution.tables.clone(), Vec::new());
+        loop {
+            let requests;
+            (requests, execution) = catalog
+                .run_blocking(move || (execution.plan_round(false), execution))
+                .await?;
+            let requests = requests?;
+            plans.extend(
+                requests
+                    .iter()
+                    .map(|request| (request.table.clone(), request.plan.clone())),
+            );
+            if !explain::has_scans(&execution.relation) {
+                return Ok(Explanation {
+                    lines: explain::describe_query(&execution.relation, &plans, &tables),
+                    plans,
+                });
+            }
+            execution
+                .execute_requests(catalog, requests, |name| {
+                    tables[name].access == Access::Select
+                })
+                .await?;
+        }
+=======
+        let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
+        execution.prepare(Some(bindings))?;
+        let (tables, mut plans) = (execution.tables.clone(), Vec::new());
+        let (mut rewritten, mut rewrites) = (execution.clone(), REWRITES.into_iter());
+        loop {
+            let requests;
+            (requests, execution) = catalog
+                .run_blocking(move || (execution.plan_round(false), execution))
+                .await?;
+            if (requests.as_ref()).is_err_and(|error| error.state == SqlState::Denied)
+                && rewrites.any(|rewrite| rewrite.apply_to(&mut rewritten))
+            {
+                (execution, plans) = (rewritten.clone(), Vec::new());
+                continue;
+            }
+            let requests = requests?;
+            plans.extend(
+                requests
+                    .iter()
+                    .map(|request| (request.table.clone(), request.plan.clone())),
+            );
+            if !explain::has_scans(&execution.relation) {
+                return Ok(Explanation {
+                    lines: explain::describe_query(&execution.relation, &plans, &tables),
+                    plans,
+                });
+            }
+            execution
+                .execute_requests(catalog, requests, |name| {
+                    tables[name].access == Access::Select
+                })
+                .await?;
+        }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// As [`Self::explain`], with `assumed_result` for each plan under an aggregate grant.
@@ -141,10 +258,39 @@ impl Query {
                     .filter(|total| listed.insert(identify(total))),
             );
         }
+<<<<<<< HEAD
         Ok(Explanation {
             lines: explain::describe_query(&relation, &plans, required_count, &tables),
             plans,
         })
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        check_view_plan(&plan)?;
+        if !plan.aggregates.contains(&Aggregate::COUNT_ROWS) {
+            plan.aggregates.push(Aggregate::COUNT_ROWS);
+        }
+        Ok((
+            table,
+            ViewDefinition {
+                kind: ViewKind::Materialized,
+                sql: self.syntax.to_string(),
+                plan,
+            },
+        ))
+=======
+        check_view_plan(&plan)?;
+        if !plan.aggregates.contains(&Aggregate::COUNT_ROWS) {
+            plan.aggregates.push(Aggregate::COUNT_ROWS);
+        }
+        Ok((
+            table,
+            ViewDefinition {
+                kind: ViewKind::Materialized,
+                is_merged: true,
+                sql: self.syntax.to_string(),
+                plan,
+            },
+        ))
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Binds the query, and starts again after fetching each table that it turns out to need.
@@ -156,9 +302,54 @@ impl Query {
         let (mut tables, mut views) = (Tables::new(), Views::new());
         let mut default_namespace = None;
         loop {
+<<<<<<< HEAD
             let name = match self.try_bind(&tables, &views, default_namespace, declared_types)? {
                 Binding::Complete(execution) => return Ok(*execution),
                 Binding::Missing(name) => name,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            let mut binder = Binder::new(&tables, declared_types);
+            binder.views = Some(&views);
+            let bound = binder.bind_statement(&self.syntax);
+            let (parameter_types, allocator) = (binder.list_parameter_types(), binder.allocator);
+            let Some(name) = binder.missing_table else {
+                let (relation, columns) = bound?;
+                let description = Description {
+                    parameter_types,
+                    columns,
+                };
+                return Ok(Execution {
+                    relation,
+                    description,
+                    tables,
+                    allocator,
+                    window_scope: WindowScope::default(),
+                    results: Vec::new(),
+                    answers: Vec::new(),
+                    output: QueryOutput::default(),
+                });
+=======
+            let mut binder = Binder::new(&tables, declared_types);
+            binder.views = Some(&views);
+            let bound = binder.bind_statement(&self.syntax);
+            let (parameter_types, allocator) = (binder.list_parameter_types(), binder.allocator);
+            let Some(name) = binder.missing_table else {
+                let (relation, columns) = bound?;
+                let description = Description {
+                    parameter_types,
+                    columns,
+                };
+                return Ok(Execution {
+                    relation,
+                    description,
+                    tables,
+                    allocator,
+                    window_scope: WindowScope::default(),
+                    hides_inner_groups: false,
+                    results: Vec::new(),
+                    answers: Vec::new(),
+                    output: QueryOutput::default(),
+                });
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             };
             let unqualified = TableName {
                 namespace: None,
@@ -319,12 +510,13 @@ impl Execution {
         for (request, output) in self.answers.drain(..) {
             self.results.push(request.decode_result(&output)?);
         }
-        let planner = Planner::new(
+        let mut planner = Planner::new(
             &self.results,
             &mut self.allocator,
             is_view,
             self.window_scope,
         );
+        planner.hides_inner_groups = self.hides_inner_groups;
         let (requests, partial_operation) = planner.plan_round(&mut self.relation)?;
         self.output.partial_operation = self.output.partial_operation.or(partial_operation);
         Ok(requests)

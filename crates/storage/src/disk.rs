@@ -19,7 +19,7 @@ const MAX_CONCURRENT_SYNCS: usize = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Durability {
-    /// Serves reads until the process ends. No signature may depend on it.
+    /// May be lost or damaged by a power loss. No signature may depend on it.
     Unsynced,
     /// Survives a power loss.
     Synced,

@@ -1,10 +1,14 @@
 //! The compact byte encoding of one integer vector.
 
-use std::iter::repeat_n;
+use std::{array::from_fn, iter::repeat_n};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{I256, IntSlice, IntVector, codec::wide_integer, match_int_slice};
+use tallyhouse_primitives::{
+    I256, IntSlice, IntVector,
+    codec::{Extension, wide_integer},
+    match_int_slice,
+};
 
 /// Describes packed bytes. It depends on the values only, never on their [`IntVector`] variant,
 /// so that all replicas produce the same bytes.
@@ -47,24 +51,84 @@ enum Representation {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PackedVector {
     packing: Packing,
+    /// Unless it is 0, `bytes` hold `value - min` in this many bits each, whatever the format.
+    #[serde(with = "Extension::<2>")]
+    bit_width: u8,
     bytes: Bytes,
 }
 
 const WIDE_BYTES: usize = 32;
+/// A value of this many bits lies within one word, at any bit offset.
+const MAX_BIT_WIDTH: u32 = 56;
 
 impl PackedVector {
     pub fn new(values: IntSlice<'_>) -> Self {
         let (packing, bytes) = pack_vector(values);
         Self {
             packing,
+            bit_width: 0,
             bytes: bytes.into(),
+        }
+    }
+
+    /// As [`Self::new`], without rounding values up to whole bytes. That saves about a third of the
+    /// bytes of codes and digits, which can then only be read all at once.
+    pub fn with_least_bits(values: IntSlice<'_>) -> Self {
+        let (min, max) = find_bounds(values);
+        let bit_width = I256::BITS - max.wrapping_sub(min).leading_zeros();
+        if !(2..=MAX_BIT_WIDTH).contains(&bit_width) {
+            return Self::new(values);
+        }
+        Self {
+            packing: Packing {
+                min,
+                max,
+                format: Format::Offset,
+            },
+            bit_width: bit_width as u8,
+            bytes: match_int_slice!(values, values => write_bits(values, min, bit_width)).into(),
         }
     }
 
     /// Returns `None` unless the vector has `row_count` values, which the caller bounds.
     pub fn unpack(&self, row_count: usize) -> Option<StoredVector> {
-        self.packing.unpack(self.bytes.clone(), row_count)
+        let (Packing { min, max, .. }, width) = (self.packing, usize::from(self.bit_width));
+        if width == 0 {
+            return self.packing.unpack(self.bytes.clone(), row_count);
+        }
+        if width > MAX_BIT_WIDTH as usize
+            || self.bytes.len() != row_count * width / 8 + size_of::<u64>()
+        {
+            return None;
+        }
+        let values = (0..row_count).map(|row| {
+            let word = self.bytes[row * width / 8..]
+                .first_chunk()
+                .copied()
+                .unwrap_or_default();
+            min.wrapping_add(
+                (u64::from_le_bytes(word) >> (row * width % 8) & ((1 << width) - 1)).into(),
+            )
+        });
+        Some(IntVector::collect_in_range(values, min, max).into())
     }
+}
+
+/// Returns `value - min` in `width` bits each, padded so that a word can be read at each value.
+fn write_bits<T: Copy + Into<I256>>(values: &[T], min: I256, width: u32) -> Vec<u8> {
+    let mut bytes = vec![0; values.len() * width as usize / 8 + size_of::<u64>()];
+    let (mut offset, mut word, mut bit_count) = (0, 0u64, 0);
+    for value in values {
+        word |= (*value).into().as_u64().wrapping_sub(min.as_u64()) << bit_count;
+        bytes[offset..][..size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
+        let byte_count = (bit_count + width) / 8;
+        (offset, word, bit_count) = (
+            offset + byte_count as usize,
+            word >> (8 * byte_count),
+            (bit_count + width) % 8,
+        );
+    }
+    bytes
 }
 
 impl Packing {
@@ -97,36 +161,44 @@ impl Packing {
         self.format == Format::Constant && self.min == 0
     }
 
-    /// Appends the values at `rows` of `bytes`, whose length the caller has checked. `cast` must
-    /// keep every value of `min..=max`.
+    /// Writes the values at `rows` of `bytes`, whose length the caller has checked, to `output`. `cast`
+    /// must keep every value of `min..=max`.
     pub(crate) fn gather_values<T: Copy>(
         &self,
         bytes: &[u8],
-        width: usize,
-        rows: impl Iterator<Item = usize>,
-        output: &mut Vec<T>,
+        rows: &[u32],
+        output: &mut [T],
         cast: impl Fn(I256) -> T,
     ) {
-        let base = match self.format {
-            Format::Offset => self.min,
-            _ => I256::ZERO,
+        fn fill<T>(output: &mut [T], rows: &[u32], read_row: impl Fn(usize) -> T) {
+            for (value, row) in output.iter_mut().zip(rows) {
+                *value = read_row(*row as usize);
+            }
+        }
+        let (base, width) = match self.format {
+            Format::Constant => return output.fill(cast(self.min)),
+            Format::Bitmap => {
+                let values = [self.min, self.max].map(cast);
+                return fill(output, rows, |row| {
+                    values[usize::from(bytes[row / 8] >> (row % 8) & 1)]
+                });
+            }
+            Format::Offset => (self.min, self.get_offset_width()),
+            Format::Array => (I256::ZERO, self.get_array_width()),
         };
         let read_wide = |row: usize| read_integer(&bytes[width * row..][..width]);
         let add_base = |value: I256| cast(base.wrapping_add(value));
         match (self.format, width) {
-            (Format::Constant, _) => output.extend(rows.map(|_| cast(self.min))),
-            (Format::Bitmap, _) => {
-                let values = [self.min, self.max].map(cast);
-                output.extend(rows.map(|row| values[usize::from(bytes[row / 8] >> (row % 8) & 1)]));
-            }
-            (_, 1) => output.extend(rows.map(|row| add_base(bytes[row].into()))),
+            (_, 1) => fill(output, rows, |row| add_base(bytes[row].into())),
             (_, 2) => {
                 let (pairs, _) = bytes.as_chunks();
-                output.extend(rows.map(|row| add_base(u16::from_le_bytes(pairs[row]).into())));
+                fill(output, rows, |row| {
+                    add_base(u16::from_le_bytes(pairs[row]).into())
+                });
             }
-            (Format::Array, 4) => output.extend(rows.map(|x| cast(read_wide(x).as_i32().into()))),
-            (Format::Array, 8) => output.extend(rows.map(|x| cast(read_wide(x).as_i64().into()))),
-            _ => output.extend(rows.map(|row| add_base(read_wide(row)))),
+            (Format::Array, 4) => fill(output, rows, |x| cast(read_wide(x).as_i32().into())),
+            (Format::Array, 8) => fill(output, rows, |x| cast(read_wide(x).as_i64().into())),
+            _ => fill(output, rows, |row| add_base(read_wide(row))),
         }
     }
 
@@ -140,10 +212,13 @@ impl Packing {
         let (min, max) = (self.min, self.max);
         let vector = match self.format {
             Format::Constant => IntVector::collect_in_range(repeat_n(min, row_count), min, max),
-            Format::Bitmap => {
-                let select = |row: usize| [min, max][usize::from(bytes[row / 8] >> (row % 8) & 1)];
-                IntVector::collect_in_range((0..row_count).map(select), min, max)
-            }
+            Format::Bitmap => match IntVector::from_values(&[min, max]) {
+                IntVector::U8(pair) => IntVector::U8(expand_bits(&bytes, &pair, row_count)),
+                IntVector::U16(pair) => IntVector::U16(expand_bits(&bytes, &pair, row_count)),
+                IntVector::I32(pair) => IntVector::I32(expand_bits(&bytes, &pair, row_count)),
+                IntVector::I64(pair) => IntVector::I64(expand_bits(&bytes, &pair, row_count)),
+                IntVector::Wide(pair) => IntVector::Wide(expand_bits(&bytes, &pair, row_count)),
+            },
             Format::Offset if self.get_offset_width() == 1 => {
                 let values = bytes.iter().map(|byte| min.wrapping_add((*byte).into()));
                 IntVector::collect_in_range(values, min, max)
@@ -164,6 +239,17 @@ impl Packing {
         };
         Some(StoredVector(Representation::Owned(vector)))
     }
+}
+
+/// Returns the element of `pair` that each of the first `row_count` bits of `bytes` indexes.
+fn expand_bits<T: Copy>(bytes: &[u8], pair: &[T], row_count: usize) -> Vec<T> {
+    let patterns: [[T; 4]; 16] = from_fn(|bits| from_fn(|index| pair[bits >> index & 1]));
+    let expand_byte = |byte: &u8| [byte & 15, byte >> 4].map(|bits| patterns[usize::from(bits)]);
+    let mut values = Vec::from_iter(bytes.iter().map(expand_byte))
+        .into_flattened()
+        .into_flattened();
+    values.truncate(row_count);
+    values
 }
 
 fn read_integer(bytes: &[u8]) -> I256 {
@@ -306,10 +392,18 @@ mod tests {
                 pack_vector(IntSlice::Wide(&values)),
                 (packing, bytes.clone())
             );
+            let packed = PackedVector::with_least_bits(IntSlice::Wide(&values));
+            assert!(
+                (packed.unpack(values.len()).unwrap().as_slice().iter()).eq(values.iter().copied())
+            );
             let offset = rng.random_range(0..2);
             let shifted = Bytes::from([&vec![0; offset], &bytes[..]].concat()).slice(offset..);
             let unpacked = packing.unpack(shifted, values.len()).unwrap();
             assert_eq!(Vec::from_iter(unpacked.as_slice().iter()), values);
+            let rows = Vec::from_iter((0..values.len() as u32).rev());
+            let mut gathered = vec![I256::ZERO; rows.len()];
+            packing.gather_values(&bytes, &rows, &mut gathered, |value| value);
+            assert!(gathered.iter().rev().eq(&values));
         }
     }
 

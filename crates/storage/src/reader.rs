@@ -9,20 +9,18 @@
 //! | `2n` | The [`WriterRun`]s |
 //! | `2n + 1` | The long texts that are not in a child object |
 
+pub(crate) mod gather;
+
 use std::{collections::BTreeSet, sync::Arc};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_commit::{UnblindedCommitment, UnitHint, derive_blinder};
-use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, IntVector, Level, codec};
+use tallyhouse_primitives::{Digest, Identity, IntSlice, IntVector, Level, codec};
 use tallyhouse_schema::{UnitInfo, VectorIndex};
 
 use crate::{
     Object, StorageError, Store, StoredVector, concatenate_vectors, object::Kind, packing::Packing,
 };
-
-/// From this share of a unit's rows on, decoding all of them costs less than decoding each alone.
-const DENSE_GATHER_DIVISOR: usize = 8;
 
 /// Consecutive rows from one writer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +134,7 @@ impl UnitReader<'_> {
         self.store.record_corruption(result)
     }
 
+<<<<<<< HEAD
     /// Returns the values of `vector` at `rows`. For few rows it does not hash the vector again, so the
     /// caller must check its result against the commitments.
     ///
@@ -191,6 +190,63 @@ impl UnitReader<'_> {
         self.check_readable().map(|()| values)
     }
 
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    /// Returns the values of `vector` at `rows`.
+    ///
+    /// # Panics
+    ///
+    /// If a row is not within the unit.
+    pub fn gather_vector(
+        &self,
+        vector: VectorIndex,
+        rows: &[u32],
+    ) -> Result<IntVector, StorageError> {
+        if rows.len() >= self.info.row_count as usize / DENSE_GATHER_DIVISOR {
+            return Ok(select_rows(self.read_dense_vector(vector)?, rows));
+        }
+        let part_row_count = self.info.row_count as usize / self.parts.len();
+        let (mut min, mut max) = (I256::ZERO, I256::ZERO);
+        let mut sections = Vec::with_capacity(self.parts.len());
+        for part in &self.parts {
+            let packing = part.get_packing(vector)?;
+            let section = part.read_section(2 * usize::from(vector));
+            let bytes = self.store.record_corruption(section)?;
+            if bytes.len() != packing.compute_byte_count(part_row_count) {
+                return Err(part.report_corrupt(format!("vector {vector} has the wrong length")));
+            }
+            (min, max) = (min.min(packing.min), max.max(packing.max));
+            sections.push((packing, bytes.len() / part_row_count, bytes));
+        }
+        fn gather<T: Copy>(
+            sections: &[(&Packing, usize, Bytes)],
+            part_bits: u32,
+            rows: &[u32],
+            output: &mut Vec<T>,
+            cast: impl Fn(I256) -> T,
+        ) {
+            output.reserve_exact(rows.len());
+            for rows in rows.chunk_by(|left, right| (left ^ right) >> part_bits == 0) {
+                let (packing, width, bytes) = &sections[(rows[0] >> part_bits) as usize];
+                let offsets = rows
+                    .iter()
+                    .map(|row| (row & ((1 << part_bits) - 1)) as usize);
+                packing.gather_values(bytes, *width, offsets, output, &cast);
+            }
+        }
+        let bits = part_row_count.next_power_of_two().ilog2();
+        let mut values = IntVector::collect_in_range(std::iter::empty(), min, max);
+        match &mut values {
+            IntVector::U8(output) => gather(&sections, bits, rows, output, I256::as_u8),
+            IntVector::U16(output) => gather(&sections, bits, rows, output, I256::as_u16),
+            IntVector::I32(output) => gather(&sections, bits, rows, output, I256::as_i32),
+            IntVector::I64(output) => gather(&sections, bits, rows, output, I256::as_i64),
+            IntVector::Wide(output) => gather(&sections, bits, rows, output, |value| value),
+        }
+        self.check_readable().map(|()| values)
+    }
+
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// Returns a secret seed that all holders of the unit share, and that is unique to `label`.
     pub fn derive_seed(&self, label: Digest) -> [u8; 32] {
         Digest::hash_value(
@@ -242,19 +298,6 @@ impl UnitReader<'_> {
             runs.extend(self.store.record_corruption(part.read_writers())?);
         }
         Ok(runs)
-    }
-}
-
-fn select_rows(vector: IntVector, rows: &[u32]) -> IntVector {
-    fn select<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {
-        rows.iter().map(|row| values[*row as usize]).collect()
-    }
-    match vector {
-        IntVector::U8(values) => IntVector::U8(select(&values, rows)),
-        IntVector::U16(values) => IntVector::U16(select(&values, rows)),
-        IntVector::I32(values) => IntVector::I32(select(&values, rows)),
-        IntVector::I64(values) => IntVector::I64(select(&values, rows)),
-        IntVector::Wide(values) => IntVector::Wide(select(&values, rows)),
     }
 }
 

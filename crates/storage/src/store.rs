@@ -25,10 +25,15 @@ use crate::{
 };
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
+<<<<<<< HEAD
 const PROBE_BYTES: usize = 64 << 10;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+const UNSYNCED_SUFFIX: &str = ".unsynced";
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 const DEFAULT_MEMORY_BUDGET_BYTES: u64 = 1 << 30;
 
-/// One file per object, named by its digest. A file has its final name only once it is complete
+/// One file per object, named by its digest. A name has no suffix only once its file is complete
 /// and synced, so there is no log to replay. All methods may block on the disk.
 pub struct Store {
     disk: Box<dyn Disk>,
@@ -47,16 +52,19 @@ pub struct Store {
 
 type ChangeListener = Box<dyn Fn(&Origin) + Send + Sync>;
 
-/// An unsynced file has a temporary name, so that the next start deletes it.
 fn build_file_name(digest: Digest, durability: Durability) -> String {
     match durability {
         Durability::Synced => digest.to_string(),
-        Durability::Unsynced => format!("{digest}{TEMPORARY_SUFFIX}"),
+        Durability::Unsynced => format!("{digest}{UNSYNCED_SUFFIX}"),
     }
 }
 
-fn parse_file_name(name: &str) -> Option<Digest> {
-    hex::FromHex::from_hex(name).ok().map(Digest)
+fn parse_file_name(name: &str) -> Option<(Digest, Durability)> {
+    let (digest, durability) = match name.strip_suffix(UNSYNCED_SUFFIX) {
+        Some(digest) => (digest, Durability::Unsynced),
+        None => (name, Durability::Synced),
+    };
+    Some((Digest(hex::FromHex::from_hex(digest).ok()?), durability))
 }
 
 /// A mapped object weighs at least so much that the cache leaves a quarter of the mappings free for
@@ -86,6 +94,7 @@ impl Store {
         memory: &MemoryPool,
     ) -> Result<Self, StorageError> {
         let names = disk.list_files()?;
+<<<<<<< HEAD
         let mut temporary_file_count = 0;
         for name in &names {
             if let Some(stem) = name.strip_suffix(TEMPORARY_SUFFIX)
@@ -99,6 +108,23 @@ impl Store {
         }
         let load_entry = |digest| match load_object(&*disk, digest, Durability::Synced) {
             Ok(object) => Some(Ok((digest, Entry::new(&object, Durability::Synced)))),
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
+        temporary_names.try_for_each(|name| disk.remove_file(name))?;
+        let load_entry = |digest| match load_object(&*disk, digest, Durability::Synced) {
+            Ok(object) => Some(Ok((digest, Entry::new(&object, Durability::Synced)))),
+=======
+        let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
+        temporary_names.try_for_each(|name| disk.remove_file(name))?;
+        let remove_unsynced_file =
+            |digest| _ = disk.remove_file(&build_file_name(digest, Durability::Unsynced));
+        let load_entry = |(digest, durability)| match load_object(&*disk, digest, durability) {
+            Ok(object) => Some(Ok((digest, Entry::new(&object, durability)))),
+            Err(StorageError::Corrupt { .. }) if durability == Durability::Unsynced => {
+                remove_unsynced_file(digest);
+                None
+            }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             Err(error @ StorageError::Corrupt { .. }) => {
                 tracing::warn!(%error, "ignoring an unreadable object");
                 None
@@ -106,9 +132,14 @@ impl Store {
             Err(error) => Some(Err(error)),
         };
         let digests = names.par_iter().filter_map(|name| parse_file_name(name));
-        let entries: Result<Vec<_>, _> = digests.filter_map(load_entry).collect();
+        let mut entries: Vec<_> = digests.filter_map(load_entry).collect::<Result<_, _>>()?;
+        // A synced file replaces an unsynced one of the same object.
+        entries.sort_by_key(|(_, entry)| entry.durability);
         let mut index = Index::default();
-        for (digest, entry) in entries? {
+        for (digest, entry) in entries {
+            if index.get_entry(digest).is_some() {
+                remove_unsynced_file(digest);
+            }
             index.insert_entry(digest, entry);
         }
         let digests = names.iter().filter_map(|name| parse_file_name(name));

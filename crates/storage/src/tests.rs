@@ -85,6 +85,7 @@ fn a_read_error_under_a_mapping_marks_the_object_for_repair() {
 }
 
 #[test]
+<<<<<<< HEAD
 fn damage_after_the_first_read_is_found_by_the_next() {
     let (_guard, directory) = (MAPPING_LOCK.lock(), tempfile::tempdir().unwrap());
     let (store, objects) = (Store::open(directory.path()).unwrap(), [build_object(1)]);
@@ -100,6 +101,11 @@ fn damage_after_the_first_read_is_found_by_the_next() {
 
 #[test]
 fn unsynced_objects_serve_reads_until_a_restart() {
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+fn unsynced_objects_serve_reads_until_a_restart() {
+=======
+fn unsynced_objects_serve_reads_and_stay_unsynced_after_a_restart() {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let directory = tempfile::tempdir().unwrap();
     let (store, objects) = (
         Store::open(directory.path()).unwrap(),
@@ -116,5 +122,28 @@ fn unsynced_objects_serve_reads_until_a_restart() {
     store.verify_unit(first).unwrap();
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
     let store = Store::open(directory.path()).unwrap();
-    assert!(store.has_synced_unit(first) && !store.has_unit(second));
+    assert!(store.has_synced_unit(first) && !store.has_synced_unit(second));
+    assert!(store.verify_unit(second).is_err());
+    let object = store.get_object(second).unwrap();
+    assert_eq!(object.read_section(0).unwrap(), SECTION[..]);
+}
+
+#[test]
+fn unsynced_files_that_a_power_loss_has_damaged_or_restored_are_never_served() {
+    let directory = tempfile::tempdir().unwrap();
+    let [truncated, zeroed, superseded] = [1, 2, 3].map(build_object);
+    let store = Store::open(directory.path()).unwrap();
+    (store.insert_objects(std::slice::from_ref(&superseded))).unwrap();
+    let write_file = |object: &Object, bytes: &[u8]| {
+        let name = format!("{}.unsynced", object.digest());
+        fs::write(directory.path().join(name), bytes).unwrap();
+    };
+    let end = zeroed.bytes().len() - 100;
+    write_file(&truncated, &truncated.bytes()[..end]);
+    write_file(&zeroed, &[&zeroed.bytes()[..end], &[0; 100]].concat());
+    write_file(&superseded, superseded.bytes());
+    let store = Store::open(directory.path()).unwrap();
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
+    assert!(!store.has_unit(truncated.digest()) && store.has_synced_unit(superseded.digest()));
+    assert!(store.audit_unit(zeroed.digest()).is_err() && !store.has_unit(zeroed.digest()));
 }

@@ -1,4 +1,4 @@
-//! Hand-written statements whose outcome must be PostgreSQL's.
+//! Fixed statements whose outcome must be PostgreSQL's.
 //!
 //! Each line of a file in `cases` is a statement, or with `{{a;b}}` one for each combination of the
 //! alternatives. `⏎` is a line break. Either both systems fail, or both return the same column

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyhouse_circuit::{Cut, FinalProof, PieceProof};
+use tallyhouse_circuit::{Cut, FinalProof, PieceProof, Reduction};
 use tallyhouse_ledger_types::{ManifestProof, ViewId};
 use tallyhouse_plan::{Cell, CodeLimits, QueryPlan, QueryResult, ResultRow, TableBounds};
 use tallyhouse_primitives::{I256, codec};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::{Cover, ViewLayout};
 
-use crate::{AnswerError, CompiledQuery, format1::AnswerV1};
+use crate::{AnswerError, CompiledQuery, GenerationProof, format1::AnswerV1};
 
 pub const ANSWER_FORMAT_VERSION: u8 = 2;
 
@@ -28,6 +28,9 @@ pub struct Answer<R = QueryResult> {
     pub format_version: u8,
     /// The units that the plan reads, each with its commitments or the attestation of its cover.
     pub manifest: ManifestProof,
+    /// The generations that stand in for the segments that `manifest` omits.
+    #[serde(with = "codec::Extension::<2>")]
+    pub generations: Option<GenerationProof>,
     /// The vectors whose commitments the manifest has.
     pub vectors: BTreeSet<VectorIndex>,
     /// The views that the pieces read. The manifest has attestations exactly if there are any.
@@ -46,10 +49,16 @@ pub struct Answer<R = QueryResult> {
 /// A proof over some units. A [`PieceProof`] outputs a hidden partial result.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Piece<P = PieceProof> {
+<<<<<<< HEAD
     /// The proof also shows that no row has a greater code, and ignores the plan's values for those.
     #[serde(with = "codec::Extension::<3>")]
     pub code_limits: CodeLimits,
     /// Indexes into the manifest's units.
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    /// Indexes into the manifest's units.
+=======
+    /// Indexes into the manifest's units, followed by the shards of the generations.
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     pub unit_indexes: Vec<u32>,
     /// For each unit, the parts of a view that are read in place of its rows.
     pub covers: Vec<Option<Cover>>,
@@ -71,7 +80,12 @@ pub enum FinalStep {
     Whole(Piece<FinalProof>),
     /// One proof for each range of the group keys, in increasing order.
     Ranges(Vec<RangeStep>),
+    /// One proof, which reads the outputs of reductions in place of their inputs.
+    Reduced(ReductionProofs, FinalProof),
 }
+
+/// The end and the proof of each range of each reduction, in increasing order.
+pub type ReductionProofs = BTreeMap<Reduction, Vec<(Cut, PieceProof)>>;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RangeStep {
@@ -125,8 +139,8 @@ pub fn count_result_row_bytes(plan: &QueryPlan) -> usize {
 impl CompiledQuery {
     /// Returns the number of keys and cells in a row of the result.
     pub fn count_result_columns(&self) -> usize {
-        let plan = self.circuit().plan();
-        plan.group_keys.len() + plan.aggregates.len()
+        let (keys, aggregates) = self.circuit().plan().get_result_columns();
+        keys.len() + aggregates.len()
     }
 
     /// Returns the most groups that an answer may have.
@@ -136,6 +150,7 @@ impl CompiledQuery {
 
     /// Returns the memory of one row of the result.
     pub fn count_result_row_bytes(&self) -> usize {
+<<<<<<< HEAD
         count_result_row_bytes(self.circuit().plan())
     }
 
@@ -156,6 +171,17 @@ impl CompiledQuery {
         (self.circuit().plan().group_keys.iter())
             .map(|key| count_values(key).unwrap_or(u64::MAX))
             .fold(1, u64::saturating_mul)
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let plan = self.circuit().plan();
+        size_of::<ResultRow>()
+            + plan.group_keys.len() * size_of::<I256>()
+            + plan.aggregates.len() * size_of::<Cell>()
+=======
+        let (keys, aggregates) = self.circuit().plan().get_result_columns();
+        size_of::<ResultRow>()
+            + keys.len() * size_of::<I256>()
+            + aggregates.len() * size_of::<Cell>()
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Decodes proofs and one result, within the memory that the largest valid result needs.

@@ -2,12 +2,25 @@
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{AuditProof, AuditStatement, AuditedRows, CircuitError, KeyRanks};
-use tallyhouse_commit::{BatchVerifier, Commitment, VerifierKey};
 use tallyhouse_ledger_types::{Access, Table};
+<<<<<<< HEAD
 use tallyhouse_plan::{Aggregate, Expr, QueryPlan, Suppression};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::{Aggregate, Expr, QueryPlan};
+=======
+use tallyhouse_opening::{BatchVerifier, Commitment, VerifierKey};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_primitives::{Digest, Geometry, I256, Level, codec};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, TableSchema, Value};
+<<<<<<< HEAD
 use tallyhouse_views::{CoverError, NULL_KEY, Separator, SortKey, TreeDisclosure, ViewLayout};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_views::{CoverError, NULL_KEY, SortKey, TreeDisclosure, ViewLayout};
+=======
+use tallyhouse_views::{
+    CoverError, KeyRange, NULL_KEY, SortKey, TreeDisclosure, ViewLayout, build_count_plan,
+};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use crate::AnswerError;
 
@@ -25,6 +38,10 @@ pub struct UnitAudit {
     /// One for each vector of the table.
     pub unit_commitments: Vec<Commitment>,
     pub attested_root: Digest,
+    /// Requests a fingerprint, for the audit of a generation.
+    pub challenge: Option<Digest>,
+    /// Set for a shard, which has no unit: its key range in the trees of its generation.
+    pub shard_range: Option<KeyRange>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -71,6 +88,7 @@ pub fn allows_separators(suppression: Suppression, table: &Table) -> bool {
 pub fn count_auditable_keys(access: &Access, table: &Table, keys: &[SortKey]) -> usize {
     let is_allowed = |count: &usize| {
         let allows_counts = access.aggregate.as_ref().is_some_and(|terms| {
+<<<<<<< HEAD
             let plan = QueryPlan {
                 filter: Expr::TRUE,
                 group_keys: keys
@@ -83,6 +101,24 @@ pub fn count_auditable_keys(access: &Access, table: &Table, keys: &[SortKey]) ->
             };
             allows_separators(terms.policy.suppression, table)
                 && matches!(access.find_missing_use(table, &plan), Ok(None))
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            let plan = QueryPlan {
+                filter: Expr::TRUE,
+                group_keys: keys
+                    .iter()
+                    .take(*count)
+                    .map(|x| x.to_expression())
+                    .collect(),
+                aggregates: vec![Aggregate::COUNT_ROWS],
+                suppression: Some(terms.policy.suppression),
+            };
+            matches!(access.find_missing_use(table, &plan), Ok(None))
+=======
+            let leading_keys = keys.get(..*count).unwrap_or(keys);
+            let suppression = Some(terms.policy.suppression);
+            let plan = build_count_plan(leading_keys, &table.definition.schema, suppression);
+            matches!(access.find_missing_use(table, &plan), Ok(None))
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         });
         access.can_select || allows_counts
     };
@@ -118,18 +154,22 @@ impl UnitAudit {
             (packed, is_exact)
         };
         let page_bounds = Vec::from_iter(ranges.iter().map(|range| {
+            let range = range.intersect(&self.shard_range.unwrap_or(KeyRange::FULL));
             let (high, is_exact) = pack_bound(&range.high);
             [
                 pack_bound(&range.low).0,
                 high.wrapping_sub(I256::from(!is_exact)),
             ]
         }));
-        let rows = AuditedRows::new(
+        let mut rows = AuditedRows::new(
             &self.schema,
             &self.dictionaries,
             vectors,
             layout.get_rollup(),
         );
+        if self.shard_range.is_some() {
+            rows = rows.for_shard();
+        }
         let mut commitments = Vec::new();
         for &vector in rows.unit_vectors() {
             let commitment = self.unit_commitments.get(usize::from(vector));
@@ -145,16 +185,21 @@ impl UnitAudit {
             page_bounds,
             blocks: trees.blocks.clone(),
             commitments,
+            challenge: self.challenge,
         })
     }
 
-    /// Checks an encoded [`AuditEvidence`].
-    pub fn verify_evidence(&self, key: &VerifierKey, encoded: &[u8]) -> Result<(), AnswerError> {
+    /// Checks an encoded [`AuditEvidence`], and returns the commitment to its fingerprint.
+    pub fn verify_evidence(
+        &self,
+        key: &VerifierKey,
+        encoded: &[u8],
+    ) -> Result<Option<Commitment>, AnswerError> {
         let AuditEvidence { trees, proof } = codec::decode(encoded)?;
         let mut batch = BatchVerifier::new(key);
-        self.build_statement(&trees)?
-            .verify_audit(&proof, &mut batch)?;
-        Ok(batch.verify()?)
+        let fingerprint = (self.build_statement(&trees)?).verify_audit(&proof, &mut batch)?;
+        batch.verify()?;
+        Ok(fingerprint)
     }
 
     fn describe_key(&self, table: &Layout, key: SortKey) -> Option<(KeyRanks, KeyDomain)> {

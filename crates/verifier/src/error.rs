@@ -1,8 +1,8 @@
 //! The reasons for which an answer is rejected.
 
 use tallyhouse_circuit::CircuitError;
-use tallyhouse_commit::VerifyError;
-use tallyhouse_ledger_types::ProofError;
+use tallyhouse_ledger_types::{GenerationId, ProofError};
+use tallyhouse_opening::VerifyError;
 use tallyhouse_primitives::{Digest, codec::DecodeError};
 use tallyhouse_views::CoverError;
 
@@ -40,6 +40,14 @@ pub enum AnswerError {
     TooManyViews { limit: usize, actual: usize },
     #[error("a piece reads view {0}, whose layout is not in the answer")]
     UnknownView(u32),
+    #[error("the answer reads generation {0}, which the signed state does not have")]
+    UnknownGeneration(GenerationId),
+    #[error("the answer's generations share segments, or are not in ascending order")]
+    OverlappingGenerations,
+    #[error("the answer reads a generation for a sample of rows")]
+    SampledGeneration,
+    #[error("a piece reads a shard without a cover")]
+    UncoveredShard,
     #[error(transparent)]
     Cover(#[from] CoverError),
     #[error(transparent)]

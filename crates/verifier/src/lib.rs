@@ -7,35 +7,59 @@
 //! 3. The leaves of its proof tree cover the table's units exactly once, and every proof holds: [`verify_answer`].
 //! 4. The header is recent when the answer is delivered: [`check_freshness`].
 
+// No panics: `clippy.toml` lists the functions and macros that can panic.
 #![cfg_attr(
     not(test),
     deny(
+        clippy::disallowed_macros,
+        clippy::disallowed_methods,
         clippy::indexing_slicing,
-        clippy::unwrap_used,
-        clippy::expect_used,
-        clippy::panic
+        clippy::string_slice
     )
 )]
 
 mod answer;
 mod audit;
+mod deferred;
 mod delta;
 mod error;
+mod extremes;
 mod format1;
 mod freshness;
+mod generation_audit;
+mod generations;
 mod query;
 mod sources;
 mod tree;
 mod verify;
 
 pub use answer::{
+<<<<<<< HEAD
     ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep, count_result_row_bytes,
 };
 pub use audit::{AuditEvidence, UnitAudit, allows_separators, count_auditable_keys};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+pub use answer::{ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep};
+pub use audit::{AuditEvidence, UnitAudit, count_auditable_keys};
+=======
+    ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep, ReductionProofs,
+};
+pub use audit::{AuditEvidence, UnitAudit, count_auditable_keys};
+pub use deferred::DeferredEquations;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 pub use delta::{KnownPieces, encode_answer};
 pub use error::AnswerError;
+pub use extremes::{ExtremeScores, TimeExtremes};
 pub use freshness::{FreshnessError, check_freshness};
+pub use generation_audit::{verify_fingerprints, verify_shard_trees};
+pub use generations::GenerationProof;
 pub use query::CompiledQuery;
 pub use sources::{BoundView, Source};
 pub use tallyhouse_circuit::VerifiedPiece;
+<<<<<<< HEAD
 pub use verify::{NoCache, PieceCache, VerifiedAnswer, verify_answer, verify_decoded_answer};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+pub use verify::{NoCache, PieceCache, VerifiedAnswer, verify_answer, verify_decoded_answer};
+=======
+pub use verify::{NoCache, PieceCache, VerifiedAnswer, reduce_answer, verify_answer};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)

@@ -45,17 +45,16 @@ impl CompiledQuery {
                 .is_some_and(|column| matches!(column.encoding, Encoding::Text(_))),
             _ => false,
         };
-        let keys = plan.group_keys.iter().enumerate();
+        let keys = (plan.group_keys.iter().enumerate()).filter(|_| plan.outer.is_none());
         let filter = RowFilter::new(table, &Dictionaries::new(), &plan.filter);
         Ok(Self {
             table: table.clone(),
             max_view_count: genesis.parameters().max_views_per_table as usize + MAX_DEFAULT_INDEXES,
             manifest_query: ManifestQuery {
-                table: table.id,
                 days: plan.compute_day_range(schema),
                 column_days: filter.compute_necessary_days(),
                 vectors: circuit.list_vectors().into_iter().collect(),
-                includes_views: false,
+                ..ManifestQuery::new(table.id)
             },
             head_digest: head.compute_digest(),
             context: Digest::hash_value(

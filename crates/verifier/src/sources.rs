@@ -4,7 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_circuit::{CircuitError, PieceStatement, Rollup};
 use tallyhouse_ledger_types::{ManifestUnit, ViewId};
+<<<<<<< HEAD
 use tallyhouse_plan::{CodeLimits, ColumnDays, RowFacts, RowSet};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::{ColumnDays, RowFacts, RowSet};
+=======
+use tallyhouse_plan::{DaysByColumn, RowFacts, RowSet};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{ColumnIndex, DayRange, UnitInfo, VectorIndex};
 use tallyhouse_views::{Cover, CoverError, PartVectors, SortOrder, ViewLayout, format1};
@@ -15,7 +21,7 @@ use crate::{AnswerError, CompiledQuery};
 #[derive(Debug, Clone)]
 pub struct BoundView {
     layout: ViewLayout,
-    layout_digest: Digest,
+    pub(crate) layout_digest: Digest,
     /// Set for a layout of format 1.
     format1_filter: Option<format1::PartFilter>,
 }
@@ -58,7 +64,7 @@ impl CompiledQuery {
         &self,
         days: DayRange,
         other_days: &tallyhouse_schema::ColumnDays,
-    ) -> ColumnDays {
+    ) -> DaysByColumn {
         let time_column = self.table().definition.schema.find_time_column();
         (other_days
             .iter()
@@ -126,7 +132,9 @@ impl CompiledQuery {
                 origins.push((Source { unit, part }, view));
             };
             let Some(cover) = cover else {
-                if is_format1 {
+                if unit.id.is_shard() {
+                    return Err(AnswerError::UncoveredShard);
+                } else if is_format1 {
                     infos.push(unit.info);
                     add_origin(None);
                 } else if self.filter().selects_unit(&days) {

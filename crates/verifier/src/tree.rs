@@ -5,21 +5,24 @@ use std::sync::Arc;
 use tallyhouse_circuit::{
     FinalStatement, MergeStatement, PieceStatement, VerifiedPiece, verify_piece,
 };
-use tallyhouse_commit::{BatchVerifier, VerifierKey};
+use tallyhouse_opening::{BatchVerifier, VerifierKey};
 use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::Digest;
 
-use crate::{Answer, AnswerError, CompiledQuery, FinalStep, PieceCache, RangeStep};
+use crate::{
+    Answer, AnswerError, CompiledQuery, DeferredEquations, FinalStep, PieceCache, RangeStep,
+    ReductionProofs,
+};
 
-/// Checks that `answer.result` follows from the scans in `statements`, each counted exactly once:
-/// one for each piece, and then that of a whole final step.
-pub(crate) fn verify_tree(
+/// Returns equations under which `answer.result` follows from the scans in `statements`, each counted
+/// exactly once: one for each piece, and then that of a whole final step.
+pub(crate) fn reduce_tree(
     key: &VerifierKey,
     query: &CompiledQuery,
     answer: &Answer,
     statements: &[PieceStatement],
     cache: &impl PieceCache,
-) -> Result<(), AnswerError> {
+) -> Result<DeferredEquations, AnswerError> {
     let mut batch = BatchVerifier::new(key);
     let mut new_verdicts = Vec::new();
     let mut verify_once = |cache_key, verify: &mut dyn FnMut() -> Result<VerifiedPiece, _>| {
@@ -54,26 +57,60 @@ pub(crate) fn verify_tree(
         };
         roots.push(verify_once(cache_key, &mut verify)?);
     }
-    let pieces = Vec::from_iter(roots.into_iter().flatten().map(|(_, outputs)| outputs));
+    let (root_keys, pieces): (Vec<_>, Vec<_>) = roots.into_iter().flatten().unzip();
+    let scan = statements.get(answer.pieces.len());
+    let content = (
+        (query.context(), &answer.source_plan),
+        (root_keys, scan.map(PieceStatement::digest)),
+        (&answer.result, &answer.final_step),
+    );
+    let final_step = Digest::hash_value("tallyhouse/verified-final-step/v2", &content);
     let statement = FinalStatement {
         query: query.circuit(),
         context: &query.context().0,
         merged: &MergeStatement::new(pieces.clone()),
-        scan: statements.get(answer.pieces.len()),
+        scan,
     };
     match &answer.final_step {
+        _ if cache.has_final_step(&final_step) => {}
         FinalStep::Whole(step) => {
             statement.verify_result(&answer.result, &step.proof, &mut batch)?
         }
         FinalStep::Ranges(steps) => {
             verify_ranges(statement, &pieces, steps, &answer.result, &mut batch)?;
         }
+        FinalStep::Reduced(reductions, proof) => {
+            let merged = &verify_reductions(statement, reductions, &mut batch)?;
+            FinalStatement {
+                merged,
+                ..statement
+            }
+            .verify_result(&answer.result, proof, &mut batch)?
+        }
     }
-    batch.verify()?;
-    for (cache_key, outputs) in new_verdicts {
-        cache.insert_piece(cache_key, outputs);
+    Ok(DeferredEquations {
+        batch,
+        pieces: new_verdicts,
+        final_step,
+    })
+}
+
+/// Checks every range of each reduction. Returns the inputs of `whole`, with their outputs.
+fn verify_reductions(
+    whole: FinalStatement,
+    reductions: &ReductionProofs,
+    batch: &mut BatchVerifier,
+) -> Result<MergeStatement, AnswerError> {
+    let (pieces, mut merged) = (&whole.merged.pieces, whole.merged.clone());
+    for (&reduction, ranges) in reductions {
+        let cuts = Vec::from_iter(ranges.iter().map(|(cut, _)| cut.clone()));
+        let statements = MergeStatement::list_reduction_ranges(pieces, reduction, &cuts)?;
+        for (statement, (_, proof)) in statements.iter().zip(ranges) {
+            let outputs = statement.verify_outputs(whole.query, proof, batch)?;
+            merged.add_reduced_outputs(reduction, outputs.into());
+        }
     }
-    Ok(())
+    Ok(merged)
 }
 
 /// Checks one proof for each key range of `whole`, whose inputs are `pieces`.

@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_circuit::VerifiedPiece;
-use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger_types::{Header, ManifestUnit};
+use tallyhouse_opening::VerifierKey;
 use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::encode_text;
 
-use crate::{Answer, AnswerError, CompiledQuery, FinalStep, tree::verify_tree};
+use crate::{
+    Answer, AnswerError, CompiledQuery, DeferredEquations, FinalStep, TimeExtremes,
+    tree::reduce_tree,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct VerifiedAnswer {
@@ -17,14 +20,20 @@ pub struct VerifiedAnswer {
     pub long_texts: Vec<String>,
 }
 
-/// Pieces that earlier answers proved, by the digest of their statement and proof.
+/// The steps that earlier answers proved, by the digest of their statement and proof.
 ///
 /// # Soundness
 ///
-/// `get_piece` returns only what `insert_piece` stored under the same key and verifier key.
+/// A look-up finds only what was inserted under the same key and verifier key.
 pub trait PieceCache {
     fn get_piece(&self, key: &Digest) -> Option<VerifiedPiece>;
     fn insert_piece(&self, key: Digest, piece: VerifiedPiece);
+
+    fn has_final_step(&self, _key: &Digest) -> bool {
+        false
+    }
+
+    fn insert_final_step(&self, _key: Digest) {}
 }
 
 pub struct NoCache;
@@ -49,40 +58,53 @@ pub fn verify_answer(
     encoded_answer: &[u8],
     cache: &impl PieceCache,
 ) -> Result<VerifiedAnswer, AnswerError> {
+<<<<<<< HEAD
     let mut answer = Answer::decode(query, encoded_answer)?;
     verify_decoded_answer(key, header, query, &answer, cache)?;
     answer.result.rows.truncate(query.get_max_delivered_rows());
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    let answer = Answer::decode(query, encoded_answer)?;
+    verify_decoded_answer(key, header, query, &answer, cache)?;
+=======
+    let answer = Answer::decode(query, encoded_answer)?;
+    reduce_answer(key, header, query, &answer, cache)?.verify(cache)?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     Ok(VerifiedAnswer {
         result: answer.result,
         long_texts: answer.long_texts,
     })
 }
 
-/// As [`verify_answer`]: checks that `answer` proves its result and its long texts.
-pub fn verify_decoded_answer(
+/// As [`verify_answer`], but `answer` proves its result and its long texts only if the returned
+/// equations hold.
+pub fn reduce_answer(
     key: &VerifierKey,
     header: &Header,
     query: &CompiledQuery,
     answer: &Answer,
     cache: &impl PieceCache,
-) -> Result<(), AnswerError> {
+) -> Result<DeferredEquations, AnswerError> {
     let refined = (answer.source_plan.as_ref()).map(|plan| query.clone().with_source_plan(plan));
     let refined = refined.transpose()?;
     let query = refined.as_ref().unwrap_or(query);
-    let vectors = answer.vectors.clone();
-    let manifest_query = query.build_manifest_query(vectors, !answer.views.is_empty());
-    let mut manifest = answer.manifest.verify_sparse(header, &manifest_query)?;
-    let (expected, actual) = (query.head_digest(), manifest.head.compute_digest());
-    if actual != expected {
-        return Err(AnswerError::WrongCommitment { expected, actual });
-    }
-
     let (limit, actual) = (query.max_view_count, answer.views.len());
     if actual > limit {
         return Err(AnswerError::TooManyViews { limit, actual });
     }
     let views = answer.views.clone().into_iter();
     let views = BTreeMap::from_iter(views.map(|(id, layout)| (id, query.bind_view(layout))));
+
+    let (vectors, mut shards) = (answer.vectors.clone(), Vec::new());
+    let mut manifest_query = query.build_manifest_query(vectors, !answer.views.is_empty());
+    if let Some(generations) = &answer.generations {
+        (manifest_query.merged_segments, shards) =
+            generations.verify_shards(header, query, &views)?;
+    }
+    let mut manifest = answer.manifest.verify_sparse(header, &manifest_query)?;
+    let (expected, actual) = (query.head_digest(), manifest.head.compute_digest());
+    if actual != expected {
+        return Err(AnswerError::WrongCommitment { expected, actual });
+    }
 
     if answer.pieces.iter().any(|x| x.unit_indexes.is_empty()) {
         return Err(AnswerError::EmptyPiece);
@@ -97,7 +119,23 @@ pub fn verify_decoded_answer(
         scans.push((&step.unit_indexes, &step.covers, &step.code_limits));
     }
     query.retain_covered_units(&mut manifest.units, |unit| unit.info);
+<<<<<<< HEAD
     let cover = resolve_cover(scans.iter().map(|(indexes, ..)| *indexes), &manifest.units)?;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    let cover = resolve_cover(scans.iter().map(|(indexes, _)| *indexes), &manifest.units)?;
+=======
+    manifest.units.extend(shards);
+    let extremes = TimeExtremes::new(&query.table().definition.schema, query.circuit().plan());
+    let is_required = |unit: &ManifestUnit| {
+        let days = query.list_column_days(unit.info.days, &unit.column_days);
+        (extremes.as_ref()).is_none_or(|x| !x.is_unaffected(&answer.result, &days))
+    };
+    let cover = resolve_cover(
+        scans.iter().map(|(indexes, _)| *indexes),
+        &manifest.units,
+        is_required,
+    )?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let mut statements = Vec::new();
     for ((_, covers, code_limits), units) in scans.into_iter().zip(cover) {
         let (statement, _) = query.build_covered_statement(
@@ -109,7 +147,7 @@ pub fn verify_decoded_answer(
         )?;
         statements.push(statement);
     }
-    verify_tree(key, query, answer, &statements, cache)?;
+    let equations = reduce_tree(key, query, answer, &statements, cache)?;
 
     let text_digests = BTreeSet::from_iter(answer.long_texts.iter().map(|text| encode_text(text)));
     if text_digests
@@ -120,13 +158,14 @@ pub fn verify_decoded_answer(
     {
         return Err(AnswerError::WrongTexts);
     }
-    Ok(())
+    Ok(equations)
 }
 
-/// Returns the units of each scan, if the scans contain every unit exactly once.
+/// Returns the units of each scan, if the scans contain every required unit, and no unit twice.
 fn resolve_cover<'a>(
     scans: impl Iterator<Item = &'a Vec<u32>>,
     units: &'a [ManifestUnit],
+    is_required: impl Fn(&ManifestUnit) -> bool,
 ) -> Result<Vec<Vec<&'a ManifestUnit>>, AnswerError> {
     let mut uncovered = Vec::from_iter(units.iter().map(Some));
     let mut take_unit = |index: &u32| {
@@ -142,7 +181,10 @@ fn resolve_cover<'a>(
     };
     let resolve_scan = |indexes: &Vec<u32>| indexes.iter().map(&mut take_unit).collect();
     let cover = scans.map(resolve_scan).collect::<Result<_, _>>()?;
-    match uncovered.iter().position(Option::is_some) {
+    match uncovered
+        .iter()
+        .position(|unit| unit.is_some_and(&is_required))
+    {
         Some(index) => Err(AnswerError::OmittedUnit(index)),
         None => Ok(cover),
     }

@@ -237,12 +237,34 @@ mod tests {
     }
 
     #[test]
+<<<<<<< HEAD
     fn a_filter_above_the_limits_on_work_decides_nothing() {
         let column = Column::new("day", DataType::Date, Role::Plain);
         let conjuncts = vec![test_minimum(Expr::Value(0), 1); MAX_COLUMN_NODES];
         assert!(!ColumnFilter::new(0, &column, &conjuncts, None).is_exact);
         let values = Vec::from_iter((0..=MAX_DICTIONARY_MATCHES as i128).map(Value::Integer));
         assert!(decode_ranges(&[(0, i128::MAX)], &values.into()).is_none());
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    fn a_condition_that_is_too_large_or_too_wide_prunes_nothing() {
+        let is_positive = test_minimum(Expr::Value(0), 1);
+        let wide = Expr::Value(0).apply_step(StepFunction::new(0, [(I256::ONE, 1 << 64)]));
+        let is_square_positive = test_minimum(Expr::Multiply(wide.clone().into(), wide.into()), 1);
+        let values = (0..=MAX_DICTIONARY_MATCHES as i128).map(Value::Integer);
+        let dictionary = Dictionary::from(Vec::from_iter(values));
+        for (role, conjunct) in [
+            (
+                Role::Measure,
+                Expr::And(vec![is_positive.clone().into(); MAX_COLUMN_NODES]),
+            ),
+            (Role::Measure, is_square_positive),
+            (Role::Dimension, is_positive),
+        ] {
+            let column = Column::new("size", DataType::Integer, role);
+            let filter = ColumnFilter::new(0, &column, &[conjunct], Some(&dictionary));
+            assert!(!filter.is_restrictive() && !filter.is_exact);
+        }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     #[test]

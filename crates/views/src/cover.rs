@@ -6,14 +6,16 @@
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger_types::{
-    CompressedPoint, ViewAttestation, ViewId, compute_inherited_root, extend_block_chain,
+    CompressedPoint, GenerationId, ViewAttestation, ViewId, compute_inherited_root,
+    extend_block_chain,
 };
 use tallyhouse_primitives::{Digest, Level, codec::Extension};
 use tallyhouse_schema::VectorIndex;
 
 use crate::{KeyRange, OpenedVectors, PartFilter, Separator, format1, merkle::PrunedTree};
 
-/// These bound the memory and the stack for a forged cover. A segment has at most 2^10 pages.
+/// These bound the memory and the stack for a forged cover. A segment has at most 2^10 pages, and
+/// a generation at most 2^15 shards.
 const MAX_PART_COUNT: usize = 1 << 12;
 const MAX_TREE_DEPTH: usize = 16;
 
@@ -48,19 +50,19 @@ pub struct InheritedProof {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TreeProof {
     /// The separators are truncated to this many keys.
-    pub(crate) key_count: u8,
+    pub key_count: u8,
     /// Keeps a reader of another tree from testing guesses of this one's separators.
-    pub(crate) salt: [u8; 16],
+    pub salt: [u8; 16],
     /// The hash chain over the view's secret content and the roots of the trees with fewer keys.
-    pub(crate) coarser_trees: Digest,
+    pub coarser_trees: Digest,
     /// The roots of the trees with more keys.
-    pub(crate) finer_trees: Vec<Digest>,
+    pub finer_trees: Vec<Digest>,
     /// In pre-order.
-    pub(crate) nodes: Vec<Node>,
+    pub nodes: Vec<Node>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Node {
+pub enum Node {
     Pruned(Digest),
     /// Its two children follow.
     Branch(Separator),
@@ -69,6 +71,22 @@ pub(crate) enum Node {
     Block(OpenedVectors, Digest),
     /// The root of the vectors of a block that is not read. The subtree of its pages follows.
     SkippedBlock(Digest),
+    /// The tree of a generation has these leaves in place of pages.
+    Shard(ShardRoot),
+}
+
+/// The root of one shard of a generation, which has the form of a view's root for one unit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRoot {
+    pub index: u32,
+    pub root: Digest,
+}
+
+/// A proof of the shards of a generation that a query reads.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenerationCover {
+    pub id: GenerationId,
+    tree: TreeProof,
 }
 
 /// A full page or block that a cover opens.
@@ -99,8 +117,12 @@ pub enum CoverError {
     Incomplete,
 }
 
-pub(crate) fn hash_page(vectors: Digest) -> Digest {
+pub fn hash_page(vectors: Digest) -> Digest {
     Digest::hash_value("tallyhouse/view-page/v2", &vectors)
+}
+
+pub fn hash_shard(shard: &ShardRoot) -> Digest {
+    Digest::hash_value("tallyhouse/view-shard/v2", shard)
 }
 
 pub(crate) fn hash_block(vectors: Digest, pages: Digest) -> Digest {
@@ -115,11 +137,11 @@ pub(crate) fn hash_tree(key_count: u8, salt: [u8; 16], top: Digest) -> Digest {
     Digest::hash_value("tallyhouse/view-tree/v2", &(key_count, salt, top))
 }
 
-pub(crate) fn extend_chain(chain: Digest, tree: &Digest) -> Digest {
+pub fn extend_chain(chain: Digest, tree: &Digest) -> Digest {
     Digest::hash_value("tallyhouse/view-trees/v2", &(chain, tree))
 }
 
-pub(crate) fn hash_root(layout_digest: Digest, trees: Digest) -> Digest {
+pub fn hash_root(layout_digest: Digest, trees: Digest) -> Digest {
     Digest::hash_value("tallyhouse/view-root/v2", &(layout_digest, trees))
 }
 
@@ -181,13 +203,7 @@ impl Cover {
         layout_digest: Digest,
         filter: &PartFilter,
     ) -> Result<Vec<CoveredPart<'_>>, CoverError> {
-        let mut walker = Walker {
-            layout_digest,
-            filter,
-            parts: Vec::new(),
-            is_complete: true,
-            has_misplaced_tree: false,
-        };
+        let mut walker = Walker::new(layout_digest, filter);
         let actual = match &self.body {
             _ if !self.format1_tree.0.is_empty() => None,
             Body::Format1 => None,
@@ -195,12 +211,8 @@ impl Cover {
             Body::Inherited(proof) => walker.walk_blocks(proof),
         };
         let expected = find_root(attestations, self.get_attested_view())?;
-        match actual.ok_or(CoverError::Malformed)? {
-            actual if actual != expected => Err(CoverError::WrongRoot { expected, actual }),
-            _ if walker.has_misplaced_tree => Err(CoverError::Malformed),
-            _ if walker.is_complete => Ok(walker.parts),
-            _ => Err(CoverError::Incomplete),
-        }
+        walker.check_root(expected, actual.filter(|_| walker.shards.is_empty()))?;
+        Ok(walker.parts)
     }
 
     /// As [`Self::verify`], for a layout of format 1.
@@ -218,6 +230,36 @@ impl Cover {
     }
 }
 
+impl GenerationCover {
+    pub fn new(id: GenerationId, tree: TreeProof) -> Self {
+        Self { id, tree }
+    }
+
+    /// Returns whether the cover shows all of the tree that has `key_count` keys.
+    pub fn is_whole_tree(&self, key_count: usize) -> bool {
+        usize::from(self.tree.key_count) == key_count
+            && !(self.tree.nodes.iter()).any(|node| matches!(node, Node::Pruned(_)))
+    }
+
+    /// Returns shards that hold, exactly once, every row of the generation that can pass `filter`,
+    /// each with the range of its keys.
+    ///
+    /// # Soundness
+    ///
+    /// As for [`Cover::verify`], with the `expected` root and the days of the generation.
+    pub fn verify_shards(
+        &self,
+        expected: Digest,
+        layout_digest: Digest,
+        filter: &PartFilter,
+    ) -> Result<Vec<(ShardRoot, KeyRange)>, CoverError> {
+        let mut walker = Walker::new(layout_digest, filter);
+        let actual = walker.walk_tree(&self.tree);
+        walker.check_root(expected, actual.filter(|_| walker.parts.is_empty()))?;
+        Ok(walker.shards)
+    }
+}
+
 fn find_root(attestations: &[ViewAttestation], view: ViewId) -> Result<Digest, CoverError> {
     let attestation = attestations.iter().find(|x| x.view == view);
     Ok(attestation.ok_or(CoverError::NotAttested(view))?.root)
@@ -228,11 +270,32 @@ struct Walker<'a, 'f> {
     layout_digest: Digest,
     filter: &'f PartFilter<'f>,
     parts: Vec<CoveredPart<'a>>,
+    shards: Vec<(ShardRoot, KeyRange)>,
     is_complete: bool,
     has_misplaced_tree: bool,
 }
 
-impl<'a> Walker<'a, '_> {
+impl<'a, 'f> Walker<'a, 'f> {
+    fn new(layout_digest: Digest, filter: &'f PartFilter<'f>) -> Self {
+        Self {
+            layout_digest,
+            filter,
+            parts: Vec::new(),
+            shards: Vec::new(),
+            is_complete: true,
+            has_misplaced_tree: false,
+        }
+    }
+
+    fn check_root(&self, expected: Digest, actual: Option<Digest>) -> Result<(), CoverError> {
+        match actual.ok_or(CoverError::Malformed)? {
+            actual if actual != expected => Err(CoverError::WrongRoot { expected, actual }),
+            _ if self.has_misplaced_tree => Err(CoverError::Malformed),
+            _ if self.is_complete => Ok(()),
+            _ => Err(CoverError::Incomplete),
+        }
+    }
+
     fn walk_blocks(&mut self, proof: &'a InheritedProof) -> Option<Digest> {
         let block_count = proof.trees.len() + proof.other_blocks.len();
         let roots = proof.trees.iter().map(|tree| self.walk_tree(tree));
@@ -281,6 +344,10 @@ impl<'a> Walker<'a, '_> {
             Node::Page(vectors) => hash_page(self.add_part(Level::Page, range, vectors)?),
             Node::Block(vectors, pages) => {
                 hash_block(self.add_part(Level::Block, range, vectors)?, *pages)
+            }
+            Node::Shard(shard) => {
+                self.shards.push((*shard, range));
+                hash_shard(shard)
             }
             Node::SkippedBlock(vectors) => {
                 hash_block(*vectors, self.walk_subtree(nodes, range, max_depth)?)

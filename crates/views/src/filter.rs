@@ -3,17 +3,18 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyhouse_ledger_types::{Table, TableDefinition};
-use tallyhouse_plan::{ColumnDays, Expr, FilterOutcome, RowFacts};
+use tallyhouse_plan::{DaysByColumn, Expr, FilterOutcome, RowFacts};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{ColumnIndex, DayRange, Dictionaries, Role};
 
 use crate::{
     KeyRange, NULL_KEY, SortKey,
     column_filter::{ColumnFilter, ValueBounds},
+    is_comparable_number,
     sort_key::MAX_SORT_KEYS,
 };
 
-/// The conditions of a filter on single dimensions, dates and timestamps.
+/// The conditions of a filter on single dimensions, numbers, dates and timestamps.
 #[derive(Debug, Clone)]
 pub struct RowFilter {
     definition: Arc<TableDefinition>,
@@ -23,7 +24,7 @@ pub struct RowFilter {
 /// A [`RowFilter`] for one view of one unit.
 pub struct PartFilter<'a> {
     filter: &'a RowFilter,
-    days: &'a ColumnDays,
+    days: &'a DaysByColumn,
     keys: Vec<KeyFilter<'a>>,
 }
 
@@ -49,14 +50,18 @@ impl RowFilter {
             let column = table.definition.schema.get_column(index)?;
             let digest = table.head.get_dictionary(index).digest;
             let dictionary = dictionaries.get(&index).filter(|x| x.digest() == digest);
-            (column.role == Role::Dimension || column.data_type.ticks_per_day().is_some()).then(
-                || {
-                    (
-                        index,
-                        ColumnFilter::new(index, column, &conjuncts, dictionary),
-                    )
-                },
-            )
+            let build = || {
+                (
+                    index,
+                    ColumnFilter::new(index, column, &conjuncts, dictionary),
+                )
+            };
+            if is_comparable_number(column) {
+                // Units have no bounds on numbers, so only the separators of an index decide it.
+                return Some(build()).filter(|(_, filter)| filter.is_restrictive());
+            }
+            (column.role == Role::Dimension || column.data_type.ticks_per_day().is_some())
+                .then(build)
         };
         Self {
             definition: table.definition.clone(),
@@ -88,18 +93,18 @@ impl RowFilter {
     pub fn assume_days_pass(&self) -> BTreeMap<ColumnIndex, FilterOutcome> {
         let columns = (self.columns.iter()).filter(|(x, _)| self.get_ticks_per_day(**x).is_some());
         let assume_values_pass = |(column, filter): (&ColumnIndex, &ColumnFilter)| {
-            let has_null = self.bound_column(*column, &ColumnDays::new()).has_null;
+            let has_null = self.bound_column(*column, &DaysByColumn::new()).has_null;
             (*column, filter.assume_values_pass(has_null))
         };
         columns.map(assume_values_pass).collect()
     }
 
     /// Returns whether a row of a unit with these `days` may pass.
-    pub fn selects_unit(&self, days: &ColumnDays) -> bool {
+    pub fn selects_unit(&self, days: &DaysByColumn) -> bool {
         (self.columns.iter()).all(|(column, x)| x.can_pass(self.bound_column(*column, days)))
     }
 
-    pub fn describe_unit(&self, days: &ColumnDays) -> RowFacts {
+    pub fn describe_unit(&self, days: &DaysByColumn) -> RowFacts {
         let find_outcome = |(column, filter): (&ColumnIndex, &ColumnFilter)| {
             Some((
                 *column,
@@ -113,7 +118,7 @@ impl RowFilter {
     }
 
     /// Returns the filter for a view with these `keys` of a unit with these `days`.
-    pub fn for_view<'a>(&'a self, keys: &[SortKey], days: &'a ColumnDays) -> PartFilter<'a> {
+    pub fn for_view<'a>(&'a self, keys: &[SortKey], days: &'a DaysByColumn) -> PartFilter<'a> {
         let build_key = |key: &SortKey| KeyFilter {
             key: *key,
             filter: self.columns.get(&key.column),
@@ -128,7 +133,7 @@ impl RowFilter {
     }
 
     /// Filters with equal digests select and describe the same parts of any unit within `days`.
-    pub fn compute_digest(&self, days: &ColumnDays) -> Digest {
+    pub fn compute_digest(&self, days: &DaysByColumn) -> Digest {
         let columns = (self.columns.iter())
             .map(|(column, x)| (column, x.restrict_to(self.bound_column(*column, days))));
         Digest::hash_value("tallyhouse/row-filter/v2", &Vec::from_iter(columns))
@@ -139,7 +144,7 @@ impl RowFilter {
         data_type.ticks_per_day().map(i128::from)
     }
 
-    fn bound_column(&self, column: ColumnIndex, days: &ColumnDays) -> ValueBounds {
+    fn bound_column(&self, column: ColumnIndex, days: &DaysByColumn) -> ValueBounds {
         let (min, max) = match days.get(&column).zip(self.get_ticks_per_day(column)) {
             Some((days, ticks)) => (
                 i128::from(days.first) * ticks,
@@ -184,7 +189,7 @@ impl PartFilter<'_> {
 
     /// Returns a filter for the same view of another unit, as if its `sample_days` ended with this
     /// unit's days. What it selects there is an estimate for this unit.
-    pub fn for_sample(mut self, sample_days: &ColumnDays) -> Self {
+    pub fn for_sample(mut self, sample_days: &DaysByColumn) -> Self {
         for KeyFilter { key, offset, .. } in &mut self.keys {
             let [own, sample] = [self.days, sample_days].map(|days| days.get(&key.column));
             if let Some((own, sample)) = own.zip(sample).filter(|(_, x)| !x.is_empty()) {

@@ -3,13 +3,13 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{CircuitError, QueryCircuit, Rollup};
 use tallyhouse_ledger_types::MAX_DICTIONARY_VALUES;
-use tallyhouse_plan::{Expr, RowFacts, ViewDefinition, ViewKind};
+use tallyhouse_plan::{Aggregate, Expr, RowFacts, ViewDefinition, ViewKind};
 use tallyhouse_primitives::{Digest, Geometry, Level, codec};
 use tallyhouse_schema::{
     Column, ColumnIndex, Encoding, Layout, MICROSECONDS_PER_DAY, Role, TableSchema, VectorIndex,
 };
 
-use crate::{SortKey, sort_key::MAX_SORT_KEYS};
+use crate::{SortKey, is_comparable_number, sort_key::MAX_SORT_KEYS};
 
 /// A text that is not a dimension can cost as much to commit to as twenty digits.
 const MAX_INDEXED_TEXTS: usize = 2;
@@ -41,7 +41,7 @@ pub enum LayoutError {
     #[error("an index has 1 to {MAX_SORT_KEYS} columns, not {0}")]
     KeyCount(usize),
     #[error(
-        "column {0:?} cannot be indexed this way: expected a dimension, a date, or the day or hour of a timestamp that is not a dimension or identifier"
+        "column {0:?} cannot be indexed this way: expected a dimension, or else a number, a date, or the day or hour of a timestamp that is not an identifier"
     )]
     InvalidKey(String),
     #[error("column {0:?} occurs twice in the index")]
@@ -71,7 +71,7 @@ impl ViewLayout {
             (list_rollup_keys(schema, &rollup), ViewRows::Grouped(rollup))
         } else {
             let keys = list_index_keys(schema, &definition.plan.group_keys)?;
-            let vectors = list_index_vectors(schema, &keys);
+            let vectors = list_index_vectors(schema, &keys, &definition.plan.aggregates);
             (keys, ViewRows::Permuted(vectors))
         };
         let order = SortOrder::Keys(keys);
@@ -121,7 +121,8 @@ impl ViewLayout {
     }
 }
 
-/// Returns the keys that `column` can be sorted by, the coarsest first.
+/// Returns the keys that any view can sort `column` by, the coarsest first. Only an index sorts by a
+/// number that is not a dimension.
 fn list_possible_keys((index, column): (ColumnIndex, &Column)) -> Vec<SortKey> {
     const DAY: u64 = MICROSECONDS_PER_DAY as u64;
     let divisors: &[u64] = match (column.role, column.data_type.ticks_per_day()) {
@@ -152,7 +153,13 @@ fn list_index_keys(schema: &TableSchema, keys: &[Expr]) -> Result<Vec<SortKey>, 
             return Err(LayoutError::RepeatedKey(column.name.clone()));
         }
         let divisor = key.match_divided_column(index);
-        let mut candidates = list_possible_keys((index, column)).into_iter();
+        let value_key = is_comparable_number(column).then_some(SortKey {
+            column: index,
+            divisor: 1,
+        });
+        let mut candidates = list_possible_keys((index, column))
+            .into_iter()
+            .chain(value_key);
         let key = candidates.find(|x| divisor == Some(1) || divisor == Some(x.divisor.into()));
         sort_keys.push(key.ok_or_else(|| LayoutError::InvalidKey(column.name.clone()))?);
     }
@@ -184,20 +191,38 @@ fn list_rollup_keys(schema: &TableSchema, rollup: &Rollup) -> Vec<SortKey> {
 }
 
 /// Vectors that queries tend to read together are adjacent, so that covers need fewer digests.
-fn list_index_vectors(schema: &TableSchema, keys: &[SortKey]) -> Vec<VectorIndex> {
+/// Unless `included` is empty, the index holds only the columns of those aggregates, and its keys.
+fn list_index_vectors(
+    schema: &TableSchema,
+    keys: &[SortKey],
+    included: &[Aggregate],
+) -> Vec<VectorIndex> {
     let layout = Layout::new(schema);
+    let mut seen = std::collections::BTreeSet::new();
+    let list_key_vectors = |key: SortKey| Some(key.list_vectors(layout.get_column(key.column)?));
+    if !included.is_empty() {
+        let columns = included.iter().flat_map(|x| x.argument.list_columns());
+        let others = columns.filter_map(|x| Some(layout.get_column(x)?.list_vectors()));
+        let vectors = (keys.iter().copied().filter_map(list_key_vectors)).chain(others);
+        return vectors.flatten().filter(|x| seen.insert(*x)).collect();
+    }
     let columns = || schema.iter_columns().zip(layout.columns());
     let coarsest_keys =
         (schema.iter_columns()).filter_map(|x| list_possible_keys(x).first().copied());
-    let key_vectors = (keys.iter().copied().chain(coarsest_keys))
-        .filter_map(|key| Some(key.list_vectors(layout.get_column(key.column)?)));
+    let key_vectors = (keys.iter().copied().chain(coarsest_keys)).filter_map(list_key_vectors);
     let (mut texts, mut numbers): (Vec<_>, Vec<_>) =
         columns().partition(|(_, vectors)| matches!(vectors.encoding, Encoding::Text(_)));
     numbers.sort_by_key(|((_, column), _)| column.role != Role::Measure);
     texts.sort_by_key(|((_, column), _)| column.role != Role::Identifier);
     texts.truncate(MAX_INDEXED_TEXTS);
+    // An index by a number serves wide scans, which rarely read identifiers and texts. Those would
+    // about double its cost.
+    let first_column = keys.first().and_then(|key| schema.get_column(key.column));
+    if first_column.is_some_and(is_comparable_number) {
+        numbers.retain(|((_, column), _)| column.role != Role::Identifier);
+        texts.clear();
+    }
     let other_vectors = numbers.iter().chain(&texts).map(|(_, x)| x.list_vectors());
-    let mut seen = std::collections::BTreeSet::new();
     let vectors = key_vectors.chain(other_vectors).flatten();
     vectors.filter(|vector| seen.insert(*vector)).collect()
 }

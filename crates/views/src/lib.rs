@@ -5,34 +5,38 @@
 //! committed as blocks. Pages and blocks are *parts*. Holders attest the root of a tree over them.
 //!
 //! - A [`ViewLayout`] states what the parts' rows mean.
-//! - A [`PartTree`] computes the root, and proves a [`Cover`]: the parts that a query must read.
+//! - [`TreeDigests`] computes the root, and a [`Cover`] proves the parts that a query must read.
 //! - A [`RowFilter`] decides which parts those are, and which conditions all their rows pass.
 
+// No panics: `clippy.toml` lists the functions and macros that can panic.
 #![cfg_attr(
     not(test),
     deny(
+        clippy::disallowed_macros,
+        clippy::disallowed_methods,
         clippy::indexing_slicing,
-        clippy::unwrap_used,
-        clippy::expect_used,
-        clippy::panic
+        clippy::string_slice
     )
 )]
 
 mod column_filter;
-mod cover;
+pub mod cover;
 mod filter;
 pub mod format1;
 mod layout;
 mod merkle;
 mod sort_key;
-#[cfg(test)]
-mod tests;
 mod tree;
 mod vectors;
 
-pub use cover::{Cover, CoverError, CoveredPart, InheritedProof, PartVectors, TreeProof};
+pub use cover::{
+    Cover, CoverError, CoveredPart, GenerationCover, InheritedProof, PartVectors, ShardRoot,
+    TreeProof,
+};
 pub use filter::{PartFilter, RowFilter};
 pub use layout::{LayoutError, SortOrder, ViewLayout, ViewRows, is_attestable};
-pub use sort_key::{KeyRange, NULL_KEY, Separator, SortKey};
-pub use tree::{PartId, PartTree, disclosure::TreeDisclosure};
+pub use sort_key::{
+    KeyRange, NULL_KEY, Separator, SortKey, build_count_plan, is_comparable_number,
+};
+pub use tree::{PartId, TreeDigests, disclosure::TreeDisclosure};
 pub use vectors::OpenedVectors;

@@ -43,10 +43,10 @@ impl<S: Summary, L> PrunedTree<S, L> {
                 |leaf: &S| open_leaf(first_index).map_or(Node::Pruned(leaf.clone()), Node::Leaf);
             return self.0.extend(leaves.first().map(to_node));
         }
-        let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
-        let start = self.0.len();
-        self.append_subtree(left, first_index, open_leaf);
-        self.append_subtree(right, first_index + left.len(), open_leaf);
+        let (start, half_length) = (self.0.len(), leaves.len().next_power_of_two() / 2);
+        for (index, half) in leaves.chunks(half_length).enumerate() {
+            self.append_subtree(half, first_index + index * half_length, open_leaf);
+        }
         let summary = match self.0.get(start..) {
             Some([Node::Pruned(left), Node::Pruned(right)]) => Some(left.join(right)),
             _ => None,

@@ -1,15 +1,17 @@
 //! The keys by which a view is sorted, and the separators that bound its pages.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_plan::Expr;
+use tallyhouse_plan::{Aggregate, Expr, QueryPlan, Suppression};
 use tallyhouse_primitives::{Geometry, Level};
-use tallyhouse_schema::{ColumnIndex, ColumnLayout, Digit, Encoding, VectorIndex};
+use tallyhouse_schema::{
+    Column, ColumnIndex, ColumnLayout, Digit, Encoding, Role, TableSchema, VectorIndex,
+};
 
 pub const MAX_SORT_KEYS: usize = 8;
 /// The value of a key in a NULL row. It is below every value of every type.
 pub const NULL_KEY: i128 = i128::MIN;
 
-/// A dimension, date or timestamp, divided by `divisor` and rounded down. A text stands for its
+/// A dimension, number, date or timestamp, divided by `divisor` and rounded down. A text stands for its
 /// dictionary code, and every other type for its value.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SortKey {
@@ -21,9 +23,9 @@ pub struct SortKey {
 /// has a smaller one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Separator {
-    pub(crate) values: Vec<i128>,
+    pub values: Vec<i128>,
     /// The number of low bits that are cut from the last value.
-    pub(crate) cut_bits: u8,
+    pub cut_bits: u8,
 }
 
 /// An inclusive range of keys in lexicographic order.
@@ -33,10 +35,35 @@ pub struct KeyRange {
     pub high: [i128; MAX_SORT_KEYS],
 }
 
+/// Returns whether `column` is a number that is stored as digits: a measure, or one without a role.
+pub fn is_comparable_number(column: &Column) -> bool {
+    column.data_type.is_numeric() && matches!(column.role, Role::Measure | Role::Plain)
+}
+
+/// Returns the plan that counts rows by `keys`. Their separators may be shown under a grant that allows it.
+pub fn build_count_plan(
+    keys: &[SortKey],
+    schema: &TableSchema,
+    suppression: Option<Suppression>,
+) -> QueryPlan {
+    QueryPlan {
+        filter: Expr::TRUE,
+        group_keys: keys.iter().map(|key| key.to_expression(schema)).collect(),
+        aggregates: vec![Aggregate::COUNT_ROWS],
+        outer: None,
+        suppression,
+    }
+}
+
 impl SortKey {
-    /// Returns an expression that tells rows apart exactly if the key does.
-    pub fn to_expression(self) -> Expr {
-        Expr::Value(self.column).floor_divide(Expr::Constant(self.divisor.into()))
+    /// Returns a group key that needs the grant under which this key's separators may be shown.
+    /// Those of a measure bound ranges that many rows share, as buckets do.
+    pub fn to_expression(self, schema: &TableSchema) -> Expr {
+        let divisor = match schema.get_column(self.column) {
+            Some(column) if column.role == Role::Measure => self.divisor.max(2),
+            _ => self.divisor,
+        };
+        Expr::Value(self.column).floor_divide(Expr::Constant(divisor.into()))
     }
 
     /// Returns the digits on which the key depends, given the `layout` of its column.
@@ -102,7 +129,7 @@ impl Separator {
     }
 
     /// Returns the prefix of at most `key_count` keys.
-    pub(crate) fn truncate(&self, key_count: usize) -> Self {
+    pub fn truncate(&self, key_count: usize) -> Self {
         Self {
             values: self.values.iter().copied().take(key_count).collect(),
             cut_bits: self.cut_bits * u8::from(self.values.len() <= key_count),
@@ -116,9 +143,16 @@ impl KeyRange {
         high: [i128::MAX; MAX_SORT_KEYS],
     };
 
+    pub fn intersect(&self, other: &Self) -> Self {
+        Self {
+            low: self.low.max(other.low),
+            high: self.high.min(other.high),
+        }
+    }
+
     /// Returns the ranges of the rows before and after a separator that has the range `separator`.
     pub(crate) fn split_at(&self, separator: &Self) -> [Self; 2] {
-        let (low, high) = (self.low.max(separator.low), self.high.min(separator.high));
+        let Self { low, high } = self.intersect(separator);
         [Self { high, ..*self }, Self { low, ..*self }]
     }
 }

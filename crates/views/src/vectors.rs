@@ -54,7 +54,7 @@ impl OpenedVectors {
     }
 
     /// Returns `None` if the nodes do not form one tree.
-    pub(crate) fn compute_root(&self) -> Option<Digest> {
+    pub fn compute_root(&self) -> Option<Digest> {
         Some(self.0.compute_root(VectorDigest::new)?.0)
     }
 }

@@ -59,6 +59,7 @@ impl<'a> Buyer<'a> {
             filter: rows.filter.clone(),
             group_keys: vec![key],
             aggregates,
+            outer: None,
             suppression: Some(self.policy.suppression),
         };
         let get_max_code = |column| self.table.get_max_code(column);

@@ -3,26 +3,27 @@
 //! `cargo run --release -p tallyhouse-bench --example time_scans -- --help`
 
 mod stages;
+mod stored;
 mod table;
 
-use std::time::Instant;
+use std::{path::PathBuf, time::Instant};
 
 use anyhow::ensure;
 use clap::Parser;
-use rayon::prelude::*;
-use stages::{STAGES, StageLayer, StageTimes, take_times};
-use table::Table;
 use tallyhouse_bench::workload::{
     Dataset, Generator, Predicate, QueryClass, WorkloadName, choose_query, derive_rng,
 };
-use tallyhouse_circuit::{
-    InputData, InputId, QueryCircuit, prove_final, prove_piece, verify_final, verify_piece,
-};
-use tallyhouse_commit::{BatchVerifier, ProverKey};
+use tallyhouse_circuit::{verify_final, verify_piece};
+use tallyhouse_commit::BatchVerifier;
 use tallyhouse_plan::{QueryPlan, reference::execute_plan};
-use tallyhouse_primitives::{Geometry, Level, codec};
-use tallyhouse_schema::Layout;
+use tallyhouse_primitives::codec;
+use tallyhouse_schema::{Layout, Role};
+use tallyhouse_witness::{PieceStatementExt, prove_final, prove_piece};
 use tracing_subscriber::prelude::*;
+
+use stages::{STAGES, StageLayer, StageTimes, take_times};
+use stored::StoredTable;
+use table::Table;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -36,14 +37,20 @@ struct Options {
     /// Selects the rows and the queries.
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The rows of the piece. They are rounded down to whole units of the highest level that fits.
+    /// The rows of the table that the piece covers. Figures are for one of these rows.
     #[arg(long, default_value_t = 1 << 22, value_parser = clap::value_parser!(u32).range(1 << 12..=1 << 25))]
     rows: u32,
     #[arg(long, default_value_t = 24)]
     query_count: usize,
-    /// Draws queries that restrict a dimension, which an index can serve, in place of the others.
+    /// Draws queries that restrict a dimension in place of the others, and indexes the dimensions too.
     #[arg(long)]
     indexed: bool,
+    /// Scans all rows. By default each measure has an index, as in every table.
+    #[arg(long)]
+    no_indexes: bool,
+    /// Keeps the key, the rows and their indexes here for later runs [default: a temporary directory].
+    #[arg(long)]
+    dir: Option<PathBuf>,
     /// Times only the queries with these indexes.
     #[arg(long, value_delimiter = ',')]
     only: Vec<usize>,
@@ -64,7 +71,15 @@ struct Options {
 
 /// The nanoseconds a row of the piece and of each stage, then the figures of `EXTRA_COLUMNS`.
 type Figures = Vec<f64>;
-const EXTRA_COLUMNS: [&str; 5] = ["estimate", "bytes", "KB", "final ms", "verify ms"];
+const EXTRA_COLUMNS: [&str; 7] = [
+    "estimate",
+    "bytes",
+    "read %",
+    "KB",
+    "coverKB",
+    "final ms",
+    "verify ms",
+];
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
@@ -76,24 +91,21 @@ fn main() -> anyhow::Result<()> {
         row_count: 50_000_000,
         end_time_ms: TODAY * 86_400_000,
     });
-    let key = ProverKey::generate(Geometry::DEFAULT)?;
-    let count_units = |level| options.rows as usize / key.geometry().row_capacity(level);
-    let levels = [Level::Segment, Level::Block].into_iter();
-    let level = (levels.into_iter().find(|x| count_units(*x) > 0)).unwrap_or(Level::Page);
-    let mut table = Table::generate(&key, &generator, level, count_units(level))?;
+    let mut table = Table::generate(&generator, options.rows as usize)?;
     let mut queries = Vec::new();
     for (index, sql) in draw_queries(&generator, &options).enumerate() {
         if options.only.is_empty() || options.only.contains(&index) {
             queries.push((index, table.plan_query(&sql)?, sql));
         }
     }
-    for (_, plan, _) in &queries {
-        let query = compile_query(&key, &table, plan)?;
-        (query.list_vectors().par_iter()).for_each(|vector| {
-            let units = (0..table.units.len()).into_par_iter();
-            units.for_each(|unit| _ = table.commit_vector(&key, unit, *vector));
-        });
-    }
+    let indexed_columns =
+        Vec::from_iter(table.info.schema.iter_columns().filter_map(|(index, x)| {
+            let has_index = x.role == Role::Measure || options.indexed && x.role == Role::Dimension;
+            (has_index && !options.no_indexes).then_some(index)
+        }));
+    let temporary = tempfile::tempdir()?;
+    let directory = options.dir.as_deref().unwrap_or(temporary.path());
+    let stored = StoredTable::build(directory, &table.info, &table.rows, &indexed_columns)?;
     eprintln!("set up in {:.1?}", start.elapsed());
 
     let columns = [&["total"][..], &STAGES, &EXTRA_COLUMNS].concat();
@@ -111,7 +123,7 @@ fn main() -> anyhow::Result<()> {
             .num_threads(options.threads as usize)
             .build()?;
         while let Some((index, plan, sql)) = { next_query.lock().next() } {
-            let figures = pool.install(|| time_query(&key, &table, plan, &options))?;
+            let figures = pool.install(|| time_query(&stored, &table, plan, &options))?;
             print_figures(&index.to_string(), &figures, sql);
             results.push(figures);
         }
@@ -147,49 +159,32 @@ fn draw_queries(generator: &Generator, options: &Options) -> impl Iterator<Item 
         .take(options.query_count)
 }
 
-fn compile_query(key: &ProverKey, table: &Table, plan: &QueryPlan) -> anyhow::Result<QueryCircuit> {
-    let (schema, dictionaries) = (&table.info.schema, &table.info.dictionaries);
-    let get_max_code = |column| dictionaries.get(&column).map_or(0, |x| x.len());
-    let days = (table.units.iter().map(|unit| unit.days)).reduce(|x, y| x.union(y));
-    Ok(QueryCircuit::new(
-        key.geometry(),
-        plan,
-        schema,
-        get_max_code,
-        days,
-    )?)
-}
-
 fn time_query(
-    key: &ProverKey,
+    stored: &StoredTable,
     table: &Table,
     plan: &QueryPlan,
     options: &Options,
 ) -> anyhow::Result<Figures> {
     let sum = |times: &StageTimes| times.iter().sum::<f64>();
-    let query = compile_query(key, table, plan)?;
-    let get_commitment = |unit, vector| Some(table.commit_vector(key, unit, vector).0);
-    let statement = query.build_statement(&table.units, get_commitment)?;
-    let read_input = |&InputId { unit, vector }| InputData {
-        runs: vec![(0, table.rows[unit].get_vector(vector))],
-        hint: table.commit_vector(key, unit, vector).1.clone(),
-    };
-    let inputs = Vec::from_iter(statement.list_inputs().iter().map(read_input));
-    let mut runs = Vec::new();
+    let compiled = stored.compile_query(plan)?;
+    let (key, query, mut runs) = (&stored.key, compiled.circuit(), Vec::new());
     for _ in 0..options.runs {
         take_times();
-        runs.push((prove_piece(key, &statement, &inputs)?, take_times()));
+        let proved = stored.with_piece(&compiled, |statement, inputs, covers| {
+            Ok((prove_piece(key, &statement, inputs)?, statement, covers))
+        })?;
+        runs.push((proved, take_times()));
     }
     runs.sort_by(|x, y| sum(&x.1).total_cmp(&sum(&y.1)));
-    let ((proof, secret), times) = runs.swap_remove(0);
+    let (((proof, secret), statement, covers), times) = runs.swap_remove(0);
 
     let mut batch = BatchVerifier::new(key.verifier_key());
     take_times();
     let piece = verify_piece(&statement, &proof, &mut batch)?;
     let mut verification_ns = sum(&take_times());
-    let (result, final_proof) = prove_final(key, &query, &[], &[(&piece, &secret)])?;
+    let (result, final_proof) = prove_final(key, query, &[], &[(&piece, &secret)])?;
     let final_ns = sum(&take_times());
-    verify_final(&query, &[], &[&piece], &result, &final_proof, &mut batch)?;
+    verify_final(query, &[], &[&piece], &result, &final_proof, &mut batch)?;
     batch.verify()?;
     verification_ns += sum(&take_times());
     ensure!(
@@ -199,9 +194,10 @@ fn time_query(
     );
     let cost = statement.estimate_cost()?;
     let estimates = [cost.cpu_nanoseconds, cost.memory_bytes].map(|x| x as f64);
-    let times = [&[sum(&times)][..], &times, &estimates].concat();
-    let mut figures = Vec::from_iter(times.iter().map(|x| x / statement.count_rows() as f64));
-    let kilobytes = codec::encode(&proof).len() as f64 / 1e3;
-    figures.extend([kilobytes, final_ns / 1e6, verification_ns / 1e6]);
+    let read_count = 100.0 * statement.count_rows() as f64;
+    let times = [&[sum(&times)][..], &times, &estimates, &[read_count]].concat();
+    let mut figures = Vec::from_iter(times.iter().map(|x| x / stored.count_rows() as f64));
+    figures.extend([codec::encode(&proof), codec::encode(&covers)].map(|x| x.len() as f64 / 1e3));
+    figures.extend([final_ns / 1e6, verification_ns / 1e6]);
     Ok(figures)
 }

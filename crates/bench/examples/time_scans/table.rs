@@ -1,6 +1,6 @@
-//! The oldest rows of a workload's table as committed units, and the plans of queries on it.
+//! The oldest rows of a workload's table as encoded segments, and the plans of queries on it.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::Context;
 use foldhash::{HashSet, HashSetExt};
@@ -10,11 +10,9 @@ use tallyhouse_bench::{
     driver::format_grant_terms,
     workload::{BULK_BATCH_ROWS, Generator, Rows},
 };
-use tallyhouse_commit::{Commitment, ProverKey, UnitHint};
-use tallyhouse_field::{Field, Scalar};
 use tallyhouse_plan::QueryPlan;
-use tallyhouse_primitives::Level;
-use tallyhouse_schema::{EncodedRows, Layout, UnitInfo, VectorIndex};
+use tallyhouse_primitives::{Geometry, Level};
+use tallyhouse_schema::EncodedRows;
 use tallyhouse_sql::{Catalog, TableInfo, TableName};
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
@@ -22,23 +20,14 @@ pub struct Table {
     /// Holds only the rows that register a dimension's value.
     database: ReferenceDatabase,
     pub info: Arc<TableInfo>,
-    pub units: Vec<UnitInfo>,
     pub rows: Vec<EncodedRows>,
-    /// By unit and vector. Only those that a query reads are computed.
-    commitments: Vec<Vec<OnceLock<(Commitment, UnitHint)>>>,
 }
 
 impl Table {
-    pub fn generate(
-        key: &ProverKey,
-        generator: &Generator,
-        level: Level,
-        unit_count: usize,
-    ) -> anyhow::Result<Self> {
+    pub fn generate(generator: &Generator, row_count: usize) -> anyhow::Result<Self> {
         let table = generator.table();
-        let unit_rows = key.geometry().row_capacity(level);
-        let mut rows = Rows::with_capacity(table.columns.len(), unit_rows * unit_count);
-        for index in 0..((unit_rows * unit_count) as u64).div_ceil(BULK_BATCH_ROWS) {
+        let mut rows = Rows::with_capacity(table.columns.len(), row_count);
+        for index in 0..(row_count as u64).div_ceil(BULK_BATCH_ROWS) {
             let batch = generator.generate_bulk_batch(index);
             rows.append_rows(&batch, 0..batch.row_count());
         }
@@ -70,21 +59,14 @@ impl Table {
             name: table.name.into(),
         };
         let info = block_on(database.get_catalog(User::Owner).get_table(&name))?;
-        let encode_unit = |unit: usize| {
-            to_batch(Vec::from_iter(unit * unit_rows..(unit + 1) * unit_rows))
+        let capacity = Geometry::DEFAULT.row_capacity(Level::Segment);
+        let encode_segment = |start: usize| {
+            to_batch(Vec::from_iter(start..row_count.min(start + capacity)))
                 .encode(&info.schema, &info.dictionaries)
         };
-        let rows = (0..unit_count).into_par_iter().map(encode_unit);
-        let rows = rows.collect::<Result<Vec<_>, _>>()?;
-        let layout = Layout::new(&info.schema);
-        let describe_unit = |rows: &EncodedRows| UnitInfo {
-            level,
-            row_count: unit_rows as u32,
-            days: rows.compute_day_range(&layout, 0..unit_rows),
-        };
+        let starts = (0..row_count).into_par_iter().step_by(capacity);
+        let rows = starts.map(encode_segment).collect::<Result<_, _>>()?;
         Ok(Self {
-            units: rows.iter().map(describe_unit).collect(),
-            commitments: vec![vec![OnceLock::new(); layout.vector_count()]; unit_count],
             database,
             info,
             rows,
@@ -95,21 +77,6 @@ impl Table {
     pub fn plan_query(&mut self, sql: &str) -> anyhow::Result<QueryPlan> {
         run_statement(&mut self.database, User::Buyer, sql)?;
         (self.database.executed_plans.lock().pop()).context("the query has no plan")
-    }
-
-    pub fn commit_vector(
-        &self,
-        key: &ProverKey,
-        unit: usize,
-        vector: VectorIndex,
-    ) -> &(Commitment, UnitHint) {
-        let slot = &self.commitments[unit][usize::from(vector)];
-        // Committing inside `get_or_init` could deadlock, because it runs other rayon jobs.
-        slot.get().unwrap_or_else(|| {
-            let (values, blinder) = (self.rows[unit].get_vector(vector), Scalar::ONE);
-            let commitment = key.commit_unit(self.units[unit].level, values, blinder);
-            slot.get_or_init(|| commitment)
-        })
     }
 }
 

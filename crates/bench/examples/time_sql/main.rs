@@ -6,33 +6,31 @@
 mod database;
 #[path = "../time_scans/stages.rs"]
 mod stages;
+#[path = "../time_scans/stored.rs"]
+mod stored;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
-    num::NonZeroUsize,
-    path::PathBuf,
-};
+use std::{fs, num::NonZeroUsize, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::Parser;
 use database::Database;
 use rayon::prelude::*;
 use stages::{STAGES, StageLayer, take_times};
-use tallyhouse_circuit::{
-    InputData, InputId, QueryCircuit, prove_final, prove_piece, verify_final, verify_piece,
-};
-use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey, UnitHint};
-use tallyhouse_field::{Field, Scalar};
-use tallyhouse_plan::{RowFacts, RowSet, reference::execute_plan};
+use stored::StoredTable;
+use tallyhouse_circuit::{verify_final, verify_piece};
+use tallyhouse_commit::BatchVerifier;
+use tallyhouse_plan::{QueryPlan, QueryResult, reference::execute_plan};
 use tallyhouse_primitives::{Geometry, Level, codec};
-use tallyhouse_schema::{EncodedRows, Layout, RowBatch, VectorIndex};
+use tallyhouse_schema::{Layout, RowBatch};
+use tallyhouse_witness::{PieceStatementExt, prove_final, prove_piece};
 use tracing_subscriber::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const EXTRA_COLUMNS: [&str; 6] = ["final", "verify", "KB", "finalKB", "est.ms", "est.MB"];
+const EXTRA_COLUMNS: [&str; 7] = [
+    "krows", "final", "verify", "KB", "finalKB", "est.ms", "est.MB",
+];
 
 #[derive(Parser)]
 struct Options {
@@ -48,9 +46,12 @@ struct Options {
     /// Proves one row in this many. Dictionaries and day bounds are those of all rows.
     #[arg(long, default_value = "1")]
     stride: NonZeroUsize,
-    /// Commits to pages, as an index serves them, in place of the largest units that fit.
+    /// Columns that each get an index.
+    #[arg(long, value_delimiter = ',')]
+    index: Vec<String>,
+    /// Keeps the key, the rows and their indexes here for later runs [default: a temporary directory].
     #[arg(long)]
-    pages: bool,
+    dir: Option<PathBuf>,
     /// The number of single-threaded provers that run at once.
     #[arg(long, default_value = "1")]
     provers: NonZeroUsize,
@@ -60,14 +61,6 @@ struct Options {
     /// Also compares each answer with the reference executor's.
     #[arg(long)]
     check: bool,
-}
-
-/// The proved rows, as units of one level.
-struct Table {
-    layout: Layout,
-    units: Vec<RowSet>,
-    rows: Vec<EncodedRows>,
-    commitments: BTreeMap<(usize, VectorIndex), (Commitment, UnitHint)>,
 }
 
 fn parse_table(text: &str) -> anyhow::Result<(String, PathBuf)> {
@@ -81,22 +74,16 @@ fn main() -> anyhow::Result<()> {
     let script = fs::read_to_string(&options.schema)?;
     let (database, batch) = Database::load(&script, &options.table, options.stride.get())?;
     let (info, geometry) = (database.get_info()?, Geometry::DEFAULT);
-    let get_max_code = |column| info.dictionaries.get(&column).map_or(0, |x| x.len());
     let mut queries = Vec::new();
     for line in fs::read_to_string(&options.queries)?.lines() {
         let (label, sql) = line.split_once('\t').context("a query has no label")?;
         for plan in database.plan_query(sql).with_context(|| sql.to_owned())? {
-            let days = Some(info.days);
-            let query = QueryCircuit::new(geometry, &plan, &info.schema, get_max_code, days)?;
-            queries.push((label.to_owned(), query));
+            queries.push((label.to_owned(), plan));
         }
     }
     drop(database);
 
-    let mut levels = [Level::Segment, Level::Block].into_iter();
-    let level = levels.find(|level| geometry.row_capacity(*level) <= batch.row_count());
-    let level = level.filter(|_| !options.pages).unwrap_or(Level::Page);
-    let capacity = geometry.row_capacity(level);
+    let capacity = geometry.row_capacity(Level::Segment);
     let encode_unit = |start: usize| {
         let rows = start..batch.row_count().min(start + capacity);
         let columns = Vec::from_iter(batch.columns.iter().map(|x| x[rows.clone()].to_vec()));
@@ -105,28 +92,18 @@ fn main() -> anyhow::Result<()> {
     let starts = (0..batch.row_count()).into_par_iter().step_by(capacity);
     let rows = starts.map(encode_unit).collect::<Result<Vec<_>, _>>()?;
     drop(batch);
-    let mut facts = RowFacts {
-        days: info.other_days.clone(),
-        ..RowFacts::default()
+    let find_column = |name: &String| {
+        (info.schema.find_column(name)).with_context(|| format!("--index names no column {name:?}"))
     };
-    (facts.days).extend(info.schema.find_time_column().map(|x| (x.0, info.days)));
-    let key = ProverKey::generate(geometry)?;
-    let vectors = BTreeSet::from_iter(queries.iter().flat_map(|x| x.1.list_vectors()));
-    let inputs = (0..rows.len()).flat_map(|unit| vectors.iter().map(move |x| (unit, *x)));
-    let commit_input = |(unit, vector): (usize, VectorIndex)| {
-        let values = rows[unit].get_vector(vector);
-        ((unit, vector), key.commit_unit(level, values, Scalar::ONE))
-    };
-    let table = Table {
-        layout: Layout::new(&info.schema),
-        units: Vec::from_iter(rows.iter().map(|rows| RowSet {
-            level,
-            row_count: rows.row_count,
-            facts: facts.clone(),
-        })),
-        commitments: (Vec::from_iter(inputs).into_par_iter().map(commit_input)).collect(),
-        rows,
-    };
+    let indexed_columns = options
+        .index
+        .iter()
+        .map(find_column)
+        .collect::<Result<Vec<_>, _>>()?;
+    let temporary = tempfile::tempdir()?;
+    let directory = options.dir.as_deref().unwrap_or(temporary.path());
+    let table = StoredTable::build(directory, &info, &rows, &indexed_columns)?;
+    eprintln!("the table has {} rows", table.count_rows());
 
     let columns = [&["piece"][..], &STAGES, &EXTRA_COLUMNS].concat();
     let header = String::from_iter(columns.iter().map(|name| format!(" {name:>7.7}")));
@@ -137,8 +114,11 @@ fn main() -> anyhow::Result<()> {
             .thread_name(|_| "prover".into())
             .num_threads(1)
             .build()?;
-        while let Some((label, query)) = { next_query.lock().next() } {
-            let run_query = || pool.install(|| time_query(&key, &table, query, options.check));
+        while let Some((label, plan)) = { next_query.lock().next() } {
+            let expected = options
+                .check
+                .then(|| execute_plan(plan, &Layout::new(&info.schema), &rows));
+            let run_query = || pool.install(|| time_query(&table, plan, expected.as_ref()));
             let mut figures = run_query().context(label.clone())?;
             for _ in 1..options.runs.get() {
                 (figures.iter_mut().zip(run_query()?)).for_each(|(x, y)| *x = x.min(y));
@@ -156,21 +136,17 @@ fn main() -> anyhow::Result<()> {
 
 /// Returns the milliseconds of the piece and of each stage, then the figures of `EXTRA_COLUMNS`.
 fn time_query(
-    key: &ProverKey,
-    table: &Table,
-    query: &QueryCircuit,
-    checks_result: bool,
+    table: &StoredTable,
+    plan: &QueryPlan,
+    expected: Option<&QueryResult>,
 ) -> anyhow::Result<Vec<f64>> {
     let take_milliseconds = || take_times().iter().sum::<f64>() / 1e6;
-    let get_commitment = |unit, vector| Some(table.commitments[&(unit, vector)].0);
-    let statement = query.build_bounded_statement(&table.units, |_| None, get_commitment)?;
-    let read_input = |&InputId { unit, vector }| InputData {
-        runs: vec![(0, table.rows[unit].get_vector(vector))],
-        hint: table.commitments[&(unit, vector)].1.clone(),
-    };
-    let inputs = Vec::from_iter(statement.list_inputs().iter().map(read_input));
+    let compiled = table.compile_query(plan)?;
+    let (key, query) = (&table.key, compiled.circuit());
     take_times();
-    let (proof, secret) = prove_piece(key, &statement, &inputs)?;
+    let ((proof, secret), statement) = table.with_piece(&compiled, |statement, inputs, _| {
+        Ok((prove_piece(key, &statement, inputs)?, statement))
+    })?;
     let stage_times = take_times().map(|nanoseconds| nanoseconds / 1e6);
 
     let mut batch = BatchVerifier::new(key.verifier_key());
@@ -182,11 +158,12 @@ fn time_query(
     batch.verify()?;
     verification_time += take_milliseconds();
     ensure!(
-        !checks_result || result == execute_plan(query.plan(), &table.layout, &table.rows),
+        expected.is_none_or(|expected| result == *expected),
         "the proved result differs from the reference executor's"
     );
     let cost = statement.estimate_cost()?;
     let extra_figures = [
+        statement.count_rows() as f64 / 1e3,
         final_time,
         verification_time,
         codec::encode(&proof).len() as f64 / 1e3,

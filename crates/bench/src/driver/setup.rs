@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, time::Duration};
 use anyhow::Context;
 use tallyhouse_client::{
     Client, StatementOptions, retry_until,
-    sql::{IndexKey, Query, Statement, parse_statement, split_statements},
+    sql::{IndexDefinition, Query, Statement, parse_statement, split_statements},
 };
 use tallyhouse_ledger::{
     LaneId, MAX_OPERATIONS, Operation, ProvenState, StateQuery, StateReader, Table, TableId,
@@ -161,14 +161,16 @@ pub async fn set_up_tables(
     Ok(())
 }
 
-/// The query of a materialized view, or the keys of an index.
-type Definition = (Option<Query>, Option<Vec<IndexKey>>);
+/// The query of a materialized view, or the definition of an index.
+type Definition = (Option<Query>, Option<IndexDefinition>);
 
 /// Returns the name of the view that `sql` creates, if any, and what it defines.
 fn describe_view(sql: &str) -> anyhow::Result<(Option<String>, Definition)> {
     Ok(match parse_statement(sql)? {
         Statement::CreateView { view, query, .. } => (Some(view.name), (Some(query), None)),
-        Statement::CreateIndex { index, keys, .. } => (Some(index.name), (None, Some(keys))),
+        Statement::CreateIndex {
+            index, definition, ..
+        } => (Some(index.name), (None, Some(definition))),
         Statement::Query(query) => (None, (Some(query), None)),
         _ => (None, (None, None)),
     })

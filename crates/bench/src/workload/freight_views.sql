@@ -19,6 +19,7 @@ CREATE MATERIALIZED VIEW container_days AS
          count(*) AS row_count, count(dwell_minutes) AS dwell_count, sum(dwell_minutes) AS dwell_sum
   FROM shipments GROUP BY 1, 2, 3, 4;
 
+CREATE INDEX port_dwells ON shipments (port) INCLUDE (dwell_minutes) WITH (merged = true);
 CREATE INDEX ON shipments (port, origin_port);
 CREATE INDEX ON shipments (port, firm);
 CREATE INDEX ON shipments (port, commodity);

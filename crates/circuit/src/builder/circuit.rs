@@ -1,15 +1,12 @@
 //! A finished program, and its proof.
 
-use std::{collections::HashSet, sync::Arc};
+use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
+use tallyhouse_opening::{BatchVerifier, Commitment};
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{Geometry, IntSlice, Level};
-use tallyhouse_proof::{
-    Assignment, Column, CommittedPage, InputUnit, Program, Proof, ValueVector, VectorId,
-    check_length,
-};
+use tallyhouse_primitives::{CheckedSlice, Geometry, InvariantError, Level};
+use tallyhouse_proof::{Column, Program, Proof, VectorId, check_length};
 
 use super::Role;
 use crate::CircuitError;
@@ -20,12 +17,10 @@ use crate::CircuitError;
 const BLOCK_WITNESS_SIZES: [(usize, u32); 2] = [(4, 2), (96, 16)];
 
 #[derive(Debug, Default)]
-pub(crate) struct Circuit {
+pub struct Circuit {
     pub program: Program,
     /// For each input, the index of each of its units in the caller's list of parts.
     pub input_parts: Vec<Vec<usize>>,
-    /// Empty for the verifier.
-    pub witnesses: Vec<Arc<ValueVector>>,
     /// The honest bounds of each witness, for cost estimates.
     pub witness_bounds: Vec<Interval>,
     /// The keys and sums of all tables of groups, for cost estimates.
@@ -35,27 +30,47 @@ pub(crate) struct Circuit {
     pub version: FormatVersion,
 }
 
+<<<<<<< HEAD
 /// The set of strategies from which a program is built. The table's format selects it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum FormatVersion {
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+/// The set of strategies from which a program is built. A prover always uses the latest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum FormatVersion {
+=======
+/// The set of strategies from which a program is built. A prover always uses the latest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FormatVersion {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     V1,
     /// Adds comparisons by sums of digits, deferred functions, truncation and widths of gaps.
     #[default]
     V2,
+<<<<<<< HEAD
     /// Adds sets of wide constants, and limits on the groups under fixed classes.
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    /// Adds committed filters in tables of up to 64 pages, and non-zero tests.
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     V3,
 }
 
 impl FormatVersion {
     pub const LATEST: Self = Self::V3;
+<<<<<<< HEAD
 
     /// Returns the version of a new proof for a table of this one. No prover builds format 1.
     pub fn get_proved_version(self) -> Self {
         self.max(Self::V2)
     }
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pub const LATEST: Self = Self::V2;
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
     /// Keeps a proof from being accepted under another version that builds the same program.
-    fn bind_context(self, context: &[u8]) -> Vec<u8> {
+    pub fn bind_context(self, context: &[u8]) -> Vec<u8> {
         match self {
             Self::V1 => context.to_vec(),
             Self::V2 => [b"tallyhouse/circuit/v2", context].concat(),
@@ -65,7 +80,14 @@ impl FormatVersion {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+<<<<<<< HEAD
 pub(crate) struct CircuitProof {
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+pub(crate) struct CircuitProof {
+    version: FormatVersion,
+=======
+pub struct CircuitProof {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     pub version: FormatVersion,
     pub capacity_classes: Vec<u8>,
     /// Absent exactly if the program has no tables.
@@ -101,6 +123,7 @@ impl Circuit {
         }
     }
 
+<<<<<<< HEAD
     pub fn build_assignment<'a>(&'a self, parts: &[IntSlice<'a>]) -> Assignment<'a> {
         Assignment {
             inputs: self.gather_inputs(parts),
@@ -132,6 +155,40 @@ impl Circuit {
         Ok((proof, output.outputs))
     }
 
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pub fn build_assignment<'a>(&'a self, parts: &[IntSlice<'a>]) -> Assignment<'a> {
+        Assignment {
+            inputs: self.gather_inputs(parts),
+            witnesses: self.witnesses.iter().map(|x| x.as_values()).collect(),
+        }
+    }
+
+    /// Returns the proof and the pages of each output. `units` holds one entry for each part.
+    pub fn prove(
+        &self,
+        key: &ProverKey,
+        context: &[u8],
+        parts: &[IntSlice],
+        units: &[InputUnit],
+    ) -> Result<(CircuitProof, Vec<Vec<CommittedPage>>), CircuitError> {
+        let mut proof = CircuitProof {
+            version: FormatVersion::LATEST,
+            capacity_classes: self.capacity_classes.clone(),
+            proof: None,
+        };
+        if self.program.tables.is_empty() {
+            return Ok((proof, Vec::new()));
+        }
+        let (assignment, inputs) = (self.build_assignment(parts), self.gather_inputs(units));
+        let (context, rng) = (&proof.version.bind_context(context), &mut rand::rng());
+        let output =
+            tallyhouse_proof::prove(key, context, &self.program, &assignment, &inputs, rng)?;
+        proof.proof = Some(output.proof);
+        Ok((proof, output.outputs))
+    }
+
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// Returns the page commitments of each output. `commitments` holds one for each part.
     pub fn verify(
         &self,
@@ -155,7 +212,7 @@ impl Circuit {
         match (&proof.proof, self.program.tables.is_empty()) {
             (None, true) => Ok(Vec::new()),
             (Some(proof), false) => {
-                let inputs = self.gather_inputs(commitments);
+                let inputs = self.gather_inputs(commitments)?;
                 Ok(tallyhouse_proof::verify(
                     batch,
                     context,
@@ -170,8 +227,8 @@ impl Circuit {
     }
 
     /// Arranges one item for each part as the program's inputs and their units.
-    fn gather_inputs<T: Clone>(&self, parts: &[T]) -> Vec<Vec<T>> {
-        let gather = |indexes: &Vec<usize>| indexes.iter().map(|x| parts[*x].clone()).collect();
+    pub fn gather_inputs<T: Clone>(&self, parts: &[T]) -> Result<Vec<Vec<T>>, InvariantError> {
+        let gather = |indexes: &Vec<usize>| parts.try_select(indexes);
         self.input_parts.iter().map(gather).collect()
     }
 }

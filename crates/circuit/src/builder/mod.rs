@@ -1,28 +1,33 @@
 //! Builds a program and, for the prover, its witnesses in the same pass.
 //!
-//! The verifier runs the same code and skips every closure that computes witness values, so the
+//! The verifier runs the same code and has no [`Solver`], which computes witness values, so the
 //! program depends only on public data and on the capacity classes that the proof names.
 
 mod circuit;
-mod evaluation;
 mod lookup;
 mod wire;
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Ref, RefCell},
     collections::{BTreeMap, HashMap},
     ops::Range,
     sync::Arc,
 };
 
-pub(crate) use circuit::{Circuit, CircuitProof, FormatVersion};
-pub(crate) use evaluation::{Evaluator, Lane, collect_narrowest, copy_runs, split_tasks};
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector};
-use tallyhouse_proof::{Column, Expr, MIN_ROW_BITS, Table, UnitShape, ValueVector, VectorId};
-pub(crate) use wire::Wire;
+use tallyhouse_primitives::{
+    CheckedSlice, Geometry, I256, IntVector, InvariantError, require_item,
+};
+use tallyhouse_proof::{Column, Expr, MIN_ROW_BITS, Table, UnitShape, VectorId};
 
-use crate::interval::IntervalExt;
+use crate::{
+    CircuitError,
+    interval::IntervalExt,
+    solver::{RowFunction, Solver},
+};
+
+pub use circuit::{Circuit, CircuitProof, FormatVersion};
+pub use wire::Wire;
 
 /// log2 of the most pages of a table that is not large.
 const MAX_SMALL_TABLE_PAGE_BITS: u32 = 4;
@@ -31,37 +36,32 @@ const TYPICAL_CAPACITY_CLASS: u8 = 2;
 
 /// Which side builds the program.
 #[derive(Clone, Copy)]
-pub(crate) enum Role<'a> {
-    /// `parts` holds the rows of every unit that [`Builder::add_input`] refers to.
-    Prover { parts: &'a [IntSlice<'a>] },
+pub enum Role<'a> {
+    Prover(&'a dyn Solver),
     /// `capacity_classes` holds every class that the prover named, in order.
     Verifier {
         version: FormatVersion,
         capacity_classes: &'a [u8],
     },
     /// Assumes typical classes, or else the most expensive ones.
-    Estimator { is_worst_case: bool },
+    Estimator {
+        is_worst_case: bool,
+    },
 }
 
-/// Changes a witness, given its label, before anything else is derived from it.
-#[cfg(test)]
-pub(crate) type Tamper<'a> = &'a dyn Fn(&'static str, &mut Vec<I256>);
-
-pub(crate) struct Builder<'a> {
+pub struct Builder<'a> {
     pub geometry: Geometry,
     /// The most groups of an output table for which the prover has memory.
     pub max_group_count: usize,
-    /// Set by a prover that has found more. Its witnesses are then meaningless.
-    pub has_excess_groups: Cell<bool>,
     role: Role<'a>,
     state: RefCell<State>,
-    #[cfg(test)]
-    pub tamper: Option<Tamper<'a>>,
 }
 
 #[derive(Default)]
 struct State {
     circuit: Circuit,
+    /// The first error of a method that returns none, such as an operator on wires.
+    error: Option<InvariantError>,
     bus_count: u32,
     has_fixed_classes: bool,
     /// The bus and the prover's multiplicities of the range table of each bit width.
@@ -72,18 +72,19 @@ struct State {
     derived_bits: HashMap<(usize, &'static str, Expr), Expr>,
 }
 
-/// The bus of a committed look-up, and the index of its public table.
+/// The bus of a committed look-up, and the index and the size of its public table.
 #[derive(Clone, Copy)]
 struct SharedLookup {
     bus: u32,
     public_table: usize,
+    row_bits: u32,
 }
 
 /// A table under construction.
 #[derive(Clone, Copy)]
-pub(crate) struct TableRef<'a> {
+pub struct TableRef<'a> {
     pub builder: &'a Builder<'a>,
-    index: usize,
+    pub index: usize,
     pub row_bits: u32,
 }
 
@@ -94,24 +95,9 @@ fn get_class_capacity(geometry: Geometry, class: u8) -> usize {
 }
 
 /// Returns the capacity of the lowest class that holds `group_count` groups.
-pub(crate) fn find_class_capacity(geometry: Geometry, group_count: usize) -> usize {
+pub fn find_class_capacity(geometry: Geometry, group_count: usize) -> usize {
     let mut capacities = (0..u8::MAX).map(|class| get_class_capacity(geometry, class));
     (capacities.find(|capacity| *capacity >= group_count)).unwrap_or(usize::MAX)
-}
-
-/// Drops trailing zeros, so that the proof system skips the unused rows of a sparse table.
-fn trim_zeros(vector: &mut IntVector) {
-    fn trim<T: Default + PartialEq>(values: &mut Vec<T>) {
-        let last_row = values.iter().rposition(|value| *value != T::default());
-        values.truncate(last_row.map_or(0, |row| row + 1));
-    }
-    match vector {
-        IntVector::U8(values) => trim(values),
-        IntVector::U16(values) => trim(values),
-        IntVector::I32(values) => trim(values),
-        IntVector::I64(values) => trim(values),
-        IntVector::Wide(values) => trim(values),
-    }
 }
 
 impl<'a> Builder<'a> {
@@ -119,16 +105,22 @@ impl<'a> Builder<'a> {
         Self {
             geometry,
             max_group_count: usize::MAX,
-            has_excess_groups: Cell::new(false),
             role,
             state: RefCell::default(),
-            #[cfg(test)]
-            tamper: None,
         }
     }
 
-    pub fn is_prover(&self) -> bool {
-        matches!(self.role, Role::Prover { .. })
+    /// Returns `None` unless the prover builds the program.
+    pub fn get_solver(&self) -> Option<&'a dyn Solver> {
+        match self.role {
+            Role::Prover(solver) => Some(solver),
+            _ => None,
+        }
+    }
+
+    /// Returns what was built so far.
+    pub fn borrow_circuit(&self) -> Ref<'_, Circuit> {
+        Ref::map(self.state.borrow(), |state| &state.circuit)
     }
 
     /// Returns whether the program may use the strategies that `version` added.
@@ -181,14 +173,18 @@ impl<'a> Builder<'a> {
 
     /// Returns a public capacity of at most `max_count.next_power_of_two()` rows that holds
     /// `get_count()`. The proof reveals its class, unless `max_count` fits the smallest one.
-    pub fn choose_capacity(&self, max_count: usize, get_count: impl FnOnce() -> usize) -> usize {
+    pub fn choose_capacity(
+        &self,
+        max_count: usize,
+        get_count: impl FnOnce(&'a dyn Solver) -> usize,
+    ) -> usize {
         let get_capacity =
             |class| (max_count.min(get_class_capacity(self.geometry, class))).next_power_of_two();
         if max_count <= get_capacity(0) {
             return get_capacity(0);
         }
-        get_capacity(self.exchange_class(TYPICAL_CAPACITY_CLASS, || {
-            let count = get_count().min(max_count);
+        get_capacity(self.exchange_class(TYPICAL_CAPACITY_CLASS, |solver| {
+            let count = get_count(solver).min(max_count);
             let class = (0..u8::MAX).find(|class| get_capacity(*class) >= count);
             class.unwrap_or(u8::MAX)
         }))
@@ -218,30 +214,24 @@ impl<'a> Builder<'a> {
     /// Higher classes must cost more, and the circuit must be sound for each of them.
     pub fn choose_class(
         &self,
-        label: &'static str,
         max_class: usize,
-        get_class: impl FnOnce() -> usize,
+        get_class: impl FnOnce(&'a dyn Solver) -> usize,
     ) -> usize {
-        let class = self.exchange_class(0, || {
-            let class = self.intercept_values(label, IntVector::U8(vec![get_class() as u8]));
-            class.as_slice().get_padded(0).as_u8()
-        });
+        let class = self.exchange_class(0, |solver| get_class(solver) as u8);
         usize::from(class).min(max_class)
     }
 
-    /// As [`Self::choose_class`], for `option_count` strategies that pay off only on some rows.
-    /// Estimates and fixed classes use none of them.
+    /// As [`Self::choose_class`], for `option_count` strategies that pay off only on some rows. The
+    /// class `option_count` declines them all, as estimates and fixed classes do.
     pub fn choose_option(
         &self,
-        label: &'static str,
         option_count: usize,
-        get_option: impl FnOnce() -> Option<usize>,
+        get_class: impl FnOnce(&'a dyn Solver) -> usize,
     ) -> Option<usize> {
         if matches!(self.role, Role::Estimator { .. }) {
             return None;
         }
-        let class = self.choose_class(label, option_count, || get_option().unwrap_or(option_count));
-        (class < option_count).then_some(class)
+        Some(self.choose_class(option_count, get_class)).filter(|class| *class < option_count)
     }
 
     /// If `is_fixed`, every later class is the highest one, which holds any rows. The program then
@@ -254,12 +244,16 @@ impl<'a> Builder<'a> {
         self.state.borrow().has_fixed_classes
     }
 
-    fn exchange_class(&self, typical_class: u8, get_class: impl FnOnce() -> u8) -> u8 {
+    fn exchange_class(
+        &self,
+        typical_class: u8,
+        get_class: impl FnOnce(&'a dyn Solver) -> u8,
+    ) -> u8 {
         if self.state.borrow().has_fixed_classes {
             return u8::MAX;
         }
         let class = match self.role {
-            Role::Prover { .. } => get_class(),
+            Role::Prover(solver) => get_class(solver),
             Role::Verifier {
                 capacity_classes, ..
             } => self.get_next_class(capacity_classes),
@@ -273,28 +267,25 @@ impl<'a> Builder<'a> {
     }
 
     /// Adds the range tables and returns everything that was built.
-    pub fn finish(&'a self) -> Circuit {
+    pub fn finish(&'a self) -> Result<Circuit, CircuitError> {
         let range_tables = std::mem::take(&mut self.state.borrow_mut().range_tables);
         for (bits, (bus, multiplicities)) in range_tables {
             let table = self.add_table("range", 1 << bits);
             let values = table.read_index_bits(0, bits);
-            table.receive_lookups(bus, &[values], 1 << bits, || multiplicities);
+            table.receive_lookups(bus, &[values], 1 << bits, |_| multiplicities);
         }
-        let mut circuit = self.state.take().circuit;
+        let State {
+            mut circuit, error, ..
+        } = self.state.take();
         circuit.choose_block_witnesses(self.geometry);
-        circuit
+        error.map_or(Ok(circuit), |error| Err(error.into()))
     }
 
-    /// Lets a test change values that the prover chooses freely.
-    pub fn intercept_values(&self, label: &'static str, values: IntVector) -> IntVector {
-        #[cfg(test)]
-        if let Some(tamper) = self.tamper {
-            let mut values = Vec::from_iter(values.as_slice().iter());
-            tamper(label, &mut values);
-            return IntVector::from_values(&values);
-        }
-        let _ = label;
-        values
+    /// Returns `item`. If it is missing, [`Self::finish`] fails, whatever the caller does next.
+    #[track_caller]
+    pub fn require_item<T>(&self, item: Option<T>) -> Option<T> {
+        let record_error = |error| _ = self.state.borrow_mut().error.get_or_insert(error);
+        require_item(item).map_err(record_error).ok()
     }
 }
 
@@ -312,6 +303,12 @@ impl<'a> TableRef<'a> {
         let value = value.into();
         let expression = self.edit(|table| table.add_constant(value));
         Wire::new(self, expression, Interval::from_point(value))
+    }
+
+    /// Returns `wire`. If it is missing, returns a placeholder and makes [`Builder::finish`] fail.
+    #[track_caller]
+    pub fn require_wire(self, wire: Option<&Wire<'a>>) -> Wire<'a> {
+        (self.builder.require_item(wire.copied())).unwrap_or_else(|| self.add_constant(0))
     }
 
     pub fn read_column(self, column: Column, bounds: Interval) -> Wire<'a> {
@@ -365,13 +362,10 @@ impl<'a> TableRef<'a> {
         label: &'static str,
         row_count: usize,
         bounds: Interval,
-        compute_values: impl FnOnce() -> IntVector,
+        compute_values: impl FnOnce(&'a dyn Solver) -> IntVector,
     ) -> Wire<'a> {
-        self.add_any_witness(row_count, bounds, || {
-            let mut values = self.builder.intercept_values(label, compute_values());
-            trim_zeros(&mut values);
-            ValueVector::Int(values)
-        })
+        let values = self.builder.get_solver().map(compute_values);
+        self.add_solved_witness(label, row_count, bounds, values)
     }
 
     /// Adds a committed column that spans the table. See [`Self::add_short_witness`].
@@ -379,53 +373,41 @@ impl<'a> TableRef<'a> {
         self,
         label: &'static str,
         bounds: Interval,
-        compute_values: impl FnOnce() -> IntVector,
+        compute_values: impl FnOnce(&'a dyn Solver) -> IntVector,
     ) -> Wire<'a> {
         self.add_short_witness(label, self.row_count(), bounds, compute_values)
     }
 
-    /// Adds a witness whose value on each row is `compute_row` of `inputs` on that row.
-    pub fn derive_witness<const N: usize>(
+    /// Adds a witness whose value on each row is `function` of that row.
+    pub fn derive_witness(
         self,
         label: &'static str,
         bounds: Interval,
-        inputs: [Wire<'a>; N],
-        compute_row: impl Fn([I256; N]) -> I256 + Sync,
+        function: RowFunction,
     ) -> Wire<'a> {
-        fn map_rows<L: Lane, const N: usize>(
-            evaluator: &Evaluator,
-            row_count: usize,
-            compute_row: impl Fn([I256; N]) -> I256 + Sync,
-        ) -> IntVector {
-            let values = evaluator.map_blocks(row_count, |inputs: &[&[L]], outputs| {
-                for (row, output) in outputs.iter_mut().enumerate() {
-                    *output =
-                        L::from_wide(compute_row(std::array::from_fn(|x| inputs[x][row].into())));
-                }
-            });
-            collect_narrowest(values.iter().copied(), I256::ZERO)
-        }
-        self.add_witness(label, bounds, || {
-            let evaluator = Evaluator::new(self, &inputs);
-            match bounds.fits_bits(63) && inputs.iter().all(|x| x.bounds.fits_bits(63)) {
-                true => map_rows::<i64, N>(&evaluator, self.row_count(), compute_row),
-                false => map_rows::<I256, N>(&evaluator, self.row_count(), compute_row),
-            }
+        self.add_witness(label, bounds, |solver| {
+            solver.apply_function(function, bounds)
         })
     }
 
-    /// Like [`Self::add_short_witness`], but the values may be field elements, in which case no
-    /// wire that reads them can be evaluated.
-    pub fn add_any_witness(
+    /// As [`Self::add_short_witness`], for `values` that are present exactly for the prover.
+    pub fn add_solved_witness(
         self,
+        label: &'static str,
         row_count: usize,
         bounds: Interval,
-        compute_values: impl FnOnce() -> ValueVector,
+        values: Option<IntVector>,
     ) -> Wire<'a> {
-        let values = self.builder.is_prover().then(compute_values);
+        if let Some((solver, values)) = self.builder.get_solver().zip(values) {
+            solver.push_witness(label, values);
+        }
+        self.declare_witness(row_count, bounds)
+    }
+
+    /// Adds the committed column whose values the solver stored last.
+    pub(crate) fn declare_witness(self, row_count: usize, bounds: Interval) -> Wire<'a> {
         let vector = {
             let circuit = &mut self.builder.state.borrow_mut().circuit;
-            circuit.witnesses.extend(values.map(Arc::new));
             circuit.witness_bounds.push(bounds);
             circuit.program.add_witness(row_count, false)
         };
@@ -444,16 +426,41 @@ impl<'a> TableRef<'a> {
         bus: u32,
         key: &[Wire<'a>],
         row_count: usize,
-        count_lookups: impl FnOnce() -> Vec<i64>,
+        count_lookups: impl FnOnce(&'a dyn Solver) -> Vec<i64>,
     ) {
         let bounds = Interval::new(0, i64::MAX);
-        let counts = self.add_short_witness("multiplicity", row_count, bounds, || {
-            IntVector::I64(count_lookups())
+        let counts = self.add_short_witness("multiplicity", row_count, bounds, |solver| {
+            IntVector::I64(count_lookups(solver))
         });
         self.add_interaction(bus, key, &[-counts]);
     }
 
     fn edit<T>(self, edit: impl FnOnce(&mut Table) -> T) -> T {
-        edit(&mut self.builder.state.borrow_mut().circuit.program.tables[self.index])
+        let State { circuit, error, .. } = &mut *self.builder.state.borrow_mut();
+        match circuit.program.tables.try_get_mut(self.index) {
+            Ok(table) => edit(table),
+            Err(missing_table) => {
+                error.get_or_insert(missing_table);
+                edit(&mut Table::new("placeholder", self.row_bits))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_missing_wire_fails_the_whole_circuit() {
+        let builder = Builder::new(
+            Geometry::SMALLEST,
+            Role::Estimator {
+                is_worst_case: false,
+            },
+        );
+        let table = builder.add_table("test", 8);
+        table.require_wire(None).assert_zero("placeholder");
+        assert!(matches!(builder.finish(), Err(CircuitError::Invariant(_))));
     }
 }

@@ -2,18 +2,17 @@
 
 use std::ops::{Add, Mul, Neg, Not, Sub};
 
-use rayon::prelude::*;
-use tallyhouse_field::{Backend, ScalarExt};
+use tallyhouse_field::ScalarExt;
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_primitives::I256;
 use tallyhouse_proof::{Column, Expr, Table, VectorId, program::Node};
 
-use super::{Evaluator, Lane, TableRef, split_tasks};
+use super::TableRef;
 use crate::interval::IntervalExt;
 
 /// A value on every row of a table.
 #[derive(Clone, Copy)]
-pub(crate) struct Wire<'a> {
+pub struct Wire<'a> {
     pub table: TableRef<'a>,
     pub expression: Expr,
     /// Contains the honest value on every row where it matters. It sizes range checks and the
@@ -23,7 +22,7 @@ pub(crate) struct Wire<'a> {
 }
 
 /// The right operand of an operator on a [`Wire`].
-pub(crate) trait IntoWire<'a> {
+pub trait IntoWire<'a> {
     fn into_wire(self, table: TableRef<'a>) -> Wire<'a>;
 }
 
@@ -66,18 +65,24 @@ impl<'a> Wire<'a> {
             let columns = Vec::from_iter(table.iterate_columns().map(|column| column.0));
             let mut sum = table.add_constant(0);
             for (column, coefficient) in terms {
-                let term = table.scale(columns[column], coefficient.to_i256());
+                let term = table.scale(*columns.get(column)?, coefficient.to_i256());
                 sum = table.add(sum, term);
             }
             let constant = table.add_constant(constant.to_i256());
-            table.add(sum, constant)
+            Some(table.add(sum, constant))
         });
+        let expression = (self.table.builder.require_item(expression)).unwrap_or(self.expression);
         Self { expression, ..self }
     }
 
     /// Constrains the value to 0 on every row.
     pub fn assert_zero(self, label: &'static str) {
         (self.table).edit(|table| table.assert_zero(label, self.expression));
+    }
+
+    /// Constrains the value to differ from 0 on every row.
+    pub fn assert_nonzero(self) {
+        (self.table).edit(|table| table.assert_nonzero(self.expression));
     }
 
     pub fn assert_boolean(self) {
@@ -88,8 +93,8 @@ impl<'a> Wire<'a> {
     pub fn assert_limb(self, bits: u32) {
         let builder = self.table.builder;
         let new_counts = builder
-            .is_prover()
-            .then(|| self.count_occurrences(1 << bits));
+            .get_solver()
+            .map(|solver| solver.count_occurrences(self, 1 << bits));
         let new_bus = builder.add_bus();
         let bus = {
             let mut state = builder.state.borrow_mut();
@@ -103,76 +108,12 @@ impl<'a> Wire<'a> {
         (self.table).add_interaction(bus, &[self], &[self.table.add_constant(1)]);
     }
 
-    /// Returns the value on each row. Only the prover may call it.
-    pub fn evaluate(self) -> IntVector {
-        let evaluator = Evaluator::new(self.table, &[self]);
-        if self.bounds.fits_bits(63) {
-            IntVector::I64(evaluator.collect_column(self.table.row_count()))
-        } else {
-            IntVector::Wide(evaluator.collect_column(self.table.row_count()))
-        }
-    }
-
-    /// Returns how many rows hold each value of `0..length`. Only the prover may call it.
-    pub fn count_occurrences(self, length: usize) -> Vec<i64> {
-        let mut counts = vec![0; length];
-        self.visit_values(|index: i64| {
-            if let Some(count) = counts.get_mut(index as usize) {
-                *count += 1;
-            }
-        });
-        counts
-    }
-
-    /// Returns whether the values certainly fit `bits` bits and a sign, by their bounds or by those
-    /// of the actual inputs. Only the prover may call it.
-    pub fn fits_bits(self, bits: u32) -> bool {
-        self.bounds.fits_bits(bits)
-            || Evaluator::new(self.table, &[self]).compute_bounds()[0].fits_bits(bits)
-    }
-
-    /// Returns the least and the greatest value. Only the prover may call it.
-    pub fn compute_range(self) -> Interval {
-        fn find_range<L: Lane>(wire: Wire) -> Interval {
-            let evaluator = Evaluator::new(wire.table, &[wire]);
-            let empty_range = [L::MAX, L::MIN];
-            let unite = |x: [L; 2], y: [L; 2]| [x[0].min(y[0]), x[1].max(y[1])];
-            let scan_rows = |rows| {
-                let mut range = empty_range;
-                evaluator.visit_blocks(rows, |values: &[&[L]]| {
-                    range = Backend::default().vectorize(
-                        #[inline(always)]
-                        || {
-                            values[0]
-                                .iter()
-                                .fold(range, |range, x| unite(range, [*x; 2]))
-                        },
-                    );
-                });
-                range
-            };
-            let ranges = split_tasks(wire.table.row_count())
-                .into_par_iter()
-                .map(scan_rows);
-            let [min, max] = ranges.reduce(|| empty_range, unite);
-            Interval::new(min.into(), max.into())
-        }
-        match self.fits_bits(63) {
-            true => find_range::<i64>(self),
-            false => find_range::<I256>(self),
-        }
-    }
-
-    fn visit_values<L: Lane>(self, mut visit: impl FnMut(L)) {
-        let evaluator = Evaluator::new(self.table, &[self]);
-        evaluator.visit_blocks(0..self.table.row_count(), |values: &[&[L]]| {
-            values[0].iter().copied().for_each(&mut visit);
-        });
-    }
-
     /// Returns the value on the next row, which is 0 for the last. `self` must be a witness.
     pub fn read_next_row(self) -> Self {
-        let column = Column::Next(VectorId::Witness(self.get_witness_index()));
+        let Some(index) = self.get_witness_index() else {
+            return self;
+        };
+        let column = Column::Next(VectorId::Witness(index));
         self.table.read_column(column, self.bounds.include_zero())
     }
 
@@ -180,7 +121,9 @@ impl<'a> Wire<'a> {
     pub fn mark_output(self) {
         let index = self.get_witness_index();
         let circuit = &mut self.table.builder.state.borrow_mut().circuit;
-        circuit.program.witnesses[index].is_output = true;
+        if let Some(shape) = index.and_then(|index| circuit.program.witnesses.get_mut(index)) {
+            shape.is_output = true;
+        }
     }
 
     /// Returns the committed bit that `derive` builds from `self`, building it once per `label`.
@@ -193,15 +136,17 @@ impl<'a> Wire<'a> {
         Self::new(self.table, expression, Interval::BOOLEAN)
     }
 
-    fn get_witness_index(self) -> usize {
-        self.table.edit(|table| {
-            if let Node::Column(column) = table.nodes()[self.expression.index()]
-                && let Column::Committed(VectorId::Witness(index)) = table.columns()[column]
-            {
-                return index;
-            }
-            unreachable!("gadgets pass only wires that they created as witnesses")
-        })
+    fn get_witness_index(self) -> Option<usize> {
+        let index = self
+            .table
+            .edit(|table| match table.nodes().get(self.expression.index())? {
+                Node::Column(column) => match table.columns().get(*column)? {
+                    Column::Committed(VectorId::Witness(index)) => Some(*index),
+                    _ => None,
+                },
+                _ => None,
+            });
+        self.table.builder.require_item(index)
     }
 
     fn combine(
@@ -211,7 +156,8 @@ impl<'a> Wire<'a> {
         combine_bounds: fn(Interval, Interval) -> Interval,
     ) -> Self {
         let other = other.into_wire(self.table);
-        debug_assert_eq!(self.table.index, other.table.index);
+        let other =
+            (self.table).require_wire(Some(&other).filter(|x| x.table.index == self.table.index));
         self.table.edit(|table| {
             let expression = add_node(table, self.expression, other.expression);
             let constant = table.get_constant(expression).map(Interval::from_point);

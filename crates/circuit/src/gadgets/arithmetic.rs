@@ -1,15 +1,12 @@
 //! Range checks, comparisons and division.
 
-use std::cell::LazyCell;
-
-use tallyhouse_field::{Scalar, ScalarExt, invert_batch};
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{I256, IntSlice, IntVector};
-use tallyhouse_proof::ValueVector;
+use tallyhouse_primitives::{I256, IntVector};
 
 use crate::{
     builder::{FormatVersion, TableRef, Wire},
-    interval::{IntervalExt, count_bits, divide_floor, find_bounds},
+    interval::{IntervalExt, count_bits, find_bounds},
+    solver::{RowFunction, Solver},
 };
 
 /// Whole limbs of this width cover at most 252 bits of any value below 2^252, so the range check
@@ -40,21 +37,17 @@ impl<'a> TableRef<'a> {
     }
 
     /// Adds a witness that is proved non-negative and below `2^16 * (max + 1)`. The proof may
-    /// reveal its width class.
-    pub fn add_small_witness(
-        self,
-        label: &'static str,
-        max: I256,
-        compute_values: impl FnOnce() -> IntVector,
-    ) -> Wire<'a> {
-        let values = LazyCell::new(|| self.builder.intercept_values(label, compute_values()));
-        let bits = self.choose_width(max, || find_bounds(values.as_slice()).max);
-        (self.add_limbs(0, bits, &values)).with_bounds(Interval::new(0, max))
+    /// reveal its width class. Only the prover has `values`.
+    pub fn add_small_witness(self, max: I256, values: Option<&IntVector>) -> Wire<'a> {
+        let bits = self.choose_width(max, |_| {
+            values.map_or(max, |x| find_bounds(x.as_slice()).max)
+        });
+        (self.add_limbs(0, bits, values)).with_bounds(Interval::new(0, max))
     }
 
     /// Returns a number of bits for non-negative values of at most `max`. Above two pages the
-    /// prover names one that holds `get_actual_max()`, which saves limbs that are zero on every row.
-    fn choose_width(self, max: I256, get_actual_max: impl FnOnce() -> I256) -> u32 {
+    /// prover names one that holds the actual maximum, which saves limbs that are zero on every row.
+    fn choose_width(self, max: I256, get_actual_max: impl FnOnce(&dyn Solver) -> I256) -> u32 {
         let max_bits = count_bits(max);
         let is_useful =
             |bits: &u32| *bits < max_bits && bits.is_multiple_of(self.choose_limb_bits(*bits));
@@ -62,40 +55,22 @@ impl<'a> TableRef<'a> {
         if widths.is_empty() || self.row_bits <= u32::from(self.builder.geometry.page_bits) + 1 {
             return max_bits;
         }
-        let class = self.builder.choose_class("width class", widths.len(), || {
-            let actual_bits = count_bits(get_actual_max());
-            widths.partition_point(|bits| *bits < actual_bits)
+        let class = self.builder.choose_class(widths.len(), |solver| {
+            solver.choose_width(&widths, get_actual_max(solver))
         });
         widths.get(class).copied().unwrap_or(max_bits)
     }
 
     /// Commits to the range-checked limbs from index `first_limb` on, and returns their weighted
     /// sum.
-    fn add_limbs(
-        self,
-        first_limb: u32,
-        value_bits: u32,
-        values: &LazyCell<IntVector, impl FnOnce() -> IntVector>,
-    ) -> Wire<'a> {
+    fn add_limbs(self, first_limb: u32, value_bits: u32, values: Option<&IntVector>) -> Wire<'a> {
         let limb_bits = self.choose_limb_bits(value_bits);
         let mask = u16::MAX >> (u16::BITS - limb_bits);
         let add_limb = |sum: Wire<'a>, shift: u32| {
-            let limb = self.add_witness("limb", Interval::new(0, mask), || {
-                IntVector::U16(match values.as_slice() {
-                    IntSlice::I64(values) => {
-                        let shift = shift.min(i64::BITS - 1);
-                        values.iter().map(|x| (x >> shift) as u16 & mask).collect()
-                    }
-                    IntSlice::Wide(values) => values
-                        .iter()
-                        .map(|x| (x >> shift).as_u16() & mask)
-                        .collect(),
-                    values => values
-                        .iter()
-                        .map(|x| (x >> shift).as_u16() & mask)
-                        .collect(),
-                })
-            });
+            let limbs = (self.builder.get_solver().zip(values))
+                .map(|(solver, values)| solver.extract_limbs(values, shift, mask));
+            let limb =
+                self.add_solved_witness("limb", self.row_count(), Interval::new(0, mask), limbs);
             limb.assert_limb(limb_bits);
             sum + limb * (I256::ONE << shift)
         };
@@ -112,15 +87,16 @@ impl<'a> Wire<'a> {
             return self.assert_zero("range");
         }
         let value = self.with_bounds(Interval::new(0, max));
-        let values = LazyCell::new(|| value.evaluate());
-        let upper_limbs = (self.table).add_limbs(1, count_bits(max), &values);
         let limb_bits = self.table.choose_limb_bits(count_bits(max));
+        let solver = (self.table.builder.get_solver()).filter(|_| count_bits(max) > limb_bits);
+        let values = solver.map(|solver| solver.evaluate_wire(value));
+        let upper_limbs = (self.table).add_limbs(1, count_bits(max), values.as_ref());
         let lowest_limb = (value - upper_limbs).with_bounds(Interval::new(0, u16::MAX));
         lowest_limb.assert_limb(limb_bits);
     }
 
     /// Proves that the value lies exactly within `bounds`.
-    pub(super) fn assert_within(self, bounds: Interval) {
+    pub fn assert_within(self, bounds: Interval) {
         (self - bounds.min).assert_small(bounds.get_span());
         (-self + bounds.max).assert_small(bounds.get_span());
     }
@@ -142,7 +118,9 @@ impl<'a> Wire<'a> {
     pub fn choose_magnitude(self) -> I256 {
         // One spare bit leaves room for a threshold of the same magnitude.
         let double = |bounds: Interval| bounds.get_magnitude().saturating_mul(I256::new(2));
-        let bits = (self.table).choose_width(double(self.bounds), || double(self.compute_range()));
+        let bits = (self.table).choose_width(double(self.bounds), |solver| {
+            double(solver.compute_range(self))
+        });
         match bits < count_bits(double(self.bounds)) {
             true => (I256::ONE << (bits - 1)) - 1,
             false => self.bounds.get_magnitude(),
@@ -162,7 +140,7 @@ impl<'a> Wire<'a> {
         }
         const LABEL: &str = "is_at_least";
         self.derive_bit_once(LABEL, || {
-            let bit = self.derive_bit(LABEL, self, |value| value >= 0);
+            let bit = self.derive_bit(LABEL, RowFunction::IsAtLeast(self, 0));
             // The value if the bit is set, and `-1 - self` otherwise.
             (bit * (self * 2 + 1) - self - 1).assert_small(max.max(-1 - min).min(max_magnitude));
             bit
@@ -173,11 +151,13 @@ impl<'a> Wire<'a> {
     pub fn is_positive(self) -> Self {
         const LABEL: &str = "is_positive";
         self.derive_bit_once(LABEL, || {
-            let bit = self.derive_bit(LABEL, self, |value| value > 0);
+            let bit = self.derive_bit(LABEL, RowFunction::IsAtLeast(self, 1));
             (self * !bit).assert_zero(LABEL);
             let mut max = self.bounds.max.saturating_sub(I256::ONE);
             if self.table.builder.has_version(FormatVersion::V2) {
-                let bits = self.table.choose_width(max, || self.compute_range().max);
+                let bits = self
+                    .table
+                    .choose_width(max, |solver| solver.compute_range(self).max);
                 max = max.min(I256::MAX >> (I256::BITS - 1 - bits));
             }
             (self - bit).assert_small(max);
@@ -185,19 +165,19 @@ impl<'a> Wire<'a> {
         })
     }
 
-    /// Returns the indicator of `self != 0`, at the cost of one full-width witness.
+    /// Returns the indicator of `self != 0`, at the cost of one bit and one leaf.
     pub fn is_nonzero(self) -> Self {
         const LABEL: &str = "is_nonzero";
-        let bit = self.derive_bit(LABEL, self, |value| value != 0);
+        let bit = self.derive_bit(LABEL, RowFunction::IsNonzero(self));
         let (table, unbounded) = (self.table, Interval::new(I256::MIN, I256::MAX));
-        let inverse = table.add_any_witness(table.row_count(), unbounded, || {
-            let mut values =
-                Vec::from_iter(self.evaluate().as_slice().iter().map(Scalar::from_i256));
-            invert_batch(&mut values);
-            ValueVector::Field(values)
-        });
+        // Earlier versions, which are only verified, commit to an inverse.
+        let inverse = (!table.builder.has_version(FormatVersion::V3))
+            .then(|| table.declare_witness(table.row_count(), unbounded));
         (self * !bit).assert_zero(LABEL);
-        (self * inverse - bit).assert_zero(LABEL);
+        match inverse {
+            Some(inverse) => (self * inverse - bit).assert_zero(LABEL),
+            None => (self + !bit).assert_nonzero(),
+        }
         bit
     }
 
@@ -239,8 +219,8 @@ impl<'a> Wire<'a> {
             return (self, self.table.add_constant(0));
         }
         let bounds = self.bounds.divide(divisor.bounds);
-        let compute = |[dividend, divisor]: [I256; 2]| divide_floor(dividend, divisor);
-        let quotient = (self.table).derive_witness("quotient", bounds, [self, divisor], compute);
+        let function = RowFunction::Quotient(self, divisor);
+        let quotient = (self.table).derive_witness("quotient", bounds, function);
         if count_bits(bounds.get_magnitude()) + count_bits(divisor.bounds.max) <= MAX_PRODUCT_BITS {
             (quotient - bounds.min).assert_small(bounds.get_span());
         } else {
@@ -256,7 +236,8 @@ impl<'a> Wire<'a> {
 
     /// Replaces the wire with a witness of degree 1.
     pub fn commit_value(self) -> Self {
-        let copy = (self.table).add_witness("copy", self.bounds, || self.evaluate());
+        let copy =
+            (self.table).add_witness("copy", self.bounds, |solver| solver.evaluate_wire(self));
         (copy - self).assert_zero("copy");
         copy
     }
@@ -264,7 +245,7 @@ impl<'a> Wire<'a> {
     /// Proves `|self * factor| <= max_product` over the integers, where the product of the two
     /// bounds exceeds the field. It extends a prefix of `self` by a few bits at a time, so that no
     /// step can wrap.
-    pub(super) fn assert_exact_product(self, factor: Self, max_product: I256) {
+    pub fn assert_exact_product(self, factor: Self, max_product: I256) {
         let step_bits = 251u32.saturating_sub(count_bits(max_product)).clamp(1, 24);
         let step_count = count_bits(self.bounds.get_magnitude()).div_ceil(step_bits);
         let mut previous: Option<Self> = None;
@@ -274,7 +255,11 @@ impl<'a> Wire<'a> {
                 0 => self,
                 _ => {
                     let bounds = self.bounds.include_zero();
-                    (self.table).derive_witness("prefix", bounds, [self], |[value]| value >> shift)
+                    (self.table).derive_witness(
+                        "prefix",
+                        bounds,
+                        RowFunction::ShiftRight(self, shift),
+                    )
                 }
             };
             match previous.replace(prefix) {
@@ -286,9 +271,8 @@ impl<'a> Wire<'a> {
         }
     }
 
-    fn derive_bit(self, label: &'static str, input: Self, test: fn(I256) -> bool) -> Self {
-        let compute = |[value]: [I256; 1]| I256::from(test(value));
-        let bit = (self.table).derive_witness(label, Interval::BOOLEAN, [input], compute);
+    fn derive_bit(self, label: &'static str, function: RowFunction) -> Self {
+        let bit = (self.table).derive_witness(label, Interval::BOOLEAN, function);
         bit.assert_boolean();
         bit
     }

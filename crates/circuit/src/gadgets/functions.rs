@@ -10,10 +10,17 @@ use crate::{
     builder::{FormatVersion, TableRef, Wire},
     cost::estimate_lookup,
     interval::{IntervalExt, find_bounds},
+<<<<<<< HEAD
     packing::{MAX_WORD_BITS, Packing},
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    packing::Packing,
+=======
+    packing::Packing,
+    solver::RowFunction,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
-/// Above this width, an inverse costs less than the limbs of two comparisons.
+/// Before version 3, only wider values have a test for equality. The others take two comparisons.
 const MIN_INVERSE_BITS: u32 = 60;
 /// The most points that share one inverse. It keeps the constraints below the limit on their degree.
 const MAX_SET_POINTS: usize = 20;
@@ -53,11 +60,7 @@ impl PointSets {
 }
 
 /// Returns the word that holds one of `wires` in each field of `packing`.
-pub(crate) fn pack_wires<'a>(
-    table: TableRef<'a>,
-    packing: &Packing,
-    wires: &[Wire<'a>],
-) -> Wire<'a> {
+pub fn pack_wires<'a>(table: TableRef<'a>, packing: &Packing, wires: &[Wire<'a>]) -> Wire<'a> {
     let fields = packing.fields.iter().zip(wires);
     let word = fields.fold(table.add_constant(0), |word, (field, wire)| {
         word + (*wire - field.bounds.min) * (I256::ONE << field.shift)
@@ -104,6 +107,7 @@ impl<'a> Wire<'a> {
         }
         let function = function.restrict_domain(self.bounds);
         let values = Vec::from_iter(function.iter_values().map(I256::from));
+<<<<<<< HEAD
         let steps = function.iter_steps().map(|(start, _)| start);
         let starts = Vec::from_iter(std::iter::once(min).chain(steps));
         let ends = Vec::from_iter(starts[1..].iter().map(|start| start - 1).chain([max]));
@@ -130,24 +134,63 @@ impl<'a> Wire<'a> {
                     && self.bounds.count_bits() > MIN_INVERSE_BITS =>
             {
                 (self - *start).is_nonzero() * (outside - inside) + *inside
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let steps = function.iter_steps().map(|(start, _)| start);
+        let starts = Vec::from_iter(std::iter::once(min).chain(steps));
+        match (&starts[1..], &values[..]) {
+            ([start, end], [outside, inside, after])
+                if end - start == 1
+                    && outside == after
+                    && self.bounds.count_bits() > MIN_INVERSE_BITS =>
+            {
+                (self - *start).is_nonzero() * (outside - inside) + *inside
+=======
+        let thresholds = Vec::from_iter(function.iter_steps().map(|(start, _)| start));
+        let starts = [&[min], &thresholds[..]].concat();
+        let has_zero_tests = self.table.builder.has_version(FormatVersion::V3)
+            || thresholds.len() == 2 && self.bounds.count_bits() > MIN_INVERSE_BITS;
+        match (&thresholds[..], function.find_only_exception(self.bounds)) {
+            (_, Some((point, usual))) if has_zero_tests => {
+                let exception = I256::from(function.evaluate(point));
+                (self - point).is_nonzero() * (I256::from(usual) - exception) + exception
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             }
             (thresholds, _) if thresholds.len() <= 2 => {
                 let max_magnitude = match may_reveal_magnitude {
                     true => self.choose_magnitude(),
                     false => I256::MAX,
                 };
-                let steps = thresholds.iter().zip(values.windows(2));
-                steps.fold(self.table.add_constant(values[0]), |sum, (start, pair)| {
-                    sum + self.is_at_least_within(*start, max_magnitude) * (pair[1] - pair[0])
-                })
+                let steps = thresholds.iter().zip(values.array_windows());
+                steps.fold(
+                    self.table.add_constant(function.initial_value()),
+                    |sum, (start, [before, after])| {
+                        sum + self.is_at_least_within(*start, max_magnitude) * (after - before)
+                    },
+                )
             }
             (thresholds, _) => {
                 let bounds = Interval::new(0, thresholds.len() as u64);
+<<<<<<< HEAD
                 let index = self
                     .table
                     .derive_witness("step", bounds, [self], |[input]| {
                         I256::from(thresholds.partition_point(|start| *start <= input) as u64)
                     });
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+                let index = self
+                    .table
+                    .derive_witness("step", bounds, [self], |[input]| {
+                        I256::from(thresholds.partition_point(|start| *start <= input) as u64)
+                    });
+                let ends = Vec::from_iter(thresholds.iter().map(|start| start - 1).chain([max]));
+=======
+                let index = self.table.derive_witness(
+                    "step",
+                    bounds,
+                    RowFunction::StepIndex(self, thresholds),
+                );
+                let ends = Vec::from_iter(thresholds.iter().map(|start| start - 1).chain([max]));
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
                 let tables = [&starts, &ends, &values].map(|table| IntVector::from_values(table));
                 let [start, end, value] = index.look_up(tables);
                 let widths = starts.iter().zip(&ends).map(|(start, end)| end - start);

@@ -1,21 +1,17 @@
 //! GROUP BY: one bus between weighted source rows and a committed table of sums.
 
-use std::cell::{LazyCell, OnceCell};
+use std::cell::OnceCell;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_primitives::IntVector;
 
-use super::{
-    RowLocator,
-    aggregation::{Groups, compute_groups},
-    order::assert_increasing,
-    pack_wires,
-};
+use super::{order::assert_increasing, pack_wires};
 use crate::{
     builder::{Builder, FormatVersion, TableRef, Wire, find_class_capacity},
     interval::{IntervalExt, add_bounds, interval_list, unite_bounds},
     packing::Packing,
+    solver::{Groups, Solver},
 };
 
 /// The lowest limit on the groups of a table that a node sets. Under fixed classes, a table with at
@@ -24,7 +20,7 @@ pub const MIN_GROUP_LIMIT: usize = 1 << 16;
 
 /// Rows that add `sums` to the group `keys`. Keys are meaningless where all sums are zero.
 #[derive(Clone)]
-pub(crate) struct Rows<'a> {
+pub struct Rows<'a> {
     pub table: TableRef<'a>,
     /// All sums are zero from this row on.
     pub row_count: usize,
@@ -36,7 +32,7 @@ pub(crate) struct Rows<'a> {
 
 /// What is publicly known about a set of groups.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct GroupShape {
+pub struct GroupShape {
     #[serde(with = "interval_list")]
     pub key_bounds: Vec<Interval>,
     /// Each contains the sum over any subset of the rows.
@@ -46,7 +42,7 @@ pub(crate) struct GroupShape {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum GroupLayout {
+pub enum GroupLayout {
     /// The row index is the packed key, so keys are distinct and sorted by construction.
     Dense,
     /// Keys are committed. Unless they are proved distinct, the sums are right only up to
@@ -55,14 +51,14 @@ pub(crate) enum GroupLayout {
 }
 
 /// A committed table of groups.
-pub(crate) struct GroupTable<'a> {
+pub struct GroupTable<'a> {
     pub rows: Rows<'a>,
     /// 0 on the rows that hold no group and may repeat a key.
     pub is_active: Wire<'a>,
 }
 
 /// The groups of some source rows, before they are committed to.
-pub(crate) struct Grouping<'a, 's> {
+pub struct Grouping<'a, 's> {
     builder: &'a Builder<'a>,
     sources: &'s [Rows<'a>],
     shape: &'s GroupShape,
@@ -70,11 +66,28 @@ pub(crate) struct Grouping<'a, 's> {
 }
 
 impl<'a> Rows<'a> {
+    /// See [`TableRef::require_wire`] for an `index` that is out of range.
+    #[track_caller]
+    pub fn get_key(&self, index: usize) -> Wire<'a> {
+        self.table.require_wire(self.keys.get(index))
+    }
+
+    /// As [`Self::get_key`].
+    #[track_caller]
+    pub fn get_sum(&self, index: usize) -> Wire<'a> {
+        self.table.require_wire(self.sums.get(index))
+    }
+
+    /// Returns the first `count` keys.
+    pub fn list_leading_keys(&self, count: usize) -> Vec<Wire<'a>> {
+        (0..count).map(|index| self.get_key(index)).collect()
+    }
+
     /// Keeps the keys and the sums with the given indexes.
     pub fn select_columns(&self, keys: &[usize], sums: &[usize]) -> Self {
         Self {
-            keys: keys.iter().map(|index| self.keys[*index]).collect(),
-            sums: sums.iter().map(|index| self.sums[*index]).collect(),
+            keys: keys.iter().map(|index| self.get_key(*index)).collect(),
+            sums: sums.iter().map(|index| self.get_sum(*index)).collect(),
             ..*self
         }
     }
@@ -147,9 +160,28 @@ impl<'a, 's> Grouping<'a, 's> {
             return GroupLayout::Sparse { capacity };
         }
         if self.shape.count_possible_groups() <= limit || self.builder.has_fixed_classes() {
-            return self.choose_layout_for(|| self.count_groups());
+            return self.choose_layout_for(|solver| self.get_groups(solver).count);
         }
+<<<<<<< HEAD
         let layout = self.choose_layout_for(|| self.count_groups_up_to(limit));
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let layout = self.choose_layout_for(|| {
+            let groups = compute_groups(self.sources, self.shape, limit).or_else(|| {
+                self.builder.has_excess_groups.set(true);
+                compute_groups(&[], self.shape, limit)
+            });
+            _ = groups.map(|groups| self.groups.set(groups));
+            self.builder
+                .has_excess_groups
+                .update(|x| x || self.count_groups() > limit);
+            self.count_groups().min(limit)
+        });
+=======
+        let layout = self.choose_layout_for(|solver| {
+            let compute_groups = || solver.compute_groups(self.sources, self.shape, limit);
+            self.groups.get_or_init(compute_groups).count.min(limit)
+        });
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         // Only an estimator names a class that `limit` groups would not need.
         let capacity = find_class_capacity(self.builder.geometry, limit);
         let max_row_count = if layout == GroupLayout::Dense {
@@ -178,8 +210,8 @@ impl<'a, 's> Grouping<'a, 's> {
 
     /// Returns the cheaper layout, unless it has more than `max_row_count` rows.
     pub fn choose_small_layout(&self, max_row_count: usize) -> Option<GroupLayout> {
-        let layout = self.choose_layout_for(|| {
-            let groups = compute_groups(self.sources, self.shape, max_row_count);
+        let layout = self.choose_layout_for(|solver| {
+            let groups = solver.try_compute_groups(self.sources, self.shape, max_row_count);
             let groups = groups.map(|groups| self.groups.get_or_init(|| groups));
             groups
                 .map_or(usize::MAX, |groups| groups.count)
@@ -188,7 +220,7 @@ impl<'a, 's> Grouping<'a, 's> {
         (self.shape.count_rows(layout) <= max_row_count).then_some(layout)
     }
 
-    fn choose_layout_for(&self, count_groups: impl FnOnce() -> usize) -> GroupLayout {
+    fn choose_layout_for(&self, count_groups: impl FnOnce(&dyn Solver) -> usize) -> GroupLayout {
         let key_bits = self.shape.pack_keys().count_bits();
         if key_bits <= self.builder.geometry.page_bits.into() {
             return GroupLayout::Dense;
@@ -226,7 +258,8 @@ impl<'a, 's> Grouping<'a, 's> {
     /// As [`Self::commit_sorted_groups`], in a table whose keys are committed.
     pub fn commit_sparse_sorted_groups(&self) -> GroupTable<'a> {
         let max_count = self.shape.max_group_count;
-        let capacity = (self.builder).choose_capacity(max_count, || self.count_groups());
+        let capacity =
+            (self.builder).choose_capacity(max_count, |solver| self.get_groups(solver).count);
         let groups = self.commit_layout(GroupLayout::Sparse { capacity }, true);
         self.connect_sources(groups, false)
     }
@@ -247,21 +280,8 @@ impl<'a, 's> Grouping<'a, 's> {
         self.connect_sources(groups, false)
     }
 
-    /// Returns the number of groups. Only the prover may call it.
-    pub fn count_groups(&self) -> usize {
-        self.get_groups().count
-    }
-
-    /// Returns each key column of the groups. Only the prover may call it.
-    pub fn compute_keys(&self) -> Vec<IntVector> {
-        self.get_groups().keys.clone()
-    }
-
-    fn get_groups(&self) -> &Groups {
-        self.groups.get_or_init(|| {
-            compute_groups(self.sources, self.shape, usize::MAX)
-                .expect("no count exceeds usize::MAX")
-        })
+    pub fn get_groups(&self, solver: &dyn Solver) -> &Groups {
+        (self.groups).get_or_init(|| solver.compute_groups(self.sources, self.shape, usize::MAX))
     }
 
     fn commit_layout(&self, layout: GroupLayout, is_sorted: bool) -> GroupTable<'a> {
@@ -272,17 +292,25 @@ impl<'a, 's> Grouping<'a, 's> {
             let keys = self.shape.read_dense_keys(table);
             return self.commit_sums(row_count, keys, is_active, true);
         }
-        let columns = self.builder.is_prover().then(|| self.compute_keys());
+        let columns = self
+            .builder
+            .get_solver()
+            .map(|solver| &self.get_groups(solver).keys);
         let mut columns = columns.into_iter().flatten();
         let add_key = |bounds: &Interval| {
-            let take_column = || columns.next().unwrap_or(IntVector::U8(Vec::new()));
-            table.add_short_witness("group key", row_count, bounds.include_zero(), take_column)
+            table.add_solved_witness(
+                "group key",
+                row_count,
+                bounds.include_zero(),
+                columns.next().cloned(),
+            )
         };
         let keys = Vec::from_iter(self.shape.key_bounds.iter().map(add_key));
         if is_sorted {
-            is_active = table.add_short_witness("is_active", row_count, Interval::BOOLEAN, || {
-                IntVector::U8(vec![1; self.count_groups()])
-            });
+            is_active =
+                table.add_short_witness("is_active", row_count, Interval::BOOLEAN, |solver| {
+                    IntVector::U8(vec![1; self.get_groups(solver).count])
+                });
             assert_increasing(&self.shape.key_bounds, &keys, is_active);
         }
         let mut groups = self.commit_sums(row_count, keys, is_active, false);
@@ -308,23 +336,13 @@ impl<'a, 's> Grouping<'a, 's> {
             has_unproved_sums: false,
         };
         let mut groups = GroupTable { rows, is_active };
-        let dense_rows = LazyCell::new(|| {
-            let (Groups { count, keys, .. }, packing) = (self.get_groups(), self.shape.pack_keys());
-            let read_key = |rank| keys.iter().map(move |key| key.as_slice().get_padded(rank));
-            Vec::from_iter((0..*count).map(|rank| packing.pack_values(read_key(rank)).as_usize()))
+        let columns = self.builder.get_solver().map(|solver| match is_dense {
+            true => solver.scatter_sums(self.get_groups(solver), self.shape),
+            false => self.get_groups(solver).sums.clone(),
         });
-        for (index, bounds) in self.shape.sum_bounds.iter().enumerate() {
-            let sum = groups.add_sum("group sum", *bounds, || {
-                let sums = &self.get_groups().sums[index];
-                if !is_dense {
-                    return sums.clone();
-                }
-                let mut values = vec![I256::ZERO; row_count];
-                for (row, sum) in dense_rows.iter().zip(sums.as_slice().iter()) {
-                    values[*row] = sum;
-                }
-                IntVector::from_values(&values)
-            });
+        let mut columns = columns.into_iter().flatten();
+        for bounds in &self.shape.sum_bounds {
+            let sum = groups.add_sum("group sum", *bounds, columns.next());
             groups.rows.sums.push(sum);
         }
         groups
@@ -355,20 +373,17 @@ impl<'a, 's> Grouping<'a, 's> {
 }
 
 impl<'a> GroupTable<'a> {
-    /// Returns, for each group, the number of rows that have its key and on which `bit` is 1.
-    /// The table's keys must be distinct, and its first sum must be positive in each such group.
-    pub fn count_bits(&self, shape: &GroupShape, keys: &[Wire<'a>], bit: Wire<'a>) -> Wire<'a> {
-        let bounds = Interval::new(0, bit.table.row_count() as u64);
-        let count = self.add_sum("bit count", bounds, || {
-            let mut counts = vec![0; self.rows.row_count];
-            let locator = RowLocator::new(&shape.key_bounds, &self.rows.keys, self.rows.sums[0]);
-            for row in locator.locate_rows(keys, bit).into_iter().flatten() {
-                counts[row as usize] += 1;
-            }
-            IntVector::I32(counts)
-        });
-        let bus = bit.table.builder.add_bus();
-        bit.table.add_interaction(bus, keys, &[bit]);
+    /// Returns, for each group, the total of `weight` over the rows that have its key. `weight` is a
+    /// bit, or its bounds contain that total. The table's keys must be distinct, and its first sum
+    /// must be positive in each such group.
+    pub fn add_counts(&self, shape: &GroupShape, keys: &[Wire<'a>], weight: Wire<'a>) -> Wire<'a> {
+        let table = weight.table;
+        let bounds = Interval::new(0, table.row_count() as u64).union(weight.bounds);
+        let counts = (table.builder.get_solver())
+            .map(|solver| solver.sum_group_counts(&self.rows, shape, keys, weight));
+        let count = self.add_sum("bit count", bounds, counts);
+        let bus = table.builder.add_bus();
+        table.add_interaction(bus, keys, &[weight]);
         (self.rows.table).add_interaction(bus, &self.rows.keys, &[-count]);
         count
     }
@@ -378,10 +393,10 @@ impl<'a> GroupTable<'a> {
         &self,
         label: &'static str,
         bounds: Interval,
-        compute_values: impl FnOnce() -> IntVector,
+        values: Option<IntVector>,
     ) -> Wire<'a> {
         let row_count = self.rows.row_count;
-        let sum = (self.rows.table).add_short_witness(label, row_count, bounds, compute_values);
+        let sum = (self.rows.table).add_solved_witness(label, row_count, bounds, values);
         (sum * !self.is_active).assert_zero("inactive group");
         sum
     }

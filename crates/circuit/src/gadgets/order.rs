@@ -1,15 +1,14 @@
 //! Sorted tables, and the selection of values by rank.
 
-use std::cell::LazyCell;
-
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_primitives::I256;
 
 use super::pack_wires;
 use crate::{
     builder::{FormatVersion, Wire},
     interval::IntervalExt,
     packing::{MAX_WORD_BITS, Packing},
+    solver::RowFunction,
 };
 
 /// A prover can name a width for the gaps of wider keys than this.
@@ -22,7 +21,7 @@ pub(crate) const NAMED_GAP_BITS: [u32; 8] = [24, 32, 36, 48, 64, 96, 128, 192];
 /// Keys are not range-checked, so a dishonest prover may insert keys outside `bounds`. Each step
 /// still raises the first word that changes by a small positive amount, and the steps cannot add up
 /// to the field's order. Hence no key repeats, and keys within `bounds` appear in their true order.
-pub(crate) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_active: Wire<'a>) {
+pub fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_active: Wire<'a>) {
     let table = is_active.table;
     let is_next_active = is_active.read_next_row();
     is_active.assert_boolean();
@@ -42,17 +41,21 @@ pub(crate) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_a
     // 1 while the next row is active and equals this one in all words so far.
     let mut is_tied = is_next_active;
     for (index, (range, packing)) in packings.iter().enumerate() {
-        let word = pack_wires(table, packing, &keys[range.clone()]);
-        let difference = pack_wires(table, packing, &next_keys[range.clone()]) - word;
+        let [word, next_word] = [keys, &next_keys].map(|keys| {
+            let fields = range
+                .clone()
+                .map(|index| table.require_wire(keys.get(index)));
+            pack_wires(table, packing, &Vec::from_iter(fields))
+        });
+        let difference = next_word - word;
         if has_wide_word && named_gap.is_none() {
             // Gaps this wide could add up to the field's order, so the words are bounded too.
             (word * is_active).assert_small(word.bounds.max);
         }
         let mut is_first_change = is_tied;
         if index + 1 < packings.len() {
-            let compute = |[was_tied, change]: [I256; 2]| I256::from(was_tied == 1 && change == 0);
-            is_tied =
-                table.derive_witness("is_tied", Interval::BOOLEAN, [is_tied, difference], compute);
+            let function = RowFunction::IsTied(is_tied, difference);
+            is_tied = table.derive_witness("is_tied", Interval::BOOLEAN, function);
             is_first_change = is_first_change - is_tied;
             is_tied.assert_boolean();
             is_first_change.assert_boolean();
@@ -70,18 +73,15 @@ pub(crate) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_a
 fn choose_wide_gap(bounds: &[Interval], keys: &[Wire]) -> Option<I256> {
     let (table, builder) = (keys.first()?.table, keys.first()?.table.builder);
     let max_bits = bounds.iter().map(|bounds| bounds.count_bits()).max()?;
-    let widths = &NAMED_GAP_BITS[..NAMED_GAP_BITS.partition_point(|bits| *bits < max_bits)];
+    let widths = &Vec::from_iter(NAMED_GAP_BITS.into_iter().filter(|bits| *bits < max_bits));
     let is_short = table.row_bits < builder.geometry.page_bits.into();
     if !builder.has_version(FormatVersion::V2) || is_short || widths.is_empty() {
         return None;
     }
-    let class = builder.choose_class("gap class", widths.len(), || {
-        let wide_keys = keys
-            .iter()
-            .zip(bounds)
-            .filter(|x| x.1.count_bits() > MAX_NARROW_KEY_BITS);
-        let actual_bits = wide_keys.map(|x| x.0.compute_range().count_bits()).max();
-        widths.partition_point(|bits| Some(*bits) < actual_bits)
+    let class = builder.choose_class(widths.len(), |solver| {
+        let wide_keys =
+            (keys.iter().zip(bounds)).filter(|x| x.1.count_bits() > MAX_NARROW_KEY_BITS);
+        solver.choose_gap_width(widths, &Vec::from_iter(wide_keys.map(|x| *x.0)))
     });
     Some((I256::ONE << widths.get(class)?) - 1)
 }
@@ -90,15 +90,15 @@ fn choose_wide_gap(bounds: &[Interval], keys: &[Wire]) -> Option<I256> {
 ///
 /// Both tables list the groups in one order, so suffix sums of their counts number the underlying
 /// rows alike: position 1 is the largest value of the last group.
-pub(crate) struct RankSelector<'a> {
+pub struct RankSelector<'a> {
     bus: u32,
     /// The histogram's value, its suffix sum, and the suffix sum of its next row.
     entry: [Wire<'a>; 3],
     /// The position of each group's least value.
     first_position: Wire<'a>,
     has_values: Wire<'a>,
-    /// The prover's number of selections of each histogram row.
-    selection_counts: Vec<i64>,
+    /// The histogram rows that the prover has selected.
+    selected_rows: Vec<Option<usize>>,
 }
 
 impl<'a> RankSelector<'a> {
@@ -109,17 +109,12 @@ impl<'a> RankSelector<'a> {
     pub fn new(value: Wire<'a>, value_count: Wire<'a>, group_count: Wire<'a>) -> Self {
         let positions = add_suffix_sums(value_count);
         let builder = value.table.builder;
-        let counted_rows = if builder.is_prover() {
-            value.table.row_count()
-        } else {
-            0
-        };
         Self {
             bus: builder.add_bus(),
             entry: [value, positions, positions.read_next_row()],
             first_position: add_suffix_sums(group_count),
             has_values: group_count.is_positive(),
-            selection_counts: vec![0; counted_rows],
+            selected_rows: Vec::new(),
         }
     }
 
@@ -129,61 +124,38 @@ impl<'a> RankSelector<'a> {
         let (table, entry, has_values) = (index.table, self.entry, self.has_values);
         let position_bounds = self.first_position.bounds;
         let position = (has_values * (self.first_position - index)).with_bounds(position_bounds);
-        let selected_rows = LazyCell::new(|| {
-            let starts = Vec::from_iter(entry[2].evaluate().as_slice().iter());
-            let find_row = |x: I256| (x > 0).then(|| starts.partition_point(|start| *start >= x));
-            let rows = Vec::from_iter(position.evaluate().as_slice().iter().map(find_row));
-            let rows = IntVector::I64(
-                rows.iter()
-                    .map(|row| row.map_or(-1, |x| x as i64))
-                    .collect(),
-            );
-            let rows = table.builder.intercept_values("selected row", rows);
-            Vec::from_iter(rows.as_slice().iter().map(|row| usize::try_from(row).ok()))
+        let ([.., previous_positions], solver) = (entry, table.builder.get_solver());
+        let rows = solver.map_or(Vec::new(), |solver| {
+            solver.locate_positions(previous_positions, position)
         });
         let selected = entry.map(|column| {
-            table.add_witness("selected entry", column.bounds.include_zero(), || {
-                let values = column.evaluate();
-                let read = |row| values.as_slice().get_padded(row);
-                let rows = selected_rows.iter();
-                IntVector::from_values(&Vec::from_iter(rows.map(|x| x.map_or(I256::ZERO, read))))
+            table.add_witness("selected entry", column.bounds.include_zero(), |solver| {
+                solver.gather_rows(column, &rows)
             })
         });
         let [value, last_position, previous_position] = selected;
         (last_position - position).assert_small(position_bounds.max);
         (position - previous_position - has_values).assert_small(position_bounds.max);
         table.add_interaction(self.bus, &selected, &[has_values]);
-        for row in LazyCell::get(&selected_rows)
-            .into_iter()
-            .flatten()
-            .flatten()
-        {
-            if let Some(count) = self.selection_counts.get_mut(*row) {
-                *count += 1;
-            }
-        }
+        self.selected_rows.extend(rows);
         value
     }
 
     pub fn finish(self) {
         let table = self.entry[0].table;
-        table.receive_lookups(self.bus, &self.entry, table.row_count(), || {
-            self.selection_counts
+        table.receive_lookups(self.bus, &self.entry, table.row_count(), |solver| {
+            solver.count_selections(&self.selected_rows, table.row_count())
         });
     }
 }
 
 /// Returns the sum of `count` over each row and all later rows. `count`'s bounds must contain it.
 fn add_suffix_sums(count: Wire<'_>) -> Wire<'_> {
-    let sums = count.table.add_witness("suffix sum", count.bounds, || {
-        let mut sums = Vec::from_iter(count.evaluate().as_slice().iter());
-        let mut total = I256::ZERO;
-        for sum in sums.iter_mut().rev() {
-            total = total.wrapping_add(*sum);
-            *sum = total;
-        }
-        IntVector::from_values(&sums)
-    });
+    let sums = count
+        .table
+        .add_witness("suffix sum", count.bounds, |solver| {
+            solver.compute_suffix_sums(count)
+        });
     (sums - sums.read_next_row() - count).assert_zero("suffix sum");
     sums
 }

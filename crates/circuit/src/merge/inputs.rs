@@ -1,7 +1,7 @@
 //! The outputs of pieces, as tables of a merge or a final step.
 
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::Level;
+use tallyhouse_primitives::{CheckedSlice, InvariantError, Level};
 use tallyhouse_proof::{Column, UnitShape};
 
 use super::statement::{MergeStatement, Page, PageId, TableSlice};
@@ -24,12 +24,16 @@ pub(super) struct PageReader<'a> {
 }
 
 impl<'a> PageReader<'a> {
-    pub fn new(builder: &'a Builder<'a>, statement: &MergeStatement, first_part: usize) -> Self {
-        Self {
+    pub fn new(
+        builder: &'a Builder<'a>,
+        statement: &MergeStatement,
+        first_part: usize,
+    ) -> Result<Self, InvariantError> {
+        Ok(Self {
             builder,
-            pages: statement.list_pages(builder.geometry),
+            pages: statement.list_pages(builder.geometry)?,
             first_part,
-        }
+        })
     }
 
     /// Returns the concatenation of the pages with `ids`, each extended to a full page.
@@ -39,41 +43,49 @@ impl<'a> PageReader<'a> {
         ids: impl IntoIterator<Item = PageId>,
         bounds: Interval,
     ) -> Wire<'a> {
-        let units = ids.into_iter().map(|id| {
+        let units = ids.into_iter().map_while(|id| {
             let index = self.pages.partition_point(|page| page.id < id);
-            let (level, row_count) = (Level::Page, self.pages[index].row_count);
-            (UnitShape { level, row_count }, self.first_part + index)
+            let page =
+                (self.builder).require_item(self.pages.get(index).filter(|page| page.id == id))?;
+            let (level, row_count) = (Level::Page, page.row_count);
+            Some((UnitShape { level, row_count }, self.first_part + index))
         });
         table.read_column(Column::Committed(self.builder.add_input(units)), bounds)
     }
 
     /// Returns the sources of the totals and of each histogram, or none if no piece has outputs.
-    pub fn read_tables(&self, statement: &MergeStatement) -> Vec<TableSources<'a>> {
-        let mut slices = statement.list_slices(self.builder.geometry);
+    pub fn read_tables(
+        &self,
+        statement: &MergeStatement,
+    ) -> Result<Vec<TableSources<'a>>, InvariantError> {
+        let mut slices = statement.list_slices(self.builder.geometry)?;
         slices.sort_by_key(|slice| slice.partial);
         let read_table = |instances: &[TableSlice]| {
-            let merged = merge_tables(&Vec::from_iter(instances));
+            let merged = merge_tables(&Vec::from_iter(instances))?;
             let sources = match &statement.range {
-                Some(range) => range.read_slices(self, instances, &merged),
-                None => self.read_instances(instances),
+                Some(range) => range.read_slices(self, instances, &merged)?,
+                None => self.read_instances(instances)?,
             };
             let mut shape = merged.shape;
             if statement.range.is_some() {
                 let row_count = sources.iter().map(|source| source.rows.row_count).sum();
                 shape.max_group_count = shape.max_group_count.min(row_count);
             }
-            TableSources {
+            Ok(TableSources {
                 shape,
                 extreme_bounds: merged.extreme_bounds,
                 sources,
-            }
+            })
         };
         let tables = slices.chunk_by(|left, right| left.partial == right.partial);
         tables.map(read_table).collect()
     }
 
     /// Reads all rows of the same output table of each piece.
-    fn read_instances(&self, instances: &[TableSlice]) -> Vec<SourceRows<'a>> {
+    fn read_instances(
+        &self,
+        instances: &[TableSlice],
+    ) -> Result<Vec<SourceRows<'a>>, InvariantError> {
         let has_many_instances = instances.len() > MAX_SEPARATE_TABLES;
         let shares_table =
             |left: &OutputTable, right: &OutputTable| match (left.layout, right.layout) {
@@ -86,10 +98,9 @@ impl<'a> PageReader<'a> {
             };
         let mut batches: Vec<Vec<&TableSlice>> = Vec::new();
         for instance in instances {
-            match batches
-                .iter_mut()
-                .find(|x| shares_table(x[0].table, instance.table))
-            {
+            match batches.iter_mut().find(|batch| {
+                (batch.first()).is_some_and(|x| shares_table(x.table, instance.table))
+            }) {
                 Some(batch) => batch.push(instance),
                 None => batches.push(vec![instance]),
             }
@@ -99,13 +110,13 @@ impl<'a> PageReader<'a> {
 
     /// Reads compatible instances as one table. Dense sums are added cell by cell, which costs no
     /// rows. Everything else is concatenated.
-    fn read_batch(&self, batch: &[&TableSlice]) -> SourceRows<'a> {
-        let merged = merge_tables(batch);
+    fn read_batch(&self, batch: &[&TableSlice]) -> Result<SourceRows<'a>, InvariantError> {
+        let merged = merge_tables(batch)?;
         let is_dense = merged.layout == GroupLayout::Dense;
         let is_additive = is_dense && merged.extreme_bounds.is_empty();
         let summands = Vec::from_iter(batch.chunks(if is_additive { 1 } else { batch.len() }));
         let page_rows = self.builder.geometry.row_capacity(Level::Page);
-        let row_count = (summands[0].iter()).fold(0usize, |end, instance| {
+        let row_count = (summands.try_get(0)?.iter()).fold(0usize, |end, instance| {
             end.next_multiple_of(page_rows) + instance.table.count_rows()
         });
         let table = self.builder.add_table("piece outputs", row_count);
@@ -132,15 +143,15 @@ impl<'a> PageReader<'a> {
             has_unproved_sums: !is_dense,
         };
         let extremes = columns.map(|value| (value, None)).collect();
-        SourceRows { rows, extremes }
+        Ok(SourceRows { rows, extremes })
     }
 }
 
 /// Returns the bounds of the union of `instances`, with the layout of the first.
-fn merge_tables(instances: &[&TableSlice]) -> OutputTable {
-    OutputTable {
+fn merge_tables(instances: &[&TableSlice]) -> Result<OutputTable, InvariantError> {
+    Ok(OutputTable {
         shape: GroupShape::merge(instances.iter().map(|x| &x.table.shape)),
         extreme_bounds: unite_bounds(instances.iter().map(|x| x.table.extreme_bounds.clone())),
-        ..*instances[0].table
-    }
+        ..*instances.try_get(0)?.table
+    })
 }

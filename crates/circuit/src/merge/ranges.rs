@@ -9,9 +9,9 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_commit::Commitment;
+use tallyhouse_opening::Commitment;
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{I256, IntVector, Level};
+use tallyhouse_primitives::{CheckedSlice, I256, IntVector, InvariantError, Level};
 
 use super::{
     inputs::PageReader,
@@ -32,21 +32,21 @@ pub const MAX_RANGE_COUNT: usize = 1 << 10;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     /// The index of one page for each table of each piece.
-    pub(crate) pages: Vec<u32>,
+    pub pages: Vec<u32>,
     /// One mask for each of `pages`. Then, for each group key, a page whose first row is that key
     /// of the last group before the cut. The last cut has none: it follows its pages.
-    pub(crate) commitments: Vec<Commitment>,
+    pub commitments: Vec<Commitment>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct KeyRange {
+pub struct KeyRange {
     /// `None` in the first range.
     lower: Option<Cut>,
     upper: Cut,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Side {
+pub enum Side {
     Lower,
     Upper,
 }
@@ -76,8 +76,8 @@ impl MergeStatement {
         }
         let lower_cuts = std::iter::once(None).chain(cuts.iter().cloned().map(Some));
         let to_statement = |(lower, upper)| Self {
-            pieces: pieces.to_vec(),
             range: Some(KeyRange { lower, upper }),
+            ..Self::new(pieces.to_vec())
         };
         let ranges = lower_cuts.zip(cuts.iter().cloned());
         Ok(ranges.map(to_statement).collect())
@@ -99,8 +99,8 @@ impl KeyRange {
     ) -> Result<(), CircuitError> {
         let table_count = page_counts.len();
         let has_pages = |(index, page_count): (usize, &usize)| {
-            let (pages, _) = self.select_pages(index, *page_count);
-            !pages.is_empty() && pages.end <= *page_count
+            (self.select_pages(index, *page_count))
+                .is_ok_and(|(pages, _)| !pages.is_empty() && pages.end <= *page_count)
         };
         let is_valid = table_count > 0
             && (self.lower.iter().chain([&self.upper])).all(|cut| cut.pages.len() == table_count)
@@ -119,15 +119,15 @@ impl KeyRange {
         &self,
         index: usize,
         page_count: usize,
-    ) -> (Range<usize>, Range<usize>) {
-        let start = self.lower.as_ref().map_or(0, |cut| cut.pages[index]) as usize;
-        let end = (self.upper.pages[index] as usize).saturating_add(1);
+    ) -> Result<(Range<usize>, Range<usize>), InvariantError> {
+        let start = *(self.lower.as_ref()).map_or(Ok(&0), |cut| cut.pages.try_get(index))? as usize;
+        let end = (*self.upper.pages.try_get(index)? as usize).saturating_add(1);
         let empty_end = if self.upper.is_last() {
             page_count
         } else {
             end
         };
-        (start..end, end..empty_end)
+        Ok((start..end, end..empty_end))
     }
 
     /// Reads the weighted rows of `slices`, whose united bounds are those of `merged`.
@@ -136,11 +136,12 @@ impl KeyRange {
         reader: &PageReader<'a>,
         slices: &[TableSlice],
         merged: &OutputTable,
-    ) -> Vec<SourceRows<'a>> {
+    ) -> Result<Vec<SourceRows<'a>>, InvariantError> {
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for slice in slices {
             for page in slice.pages.clone() {
-                let cuts = (self.iter_cuts()).filter(|x| x.1.pages[slice.index] as usize == page);
+                let cuts = (self.iter_cuts())
+                    .filter(|x| x.1.pages.get(slice.index) == Some(&(page as u32)));
                 let sides = Vec::from_iter(cuts.map(|(side, _)| side));
                 let is_dense = slice.table.layout == GroupLayout::Dense;
                 let batch = batches.entry((is_dense, sides)).or_default();
@@ -177,14 +178,15 @@ impl KeyRange {
             }
             let pair = builder.add_table("keys around a cut", 2);
             let copy_keys = |(cut_key, key): (&Wire<'a>, &Wire<'a>)| {
-                let read_first_row = |wire: &Wire| wire.evaluate().as_slice().get_padded(0);
-                pair.add_short_witness("adjacent key", 2, key.bounds, || {
+                pair.add_short_witness("adjacent key", 2, key.bounds, |solver| {
+                    let read_first_row =
+                        |wire: &Wire| solver.evaluate_wire(*wire).as_slice().get_padded(0);
                     IntVector::from_values(&[cut_key, key].map(read_first_row))
                 })
             };
             let pair_keys = Vec::from_iter(cut_keys.iter().zip(keys).map(copy_keys));
             let [is_first, is_either] = [1, 2].map(|count| pair.read_prefix_indicator(count));
-            let is_listed = pair.add_short_witness("is_active", 2, Interval::BOOLEAN, || {
+            let is_listed = pair.add_short_witness("is_active", 2, Interval::BOOLEAN, |_| {
                 IntVector::U8(vec![1; 2])
             });
             (is_listed - is_either).assert_zero("both keys are compared");
@@ -225,7 +227,7 @@ fn read_masked_pages<'a>(
     pages: &[(&TableSlice, usize)],
     sides: &[Side],
     merged: &OutputTable,
-) -> SourceRows<'a> {
+) -> Result<SourceRows<'a>, InvariantError> {
     let page_rows = reader.builder.geometry.row_capacity(Level::Page);
     let row_count = pages.len() * page_rows;
     let table = reader.builder.add_table("piece pages", row_count);
@@ -243,17 +245,23 @@ fn read_masked_pages<'a>(
         reader.read_pages(table, ids, bounds.include_zero())
     };
     let tabulate_key = |(index, bounds): (usize, &Interval)| {
-        let values = pages.iter().flat_map(|(slice, page)| {
-            let field = slice.table.shape.pack_keys().fields[index];
+        let fields = pages
+            .iter()
+            .map(|x| x.0.table.shape.pack_keys().fields.try_get(index).copied());
+        let fields = fields.collect::<Result<Vec<_>, _>>()?;
+        let values = pages.iter().zip(fields).flat_map(|((_, page), field)| {
             let rows = page * page_rows..(page + 1) * page_rows;
             rows.map(move |row| field.extract_value(I256::from(row as u64)))
         });
         let values = IntVector::collect_in_range(values, bounds.min, bounds.max);
-        table.read_public(values, *bounds)
+        Ok(table.read_public(values, *bounds))
     };
     let key_bounds = merged.shape.key_bounds.iter();
-    let keys = match pages[0].0.table.layout {
-        GroupLayout::Dense => key_bounds.enumerate().map(tabulate_key).collect(),
+    let keys = match pages.try_get(0)?.0.table.layout {
+        GroupLayout::Dense => key_bounds
+            .enumerate()
+            .map(tabulate_key)
+            .collect::<Result<_, _>>()?,
         GroupLayout::Sparse { .. } => key_bounds.map(&mut read_next_column).collect(),
     };
     let sums = (merged.shape.sum_bounds.iter().map(&mut read_next_column))
@@ -267,5 +275,5 @@ fn read_masked_pages<'a>(
     };
     let extremes = merged.extreme_bounds.iter().map(read_next_column);
     let extremes = extremes.map(|value| (value, None)).collect();
-    SourceRows { rows, extremes }
+    Ok(SourceRows { rows, extremes })
 }

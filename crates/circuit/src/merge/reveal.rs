@@ -1,14 +1,12 @@
 //! The circuit of the final step: merge the pieces, apply suppression, and reveal the result.
 
-use tallyhouse_plan::{
-    AggregateFunction, Cell, Interval, QueryPlan, QueryResult, ResultRow, Suppression,
-};
+use tallyhouse_plan::{Cell, Interval, QueryPlan, QueryResult, ResultRow, Suppression};
 use tallyhouse_primitives::{I256, IntVector};
 
 use super::{FinalStatement, aggregates::Aggregator, inputs::PageReader};
 use crate::{
     CircuitError,
-    builder::{Builder, FormatVersion, TableRef, Wire},
+    builder::{Builder, TableRef, Wire},
     gadgets::{GroupLayout, GroupShape, Grouping, Rows},
     interval::IntervalExt,
     piece::outputs::read_scans,
@@ -18,18 +16,19 @@ use crate::{
 const MAX_VALUE_BITS: u32 = 250;
 
 /// What is revealed about each row of the table of groups.
-struct Disclosure<'a> {
-    is_shown: Wire<'a>,
-    keys: Vec<Wire<'a>>,
+pub struct Disclosure<'a> {
+    pub is_shown: Wire<'a>,
+    pub keys: Vec<Wire<'a>>,
     /// For each aggregate: whether it has a value, and that value or 0.
-    cells: Vec<[Wire<'a>; 2]>,
+    pub cells: Vec<[Wire<'a>; 2]>,
 }
 
-/// Adds the final step. The verifier passes the result as `claim`; the prover receives it.
-pub(crate) fn build_final<'a>(
+/// Adds the final step. The verifier passes the result as `claim`. The prover passes an empty one, and
+/// receives the result.
+pub fn build_final<'a>(
     builder: &'a Builder<'a>,
     statement: FinalStatement,
-    claim: Option<&QueryResult>,
+    claim: &QueryResult,
 ) -> Result<QueryResult, CircuitError> {
     let FinalStatement {
         query,
@@ -43,36 +42,46 @@ pub(crate) fn build_final<'a>(
             "its scan belongs to another query, or to a key range",
         ));
     }
-    // Versions pack keys differently, and all ranges must agree on their order.
-    if merged.range.is_some() && !builder.has_version(FormatVersion::V2) {
-        return Err(CircuitError::MalformedProof("format 1 has no key ranges"));
+    if merged.reduction.is_some() || scan.is_some() && !merged.reduced.is_empty() {
+        return Err(CircuitError::MalformedProof(
+            "a final step is a reduction, or has both a scan and reduced inputs",
+        ));
     }
+<<<<<<< HEAD
     builder.set_version(query.version);
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    merged.check_version(builder)?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     builder.set_fixed_classes(query.has_fixed_classes);
-    let mut inputs = scan.map_or(Vec::new(), |scan| read_scans(builder, scan));
-    let reader = PageReader::new(builder, merged, scan.map_or(0, |x| x.list_inputs().len()));
-    for (index, tables) in reader.read_tables(merged).into_iter().enumerate() {
+    let mut inputs = scan.map_or(Ok(Vec::new()), |scan| read_scans(builder, scan))?;
+    let reader = PageReader::new(builder, merged, scan.map_or(0, |x| x.list_inputs().len()))?;
+    for (index, tables) in reader.read_tables(merged)?.into_iter().enumerate() {
         match inputs.get_mut(index) {
             Some(input) => input.extend_sources(tables),
             None => inputs.push(tables),
         }
     }
+    if let Some(outer) = query.outer.as_ref().filter(|_| merged.reduced.is_empty()) {
+        inputs = merged.aggregate_groups(&reader, (query, outer), &inputs)?;
+    }
+    let query = query.outer.as_deref().unwrap_or(query);
     let mut partials = query.partials.clone();
     if let Some(indexes) = &query.key_indexes {
         for input in &mut inputs {
             let arguments = partials.group_key_count..input.shape.key_bounds.len();
-            input.select_keys(&Vec::from_iter(indexes.iter().copied().chain(arguments)));
+            input.select_keys(&Vec::from_iter(indexes.iter().copied().chain(arguments)))?;
         }
         partials.group_key_count = indexes.len();
     }
     let Some((totals, histograms)) = inputs.split_first() else {
-        return match claim.is_none_or(|result| *result == QueryResult::default()) {
+        return match *claim == QueryResult::default() {
             true => Ok(QueryResult::default()),
             false => Err(CircuitError::MalformedResult("no row passes the filter")),
         };
     };
-    let (plan, shape) = (&query.plan, &totals.shape);
-    claim.map_or(Ok(()), |result| check_claim(plan, shape, result))?;
+    let (plan, shape, solver) = (&query.plan, &totals.shape, builder.get_solver());
+    check_claim(plan, shape, claim)?;
 
     let sources = totals.list_rows();
     let grouping = Grouping::new(builder, &sources, shape);
@@ -86,23 +95,23 @@ pub(crate) fn build_final<'a>(
             None => (grouping.commit_sorted_groups(), None),
         },
         (None, _) => {
-            let (row_count, keys) = match claim {
-                Some(result) => (result.rows.len(), list_key_columns(plan, result)),
-                None => (grouping.count_groups(), grouping.compute_keys()),
+            let (row_count, keys) = match solver.map(|solver| grouping.get_groups(solver)) {
+                Some(groups) => (groups.count, groups.keys.clone()),
+                None => (claim.rows.len(), list_key_columns(plan, claim)),
             };
             let groups = grouping.commit_public_groups(row_count, keys);
             let is_listed = groups.rows.table.read_prefix_indicator(row_count);
             (groups, Some(is_listed))
         }
     };
-    let mut aggregator = Aggregator::new(query, &partials, &groups, totals, histograms);
+    let mut aggregator = Aggregator::new(query, &partials, &groups, totals, histograms)?;
     if merged.range.is_some() {
         aggregator.match_histogram_totals(&partials);
     }
-    let (table, sums) = (groups.rows.table, &groups.rows.sums);
+    let (table, group_size) = (groups.rows.table, groups.rows.get_sum(0));
     let is_shown = match (is_listed, plan.suppression) {
         (Some(is_listed), _) => {
-            (sums[0] - is_listed).assert_small(sums[0].bounds.max - 1);
+            (group_size - is_listed).assert_small(group_size.bounds.max - 1);
             is_listed
         }
         (None, rule) => {
@@ -110,15 +119,14 @@ pub(crate) fn build_final<'a>(
             let minimum = rule
                 .and_then(|rule| rule.contributors)
                 .zip(query.contributors);
-            minimum.into_iter().fold(
-                sums[0].is_at_least(min_size),
-                |is_large, (minimum, index)| {
+            let is_large = group_size.is_at_least(min_size);
+            match minimum {
+                Some((minimum, index)) => {
                     is_large
-                        * aggregator
-                            .count_distinct_values(index)
-                            .is_at_least(minimum.min_count)
-                },
-            )
+                        * (aggregator.count_distinct_values(index)?).is_at_least(minimum.min_count)
+                }
+                None => is_large,
+            }
         }
     };
     let cells = plan
@@ -126,35 +134,38 @@ pub(crate) fn build_final<'a>(
         .iter()
         .zip(&query.aggregates)
         .map(|(aggregate, parts)| {
-            let contributing_count = sums[parts.contributing_count];
+            let contributing_count = groups.rows.get_sum(parts.contributing_count);
             let has_value = match get_withholding_rule(plan) {
                 Some(rule) => {
-                    let excluded_count = sums[0] - sums[parts.included_count];
-                    let bounds = excluded_count.bounds.clamp_to(sums[0].bounds);
+                    let excluded_count = group_size - groups.rows.get_sum(parts.included_count);
+                    let bounds = excluded_count.bounds.clamp_to(group_size.bounds);
                     shows_value(rule, contributing_count, excluded_count.with_bounds(bounds))
                 }
-                None if is_count(aggregate.function) => table.add_constant(1),
+                None if aggregate.function.is_count() => table.add_constant(1),
                 None => contributing_count.is_positive(),
             };
-            [
-                has_value,
-                has_value * aggregator.compute_value(aggregate.function, *parts),
-            ]
+            let value = aggregator.compute_value(aggregate.function, *parts)?;
+            Ok([has_value, has_value * value])
         });
     let disclosure = Disclosure {
         is_shown,
         keys: groups.rows.keys.clone(),
-        cells: cells.collect(),
+        cells: cells.collect::<Result<_, CircuitError>>()?,
     };
     aggregator.finish();
 
-    let mut result = claim
-        .cloned()
-        .unwrap_or_else(|| disclosure.evaluate_rows(plan));
+    let mut result = match solver {
+        Some(solver) => solver.compute_result(&disclosure, get_absent_cell(plan)),
+        None => claim.clone(),
+    };
     if plan.suppression.is_some() {
         let has_hidden_rows = detect_hidden_rows(&groups.rows, is_shown);
-        if claim.is_none() {
-            result.has_suppressed_groups = has_hidden_rows.evaluate().as_slice().get_padded(0) != 0;
+        if let Some(solver) = solver {
+            result.has_suppressed_groups = solver
+                .evaluate_wire(has_hidden_rows)
+                .as_slice()
+                .get_padded(0)
+                != 0;
         }
         let flag_count = usize::from(result.has_suppressed_groups);
         (has_hidden_rows - has_hidden_rows.table.read_prefix_indicator(flag_count))
@@ -175,13 +186,6 @@ fn get_absent_cell(plan: &QueryPlan) -> Cell {
     get_withholding_rule(plan).map_or(Cell::Null, |_| Cell::Withheld)
 }
 
-fn is_count(function: AggregateFunction) -> bool {
-    matches!(
-        function,
-        AggregateFunction::Count | AggregateFunction::CountDistinct
-    )
-}
-
 /// [`Suppression::shows_value`] for a positive minimum.
 fn shows_value<'a>(rule: Suppression, contributing: Wire<'a>, excluded: Wire<'a>) -> Wire<'a> {
     let excludes_few = excluded.is_at_least(1) - excluded.is_at_least(rule.min_group_size);
@@ -190,7 +194,7 @@ fn shows_value<'a>(rule: Suppression, contributing: Wire<'a>, excluded: Wire<'a>
 
 /// Returns a column whose first row tells whether a non-empty group is hidden. The rest is zero.
 fn detect_hidden_rows<'a>(groups: &Rows<'a>, is_shown: Wire<'a>) -> Wire<'a> {
-    let count = groups.sums[0];
+    let count = groups.get_sum(0);
     let hidden_rows = [Rows {
         keys: Vec::new(),
         sums: vec![count * !is_shown],
@@ -202,7 +206,11 @@ fn detect_hidden_rows<'a>(groups: &Rows<'a>, is_shown: Wire<'a>) -> Wire<'a> {
         max_group_count: 1,
     };
     let grouping = Grouping::new(count.table.builder, &hidden_rows, &shape);
-    grouping.commit_groups(GroupLayout::Dense).rows.sums[0].is_positive()
+    grouping
+        .commit_groups(GroupLayout::Dense)
+        .rows
+        .get_sum(0)
+        .is_positive()
 }
 
 /// Checks everything about the claimed result that the constraints rely on.
@@ -241,15 +249,25 @@ fn check_claim(
     Err(CircuitError::MalformedResult(reason))
 }
 
-fn collect_column(result: &QueryResult, read_row: impl Fn(&ResultRow) -> I256) -> IntVector {
-    IntVector::from_values(&Vec::from_iter(result.rows.iter().map(read_row)))
+/// Returns `column_count` columns, from the values that `read_row` yields for each row of `result`.
+fn collect_columns<'r, I: Iterator<Item = I256>>(
+    result: &'r QueryResult,
+    column_count: usize,
+    read_row: impl Fn(&'r ResultRow) -> I,
+) -> Vec<IntVector> {
+    let mut columns = vec![Vec::new(); column_count];
+    for row in &result.rows {
+        for (column, value) in columns.iter_mut().zip(read_row(row)) {
+            column.push(value);
+        }
+    }
+    columns.iter().map(|x| IntVector::from_values(x)).collect()
 }
 
 fn list_key_columns(plan: &QueryPlan, result: &QueryResult) -> Vec<IntVector> {
-    let indexes = 0..plan.group_keys.len();
-    indexes
-        .map(|x| collect_column(result, |row| row.keys[x]))
-        .collect()
+    collect_columns(result, plan.group_keys.len(), |row| {
+        row.keys.iter().copied()
+    })
 }
 
 fn read_result_column<'a>(table: TableRef<'a>, values: IntVector) -> Wire<'a> {
@@ -257,41 +275,16 @@ fn read_result_column<'a>(table: TableRef<'a>, values: IntVector) -> Wire<'a> {
 }
 
 impl<'a> Disclosure<'a> {
-    /// Returns the shown groups. Only the prover may call it.
-    fn evaluate_rows(&self, plan: &QueryPlan) -> QueryResult {
-        let keys = Vec::from_iter(self.keys.iter().map(|key| key.evaluate()));
-        let cells = Vec::from_iter(self.cells.iter().map(|cell| cell.map(Wire::evaluate)));
-        let read_row = |row: usize| {
-            let read = |column: &IntVector| column.as_slice().get_padded(row);
-            let read_cell = |[has_value, value]: &[IntVector; 2]| match read(has_value) {
-                I256::ZERO => get_absent_cell(plan),
-                _ => Cell::Value(read(value)),
-            };
-            ResultRow {
-                keys: keys.iter().map(read).collect(),
-                cells: cells.iter().map(read_cell).collect(),
-            }
-        };
-        let is_shown = self.is_shown.evaluate();
-        let shown_rows = (is_shown.as_slice().iter().enumerate()).filter(|(_, bit)| *bit != 0);
-        QueryResult {
-            rows: shown_rows.map(|(row, _)| read_row(row)).collect(),
-            has_suppressed_groups: false,
-        }
-    }
-
     /// Returns the public counterparts of the flattened cells, as columns of `table`.
     fn read_public_cells(&self, table: TableRef<'a>, result: &QueryResult) -> Vec<Wire<'a>> {
-        let read_cell = |index: usize| {
-            let split_cell = |row: &ResultRow| match row.cells[index] {
-                Cell::Value(value) => [I256::ONE, value],
-                Cell::Null | Cell::Withheld => [I256::ZERO; 2],
-            };
-            [0, 1].map(|x| {
-                read_result_column(table, collect_column(result, |row| split_cell(row)[x]))
-            })
+        let split_cell = |cell: &Cell| match *cell {
+            Cell::Value(value) => [I256::ONE, value],
+            Cell::Null | Cell::Withheld => [I256::ZERO; 2],
         };
-        (0..self.cells.len()).flat_map(read_cell).collect()
+        let columns = collect_columns(result, 2 * self.cells.len(), |row| {
+            row.cells.iter().flat_map(split_cell)
+        });
+        Vec::from_iter(columns.into_iter().map(|x| read_result_column(table, x)))
     }
 
     /// Proves that the first rows, whose keys are public, are the rows of `result`.

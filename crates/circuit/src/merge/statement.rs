@@ -1,36 +1,39 @@
-//! The committed pages that a merge or a final step reads, and their secrets.
+//! The committed pages that a merge or a final step reads.
 
 use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_commit::Commitment;
+use tallyhouse_opening::Commitment;
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{Geometry, IntVector, Level};
-use tallyhouse_proof::{CommittedPage, InputUnit, check_length, program::limits};
+use tallyhouse_primitives::{CheckedSlice, Geometry, InvariantError, Level};
+use tallyhouse_proof::program::limits;
 
-use super::ranges::{Cut, KeyRange, Side};
+use super::{
+    Reduction,
+    ranges::{Cut, KeyRange, Side},
+};
 use crate::{
-    CircuitError, PieceSecret, QueryCircuit, VerifiedPiece,
+    CircuitError, QueryCircuit, VerifiedPiece,
     gadgets::GroupLayout,
     interval::{IntervalExt, unite_bounds},
     partial::OutputTable,
-    piece::secret::SecretColumn,
+    query::Partials,
 };
 
 /// The partial tables that a merge or a final step reads.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct MergeStatement {
-    pub(crate) pieces: Vec<Arc<VerifiedPiece>>,
-    /// Restricts a final step to some of the groups.
-    pub(crate) range: Option<KeyRange>,
+    pub pieces: Vec<Arc<VerifiedPiece>>,
+    /// Restricts a final step or a reduction to some of the groups.
+    pub range: Option<KeyRange>,
+    /// Set if the statement is one range of this reduction.
+    pub reduction: Option<Reduction>,
+    /// For each of the last pieces, the reduction of the other pieces whose output it is.
+    pub reduced: Vec<Reduction>,
 }
 
-/// The values and the blinder of each page that a [`MergeStatement`] reads.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct MergeSecret(Vec<SecretColumn>);
-
 /// The pages of one output table of one piece that a statement reads.
-pub(super) struct TableSlice<'a> {
+pub struct TableSlice<'a> {
     /// The index among the tables of all pieces.
     pub index: usize,
     /// 0 for the totals, and from 1 on for the histograms.
@@ -44,7 +47,7 @@ pub(super) struct TableSlice<'a> {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum PageId {
+pub enum PageId {
     Output {
         piece: usize,
         column: usize,
@@ -54,10 +57,10 @@ pub(super) enum PageId {
     Cut(Side, usize),
 }
 
-pub(super) struct Page {
+pub struct Page {
     pub id: PageId,
     pub row_count: usize,
-    bounds: Interval,
+    pub bounds: Interval,
     pub commitment: Commitment,
 }
 
@@ -80,10 +83,11 @@ impl MergeStatement {
     pub fn new(pieces: Vec<Arc<VerifiedPiece>>) -> Self {
         Self {
             pieces,
-            range: None,
+            ..Self::default()
         }
     }
 
+<<<<<<< HEAD
     /// Returns a public bound on the groups of any one table of the merge.
     pub fn count_input_groups(&self) -> usize {
         let count_groups =
@@ -131,14 +135,81 @@ impl MergeStatement {
         (pages.map(MergeSecret)).ok_or(CircuitError::InvalidSecret("it lacks the pages of a cut"))
     }
 
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    /// Returns the pages that the statement reads. `secrets` has one entry for each piece.
+    pub fn select_secret(
+        &self,
+        geometry: Geometry,
+        secrets: &[&PieceSecret],
+    ) -> Result<MergeSecret, CircuitError> {
+        self.select_pages(geometry, secrets, |_, _| None)
+    }
+
+    pub(super) fn select_pages<'s>(
+        &self,
+        geometry: Geometry,
+        secrets: &[&PieceSecret],
+        get_cut_page: impl Fn(Side, usize) -> Option<&'s SecretColumn>,
+    ) -> Result<MergeSecret, CircuitError> {
+        check_length("secrets", self.pieces.len(), secrets.len())?;
+        for (secret, piece) in secrets.iter().zip(&self.pieces) {
+            secret.list_tables(piece)?;
+        }
+        let page_rows = geometry.row_capacity(Level::Page);
+        let select_page = |page: Page| match page.id {
+            PageId::Output {
+                piece,
+                column,
+                page,
+            } => {
+                let SecretColumn { values, blinders } = &secrets[piece].columns[column];
+                let rows = page * page_rows..(page + 1) * page_rows;
+                let blinders = vec![blinders[page]];
+                Some(SecretColumn::new(values.as_slice().slice(rows), blinders))
+            }
+            PageId::Cut(side, index) => get_cut_page(side, index).cloned(),
+        };
+        let pages: Option<_> = (self.list_pages(geometry).into_iter().map(select_page)).collect();
+        (pages.map(MergeSecret)).ok_or(CircuitError::InvalidSecret("it lacks the pages of a cut"))
+    }
+
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// Checks everything that the other methods rely on. A statement may come from another node.
+<<<<<<< HEAD
     pub(crate) fn check_shape(&self, query: &QueryCircuit) -> Result<(), CircuitError> {
         let is_foreign = |piece: &Arc<VerifiedPiece>| !has_valid_shape(piece, query);
         if let Some(index) = self.pieces.iter().position(is_foreign) {
             return Err(CircuitError::ForeignPiece { index });
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pub(super) fn check_shape(&self, query: &QueryCircuit) -> Result<(), CircuitError> {
+        let is_foreign = |piece: &Arc<VerifiedPiece>| !has_valid_shape(piece, query);
+        if let Some(index) = self.pieces.iter().position(is_foreign) {
+            return Err(CircuitError::ForeignPiece { index });
+=======
+    pub fn check_shape(&self, query: &QueryCircuit) -> Result<(), CircuitError> {
+        let allowed = query.list_reductions();
+        let is_valid = (self.reduced.iter().chain(&self.reduction)).all(|x| allowed.contains(x))
+            && self.reduced.len() <= self.pieces.len()
+            && (self.range.is_none()
+                || self.reduced.is_empty() && (self.reduction.is_some() || query.outer.is_none()));
+        if !is_valid {
+            return Err(CircuitError::MalformedProof(
+                "its reductions or its key range do not apply to the plan",
+            ));
+        }
+        for (index, piece) in self.pieces.iter().enumerate() {
+            let reduced = self.find_origin(index).map(|x| x.describe_outputs(query));
+            let partials = reduced.as_ref().unwrap_or(&query.partials);
+            if !has_valid_shape(piece, partials, query.geometry)
+                || reduced.is_some() && piece.tables.is_empty()
+            {
+                return Err(CircuitError::ForeignPiece { index });
+            }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }
         let page_rows = query.geometry.row_capacity(Level::Page);
-        let tables = self.pieces.iter().flat_map(|piece| &piece.tables);
+        let tables = self.iter_tables().map(|(_, _, table, _)| table);
         let page_counts = Vec::from_iter(tables.map(|x| x.count_rows().div_ceil(page_rows)));
         let key_count = query.plan.group_keys.len();
         if self.range.is_some() && key_count > query.partials.group_key_count {
@@ -146,62 +217,83 @@ impl MergeStatement {
                 "a key range has more keys than the pieces",
             ));
         }
+        let key_count = self.reduction.map_or(key_count, |x| x.count_keys(query));
         (self.range.as_ref()).map_or(Ok(()), |range| range.check_shape(&page_counts, key_count))
     }
 
-    /// Returns one slice for each table of each piece.
-    pub(super) fn list_slices(&self, geometry: Geometry) -> Vec<TableSlice<'_>> {
-        let mut slices = Vec::new();
-        for (piece, outputs) in self.pieces.iter().enumerate() {
-            for (partial, (table, columns)) in outputs.iter_tables().enumerate() {
-                let page_count = (table.count_rows()).div_ceil(geometry.row_capacity(Level::Page));
-                let (pages, empty_pages) = match &self.range {
-                    Some(range) => range.select_pages(slices.len(), page_count),
-                    None => (0..page_count, page_count..page_count),
-                };
-                slices.push(TableSlice {
-                    index: slices.len(),
-                    partial,
-                    table,
-                    pages,
-                    empty_pages,
-                    piece,
-                    first_column: columns.start,
-                });
-            }
-        }
-        slices
+    /// Returns the reduction whose output the piece at `index` is.
+    fn find_origin(&self, index: usize) -> Option<Reduction> {
+        let offset = (index + self.reduced.len()).checked_sub(self.pieces.len())?;
+        self.reduced.get(offset).copied()
     }
 
-    /// Returns the bounds of each group key in all pieces, and 0.
-    pub(super) fn unite_key_bounds(&self) -> Vec<Interval> {
-        let totals = self.pieces.iter().filter_map(|piece| piece.tables.first());
-        let bounds = unite_bounds(totals.map(|table| table.shape.key_bounds.clone()));
-        bounds.into_iter().map(Interval::include_zero).collect()
+    /// Returns each table that is read, after its piece and its [`TableSlice::partial`], and before
+    /// its columns.
+    fn iter_tables(&self) -> impl Iterator<Item = (usize, usize, &OutputTable, Range<usize>)> {
+        (self.pieces.iter().enumerate()).flat_map(move |(piece, outputs)| {
+            let renumber = move |partial: usize| match (self.find_origin(piece), self.reduction) {
+                (Some(origin), _) => origin.get_first_table().checked_add(partial),
+                (None, Some(own)) => {
+                    (own.reads_table(partial)).then(|| partial - own.get_first_table())
+                }
+                (None, None) => {
+                    (!self.reduced.iter().any(|x| x.reads_table(partial))).then_some(partial)
+                }
+            };
+            let tables = outputs.iter_tables().enumerate();
+            tables.filter_map(move |(x, (table, columns))| {
+                Some((piece, renumber(x)?, table, columns))
+            })
+        })
+    }
+
+    /// Returns one slice for each table that is read.
+    pub fn list_slices(&self, geometry: Geometry) -> Result<Vec<TableSlice<'_>>, InvariantError> {
+        let mut slices = Vec::new();
+        for (piece, partial, table, columns) in self.iter_tables() {
+            let page_count = (table.count_rows()).div_ceil(geometry.row_capacity(Level::Page));
+            let (pages, empty_pages) = match &self.range {
+                Some(range) => range.select_pages(slices.len(), page_count)?,
+                None => (0..page_count, page_count..page_count),
+            };
+            slices.push(TableSlice {
+                index: slices.len(),
+                partial,
+                table,
+                pages,
+                empty_pages,
+                piece,
+                first_column: columns.start,
+            });
+        }
+        Ok(slices)
     }
 
     /// Returns the pages that the statement reads, sorted by id.
-    pub(super) fn list_pages(&self, geometry: Geometry) -> Vec<Page> {
+    pub fn list_pages(&self, geometry: Geometry) -> Result<Vec<Page>, InvariantError> {
         let (page_rows, mut pages) = (geometry.row_capacity(Level::Page), Vec::new());
-        let slices = self.list_slices(geometry);
+        let slices = self.list_slices(geometry)?;
         for slice in &slices {
             for (column, bounds) in slice.table.list_column_bounds().into_iter().enumerate() {
                 let end = match slice.list_sum_columns().contains(&column) {
                     true => slice.empty_pages.end,
                     false => slice.pages.end,
                 };
-                let commitments = &self.pieces[slice.piece].commitments;
-                pages.extend((slice.pages.start..end).map(|page| Page {
-                    id: slice.get_page_id(column, page),
-                    row_count: page_rows.min(slice.table.count_rows() - page * page_rows),
-                    bounds,
-                    commitment: commitments[slice.first_column + column][page],
-                }));
+                let piece = self.pieces.try_get(slice.piece)?;
+                let commitments = piece.commitments.try_get(slice.first_column + column)?;
+                for page in slice.pages.start..end {
+                    pages.push(Page {
+                        commitment: *commitments.try_get(page)?,
+                        id: slice.get_page_id(column, page),
+                        row_count: page_rows.min(slice.table.count_rows() - page * page_rows),
+                        bounds,
+                    });
+                }
             }
         }
         for (side, Cut { commitments, .. }) in self.range.iter().flat_map(KeyRange::iter_cuts) {
             let mask_bounds = std::iter::repeat_n(Interval::BOOLEAN, slices.len());
-            let columns = (mask_bounds.chain(self.unite_key_bounds())).zip(commitments);
+            let columns = (mask_bounds.chain(unite_key_bounds(&slices))).zip(commitments);
             pages.extend(columns.enumerate().map(|(index, (bounds, point))| Page {
                 id: PageId::Cut(side, index),
                 row_count: page_rows,
@@ -209,46 +301,20 @@ impl MergeStatement {
                 commitment: *point,
             }));
         }
-        pages
+        Ok(pages)
     }
 }
 
-impl MergeSecret {
-    /// Returns the rows and the opening hint of each page of `statement`.
-    pub(crate) fn open_pages(
-        &self,
-        query: &QueryCircuit,
-        statement: &MergeStatement,
-    ) -> Result<(Vec<IntVector>, Vec<InputUnit>), CircuitError> {
-        statement.check_shape(query)?;
-        let pages = statement.list_pages(query.geometry);
-        check_length("secret pages", pages.len(), self.0.len())?;
-        let open_page = |(page, secret): (&Page, &SecretColumn)| {
-            check_length("blinders", 1, secret.blinders.len())?;
-            secret.check_bounds(page.row_count, page.bounds)?;
-            Ok(InputUnit::from(CommittedPage {
-                commitment: page.commitment,
-                blinder: secret.blinders[0],
-            }))
-        };
-        let units: Result<_, CircuitError> = pages.iter().zip(&self.0).map(open_page).collect();
-        units.map(|units| (self.pad_pages(query.geometry, statement), units))
-    }
-
-    /// Returns the rows of each page of `statement`, and checks nothing.
-    pub(crate) fn pad_pages(
-        &self,
-        geometry: Geometry,
-        statement: &MergeStatement,
-    ) -> Vec<IntVector> {
-        let pages = self.0.iter().zip(statement.list_pages(geometry));
-        (pages.map(|(secret, page)| secret.pad_values(page.row_count))).collect()
-    }
+/// Returns the bounds of each group key in all pieces, and 0.
+fn unite_key_bounds(slices: &[TableSlice]) -> Vec<Interval> {
+    let totals = slices.iter().filter(|slice| slice.partial == 0);
+    let bounds = unite_bounds(totals.map(|slice| slice.table.shape.key_bounds.clone()));
+    bounds.into_iter().map(Interval::include_zero).collect()
 }
 
-/// Returns whether `piece` has the tables, columns and pages of a piece of `query`.
-fn has_valid_shape(piece: &VerifiedPiece, query: &QueryCircuit) -> bool {
-    let (partials, page_rows) = (&query.partials, query.geometry.row_capacity(Level::Page));
+/// Returns whether `piece` has the tables, columns and pages that `partials` describes.
+fn has_valid_shape(piece: &VerifiedPiece, partials: &Partials, geometry: Geometry) -> bool {
+    let page_rows = geometry.row_capacity(Level::Page);
     let key_count = partials.group_key_count;
     let is_valid_table = |(partial, (table, columns)): (usize, (&OutputTable, Range<usize>))| {
         let expected_counts = match partial {

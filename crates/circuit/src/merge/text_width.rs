@@ -1,11 +1,16 @@
 //! The width class of a text whose distinct values are counted.
 
+<<<<<<< HEAD
 use std::sync::Arc;
 
 use tallyhouse_plan::{
     AggregateFunction::{PercentileContinuous, PercentileDiscrete},
     Interval,
 };
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::AggregateFunction::{PercentileContinuous, PercentileDiscrete};
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_primitives::I256;
 
 use crate::{
@@ -33,23 +38,16 @@ pub(super) fn narrow_text_values<'a>(
     sources: &[Rows<'a>],
     mut shape: GroupShape,
 ) -> GroupShape {
-    let needs_order = (query.plan.aggregates.iter().zip(&query.aggregates)).any(|(x, parts)| {
-        parts.source == index
-            && matches!(x.function, PercentileDiscrete(_) | PercentileContinuous(_))
-    });
     // Answers of format 1 name no such class, and count texts only without suppression.
     if let Some(bounds) = shape.key_bounds.last_mut()
         && bounds.min == 0
         && count_bits(bounds.max) > MAX_WORD_BITS
         && query.plan.suppression.is_some()
-        && !needs_order
+        && !query.has_percentile(index)
     {
-        let class = builder.choose_class("text width", TEXT_WIDTHS.len(), || {
-            let values = sources.iter().filter_map(|rows| rows.keys.last());
-            let max = values
-                .map(|wire| wire.compute_range().max)
-                .fold(I256::ZERO, I256::max);
-            TEXT_WIDTHS.partition_point(|width| *width < count_bits(max))
+        let class = builder.choose_class(TEXT_WIDTHS.len(), |solver| {
+            let values = sources.iter().filter_map(|rows| rows.keys.last().copied());
+            solver.choose_text_width(&TEXT_WIDTHS, &Vec::from_iter(values))
         });
         if let Some(width) = TEXT_WIDTHS.get(class) {
             bounds.max = (I256::ONE << width) - 1;

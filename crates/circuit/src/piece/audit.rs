@@ -1,6 +1,11 @@
 //! Audits: proofs that the parts of a view hold exactly the rows, or the groups, of one unit.
 
+<<<<<<< HEAD
 mod division;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+mod fingerprint;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 mod groups;
 #[cfg(test)]
 mod tests;
@@ -11,28 +16,65 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+<<<<<<< HEAD
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
 use tallyhouse_plan::{ColumnDays, Expr, Interval, TableBounds};
 use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, codec::Extension};
 use tallyhouse_proof::{Column, CommittedPage, InputUnit, ProgramError, UnitShape, check_length};
 use tallyhouse_schema::{Dictionaries, Digit, Encoding, Layout, TableSchema, VectorIndex};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
+use tallyhouse_plan::{ColumnDays, Expr, Interval, TableBounds};
+use tallyhouse_primitives::{Geometry, I256, IntVector, Level};
+use tallyhouse_proof::{Column, InputUnit, ProgramError, UnitShape, check_length};
+use tallyhouse_schema::{Dictionaries, Digit, Layout, TableSchema, VectorIndex};
+=======
+use tallyhouse_opening::{BatchVerifier, Commitment};
+use tallyhouse_plan::{DaysByColumn, Expr, Interval, TableBounds};
+use tallyhouse_primitives::{Digest, Geometry, I256, IntVector, Level};
+use tallyhouse_proof::{Column, ProgramError, UnitShape, check_length};
+use tallyhouse_schema::{Dictionaries, Digit, Layout, TableSchema, VectorIndex};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
+<<<<<<< HEAD
 use self::{division::SourceRows, groups::GroupTerms};
 use super::{InputData, Rollup};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use self::groups::GroupTerms;
+use super::{InputData, Rollup};
+=======
+use self::groups::GroupTerms;
+use super::Rollup;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use crate::{
+<<<<<<< HEAD
     CircuitError, Cost,
     builder::{Builder, CircuitProof, Role, TableRef, Wire},
     cost::{TEMPORARY_ROW_BYTES, estimate_cost},
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    CircuitError, Cost,
+    builder::{Builder, CircuitProof, Role, TableRef, Wire},
+    cost::estimate_cost,
+=======
+    CircuitError,
+    builder::{Builder, CircuitProof, TableRef, Wire},
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     interval::count_bits,
 };
 
 /// The transcript also starts with the program and its input commitments, which are the statement.
-const CONTEXT: &[u8] = b"tallyhouse/view-audit/v2";
+pub const CONTEXT: &[u8] = b"tallyhouse/view-audit/v2";
 /// The difference of two packed keys of this many bits cannot wrap in the field.
 const MAX_PACKED_KEY_BITS: usize = 240;
+<<<<<<< HEAD
 /// The prover's hashes and hash tables for each row of the unit of a materialized view: 192 bytes,
 /// less the temporary values that every estimate includes.
 const MATCHING_BYTES_PER_ROW: u64 = 192 - TEMPORARY_ROW_BYTES;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+/// The prover's hashes and hash tables for each row of the unit.
+const MATCHING_BYTES_PER_ROW: u64 = 192;
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 /// A sort key, as an order-preserving map from a row to a rank in `0..count_ranks()`.
 #[derive(Debug, Clone)]
@@ -61,6 +103,8 @@ pub struct AuditStatement {
     pub blocks: Vec<usize>,
     /// Those of the unit's vectors, and then of the view's vectors in each page and each block.
     pub commitments: Vec<Commitment>,
+    /// If set, the proof outputs a fingerprint of the view.
+    pub challenge: Option<Digest>,
 }
 
 /// The vectors that an audit reads, and how those of the view follow from those of the unit.
@@ -69,16 +113,23 @@ pub struct AuditedRows {
     unit_vectors: Vec<VectorIndex>,
     view_vectors: Vec<VectorIndex>,
     groups: Option<GroupTerms>,
+<<<<<<< HEAD
     /// The memory of one row of `unit_vectors`, and of `view_vectors`.
     row_bytes: [usize; 2],
     /// The memory of one value of each vector of the table.
     value_bytes: BTreeMap<VectorIndex, usize>,
     source_rows: SourceRows,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    /// A shard has no unit. Only its fingerprint relates its rows to the table's.
+    is_shard: bool,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 /// A zero-knowledge proof of an [`AuditStatement`]. Its shape depends on the statement and on the
 /// prover's memory alone.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+<<<<<<< HEAD
 pub struct AuditProof {
     /// The proofs of the substatements after the first. See [`AuditStatement::divide_vectors`].
     #[serde(with = "Extension::<3>")]
@@ -92,17 +143,30 @@ pub struct AuditProver {
     source_pages: Vec<CommittedPage>,
     proofs: Vec<CircuitProof>,
 }
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+pub struct AuditProof(CircuitProof);
+=======
+pub struct AuditProof(pub CircuitProof);
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 /// A table over committed vectors, which are zero from `row_count` on.
-struct InputTable<'a> {
+pub struct InputTable<'a> {
     table: TableRef<'a>,
-    row_count: usize,
+    pub row_count: usize,
     wires: BTreeMap<VectorIndex, Wire<'a>>,
 }
 
 impl<'a> InputTable<'a> {
+    #[track_caller]
+    fn get_wire(&self, vector: VectorIndex) -> Wire<'a> {
+        self.table.require_wire(self.wires.get(&vector))
+    }
+
     fn select_wires(&self, vectors: &[VectorIndex]) -> Vec<Wire<'a>> {
-        vectors.iter().map(|vector| self.wires[vector]).collect()
+        vectors
+            .iter()
+            .map(|vector| self.get_wire(*vector))
+            .collect()
     }
 
     fn read_presence(&self) -> Wire<'a> {
@@ -136,7 +200,7 @@ impl KeyRanks {
             Self::Codes(vector, ranks) => {
                 let ranks = Arc::new(IntVector::I64(ranks.clone()));
                 let [rank] =
-                    (view.wires[vector].with_bounds(bounds)).commit_lookup([(ranks, bounds)]);
+                    (view.get_wire(*vector).with_bounds(bounds)).commit_lookup([(ranks, bounds)]);
                 rank
             }
             Self::Quotients {
@@ -147,11 +211,11 @@ impl KeyRanks {
                 let scale = digits.first().map_or(1, |digit| digit.weight);
                 let value = digits.iter().fold(table.add_constant(0), |sum, digit| {
                     let bounds = Interval::new(digit.min, digit.max);
-                    sum + view.wires[&digit.vector].with_bounds(bounds) * (digit.weight / scale)
+                    sum + view.get_wire(digit.vector).with_bounds(bounds) * (digit.weight / scale)
                 });
                 let (quotient, _) = value.divide(table.add_constant(divisor / scale));
                 let [min, _] = Self::bound_quotients(digits, *divisor);
-                let is_valid = validity.map_or(table.add_constant(1), |x| view.wires[&x]);
+                let is_valid = validity.map_or(table.add_constant(1), |x| view.get_wire(x));
                 ((quotient - min + 1) * is_valid.with_bounds(Interval::BOOLEAN)).with_bounds(bounds)
             }
         }
@@ -175,6 +239,7 @@ impl AuditedRows {
                 unit_vectors: view_vectors.clone(),
                 view_vectors,
                 groups: None,
+                is_shard: false,
             };
         };
         let get_max_code = |column| dictionaries.get(&column).map_or(0, |x| x.len());
@@ -182,7 +247,7 @@ impl AuditedRows {
             Layout::new(schema),
             TableBounds::new(schema, get_max_code, None),
         );
-        let lowering = crate::term::Lowering::new(schema, &layout, &bounds, &ColumnDays::new());
+        let lowering = crate::term::Lowering::new(schema, &layout, &bounds, &DaysByColumn::new());
         let lower = |expression: &Expr| lowering.lower_expression(expression);
         let groups = GroupTerms {
             key_vectors: rollup.key_vectors.clone(),
@@ -208,8 +273,22 @@ impl AuditedRows {
             unit_vectors,
             view_vectors,
             groups: Some(groups),
+<<<<<<< HEAD
             value_bytes,
             source_rows: SourceRows::Omitted,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+            is_shard: false,
+        }
+    }
+
+    /// Returns the same view for a shard of a generation.
+    pub fn for_shard(self) -> Self {
+        Self {
+            unit_vectors: Vec::new(),
+            is_shard: true,
+            ..self
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }
     }
 
@@ -223,6 +302,7 @@ impl AuditedRows {
 }
 
 impl AuditStatement {
+<<<<<<< HEAD
     /// Unlike other estimates, it includes the memory of the inputs.
     pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
         let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder, &[]))?;
@@ -242,6 +322,44 @@ impl AuditStatement {
         Ok(cost)
     }
 
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    /// Unlike other estimates, it includes the memory of the inputs.
+    pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
+        let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder))?;
+        let cell_count: usize = self.list_input_lengths().iter().sum();
+        cost.memory_bytes += (cell_count * size_of::<i64>()) as u64
+            + MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
+        Ok(cost)
+    }
+
+    /// `inputs` follows [`Self::commitments`]. A false statement yields a proof that does not verify.
+    pub fn prove_audit(
+        &self,
+        key: &ProverKey,
+        inputs: &[InputData],
+    ) -> Result<AuditProof, CircuitError> {
+        let lengths = self.list_input_lengths();
+        check_length("inputs", lengths.len(), inputs.len())?;
+        let vectors = (inputs.iter().zip(lengths))
+            .map(|(input, length)| input.join_runs(length))
+            .collect::<Result<Vec<_>, _>>()?;
+        let parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
+        let units = Vec::from_iter(inputs.iter().zip(&self.commitments).map(
+            |(input, commitment)| InputUnit {
+                commitment: *commitment,
+                hint: input.hint.clone(),
+            },
+        ));
+        let builder = Builder::new(self.geometry, Role::Prover { parts: &parts });
+        self.build_program(&builder)?;
+        let (proof, _) = builder.finish().prove(key, CONTEXT, &parts, &units)?;
+        Ok(AuditProof(proof))
+    }
+
+=======
+    /// Returns the commitment to the fingerprint, if there is a challenge.
+    ///
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// # Soundness
     ///
     /// Success means nothing until [`BatchVerifier::verify`] succeeds. As in every piece, the unit's
@@ -250,6 +368,7 @@ impl AuditStatement {
         &self,
         proof: &AuditProof,
         batch: &mut BatchVerifier,
+<<<<<<< HEAD
     ) -> Result<(), CircuitError> {
         let substatements = self.divide_vectors(proof.further.len())?;
         let proofs = [&proof.first].into_iter().chain(&proof.further);
@@ -262,9 +381,22 @@ impl AuditStatement {
             source_pages.extend(outputs.into_iter().flatten());
         }
         Ok(())
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    ) -> Result<(), CircuitError> {
+        let builder = Builder::new(self.geometry, proof.0.get_verifier_role());
+        self.build_program(&builder)?;
+        (builder.finish()).verify(batch, CONTEXT, &self.commitments, &proof.0)?;
+        Ok(())
+=======
+    ) -> Result<Option<Commitment>, CircuitError> {
+        let builder = Builder::new(self.geometry, proof.0.get_verifier_role());
+        self.build_program(&builder)?;
+        let outputs = (builder.finish()?).verify(batch, CONTEXT, &self.commitments, &proof.0)?;
+        Ok(outputs.into_iter().flatten().next())
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
-    fn list_input_lengths(&self) -> Vec<usize> {
+    pub fn list_input_lengths(&self) -> Vec<usize> {
         let vector_count = self.rows.view_vectors.len();
         [
             (self.unit_level, self.rows.unit_vectors.len()),
@@ -283,6 +415,8 @@ impl AuditStatement {
         )?;
         let (page_count, fanout) = (self.page_bounds.len(), self.geometry.fanout());
         let max_page_count = self.geometry.row_capacity(self.unit_level) >> self.geometry.page_bits;
+        // A shard may exceed a segment by about one page for each of its sources.
+        let max_page_count = max_page_count * if self.rows.is_shard { 8 } else { 1 };
         if !(1..=max_page_count).contains(&page_count)
             || (self.blocks.iter()).any(|first| first.saturating_add(fanout) > page_count)
         {
@@ -307,12 +441,18 @@ impl AuditStatement {
         Ok(())
     }
 
+<<<<<<< HEAD
     /// Only the prover passes `source_rows`.
     fn build_program<'a>(
         &self,
         builder: &'a Builder<'a>,
         source_rows: &[i32],
     ) -> Result<(), CircuitError> {
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    fn build_program<'a>(&self, builder: &'a Builder<'a>) -> Result<(), CircuitError> {
+=======
+    pub fn build_program<'a>(&self, builder: &'a Builder<'a>) -> Result<(), CircuitError> {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         self.check_shape()?;
         builder.set_fixed_classes(true);
         let (geometry, page_count) = (self.geometry, self.page_bounds.len());
@@ -320,7 +460,12 @@ impl AuditStatement {
             unit_vectors,
             view_vectors,
             groups,
+<<<<<<< HEAD
             ..
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+            is_shard,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         } = &self.rows;
         let read_parts = |table, level, parts: Vec<usize>| {
             let starts = parts
@@ -328,14 +473,16 @@ impl AuditStatement {
                 .map(|part| unit_vectors.len() + part * view_vectors.len());
             read_inputs(table, level, view_vectors, &Vec::from_iter(starts))
         };
-        let table = builder.add_table("unit", geometry.row_capacity(self.unit_level));
-        let unit = read_inputs(table, self.unit_level, unit_vectors, &[0]);
+        let unit = (!is_shard).then(|| {
+            let table = builder.add_table("unit", geometry.row_capacity(self.unit_level));
+            read_inputs(table, self.unit_level, unit_vectors, &[0])
+        });
         let table = builder.add_table("view", page_count << geometry.page_bits);
         let view = read_parts(table, Level::Page, (0..page_count).collect());
-        // Either branch shows that each row of the view copies one of the unit, and so is in range.
-        if let Some(groups) = groups {
-            groups.assert_groups(&unit, &view);
-        } else {
+        // With a unit, each row of the view is shown to copy one of its rows, and so to be in range.
+        if let (Some(unit), Some(groups)) = (&unit, groups) {
+            groups.assert_groups(unit, &view);
+        } else if let Some(unit) = unit {
             let bus = builder.add_bus();
             let (unit_row, source_row) = self.emit_row_indexes(&unit, &view, source_rows).unzip();
             for (side, row, weight) in [
@@ -346,6 +493,11 @@ impl AuditStatement {
                 key.extend(row);
                 side.table.add_interaction(bus, &key, &[weight]);
             }
+        } else {
+            self.rows.assert_counts(geometry, &view);
+        }
+        if let Some(challenge) = self.challenge {
+            self.rows.output_fingerprint(&view, challenge);
         }
         self.assert_page_bounds(&view);
         if !self.blocks.is_empty() && !view_vectors.is_empty() {
@@ -355,7 +507,7 @@ impl AuditStatement {
             let blocks = (page_count..).take(self.blocks.len()).collect();
             let blocks = read_parts(table, Level::Block, blocks);
             for (vector, wire) in read_parts(table, Level::Page, pages).wires {
-                (wire - blocks.wires[&vector]).assert_zero("block");
+                (wire - blocks.get_wire(vector)).assert_zero("block");
             }
         }
         Ok(())
@@ -374,8 +526,8 @@ impl AuditStatement {
         }
         let mut bounds = self.page_bounds.clone();
         bounds.resize(table.row_count() >> page_bits, [I256::ZERO, max]);
-        let columns = [0, 1].map(|side| {
-            let values = Vec::from_iter(bounds.iter().map(|pair| pair[side]));
+        let (lows, highs): (Vec<_>, Vec<_>) = bounds.into_iter().map(<(_, _)>::from).unzip();
+        let columns = [lows, highs].map(|values| {
             (
                 Arc::new(IntVector::from_values(&values)),
                 Interval::new(-1, rank_count),

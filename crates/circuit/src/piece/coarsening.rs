@@ -4,12 +4,10 @@
 //! by a public rule. Rows with equal bounds collapse into few cells. Extremes must bound every cell,
 //! and be attained by a cell whose code leaves the value as it is.
 
-use std::cell::OnceCell;
-
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntVector};
 
-use super::{code_search::CodeSearch, scan::ScanRows};
+use super::scan::ScanRows;
 use crate::{
     builder::{Builder, Wire},
     gadgets::{Direction, GroupShape, Grouping},
@@ -18,15 +16,15 @@ use crate::{
 };
 
 /// Keys and actual values must leave this much room in an `i64`.
-const MAX_VALUE_BITS: u32 = 61;
+pub const MAX_VALUE_BITS: u32 = 61;
 /// The type of an argument may be this wide, as long as its values are not.
 const MAX_ARGUMENT_BITS: u32 = 120;
 /// The first code that keeps the lowest digit. No such digit reaches it.
-pub(super) const FIRST_NEAR_CODE: u16 = 1 << 11;
+pub const FIRST_NEAR_CODE: u16 = 1 << 11;
 
 /// The meaning of the codes, for a minimum. A maximum mirrors it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Coding {
+pub enum Coding {
     /// 0 drops the lowest digit, and 1 keeps the value. Few rows need a 1, so it is nearly free to
     /// commit, but a group has a cell for each value of the upper digits.
     Marks,
@@ -36,17 +34,15 @@ pub(super) enum Coding {
 }
 
 /// In the order of their classes. The next class declines.
-const CODINGS: [Coding; 2] = [Coding::Marks, Coding::Offsets];
+pub const CODINGS: [Coding; 2] = [Coding::Marks, Coding::Offsets];
 
 /// Returns whether a piece can use coarse cells.
-pub(super) fn can_coarsen(scans: &[ScanRows], shape: &GroupShape, partials: &Partials) -> bool {
-    let (group_bounds, argument_bounds) = shape.key_bounds.split_at(partials.group_key_count);
+pub fn can_coarsen(scans: &[ScanRows], shape: &GroupShape, partials: &Partials) -> bool {
+    let mut bounds = shape.key_bounds.iter();
     partials.histograms.is_empty()
         && scans.iter().any(|scan| scan.rows.table.is_large())
-        && group_bounds.iter().all(|x| x.fits_bits(MAX_VALUE_BITS))
-        && argument_bounds
-            .iter()
-            .all(|x| x.fits_bits(MAX_ARGUMENT_BITS))
+        && (bounds.by_ref().take(partials.group_key_count)).all(|x| x.fits_bits(MAX_VALUE_BITS))
+        && bounds.all(|x| x.fits_bits(MAX_ARGUMENT_BITS))
 }
 
 /// Returns the cells, or `None` if the prover declines. [`can_coarsen`] must hold.
@@ -54,25 +50,25 @@ pub(super) fn can_coarsen(scans: &[ScanRows], shape: &GroupShape, partials: &Par
 /// # Soundness
 ///
 /// No scan may have unproved sums: rows that cancel could get different codes.
-pub(super) fn coarsen_rows<'a>(
+pub fn coarsen_rows<'a>(
     builder: &'a Builder<'a>,
     scans: &[ScanRows<'a>],
     shape: &GroupShape,
     partials: &Partials,
 ) -> Option<SourceRows<'a>> {
     let group_key_count = partials.group_key_count;
-    let group_bounds = &shape.key_bounds[..group_key_count];
-    let search = OnceCell::new();
-    let get_search = || search.get_or_init(|| CodeSearch::new(scans, group_bounds, partials));
-    let class = builder.choose_class("coarsening class", CODINGS.len(), || {
-        let mut arguments = scans.iter().flat_map(|x| &x.rows.keys[group_key_count..]);
-        let is_narrow = arguments.all(|argument| argument.fits_bits(MAX_VALUE_BITS));
-        let coding = is_narrow.then(|| get_search().choose_coding()).flatten();
-        (CODINGS.iter().position(|x| Some(*x) == coding)).unwrap_or(CODINGS.len())
+    let group_bounds = builder.require_item(shape.key_bounds.get(..group_key_count))?;
+    let mut solution = None;
+    let class = builder.choose_class(CODINGS.len(), |solver| {
+        let (class, compute_codes) = solver.search_codes(scans, group_bounds, partials);
+        solution = Some(compute_codes);
+        class
     });
     let coding = *CODINGS.get(class)?;
     let coarsen_scan = |(index, scan): (usize, &ScanRows<'a>)| {
-        let codes = (builder.is_prover()).then(|| get_search().compute_codes(index, coding));
+        let codes = solution
+            .as_ref()
+            .map(|compute_codes| compute_codes(index, coding));
         let mut codes = codes.into_iter().flatten();
         let mut rows = scan.rows.clone();
         rows.keys.truncate(group_key_count);
@@ -81,11 +77,11 @@ pub(super) fn coarsen_rows<'a>(
                 Coding::Marks => Interval::BOOLEAN,
                 Coding::Offsets => Interval::new(0, 2 * FIRST_NEAR_CODE - 1),
             };
-            let take_codes = || IntVector::U16(codes.next().unwrap_or_default());
-            let code = (rows.table).add_short_witness("code", rows.row_count, bounds, take_codes);
+            let values = codes.next().map(IntVector::U16);
+            let code = (rows.table).add_solved_witness("code", rows.row_count, bounds, values);
             let (value, digit) = (
-                scan.rows.keys[sample.argument],
-                scan.low_digits[sample.argument],
+                scan.rows.get_key(sample.argument),
+                (rows.table).require_wire(scan.low_digits.get(sample.argument)),
             );
             rows.keys
                 .extend(bound_value(*direction, coding, code, value, digit));
@@ -96,7 +92,7 @@ pub(super) fn coarsen_rows<'a>(
     let max_offset = I256::from(FIRST_NEAR_CODE).pow(2);
     let mut key_bounds = group_bounds.to_vec();
     for (_, sample) in &partials.extremes {
-        let Interval { min, max } = shape.key_bounds[sample.argument];
+        let Interval { min, max } = *builder.require_item(shape.key_bounds.get(sample.argument))?;
         key_bounds.extend([
             Interval::new(min - max_offset, max + max_offset),
             Interval::BOOLEAN,
@@ -110,7 +106,8 @@ pub(super) fn coarsen_rows<'a>(
     };
     let grouping = Grouping::new(builder, &sources, &shape);
     let mut rows = grouping.commit_groups(grouping.choose_layout()).rows;
-    let bounds = rows.keys.split_off(group_key_count);
+    let bounds = Vec::from_iter(rows.keys.iter().copied().skip(group_key_count));
+    rows.keys.truncate(group_key_count);
     let to_extreme = |&[bound, is_exact]: &[Wire<'a>; 2]| {
         let rows = rows.clone();
         (bound, Some(ExtremeCells { rows, is_exact }))

@@ -27,19 +27,15 @@ pub(super) fn merge_low_digits(table: &mut ScanTable, terms: &RowTerms) -> RowTe
     rewrite_comparisons(terms, &mut |input, function| {
         let (offset, digits) = list_digits(input)?;
         let function = shift_function(function, offset);
-        let sum_digits = |count: usize| {
-            Term::from_sum(0, digits[..count].iter().map(|x| (I256::ONE, x.1.clone())))
-        };
-        let count = (2..digits.len()).rfind(|count| {
-            let mut starts = function.iter_steps().map(|step| step.0);
-            starts.all(|start| start.rem_euclid(digits[*count].0) <= 1)
-                && sum_digits(*count).bounds().count_bits() <= MIN_INDEX_BITS
+        let (weight, sum, upper_digits) = (2..digits.len()).rev().find_map(|count| {
+            let (lower_digits, upper_digits) = digits.split_at_checked(count)?;
+            let (weight, mut steps) = (upper_digits.first()?.0, function.iter_steps());
+            let sum = (steps.all(|(start, _)| start.rem_euclid(weight) <= 1)).then(|| {
+                Term::from_sum(0, lower_digits.iter().map(|x| (I256::ONE, x.1.clone())))
+            })?;
+            (sum.bounds().count_bits() <= MIN_INDEX_BITS).then_some((weight, sum, upper_digits))
         })?;
-        let (weight, sum) = (digits[count].0, sum_digits(count));
-        let high = Term::from_sum(
-            0,
-            digits[count..].iter().map(|x| (x.0 / weight, x.1.clone())),
-        );
+        let high = Term::from_sum(0, upper_digits.iter().map(|x| (x.0 / weight, x.1.clone())));
         // The sum is at most the digits' value, so it stays below `weight`.
         let levels = [
             (I256::ONE, table.bind_variable(&sum, sum.bounds())?),
@@ -55,16 +51,15 @@ pub(super) fn subtract_digits(table: &mut ScanTable, terms: &RowTerms) -> RowTer
     rewrite_comparisons(terms, &mut |input, function| {
         let (offset, levels) = list_digit_differences(input)?;
         let split_levels = |low_count: usize| {
-            let (weight, upper_levels) = (levels[low_count].0, levels[low_count..].iter());
-            let high = Term::from_sum(0, upper_levels.map(|x| (x.0 / weight, x.1.clone())));
+            let (lower_levels, upper_levels) = levels.split_at_checked(low_count)?;
+            let weight = upper_levels.first()?.0;
+            let high = Term::from_sum(0, upper_levels.iter().map(|x| (x.0 / weight, x.1.clone())));
             let bounds = match high.bounds() {
                 bounds if bounds.count_bits() <= MIN_INDEX_BITS => bounds,
                 _ => prove_narrow_range(table.emit_polynomial(&high))?,
             };
-            let parts = (levels[..low_count]
-                .iter()
-                .map(|x| (x.0, &x.1, x.1.bounds())))
-            .chain([(weight, &high, bounds)]);
+            let parts = (lower_levels.iter().map(|x| (x.0, &x.1, x.1.bounds())))
+                .chain([(weight, &high, bounds)]);
             parts
                 .map(|(weight, term, bounds)| Some((weight, table.bind_variable(term, bounds)?)))
                 .collect::<Option<Vec<_>>>()
@@ -88,10 +83,12 @@ pub(super) fn list_digits(term: &Term) -> Option<(I256, Vec<Level>)> {
         )
     }));
     digits.sort();
-    let is_radix = |pair: &[Level]| {
-        pair[1].0 % pair[0].0 == 0 && pair[0].1.bounds().max < pair[1].0 / pair[0].0
-    };
-    digits.windows(2).all(is_radix).then_some((offset, digits))
+    let is_radix =
+        |[low, high]: &[Level; 2]| high.0 % low.0 == 0 && low.1.bounds().max < high.0 / low.0;
+    digits
+        .array_windows()
+        .all(is_radix)
+        .then_some((offset, digits))
 }
 
 /// Returns `term` as an offset plus one level for each weight, in increasing order, if it is the sum
@@ -106,15 +103,15 @@ fn list_digit_differences(term: &Term) -> Option<(I256, Vec<Level>)> {
         digits.push((factor.signum(), variable.clone()));
     }
     let levels = Vec::from_iter(digits_by_weight);
-    let has_radix = |pair: &[(I256, Vec<Level>)]| {
-        let mut bounds = pair[0].1.iter().map(|digit| digit.1.bounds());
+    let has_radix = |[(weight, digits), (next_weight, _)]: &[(I256, Vec<Level>); 2]| {
+        let mut bounds = digits.iter().map(|digit| digit.1.bounds());
         bounds.all(|x| {
-            x.min == 0 && x.count_bits() < MIN_INDEX_BITS && (x.max + 1) * pair[0].0 == pair[1].0
+            x.min == 0 && x.count_bits() < MIN_INDEX_BITS && (x.max + 1) * weight == *next_weight
         })
     };
     let is_difference = levels.first()?.1.len() == 2
         && levels.iter().all(|level| level.1.len() <= 2)
-        && levels.windows(2).all(has_radix);
+        && levels.array_windows().all(has_radix);
     let levels = levels.into_iter().map(|x| (x.0, Term::from_sum(0, x.1)));
     is_difference.then(|| (offset, levels.collect()))
 }

@@ -7,10 +7,7 @@ use tallyhouse_plan::Interval;
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::VectorIndex;
 
-use super::{
-    deferral_search::choose_deferral, narrowing::narrow_comparisons, scan::RowTerms,
-    scan_table::ScanTable,
-};
+use super::{narrowing::narrow_comparisons, scan::RowTerms, scan_table::ScanTable};
 use crate::{
     gadgets::{GroupLayout, Grouping, Rows},
     interval::IntervalExt,
@@ -23,7 +20,7 @@ const MAX_OPTIONAL_FACTORS: usize = 6;
 const MAX_COLUMN_COUNT: usize = 64;
 
 /// Two groupings whose composition equals one.
-pub(super) struct Deferral {
+pub struct Deferral {
     /// Over the scan's variables.
     pub inner: RowTerms,
     /// Over the keys of `inner` from vector 0 on, and its sums from [`MAX_COLUMN_COUNT`] on.
@@ -31,7 +28,7 @@ pub(super) struct Deferral {
 }
 
 /// Returns the factors of the filter that the prover may keep in the scan or defer.
-pub(super) fn list_optional_factors(terms: &RowTerms) -> Vec<Term> {
+pub fn list_optional_factors(terms: &RowTerms) -> Vec<Term> {
     let factors = terms.filter.list_factors().into_iter();
     (factors
         .filter(Term::has_function)
@@ -45,7 +42,7 @@ pub(super) fn list_optional_factors(terms: &RowTerms) -> Vec<Term> {
 ///
 /// The cells are right only up to cancellation. Each function has at most one provable value for
 /// any input, within its bounds or not, so rows that cancel still do afterwards.
-pub(super) fn defer_functions<'a>(
+pub fn defer_functions<'a>(
     table: &mut ScanTable<'a>,
     terms: &RowTerms,
     digit_parts: &[(Term, usize)],
@@ -55,8 +52,8 @@ pub(super) fn defer_functions<'a>(
     }
     let builder = table.presence.table.builder;
     let class_count = 2 << list_optional_factors(terms).len();
-    let class = builder.choose_option("deferral class", class_count, || {
-        choose_deferral(table, terms)
+    let class = builder.choose_option(class_count, |solver| {
+        solver.choose_deferral(table, terms, class_count)
     })?;
     let Deferral { mut inner, outer } = Deferral::new(terms, class, table.row_count)?;
 
@@ -70,7 +67,7 @@ pub(super) fn defer_functions<'a>(
     let inner = narrow_comparisons(table, &inner, digit_parts);
     let sources = [table.emit_terms(&inner)];
     let grouping = Grouping::new(builder, &sources, &shape);
-    let capacity = builder.choose_capacity(max_count, || grouping.count_groups());
+    let capacity = builder.choose_capacity(max_count, |solver| grouping.get_groups(solver).count);
     let cells = grouping
         .commit_groups(GroupLayout::Sparse { capacity })
         .rows;

@@ -17,15 +17,22 @@ const MAX_DEGREE: u32 = 7;
 /// Every digit fits in one look-up, as does the narrowest range of upper digits.
 pub(super) const MIN_INDEX_BITS: u32 = 12;
 /// Bounds the verifier's work for a look-up over several variables.
-pub(super) const MAX_JOINT_INDEX_BITS: u32 = 15;
+pub const MAX_JOINT_INDEX_BITS: u32 = 15;
 /// The same for one variable, whose alternative is the far slower general path.
 const MAX_SINGLE_INDEX_BITS: u32 = 18;
+/// The most pages of a scan whose filter has committed look-ups, and the most pages times indexes.
+/// That costs up to a tenth more time than virtual ones, and saves the 14 KB of a second fraction
+/// tree. See `journal/fixed-costs.md`.
+const MAX_COMMITTED_FILTER_PAGES: usize = 64;
+const MAX_COMMITTED_LOOKUP_PAGES: usize = 128;
 
 /// Emits terms over the variables of one table.
 pub(super) struct Emitter<'a> {
     table: TableRef<'a>,
     variables: BTreeMap<VectorIndex, Wire<'a>>,
     strategy: Strategy,
+    /// Whether look-ups are committed whatever the size of the table.
+    commits_lookups: bool,
     wire_by_term: HashMap<Term, Wire<'a>>,
 }
 
@@ -43,9 +50,10 @@ pub(super) fn choose_index_bits(row_bits: u32) -> u32 {
 }
 
 /// Returns the domains of the look-ups for `terms` in a table of `2^row_bits` rows, and the functions
-/// that are too wide for a look-up.
-pub(super) fn plan_lookups<'t>(
+/// that are too wide for a look-up. With `has_zero_tests`, an equality needs no long table.
+pub fn plan_lookups<'t>(
     row_bits: u32,
+    has_zero_tests: bool,
     terms: impl IntoIterator<Item = &'t Term>,
 ) -> (Vec<VariableSet>, BTreeSet<&'t Term>) {
     let index_bits = choose_index_bits(row_bits);
@@ -57,8 +65,13 @@ pub(super) fn plan_lookups<'t>(
     let (mut inputs, mut wide_functions) = (BTreeSet::new(), BTreeSet::new());
     let mut pending = Vec::from_iter(terms);
     while let Some(term) = pending.pop() {
+        let is_zero_test = || {
+            has_zero_tests && count_domain_bits(term.variables()) > index_bits && is_equality(term)
+        };
         match term.kind() {
-            Kind::Step(..) | Kind::Divide(..) if fits_index(term.variables()) => {
+            Kind::Step(..) | Kind::Divide(..)
+                if fits_index(term.variables()) && !is_zero_test() =>
+            {
                 inputs.insert((count_domain_bits(term.variables()), term.variables()));
             }
             Kind::Step(..) | Kind::Divide(..) if !wide_functions.insert(term) => {}
@@ -78,6 +91,11 @@ pub(super) fn plan_lookups<'t>(
     (domains, wide_functions)
 }
 
+/// Returns whether `term` is a step function that only compares its input with one constant.
+pub fn is_equality(term: &Term) -> bool {
+    matches!(term.kind(), Kind::Step(input, x) if x.find_only_exception(input.bounds()).is_some())
+}
+
 impl<'a> Emitter<'a> {
     /// Prepares to emit `terms`, over variables that are committed.
     pub fn for_committed<'t>(
@@ -85,11 +103,13 @@ impl<'a> Emitter<'a> {
         variables: BTreeMap<VectorIndex, Wire<'a>>,
         terms: impl IntoIterator<Item = &'t Term>,
     ) -> Self {
-        let (domains, _) = plan_lookups(table.row_bits, terms);
+        let has_zero_tests = table.builder.has_version(FormatVersion::V3);
+        let (domains, _) = plan_lookups(table.row_bits, has_zero_tests, terms);
         Self {
             table,
             variables,
             strategy: Strategy::Lookups { domains },
+            commits_lookups: false,
             wire_by_term: HashMap::new(),
         }
     }
@@ -101,8 +121,22 @@ impl<'a> Emitter<'a> {
             table,
             variables: vectors.zip(keys.iter().copied()).collect(),
             strategy: Strategy::Public(domain),
+            commits_lookups: false,
             wire_by_term: HashMap::new(),
         }
+    }
+
+    /// Avoids a program's first virtual look-up if that costs little. The caller must have checked
+    /// that only a filter has functions, so that the results are bits, which are cheap to commit.
+    /// The table is padding from `row_count` on.
+    pub fn prefer_committed_conditions(&mut self, row_count: usize) {
+        let builder = self.table.builder;
+        let page_count = row_count.div_ceil(1 << builder.geometry.page_bits);
+        self.commits_lookups = builder.has_version(FormatVersion::V3)
+            && page_count <= MAX_COMMITTED_FILTER_PAGES
+            && !builder.has_virtual_lookups()
+            && matches!(&self.strategy, Strategy::Lookups { domains }
+                if domains.len() * page_count <= MAX_COMMITTED_LOOKUP_PAGES);
     }
 
     pub fn emit_term(&mut self, term: &Term) -> Wire<'a> {
@@ -129,7 +163,9 @@ impl<'a> Emitter<'a> {
             return wire;
         }
         match term.kind() {
-            Kind::Variable(variable) => self.variables[&variable.vector],
+            Kind::Variable(variable) => self
+                .table
+                .require_wire(self.variables.get(&variable.vector)),
             Kind::Linear(constant, entries) => {
                 let (buckets, rest) = self.partition_by_domain(entries, |(_, term)| term);
                 let sums = buckets
@@ -171,9 +207,17 @@ impl<'a> Emitter<'a> {
         }
         let domain = Vec::from_iter(self.find_domain(term)?.1.iter().copied());
         let packing = Packing::new(domain.iter().map(Variable::get_bounds));
-        let wires = Vec::from_iter(domain.iter().map(|x| self.variables[&x.vector]));
-        let [wire] =
-            pack_wires(self.table, &packing, &wires).look_up([term.tabulate_values(&domain)]);
+        let wires = Vec::from_iter(
+            domain
+                .iter()
+                .map(|x| self.table.require_wire(self.variables.get(&x.vector))),
+        );
+        let index = pack_wires(self.table, &packing, &wires);
+        let values = term.tabulate_values(&domain);
+        let [wire] = match self.commits_lookups {
+            true => index.commit_lookup([(values.into(), term.bounds())]),
+            false => index.look_up([values]),
+        };
         Some(wire)
     }
 

@@ -23,9 +23,6 @@ use crate::{
     term::{Kind, Term, count_domain_bits},
 };
 
-/// An entry that a row reads costs the prover as much as this many rows of one more look-up.
-const ENTRY_COST_ROWS: usize = 48;
-
 /// Returns `terms` with each of `parts` that they compare replaced by a new variable of
 /// `table`, if that is large and the prover names a range for it.
 pub(super) fn narrow_comparisons(
@@ -90,15 +87,7 @@ pub(super) fn prove_narrow_range(value: Wire) -> Option<Interval> {
     let class = value
         .table
         .builder
-        .choose_class("range class", ranges.len(), || {
-            let actual = value.compute_range();
-            match ranges.partition_point(|range| range.union(actual) != *range) {
-                1 if actual.get_span() > (value.table.row_count() / ENTRY_COST_ROWS) as i128 => {
-                    ranges.len()
-                }
-                class => class,
-            }
-        });
+        .choose_class(ranges.len(), |solver| solver.choose_range(&ranges, value));
     let range = *ranges.get(class)?;
     // Any look-up proves that its index is in range, and those of the comparisons share its tree.
     let index = pack_wires(value.table, &Packing::new([range]), &[value]);

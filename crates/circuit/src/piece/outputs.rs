@@ -1,7 +1,6 @@
 //! The circuit of a piece: scans, an optional compaction, and the output tables.
 
-use tallyhouse_commit::CompressedPoint;
-use tallyhouse_primitives::Level;
+use tallyhouse_primitives::{CheckedSlice, InvariantError};
 
 use super::{
     PieceStatement,
@@ -10,8 +9,7 @@ use super::{
     truncation::truncate_arguments,
 };
 use crate::{
-    VerifiedPiece,
-    builder::{Builder, Role},
+    builder::Builder,
     gadgets::{GroupShape, Grouping, Rows},
     partial::{OutputTable, SourceRows, TableSources, commit_outputs},
     query::Partials,
@@ -25,23 +23,23 @@ const COMPACTION_RATIO: usize = 16;
 const COMPACTION_RATIO_BEFORE_COARSENING: usize = 32;
 
 /// Adds the piece. Returns its output tables, whose columns are the program's outputs in order.
-pub(crate) fn build_outputs<'a>(
+pub fn build_outputs<'a>(
     builder: &'a Builder<'a>,
     statement: &PieceStatement,
-) -> Vec<OutputTable> {
+) -> Result<Vec<OutputTable>, InvariantError> {
     commit_outputs(
         builder,
         &statement.partials,
-        &read_scans(builder, statement),
+        &read_scans(builder, statement)?,
     )
 }
 
 /// Adds the scans, whose parts come first. Returns the sources of the totals and of each histogram,
 /// or none if no row can pass the filter.
-pub(crate) fn read_scans<'a>(
+pub fn read_scans<'a>(
     builder: &'a Builder<'a>,
     statement: &PieceStatement,
-) -> Vec<TableSources<'a>> {
+) -> Result<Vec<TableSources<'a>>, InvariantError> {
     let PieceStatement {
         scans, partials, ..
     } = statement;
@@ -50,7 +48,7 @@ pub(crate) fn read_scans<'a>(
         check.assert_limit(builder);
     }
     if scans.is_empty() {
-        return Vec::new();
+        return Ok(Vec::new());
     }
     builder.set_fixed_classes(statement.has_fixed_classes);
     let shape = GroupShape::merge(Vec::from_iter(scans.iter().map(|x| x.compute_shape())).iter());
@@ -76,23 +74,27 @@ pub(crate) fn read_scans<'a>(
     let columns = partials.list_table_columns().into_iter();
     let mut tables = Vec::from_iter(
         columns
-            .zip(statement.list_output_shapes())
+            .zip(statement.list_output_shapes()?)
             .map(select_table),
     );
     let arguments = partials.extremes.iter().map(|(_, sample)| sample.argument);
-    tables[0].extreme_bounds = arguments.map(|x| shape.key_bounds[x]).collect();
-    tables[0].sources = total_sources;
-    tables
+    let totals = tables.try_get_mut(0)?;
+    totals.extreme_bounds = shape.key_bounds.try_select(&Vec::from_iter(arguments))?;
+    totals.sources = total_sources;
+    Ok(tables)
 }
 
 impl PieceStatement {
     /// Returns the shape of each output table.
-    pub(crate) fn list_output_shapes(&self) -> Vec<GroupShape> {
+    pub fn list_output_shapes(&self) -> Result<Vec<GroupShape>, InvariantError> {
         let merge_scans = |(keys, sums): (Vec<usize>, Vec<usize>)| {
-            let shapes = Vec::from_iter(self.scans.iter().map(|x| x.select_shape(&keys, &sums)));
-            (!shapes.is_empty()).then(|| GroupShape::merge(shapes.iter()))
+            let shapes = self.scans.iter().map(|x| x.select_shape(&keys, &sums));
+            Ok(GroupShape::merge(
+                shapes.collect::<Result<Vec<_>, _>>()?.iter(),
+            ))
         };
         let columns = self.partials.list_table_columns().into_iter();
+<<<<<<< HEAD
         columns.filter_map(merge_scans).collect()
     }
 
@@ -139,6 +141,47 @@ impl PieceStatement {
             commitments: commitments.collect(),
             tables,
         }
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        columns.filter_map(merge_scans).collect()
+    }
+
+    /// Returns placeholders for the outputs, by which the cost of later steps is estimated before
+    /// any proof. They have a typical number of groups, or under fixed classes the public bound for
+    /// `row_count` rows.
+    pub fn estimate_outputs(&self, row_count: usize) -> VerifiedPiece {
+        let role = Role::Estimator {
+            is_worst_case: false,
+        };
+        let builder = Builder::new(self.geometry, role);
+        builder.set_fixed_classes(self.has_fixed_classes);
+        let to_table = |mut shape: GroupShape| {
+            shape.max_group_count = shape.max_group_count.min(row_count);
+            let layout = Grouping::new(&builder, &[], &shape).choose_layout();
+            shape.max_group_count = shape.max_group_count.min(shape.count_rows(layout));
+            OutputTable {
+                shape,
+                layout,
+                extreme_bounds: Vec::new(),
+                has_fixed_layout: self.has_fixed_classes,
+            }
+        };
+        let mut tables = Vec::from_iter(self.list_output_shapes().into_iter().map(to_table));
+        if let (Some(totals), Some(scan)) = (tables.first_mut(), self.scans.first()) {
+            let (shape, extremes) = (scan.compute_shape(), self.partials.extremes.iter());
+            totals.extreme_bounds = extremes.map(|x| shape.key_bounds[x.1.argument]).collect();
+        }
+        let commitments = tables.iter().flat_map(|table| {
+            let page_count = (table.count_rows()).div_ceil(self.geometry.row_capacity(Level::Page));
+            vec![vec![CompressedPoint([0; 48]); page_count]; table.count_columns()]
+        });
+        VerifiedPiece {
+            partials: self.partials.clone(),
+            commitments: commitments.collect(),
+            tables,
+        }
+=======
+        (columns.filter(|_| !self.scans.is_empty()).map(merge_scans)).collect()
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 }
 
@@ -161,7 +204,7 @@ fn reduce_rows<'a>(
         extremes: (partials
             .extremes
             .iter()
-            .map(|x| (rows.keys[x.1.argument], None)))
+            .map(|x| (rows.get_key(x.1.argument), None)))
         .collect(),
     };
     let sources = Vec::from_iter(scans.iter().map(|scan| scan.rows.clone()));

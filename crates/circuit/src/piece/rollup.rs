@@ -73,9 +73,9 @@ impl QueryCircuit {
         let lowering = self.lower_for_days(&facts.days);
         let (mut key_vectors, mut extreme_columns) = (Vec::new(), Vec::new());
         for (index, key) in self.keys.iter().enumerate() {
-            let is_unfiltered = |count: usize| match self.sums[count] {
-                Expr::IsValid(column) => *key == Expr::Value(column),
-                ref sum => *sum == Expr::TRUE,
+            let is_unfiltered = |count: usize| match self.sums.get(count) {
+                Some(Expr::IsValid(column)) => *key == Expr::Value(*column),
+                sum => sum == Some(&Expr::TRUE),
             };
             if let Some(column) = self.find_extreme_column(index, is_unfiltered)
                 && self.plan.filter == Expr::TRUE
@@ -133,7 +133,8 @@ impl QueryCircuit {
             filter_factors.into_iter().partition(is_key);
         // A stored extreme is right only if all or none of the rows with equal key vectors count.
         let is_stored_extreme = |index: usize| {
-            let column = self.find_extreme_column(index, |count| is_key(&terms.sums[count]));
+            let column =
+                self.find_extreme_column(index, |count| terms.sums.get(count).is_some_and(is_key));
             row_filters.is_empty() && column.is_some_and(|x| rollup.extreme_columns.contains(&x))
         };
         if !(terms.keys.iter().enumerate())
@@ -164,8 +165,8 @@ impl QueryCircuit {
             let candidates = stored.iter().filter_map(|(stored_factors, variable)| {
                 let mut factors = product.list_factors();
                 for factor in stored_factors {
-                    match factors.iter().position(|other| other == factor) {
-                        Some(index) => drop(factors.remove(index)),
+                    match factors.extract_if(.., |other| other == factor).next() {
+                        Some(_) => {}
                         // It is 1 wherever the weight is not 0.
                         None if key_filters.contains(factor) => {}
                         None => return None,

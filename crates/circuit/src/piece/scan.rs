@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{CheckedSlice, I256, InvariantError};
 use tallyhouse_proof::{Column, UnitShape};
 use tallyhouse_schema::VectorIndex;
 
@@ -24,7 +24,7 @@ use crate::{
 /// Nothing assumes that a row stands for one table row: a source of pre-aggregated rows uses its
 /// count vector as the first sum, and its stored sums as the others.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub(crate) struct RowTerms {
+pub struct RowTerms {
     pub filter: Term,
     pub keys: Vec<Term>,
     pub sums: Vec<Term>,
@@ -32,7 +32,7 @@ pub(crate) struct RowTerms {
 
 /// Units that share one set of terms.
 #[derive(Debug, Clone, Serialize)]
-pub(crate) struct Scan {
+pub struct Scan {
     terms: RowTerms,
     /// In non-increasing order of level.
     units: Vec<UnitShape>,
@@ -44,7 +44,7 @@ pub(crate) struct Scan {
 }
 
 /// What a scan contributes.
-pub(super) struct ScanRows<'a> {
+pub struct ScanRows<'a> {
     pub rows: Rows<'a>,
     /// For each key, its lowest digit or else 0.
     /// Unlike a prover's witness, a digit is known to be within its bounds.
@@ -54,7 +54,7 @@ pub(super) struct ScanRows<'a> {
 }
 
 impl RowTerms {
-    pub(super) fn map_terms(&self, mut map: impl FnMut(&Term) -> Term) -> Self {
+    pub fn map_terms(&self, mut map: impl FnMut(&Term) -> Term) -> Self {
         Self {
             filter: map(&self.filter),
             keys: self.keys.iter().map(&mut map).collect(),
@@ -62,18 +62,18 @@ impl RowTerms {
         }
     }
 
-    pub(super) fn iter_terms(&self) -> impl Iterator<Item = &Term> {
+    pub fn iter_terms(&self) -> impl Iterator<Item = &Term> {
         (self.keys.iter().chain(&self.sums)).chain([&self.filter])
     }
 
-    pub(super) fn list_variables(&self) -> VariableSet {
+    pub fn list_variables(&self) -> VariableSet {
         self.iter_terms()
             .flat_map(Term::variables)
             .copied()
             .collect()
     }
 
-    pub(super) fn compute_shape(&self, row_count: usize) -> GroupShape {
+    pub fn compute_shape(&self, row_count: usize) -> GroupShape {
         let row_counts = Interval::new(0, row_count as u64);
         let factors = self.filter.list_factors();
         let count_values = |key: &Term| {
@@ -92,8 +92,9 @@ impl RowTerms {
 }
 
 impl Scan {
-    pub fn new(terms: RowTerms, units: Vec<UnitShape>, lowering: &Lowering) -> Self {
-        let (mut fills, columns) = (lowering.list_fills(), lowering.list_digit_columns());
+    pub(crate) fn new(terms: RowTerms, units: Vec<UnitShape>, lowering: &Lowering) -> Self {
+        let mut fills = lowering.list_fills();
+        let columns = lowering.list_digit_columns(&terms.list_variables());
         let terms = terms.map_terms(|term| absorb_validity(term, &columns, &fills));
         let variables = terms.list_variables();
         let digit_parts = (columns.into_iter().flat_map(|column| column.parts))
@@ -125,15 +126,17 @@ impl Scan {
     }
 
     /// Returns the shape of the groups by some of the keys, with some of the sums.
-    pub fn select_shape(&self, keys: &[usize], sums: &[usize]) -> GroupShape {
-        let select =
-            |terms: &[Term], indexes: &[usize]| indexes.iter().map(|x| terms[*x].clone()).collect();
+    pub fn select_shape(
+        &self,
+        keys: &[usize],
+        sums: &[usize],
+    ) -> Result<GroupShape, InvariantError> {
         let terms = RowTerms {
             filter: self.terms.filter.clone(),
-            keys: select(&self.terms.keys, keys),
-            sums: select(&self.terms.sums, sums),
+            keys: self.terms.keys.try_select(keys)?,
+            sums: self.terms.sums.try_select(sums)?,
         };
-        terms.compute_shape(self.count_rows())
+        Ok(terms.compute_shape(self.count_rows()))
     }
 
     /// Adds the scan, whose parts start at index `first_part`.
@@ -174,7 +177,7 @@ impl Scan {
         ScanRows::from(Rows {
             keys: (stages.outer_keys.iter().map(|key| emitter.emit_term(key))).collect(),
             sums: (stages.outer_sums.iter())
-                .map(|(index, multiplier)| cells.sums[*index] * emitter.emit_term(multiplier))
+                .map(|(index, multiplier)| cells.get_sum(*index) * emitter.emit_term(multiplier))
                 .collect(),
             ..cells
         })
@@ -218,11 +221,12 @@ impl Scan {
         };
         let committed = BTreeMap::from_iter(self.vectors.iter().enumerate().map(read_vector));
         let mut variables = committed.clone();
+        let get_committed = |vector| table.require_wire(committed.get(&vector));
         for fill in &self.fills {
-            let is_stored = fill.validity.map_or(presence, |vector| committed[&vector]);
+            let is_stored = fill.validity.map_or(presence, get_committed);
             variables.insert(
                 fill.vector,
-                committed[&fill.vector] + !is_stored * fill.value,
+                get_committed(fill.vector) + !is_stored * fill.value,
             );
         }
         let padding = self.fills.iter().map(|x| (x.vector, x.value.into()));
@@ -300,15 +304,13 @@ fn absorb_validity(product: &Term, columns: &[DigitColumn], fills: &[VectorFill]
             let mut vectors = factor.variables().iter().map(|x| &x.vector);
             factor.has_function() && vectors.all(|x| column.digits.contains(x))
         };
-        if let Some(validity) = factors.iter().position(is_validity)
-            && let Some(index) = factors.iter().position(is_function)
+        if let Some(validity) = factors.iter().find(|x| is_validity(x)).cloned()
+            && let Some(function) = factors.iter_mut().find(|x| is_function(x))
         {
-            let function = factors[index].clone();
-            let (bounds, if_null) = (function.bounds(), evaluate_fills(&function, fills));
-            let summands = [(I256::ONE, function), (if_null, factors[validity].clone())];
-            factors[index] =
-                Term::from_sum(-if_null, summands).narrow_bounds(bounds.include_zero());
-            factors.remove(validity);
+            let (bounds, if_null) = (function.bounds(), evaluate_fills(function, fills));
+            let summands = [(I256::ONE, function.clone()), (if_null, validity.clone())];
+            *function = Term::from_sum(-if_null, summands).narrow_bounds(bounds.include_zero());
+            factors.extract_if(.., |factor| *factor == validity).next();
         }
     }
     match factors.len() < product.list_factors().len() {

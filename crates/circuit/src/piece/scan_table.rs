@@ -24,7 +24,7 @@ const MAX_LAYER_DEGREE: u32 = 3;
 const BOUND_VECTORS: Range<VectorIndex> = 0xc000..0xc400;
 
 /// The table of a scan under construction.
-pub(super) struct ScanTable<'a> {
+pub struct ScanTable<'a> {
     /// The end of the last unit's rows.
     pub row_count: usize,
     pub presence: Wire<'a>,
@@ -94,7 +94,8 @@ impl<'a> ScanTable<'a> {
                         && entry.bounds().min == 0
                         && entry.bounds().max < I256::from(FIRST_NEAR_CODE) =>
                 {
-                    Some(self.variables[&x.vector].with_bounds(entry.bounds()))
+                    let digit = (self.presence.table).require_wire(self.variables.get(&x.vector));
+                    Some(digit.with_bounds(entry.bounds()))
                 }
                 _ => None,
             });
@@ -113,6 +114,9 @@ impl<'a> ScanTable<'a> {
             false => term.clone(),
         });
         let mut emitter = Emitter::for_committed(table, self.variables.clone(), terms.iter_terms());
+        if !terms.keys.iter().chain(&terms.sums).any(Term::has_function) {
+            emitter.prefer_committed_conditions(self.row_count);
+        }
         let mut filter = emitter.emit_factors(&terms.filter);
         let mut sums = Vec::from_iter(terms.sums.iter().map(|sum| emitter.emit_factors(sum)));
         if table.is_large() {

@@ -20,7 +20,7 @@ const MAX_DENSE_BITS: u32 = 16;
 const MAX_CANDIDATES: usize = 7;
 
 /// A grouping of `inner` on the large table, whose dense result is grouped again.
-pub(super) struct Stages {
+pub struct Stages {
     pub inner: RowTerms,
     /// One variable for each inner key. The outer terms read only these.
     pub domain: Vec<Variable>,
@@ -41,11 +41,7 @@ struct Choice {
 }
 
 /// Returns the cheapest two-stage grouping, if it is cheaper than a direct one.
-pub(super) fn choose_stages(
-    geometry: Geometry,
-    terms: &RowTerms,
-    row_count: usize,
-) -> Option<Stages> {
+pub fn choose_stages(geometry: Geometry, terms: &RowTerms, row_count: usize) -> Option<Stages> {
     let model = CostModel::new(geometry, terms, row_count);
     let candidates = (model.factors.iter())
         .filter(|(_, (cost, _))| *cost > 0)
@@ -177,11 +173,17 @@ fn build_stages(terms: &RowTerms, choice: &Choice) -> Stages {
         remaining_keys.chain(&conditions).cloned(),
     ));
     let (mut outer_filter, mut inner_filter) = choice.split_factors(&terms.filter);
-    let mut pass_count = None;
+    let mut pass_condition = None;
     if choice.counts_passes && !inner_filter.is_empty() {
         let all_pass = StepFunction::at_least(I256::from(inner_filter.len() as u64));
-        let count = Term::from_sum(0, inner_filter.drain(..).map(|factor| (I256::ONE, factor)));
-        pass_count = Some((inner_keys.len(), all_pass));
+        let count = Term::from_sum(
+            0,
+            std::mem::take(&mut inner_filter)
+                .into_iter()
+                .map(|factor| (I256::ONE, factor)),
+        );
+        let variable = Term::from_vector(inner_keys.len() as VectorIndex, count.bounds());
+        pass_condition = Some(variable.apply_step(&all_pass));
         inner_keys.push(count);
     }
 
@@ -191,7 +193,7 @@ fn build_stages(terms: &RowTerms, choice: &Choice) -> Stages {
     for factor in &mut outer_filter {
         *factor = replace_terms(factor, &replacements);
     }
-    outer_filter.extend(pass_count.map(|(index, x)| outer_variables[index].clone().apply_step(&x)));
+    outer_filter.extend(pass_condition);
 
     let mut inner_sums = Vec::new();
     let mut split_sum = |sum: &Term| {

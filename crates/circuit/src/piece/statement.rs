@@ -4,21 +4,46 @@ mod time_column;
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
+<<<<<<< HEAD
 use tallyhouse_commit::Commitment;
 use tallyhouse_plan::{CodeLimits, ColumnDays, Expr, RowFacts, RowSet};
 use tallyhouse_primitives::{Digest, Geometry, I256, Level};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_commit::Commitment;
+use tallyhouse_plan::{ColumnDays, Expr, RowFacts, RowSet};
+use tallyhouse_primitives::{Digest, Geometry, I256, Level};
+=======
+use tallyhouse_opening::Commitment;
+use tallyhouse_plan::{DayFilter, DaysByColumn, Expr, RowFacts, RowSet};
+use tallyhouse_primitives::{CheckedSlice, Digest, Geometry, I256, Level};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_proof::UnitShape;
 use tallyhouse_schema::{ColumnIndex, Encoding, VectorIndex};
 
 use super::{
+<<<<<<< HEAD
     code_check::CodeCheck,
     outputs::build_outputs,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    outputs::build_outputs,
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     rollup::Rollup,
     scan::{RowTerms, Scan},
 };
 use crate::{
+<<<<<<< HEAD
     CircuitError, Cost, QueryCircuit, VerifiedPiece, builder::FormatVersion, cost::estimate_cost,
     interval::IntervalExt, query::Partials, term::Lowering,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    CircuitError, Cost, QueryCircuit, cost::estimate_cost, interval::IntervalExt, query::Partials,
+    term::Lowering,
+=======
+    CircuitError, QueryCircuit,
+    interval::IntervalExt,
+    query::Partials,
+    term::{Lowering, Term},
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
 /// Rows that need fewer conditions get their own scan if they fill this many blocks. Below that, the
@@ -41,18 +66,36 @@ pub struct InputId {
 /// What a piece proves: that its committed outputs are a query's partial results over some units.
 #[derive(Debug, Clone)]
 pub struct PieceStatement {
+<<<<<<< HEAD
     pub(crate) geometry: Geometry,
     pub(crate) version: FormatVersion,
     pub(crate) partials: Partials,
     pub(crate) has_fixed_classes: bool,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pub(crate) geometry: Geometry,
+    pub(crate) partials: Partials,
+    pub(crate) has_fixed_classes: bool,
+=======
+    pub geometry: Geometry,
+    pub partials: Partials,
+    pub has_fixed_classes: bool,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// Empty if no row can pass the filter.
+<<<<<<< HEAD
     pub(crate) scans: Vec<Scan>,
     pub(crate) code_checks: Vec<CodeCheck>,
     /// One for each part of each scan, and then for each part that only `code_checks` read, as are the
     /// next two lists.
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pub(crate) scans: Vec<Scan>,
+    /// One for each part of each scan, as are the next two lists.
+=======
+    pub scans: Vec<Scan>,
+    /// One for each part of each scan, as are the next two lists.
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     inputs: Vec<InputId>,
-    pub(crate) row_counts: Vec<usize>,
-    pub(crate) commitments: Vec<Commitment>,
+    pub row_counts: Vec<usize>,
+    pub commitments: Vec<Commitment>,
     digest: Digest,
 }
 
@@ -86,18 +129,21 @@ impl QueryCircuit {
         get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
     ) -> Result<PieceStatement, CircuitError> {
         let min_row_count = MIN_SCAN_BLOCKS * self.geometry.row_capacity(Level::Block);
-        let indexes = Vec::from_iter((0..units.len()).filter(|x| units[*x].row_count > 0));
+        let indexes =
+            (units.iter().enumerate()).filter_map(|(index, x)| (x.row_count > 0).then_some(index));
         let mut classes = Vec::new();
-        for (rollup, indexes) in group_by_rollup(indexes, get_rollup) {
-            let mut groups = BTreeMap::<_, Vec<usize>>::new();
-            let common = RowFacts::unite(indexes.iter().map(|x| &units[*x].facts)).outcomes;
-            for index in indexes {
-                let outcomes = &units[index].facts.outcomes;
-                groups.entry(outcomes).or_default().push(index);
+        for (rollup, indexes) in group_by_rollup(indexes.collect(), get_rollup) {
+            let mut groups = BTreeMap::<_, (Vec<usize>, usize)>::new();
+            let members = Vec::from_iter(units).try_select(&indexes)?;
+            let common = RowFacts::unite(members.iter().map(|unit| &unit.facts)).outcomes;
+            for (index, unit) in indexes.into_iter().zip(members) {
+                let (group, row_count) = groups.entry(&unit.facts.outcomes).or_default();
+                group.push(index);
+                *row_count += unit.row_count;
             }
-            let mut remainder = groups.remove(&common).unwrap_or_default();
-            for group in groups.into_values() {
-                match group.iter().map(|x| units[*x].row_count).sum::<usize>() >= min_row_count {
+            let (mut remainder, _) = groups.remove(&common).unwrap_or_default();
+            for (group, row_count) in groups.into_values() {
+                match row_count >= min_row_count {
                     true => classes.push((rollup, group)),
                     false => remainder.extend(group),
                 }
@@ -137,6 +183,7 @@ impl QueryCircuit {
         lower_terms: impl Fn(&RowFacts, Option<&Rollup>, &Lowering) -> ScanTerms,
         get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
     ) -> Result<PieceStatement, CircuitError> {
+<<<<<<< HEAD
         let (mut scans, mut inputs, mut limited_vectors) = (Vec::new(), Vec::new(), Vec::new());
         let to_shape = |unit: &usize| UnitShape {
             level: units[*unit].level,
@@ -154,12 +201,40 @@ impl QueryCircuit {
             }
             let lowering =
                 (self.lower_for_days(&facts.days)).assume_code_limits(code_limits.clone());
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let (mut scans, mut inputs) = (Vec::new(), Vec::new());
+        for (rollup, mut class) in classes {
+            class.sort_by_key(|unit| Reverse(units[*unit].level));
+            let facts = RowFacts::unite(class.iter().map(|unit| &units[*unit].facts));
+            let lowering = self.lower_for_days(&facts.days);
+=======
+        let (mut scans, mut inputs) = (Vec::new(), Vec::new());
+        let (units, mut row_counts) = (Vec::from_iter(units.iter().enumerate()), Vec::new());
+        for (rollup, class) in classes {
+            let mut class = units.try_select(&class)?;
+            class.sort_by_key(|(_, unit)| Reverse(unit.level));
+            let facts = RowFacts::unite(class.iter().map(|(_, unit)| &unit.facts));
+            let lowering = self.lower_for_days(&facts.days);
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             let Some(terms) = lower_terms(&facts, rollup, &lowering)? else {
                 continue;
             };
+<<<<<<< HEAD
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            let to_shape = |unit: &usize| UnitShape {
+                level: units[*unit].level,
+                row_count: units[*unit].row_count,
+            };
+=======
+            let to_shape = |(_, unit): &(usize, &RowSet)| UnitShape {
+                level: unit.level,
+                row_count: unit.row_count,
+            };
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             let scan = Scan::new(terms, class.iter().map(to_shape).collect(), &lowering);
             for &vector in &scan.vectors {
-                inputs.extend(class.iter().map(|&unit| InputId { unit, vector }));
+                inputs.extend(class.iter().map(|&(unit, _)| InputId { unit, vector }));
+                row_counts.extend(class.iter().map(|(_, unit)| unit.row_count));
             }
             scans.push(scan);
         }
@@ -202,8 +277,14 @@ impl QueryCircuit {
                 ),
             },
             scans,
+<<<<<<< HEAD
             code_checks,
             row_counts: (inputs.iter().map(|x| units[x.unit].row_count)).collect(),
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            row_counts: (inputs.iter().map(|x| units[x.unit].row_count)).collect(),
+=======
+            row_counts,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             inputs,
             commitments,
         })
@@ -254,6 +335,7 @@ impl QueryCircuit {
         // A stored sum may have a decided condition as a factor.
         (self.lower_terms(&filter, rollup, lowering, &filtered))
             .or_else(|_| self.lower_plain_terms(rollup, lowering))
+            .or_else(|_| self.lower_edge_terms(&filter, rollup, lowering, &filtered))
     }
 
     fn lower_plain_terms(&self, rollup: Option<&Rollup>, lowering: &Lowering) -> ScanTerms {
@@ -286,6 +368,46 @@ impl QueryCircuit {
         rewritten.map(Some).ok_or(CircuitError::InsufficientRollup)
     }
 
+    /// As [`Self::lower_terms`], for an inclusive range over a rollup with the sums of [day edges](DayFilter).
+    fn lower_edge_terms(
+        &self,
+        filter: &Expr,
+        rollup: Option<&Rollup>,
+        lowering: &Lowering,
+        filtered: &Lowering,
+    ) -> ScanTerms {
+        let split = DayFilter::split_filter(filter, &self.schema).zip(rollup);
+        let (DayFilter { day_filter, parts }, rollup) =
+            split.ok_or(CircuitError::InsufficientRollup)?;
+        let Some(terms) = self.lower_terms(&day_filter, None, lowering, filtered)? else {
+            return Ok(None);
+        };
+        let rewrite_part = |selector: &Expr| {
+            let (mut part, selector) = (terms.clone(), filtered.lower_expression(selector));
+            for sum in &mut part.sums {
+                *sum = Term::from_product([sum.clone(), selector.clone()]);
+            }
+            (self.rewrite_terms(&part, rollup, filtered)).ok_or(CircuitError::InsufficientRollup)
+        };
+        let mut whole_days = rewrite_part(&Expr::TRUE)?;
+        let mut totals = vec![Term::from_constant(0); terms.sums.len()];
+        for (factor, selector) in parts.iter().filter(|(factor, _)| *factor != Expr::FALSE) {
+            let factor = filtered.lower_expression(factor);
+            // The days of a unit can decide `day_filter`, whose rewrite then does not check this.
+            if !(factor.variables().iter()).all(|x| rollup.key_vectors.contains(&x.vector)) {
+                return Err(CircuitError::InsufficientRollup);
+            }
+            for (total, sum) in totals.iter_mut().zip(rewrite_part(selector)?.sums) {
+                *total = total.clone().add(Term::from_product([factor.clone(), sum]));
+            }
+        }
+        // Each total is the sum over some of the day's rows.
+        for (sum, total) in whole_days.sums.iter_mut().zip(totals) {
+            *sum = total.narrow_bounds(sum.bounds());
+        }
+        Ok(Some(whole_days))
+    }
+
     /// Returns the dimensions of which only one code passes the filter, with that code.
     fn list_required_codes(&self) -> BTreeMap<ColumnIndex, I256> {
         let find_code = |conjunct: Expr| {
@@ -310,7 +432,7 @@ impl QueryCircuit {
         (self.schema.get_column(column)).is_some_and(|column| column.has_dictionary())
     }
 
-    pub(super) fn lower_for_days(&self, days: &ColumnDays) -> Lowering<'_> {
+    pub(super) fn lower_for_days(&self, days: &DaysByColumn) -> Lowering<'_> {
         Lowering::new(&self.schema, &self.layout, &self.bounds, days)
     }
 }
@@ -338,7 +460,7 @@ impl PieceStatement {
         self.digest
     }
 
-    /// Returns what the prover reads, in the order that [`prove_piece`](crate::prove_piece) expects.
+    /// Returns what the prover reads, in the order that it expects.
     pub fn list_inputs(&self) -> &[InputId] {
         &self.inputs
     }
@@ -346,12 +468,5 @@ impl PieceStatement {
     /// Returns the number of rows that the prover reads.
     pub fn count_rows(&self) -> usize {
         self.scans.iter().map(Scan::count_rows).sum()
-    }
-
-    pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
-        estimate_cost(self.geometry, |builder| {
-            build_outputs(builder, self);
-            Ok(())
-        })
     }
 }

@@ -8,25 +8,20 @@
 use std::{cell::LazyCell, collections::BTreeSet};
 
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_primitives::{CheckedSlice, I256};
 
 use super::{
+    coarsening::MAX_VALUE_BITS,
     comparisons::list_digits,
-    mark_search::MarkSearch,
     scan::{RowTerms, ScanRows},
 };
 use crate::{
     gadgets::{GroupShape, Grouping},
-    interval::IntervalExt,
     partial::{ExtremeCells, SourceRows},
     query::{Partials, Sample},
+    solver::TruncatedArgument,
     term::Term,
 };
-
-/// Keys and arguments must leave this much room in an `i64`.
-const MAX_VALUE_BITS: u32 = 61;
-/// Coarse cells, which need one bus for all arguments, are few if the values span at most this.
-const MAX_COARSE_SPAN_BITS: u32 = 26;
 
 /// Returns the source of the totals for `scan`, or `None` if the prover truncates no argument.
 pub(super) fn truncate_arguments<'a>(
@@ -37,19 +32,20 @@ pub(super) fn truncate_arguments<'a>(
 ) -> Option<SourceRows<'a>> {
     let ((table, terms), rows) = (scan.direct_terms.as_ref()?, &scan.rows);
     let (builder, group_keys) = (rows.table.builder, partials.list_group_keys());
-    let group_bounds = &shape.key_bounds[..group_keys.len()];
+    let group_bounds = builder.require_item(shape.key_bounds.get(..group_keys.len()))?;
     if !table.has_strategies() || !group_bounds.iter().all(|x| x.fits_bits(MAX_VALUE_BITS)) {
         return None;
     }
     let all_rows = rows.select_columns(&group_keys, &Vec::from_iter(0..partials.sum_count));
     let samples = BTreeSet::from_iter(partials.extremes.iter().map(|extreme| extreme.1));
     let prefers_coarse_cells = LazyCell::new(|| {
-        let mut ranges = samples
-            .iter()
-            .map(|x| rows.keys[x.argument].compute_range());
-        has_coarse_cells && ranges.all(|range| range.count_bits() <= MAX_COARSE_SPAN_BITS)
+        let arguments = Vec::from_iter(samples.iter().map(|x| rows.get_key(x.argument)));
+        has_coarse_cells
+            && (builder.get_solver()).is_some_and(|solver| solver.prefers_coarse_cells(&arguments))
     });
-    let carrier = partials.find_carrier().map(|x| partials.extremes[x].1);
+    let carrier = partials
+        .find_carrier()
+        .and_then(|x| Some(partials.extremes.get(x)?.1));
     let (mut totals, mut extremes) = (None, vec![None; partials.extremes.len()]);
     for &sample in &samples {
         let Some((offset, digits)) = list_argument_digits(terms, sample) else {
@@ -61,40 +57,39 @@ pub(super) fn truncate_arguments<'a>(
         };
         let uses = (partials.extremes.iter().enumerate()).filter(|x| x.1.1 == sample);
         let value = sum_digits(&digits, I256::ONE);
-        let search = LazyCell::new(|| {
-            let weights = digits.iter().map(|digit| digit.0.as_i64()).collect();
-            let directions = Vec::from_iter(uses.clone().map(|x| x.1.0));
-            let rows = rows.select_columns(&group_keys, &[sample.count]);
-            MarkSearch::new(&rows, group_bounds, value, weights, &directions)
-        });
         // `(shared_count, marked_count)`: the lowest digits share one mark, and the next have one each.
         let splits = (1..digits.len()).flat_map(|x| (1..=x).map(move |shared| (shared, x)));
         let splits = Vec::from_iter(splits);
-        let choose_split = || search.choose_split(&splits);
-        let Some(class) = builder.choose_option("truncation class", splits.len(), || {
-            (!*prefers_coarse_cells).then(choose_split).flatten()
+        let mut solution = None;
+        let Some(class) = builder.choose_option(splits.len(), |solver| {
+            let argument = (!*prefers_coarse_cells).then(|| TruncatedArgument {
+                rows: rows.select_columns(&group_keys, &[sample.count]),
+                value,
+                weights: digits.iter().map(|digit| digit.0.as_i64()).collect(),
+                directions: uses.clone().map(|x| x.1.0).collect(),
+            });
+            let class;
+            (class, solution) = solver.search_marks(argument, group_bounds, &splits);
+            class
         }) else {
             continue;
         };
 
-        let (shared_count, marked_count) = splits[class];
+        let (shared_count, marked_count) = *builder.require_item(splits.get(class))?;
         let [mut kept, mut slack] = [rows.table.add_constant(0); 2];
         for index in shared_count - 1..marked_count {
             let start = if index < shared_count { 0 } else { index };
-            let part = sum_digits(&digits[start..=index], I256::ONE);
-            let compute_marks = || IntVector::U8(search.compute_marks(index));
-            let mark = (rows.table).add_short_witness(
-                "mark",
-                rows.row_count,
-                Interval::BOOLEAN,
-                compute_marks,
-            );
+            let part = sum_digits(builder.require_item(digits.get(start..=index))?, I256::ONE);
+            let marks = solution.as_ref().map(|compute_marks| compute_marks(index));
+            let mark =
+                (rows.table).add_solved_witness("mark", rows.row_count, Interval::BOOLEAN, marks);
             mark.assert_boolean();
             kept = kept + mark * part;
             slack = slack + !mark * part.bounds.max;
         }
-        let weight = digits[marked_count].0;
-        let cell_keys = [sum_digits(&digits[marked_count..], weight), kept, slack];
+        let upper_digits = builder.require_item(digits.get(marked_count..))?;
+        let weight = builder.require_item(upper_digits.first())?.0;
+        let cell_keys = [sum_digits(upper_digits, weight), kept, slack];
         let has_all_sums = carrier.map_or(totals.is_none(), |carrier| carrier == sample);
         let sums =
             Vec::from_iter((0..partials.sum_count).filter(|x| has_all_sums || *x == sample.count));
@@ -102,22 +97,23 @@ pub(super) fn truncate_arguments<'a>(
         sources[0].keys.extend(cell_keys);
         let cell_shape = GroupShape {
             key_bounds: [group_bounds, &cell_keys.map(|key| key.bounds)].concat(),
-            sum_bounds: sums.iter().map(|x| shape.sum_bounds[*x]).collect(),
+            sum_bounds: builder.require_item(shape.sum_bounds.try_select(&sums).ok())?,
             max_group_count: rows.row_count,
         };
         let grouping = Grouping::new(builder, &sources, &cell_shape);
         let mut cells = grouping.commit_groups(grouping.choose_layout()).rows;
-        let [high, kept, slack] = [0, 1, 2].map(|index| cells.keys[group_keys.len() + index]);
+        let [high, kept, slack] = [0, 1, 2].map(|index| cells.get_key(group_keys.len() + index));
         cells.keys.truncate(group_keys.len());
         match has_all_sums {
             true => totals = Some(cells.clone()),
             // Its extremes read only their count.
-            false => cells.sums = vec![cells.sums[0]; sample.count + 1],
+            false => cells.sums = vec![cells.get_sum(0); sample.count + 1],
         }
         for (index, (direction, _)) in uses {
             let bound = high * weight + kept + offset + slack * (direction.get_sign() < 0);
             let (rows, is_exact) = (cells.clone(), !slack);
-            extremes[index] = Some((bound, Some(ExtremeCells { rows, is_exact })));
+            *builder.require_item(extremes.get_mut(index))? =
+                Some((bound, Some(ExtremeCells { rows, is_exact })));
         }
     }
     extremes.iter().find(|extreme| extreme.is_some())?;
@@ -127,7 +123,7 @@ pub(super) fn truncate_arguments<'a>(
                 rows: all_rows.clone(),
                 is_exact: rows.table.add_constant(1),
             };
-            (rows.keys[sample.argument], Some(cells))
+            (rows.get_key(sample.argument), Some(cells))
         })
     };
     Some(SourceRows {
@@ -144,8 +140,8 @@ pub(super) fn truncate_arguments<'a>(
 fn list_argument_digits(terms: &RowTerms, sample: Sample) -> Option<(I256, Vec<(I256, Term)>)> {
     /// Bounds the number of classes.
     const MAX_DIGIT_COUNT: usize = 12;
-    let conditions = [&terms.filter, &terms.sums[sample.count]].map(Term::list_factors);
-    let mut factors = terms.keys[sample.argument].list_factors();
+    let conditions = [&terms.filter, terms.sums.get(sample.count)?].map(Term::list_factors);
+    let mut factors = terms.keys.get(sample.argument)?.list_factors();
     factors.retain(|x| !x.bounds().is_boolean() || !conditions.iter().any(|list| list.contains(x)));
     let [argument] = &factors[..] else {
         return None;

@@ -3,14 +3,28 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+<<<<<<< HEAD
 use tallyhouse_plan::{CodeLimits, ColumnDays, Expr, Interval, StepFunction, TableBounds};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::{ColumnDays, Expr, Interval, StepFunction, TableBounds};
+=======
+use tallyhouse_plan::{DaysByColumn, Expr, Interval, StepFunction, TableBounds};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{
     ColumnIndex, ColumnLayout, Digit, Encoding, Layout, TableSchema, VectorIndex,
 };
 
+<<<<<<< HEAD
 use super::Term;
 use crate::{interval::IntervalExt, query::round_code_limit};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use super::Term;
+use crate::interval::IntervalExt;
+=======
+use super::{Term, VariableSet};
+use crate::interval::IntervalExt;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 /// Each further part lets a proof reveal one more step of its column's magnitude.
 const MAX_DROPPED_DIGITS: usize = 2;
@@ -62,7 +76,7 @@ impl<'a> Lowering<'a> {
         schema: &TableSchema,
         layout: &'a Layout,
         bounds: &'a TableBounds,
-        days: &ColumnDays,
+        days: &DaysByColumn,
     ) -> Self {
         let mut lowering = Self {
             layout,
@@ -175,23 +189,18 @@ impl<'a> Lowering<'a> {
         fills
     }
 
-    /// Returns every column that is stored as digits.
-    pub fn list_digit_columns(&self) -> Vec<DigitColumn> {
+    /// Returns every column that is stored as digits. Only those with a digit in `variables` have parts.
+    pub fn list_digit_columns(&self, variables: &VariableSet) -> Vec<DigitColumn> {
         let describe = |(column, layout): (ColumnIndex, &ColumnLayout)| {
             let Encoding::Digits(digits) = &layout.encoding else {
                 return None;
             };
-            let value = self.lower_value(column);
-            let drop_digits =
-                |digit: &Digit| value.clone().divide(Term::from_constant(digit.weight));
-            let upper_parts = digits
-                .iter()
-                .skip(1)
-                .take(MAX_DROPPED_DIGITS)
-                .map(drop_digits);
-            let mut parts = Vec::from_iter([value.clone()].into_iter().chain(upper_parts).zip(0..));
-            let is_time = self.get_time_bounds(column).is_some();
-            parts.retain(|(part, _)| !is_time && part.is_affine() && part.variables().len() > 1);
+            let is_read =
+                (digits.iter()).any(|digit| variables.iter().any(|x| x.vector == digit.vector));
+            let parts = match is_read && self.get_time_bounds(column).is_none() {
+                true => list_digit_parts(self.lower_value(column), digits),
+                false => Vec::new(),
+            };
             Some(DigitColumn {
                 digits: digits.iter().map(|digit| digit.vector).collect(),
                 validity: layout.validity,
@@ -278,6 +287,15 @@ impl<'a> Lowering<'a> {
     fn bound_leaf(&self, leaf: &Expr) -> Interval {
         (self.bounds.bound_expression(leaf)).unwrap_or(Interval::from_point(0))
     }
+}
+
+/// Returns the [`DigitColumn::parts`] of `value`.
+fn list_digit_parts(value: Term, digits: &[Digit]) -> Vec<(Term, usize)> {
+    let drop_digits = |digit: &Digit| value.clone().divide(Term::from_constant(digit.weight));
+    let upper_parts = (digits.iter().skip(1).take(MAX_DROPPED_DIGITS)).map(drop_digits);
+    let mut parts = Vec::from_iter([value.clone()].into_iter().chain(upper_parts).zip(0..));
+    parts.retain(|(part, _)| part.is_affine() && part.variables().len() > 1);
+    parts
 }
 
 fn reads_only_column(expression: &Expr, column: ColumnIndex) -> bool {

@@ -24,17 +24,17 @@ use crate::interval::IntervalExt;
 
 /// A vector whose values lie in `min..=max` on every row.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Variable {
+pub struct Variable {
     pub vector: VectorIndex,
     min: I256,
     max: I256,
 }
 
-pub(crate) type VariableSet = BTreeSet<Variable>;
+pub type VariableSet = BTreeSet<Variable>;
 
 /// An immutable expression. Equality, order and serialization use its content digest.
 #[derive(Debug, Clone)]
-pub(crate) struct Term(Arc<TermNode>);
+pub struct Term(Arc<TermNode>);
 
 #[derive(Debug)]
 struct TermNode {
@@ -46,7 +46,7 @@ struct TermNode {
 }
 
 #[derive(Debug, Clone)]
-pub(crate) enum Kind {
+pub enum Kind {
     Variable(Variable),
     /// A constant plus `coefficient * term` for each entry. No entry is itself linear.
     Linear(I256, Vec<(I256, Term)>),
@@ -68,7 +68,7 @@ impl Variable {
 }
 
 /// Returns the bit length of an index over all joint values of `variables`.
-pub(crate) fn count_domain_bits<'a>(variables: impl IntoIterator<Item = &'a Variable>) -> u32 {
+pub fn count_domain_bits<'a>(variables: impl IntoIterator<Item = &'a Variable>) -> u32 {
     (variables.into_iter())
         .map(|variable| variable.get_bounds().count_bits())
         .sum()
@@ -193,7 +193,7 @@ impl Term {
         Self::from_sum(0, [(constant, product)]).narrow_bounds(bounds)
     }
 
-    pub fn add(self, other: Self) -> Self {
+    pub(crate) fn add(self, other: Self) -> Self {
         Self::from_sum(0, [(I256::ONE, self), (I256::ONE, other)])
     }
 

@@ -51,6 +51,7 @@ async fn only_the_piece_with_an_invalid_proof_is_proved_again() {
             filter: Expr::all([]),
             group_keys: vec![Expr::Value(0).floor_divide(divisor)],
             aggregates: vec![Aggregate::from_column(AggregateFunction::Sum, 3)],
+            outer: None,
             suppression: None,
         };
         let before = read_counters(&fixture, coordinator);

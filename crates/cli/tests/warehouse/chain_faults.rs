@@ -53,11 +53,15 @@ async fn execute_transfer(session: &Session) -> Header {
 
 impl Fixture {
     async fn start() -> Self {
+        Self::start_network(NetworkOptions::default()).await
+    }
+
+    async fn start_network(options: NetworkOptions) -> Self {
         let directory = TempDir::new().unwrap();
         let options = NetworkOptions {
             geometry: Geometry::SMALLEST,
             threads_per_node: 1.try_into().ok(),
-            ..NetworkOptions::default()
+            ..options
         };
         let executable = Path::new(env!("CARGO_BIN_EXE_tallyhouse"));
         let mut network = LocalNetwork::create(directory.path(), executable, &options).unwrap();
@@ -479,4 +483,30 @@ async fn restarted_validator_proposes_only_once_it_is_connected_to_a_quorum() {
             "no block of the validator is final"
         );
     }
+}
+
+/// From 17 clusters on, votes go to the leaders of three consecutive views.
+#[tokio::test]
+async fn a_large_network_outlives_all_relays_of_a_view_and_a_restart() {
+    let mut fixture = Fixture::start_network(NetworkOptions {
+        cluster_count: 17,
+        nodes_per_cluster: 1,
+        ..NetworkOptions::default()
+    })
+    .await;
+    let view = fixture.transfer_credit().await.view + 5;
+    let genesis = fixture.network.genesis().clone();
+    // Every remaining validator is needed for the quorum of 12.
+    let mut killed = std::collections::BTreeSet::new();
+    for view in view.. {
+        killed.insert(get_validator(elect_leader(&genesis, view).0));
+        if killed.len() == 5 {
+            break;
+        }
+    }
+    (fixture.network.kill_nodes(&Vec::from_iter(killed))).unwrap();
+    while fixture.transfer_credit().await.view < view + 17 {}
+    let nodes = fixture.network.list_nodes();
+    fixture.network.kill_nodes(&nodes).unwrap();
+    fixture.recover_and_check().await;
 }

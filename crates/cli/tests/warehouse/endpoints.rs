@@ -40,7 +40,7 @@ const SECRET_ID: i64 = 7_777_777_777_123;
 const SECRET_DWELL: i64 = 1_987_654_321;
 const SECRET_NOTES: [&str; 2] = ["short secret", "longer than thirty bytes"];
 
-const NODE_METHODS: [&str; 12] = [
+const NODE_METHODS: [&str; 18] = [
     ProvePiece::METHOD,
     ReadTexts::METHOD,
     FetchObject::METHOD,
@@ -53,6 +53,12 @@ const NODE_METHODS: [&str; 12] = [
     "/tallyhouse.v1.Views/GetCommitments",
     ProveMerge::METHOD,
     "/tallyhouse.v1.Query/ProveRange",
+    "/tallyhouse.v1.Query/OpenFingerprint",
+    "/tallyhouse.v1.Views/WatchInventory",
+    "/tallyhouse.v1.Views/OpenPages",
+    "/tallyhouse.v1.Views/ReadMergeFile",
+    "/tallyhouse.v1.Views/ListShardSignatures",
+    "/tallyhouse.v1.Views/SignGenerationChange",
 ];
 
 /// Returns the piece of one of the smallest units of `table`, which every stream candidate holds.
@@ -159,6 +165,12 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
         assert_denied(user, node, &EmptyCall::<9>).await;
         assert_denied(user, node, &EmptyCall::<10>).await;
         assert_denied(user, node, &EmptyCall::<11>).await;
+        assert_denied(user, node, &EmptyCall::<12>).await;
+        assert_denied(user, node, &EmptyCall::<13>).await;
+        assert_denied(user, node, &EmptyCall::<14>).await;
+        assert_denied(user, node, &EmptyCall::<15>).await;
+        assert_denied(user, node, &EmptyCall::<16>).await;
+        assert_denied(user, node, &EmptyCall::<17>).await;
         assert_denied(user, node, &GetWorkerLoad(Vec::new())).await;
         if node.index == 0 {
             assert_denied(user, node, &EmptyCall::<6>).await;
@@ -267,6 +279,7 @@ async fn answers_state_views_errors_logs_and_metrics_contain_no_row() {
                 table: id,
                 days: None,
                 column_days: Default::default(),
+                merged_segments: Default::default(),
                 vectors: (0..table.table.head.vector_count).collect(),
                 includes_views: true,
             },

@@ -275,6 +275,7 @@ impl Fixture {
             waited_ms: 0,
             request: client.session().sign(request),
             voucher: None,
+            is_continuation: false,
             known_pieces: Vec::new(),
         }
     }

@@ -20,6 +20,7 @@ fn build_plan(filter: Expr) -> QueryPlan {
         filter,
         group_keys: vec![Expr::Value(4)],
         aggregates,
+        outer: None,
         suppression: None,
     }
 }

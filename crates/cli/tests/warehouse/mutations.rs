@@ -7,8 +7,8 @@ use futures::{StreamExt, future::join_all, stream};
 use tallyhouse_client::{HeaderChoice, SavedAnswer};
 use tallyhouse_fuzz::list_mutations;
 use tallyhouse_ledger::{
-    BatchInfo, LaneId, ManifestQuery, Operation, Record, StateQuery, StateReader, Transaction,
-    UnitId, Voucher,
+    BatchInfo, ChannelId, LaneId, MIN_VOUCHER_LIFETIME_MS, ManifestQuery, Operation, Record,
+    StateQuery, StateReader, Transaction, UnitId, Voucher,
 };
 use tallyhouse_materializer::SignViews;
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction};
@@ -60,6 +60,7 @@ fn build_plan() -> QueryPlan {
         filter: Expr::all([Expr::Value(1).apply_step(is_second_port), Expr::IsValid(3)]),
         group_keys: vec![Expr::Value(3).floor_divide(Expr::Constant(100))],
         aggregates: (functions.map(|function| Aggregate::from_column(function, 3))).into(),
+        outer: None,
         suppression: None,
     }
 }
@@ -99,6 +100,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
             last: 19_730,
         }),
         column_days: Default::default(),
+        merged_segments: Default::default(),
         vectors: [0, 1].into(),
         includes_views: true,
     };
@@ -150,15 +152,16 @@ async fn mutated_requests_leave_the_nodes_intact() {
     let voucher = Voucher {
         table,
         cluster: ClusterId(0),
+        channel: Some(ChannelId {
+            expires_at_ms: session.clock().now_ms() + 2 * MIN_VOUCHER_LIFETIME_MS,
+            nonce: [0; 16],
+        }),
         answer_count: 1,
         amount: 0,
     };
     for voucher in list_mutations(&voucher, usize::MAX) {
         let signed = session.sign(voucher);
-        let payment = PayVoucher {
-            voucher: signed.clone(),
-            lock: None,
-        };
+        let payment = PayVoucher(signed.clone());
         _ = (pool.call(node, &payment, CALL_TIMEOUT)).await;
         _ = (pool.call(
             node,

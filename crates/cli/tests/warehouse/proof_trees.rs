@@ -1,22 +1,35 @@
 //! The tree of proofs of an answer: what a repeated query proves again, and how large ones are bounded.
 
+<<<<<<< HEAD
 use std::{collections::BTreeMap, sync::Mutex};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+use std::{cell::RefCell, collections::HashMap};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use tallyhouse_client::{ErrorKind, Load, LoadOptions, TableWriter};
 use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_ledger::Header;
 use tallyhouse_plan::{
-    Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ResultRow, StepFunction,
+    Aggregate, AggregateFunction, Cell, Expr, OuterAggregation, QueryPlan, ResultRow, StepFunction,
 };
 use tallyhouse_primitives::{Digest, I256, codec};
 use tallyhouse_rpc::credentials::decode_verifier_key;
 use tallyhouse_schema::Value;
 use tallyhouse_verifier::{
+<<<<<<< HEAD
     Answer, AnswerError, CompiledQuery, FinalStep, KnownPieces, PieceCache, RangeStep,
     VerifiedPiece, encode_answer, verify_answer,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    Answer, AnswerError, CompiledQuery, FinalStep, KnownPieces, NoCache, RangeStep, encode_answer,
+    verify_answer,
+=======
+    Answer, AnswerError, CompiledQuery, FinalStep, KnownPieces, NoCache, PieceCache, RangeStep,
+    ReductionProofs, VerifiedPiece, encode_answer, reduce_answer, verify_answer,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
-use crate::fixture::*;
+use crate::{fixture::*, sharing::build_allowed_plan};
 
 const LOADED_ROW_COUNT: i64 = 40 << 10;
 /// A job may then use about 50 MiB.
@@ -27,6 +40,7 @@ struct ReceivedAnswer<'a> {
     header: Header,
     query: CompiledQuery,
     answer: Answer,
+<<<<<<< HEAD
     /// Has the pieces and merges of `answer`.
     cache: VerdictCache,
 }
@@ -42,6 +56,11 @@ impl PieceCache for VerdictCache {
     fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
         self.0.lock().unwrap().insert(key, piece);
     }
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    /// Has the steps of the answer as it was received.
+    cache: StepCache,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl<'a> ReceivedAnswer<'a> {
@@ -53,7 +72,12 @@ impl<'a> ReceivedAnswer<'a> {
             header: *table.header(),
             answer: Answer::decode(&query, &reply.answer).unwrap(),
             query,
+<<<<<<< HEAD
             cache: VerdictCache::default(),
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+            cache: StepCache::default(),
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         received.verify_changed(|_| {}).unwrap();
         received
@@ -63,6 +87,7 @@ impl<'a> ReceivedAnswer<'a> {
         let mut answer = self.answer.clone();
         change(&mut answer);
         let key = decode_verifier_key(self.fixture.network.genesis()).unwrap();
+<<<<<<< HEAD
         verify_answer(
             &key,
             &self.header,
@@ -71,6 +96,22 @@ impl<'a> ReceivedAnswer<'a> {
             &self.cache,
         )
         .map(drop)
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        verify_answer(
+            &key,
+            &self.header,
+            &self.query,
+            &codec::encode(&answer),
+            &NoCache,
+        )
+        .map(drop)
+=======
+        let (header, query, encoded) = (&self.header, &self.query, codec::encode(&answer));
+        let outcome = verify_answer(&key, header, query, &encoded, &NoCache).map(drop);
+        let cached_outcome = verify_answer(&key, header, query, &encoded, &self.cache);
+        assert_eq!(cached_outcome.is_ok(), outcome.is_ok());
+        outcome
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     fn sum_cells(&self) -> I256 {
@@ -129,6 +170,7 @@ fn build_plan(group_size: i128) -> QueryPlan {
         filter: Expr::TRUE,
         group_keys: vec![Expr::Value(0).floor_divide(Expr::Constant(group_size))],
         aggregates: vec![Aggregate::from_column(AggregateFunction::Sum, 3)],
+        outer: None,
         suppression: None,
     }
 }
@@ -215,7 +257,7 @@ async fn a_large_final_step_is_divided_or_refused_before_it_is_proved() {
     let reject = |change: fn(&mut Vec<RangeStep>, &mut Vec<ResultRow>)| {
         let outcome = received.verify_changed(|answer| match &mut answer.final_step {
             FinalStep::Ranges(steps) => change(steps, &mut answer.result.rows),
-            FinalStep::Whole(_) => panic!("the final step has no key ranges"),
+            _ => panic!("the final step has no key ranges"),
         });
         outcome.unwrap_err()
     };
@@ -267,6 +309,106 @@ async fn a_large_final_step_is_divided_or_refused_before_it_is_proved() {
     .await;
     assert_eq!(error.unwrap_err().kind, ErrorKind::Denied);
     assert_eq!(count_proofs()[1], initial_counts[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn distinct_values_and_inner_groups_that_exceed_a_job_are_reduced_by_range() {
+    let options = NetworkOptions {
+        memory_budget_mib: SMALL_BUDGET_MIB.try_into().ok(),
+        ..NetworkOptions::default()
+    };
+    let fixture = start_loaded(options, None).await;
+    let count_values = |column| Aggregate::from_column(AggregateFunction::CountDistinct, column);
+    let plan = QueryPlan {
+        group_keys: Vec::new(),
+        aggregates: [0, 2, 4].map(count_values).into(),
+        ..build_plan(1)
+    };
+    let received = ReceivedAnswer::request_verified(&fixture, &plan).await;
+    let expected = [LOADED_ROW_COUNT, LOADED_ROW_COUNT, 5].map(|x| Cell::Value(x.into()));
+    assert_eq!(received.answer.result.rows[0].cells, expected);
+    let changes: [fn(&mut ReductionProofs); 6] = [
+        |reductions| {
+            reductions
+                .values_mut()
+                .for_each(|x| break_opening(&mut x[0].1))
+        },
+        |reductions| drop(reductions.pop_first()),
+        |reductions| reductions.values_mut().for_each(Vec::clear),
+        |reductions| reductions.values_mut().for_each(|x| drop(x.remove(0))),
+        |reductions| reductions.values_mut().for_each(|x| drop(x.pop())),
+        |reductions| {
+            reductions
+                .values_mut()
+                .for_each(|x| x.insert(0, x[0].clone()))
+        },
+    ];
+    for change in changes {
+        let outcome = received.verify_changed(|answer| match &mut answer.final_step {
+            FinalStep::Reduced(reductions, _) => change(reductions),
+            _ => panic!("the final step has no reductions"),
+        });
+        assert!(matches!(
+            outcome,
+            Err(AnswerError::Circuit(_) | AnswerError::Opening(_))
+        ));
+    }
+
+    fixture.grant_aggregate("all_options = true").await;
+    let sql = "SELECT port, count(*), max(total), stddev(total), percentile_disc(0.9) WITHIN GROUP (ORDER BY total) FROM (SELECT port, sum(dwell) AS total FROM calls WHERE port <> 'ZZZ' GROUP BY port, id, note HAVING min(dwell) > 0) t GROUP BY 1 ORDER BY 1";
+    let lines = query_lines(&fixture.buyer, sql).await;
+    assert_eq!(lines, query_lines(&fixture.owner, sql).await);
+    assert_eq!(
+        (lines.len(), read_counter(&fixture, "rejected_pieces")),
+        (3, 0)
+    );
+
+    let sql = "SELECT count(DISTINCT id) FROM calls GROUP BY ROLLUP (port) ORDER BY 1 DESC";
+    let lines = query_lines(&fixture.buyer, sql).await;
+    assert_eq!(lines[0], LOADED_ROW_COUNT.to_string());
+
+    // Column 0 of the inner groups is the port, and column 1 the identifier.
+    for (key, is_allowed) in [(0, true), (1, false)] {
+        let mut plan = build_allowed_plan();
+        plan.group_keys.push(Expr::Value(0));
+        plan.outer = Some(Box::new(OuterAggregation {
+            filter: Expr::TRUE,
+            group_keys: vec![Expr::Value(key)],
+            aggregates: vec![Aggregate::COUNT_ROWS],
+        }));
+        match fixture.send_plan(&fixture.buyer, &plan).await {
+            Ok(_) => assert!(is_allowed),
+            Err(error) => assert!(
+                !is_allowed && error.to_string().contains("identifier"),
+                "{error}"
+            ),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_more_is_proved_once_a_result_is_known_to_exceed_its_limit() {
+    let (fixture, plan) = (Fixture::start().await, crate::sharing::build_allowed_plan());
+    let check_refusal = async || {
+        fixture.grant_aggregate("max_cells = 4").await;
+        let initial_row_count = read_counter(&fixture, "proved_rows");
+        let error = fixture.send_plan(&fixture.buyer, &plan).await.unwrap_err();
+        assert!(error.message.contains("max_cells"), "{error}");
+        read_counter(&fixture, "proved_rows") - initial_row_count
+    };
+    // The final step scans these rows itself.
+    fixture.append_rows(0..200).await;
+    fixture.grant_aggregate("max_cells = 6").await;
+    fixture.send_plan(&fixture.buyer, &plan).await.unwrap();
+    assert_eq!(check_refusal().await, 0);
+
+    // The pieces of the last answer have too many groups, so the new rows need none.
+    fixture.append_rows(200..ROW_COUNT).await;
+    fixture.grant_aggregate("max_cells = 6").await;
+    fixture.send_plan(&fixture.buyer, &plan).await.unwrap();
+    fixture.append_rows(ROW_COUNT..3 * ROW_COUNT).await;
+    // The loser of an earlier hedge may still finish.
+    assert!(check_refusal().await <= ROW_COUNT as u64);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -363,6 +505,7 @@ async fn a_limit_reads_a_sample_of_a_table_without_a_time_column() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+<<<<<<< HEAD
 async fn a_retained_answer_counts_against_the_memory_budget() {
     let fixture = Fixture::start_with_rows().await;
     fixture.grant_aggregate("query_budget = 10").await;
@@ -390,4 +533,123 @@ async fn a_retained_answer_counts_against_the_memory_budget() {
         }
     }
     panic!("no node reserved memory for any of 10 answers");
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+async fn extremes_of_a_time_are_proved_from_the_units_that_can_have_them() {
+    let fixture = start_loaded(NetworkOptions::default(), None).await;
+    let functions = [AggregateFunction::Min, AggregateFunction::Max];
+    let request_extremes = async |ids: std::ops::Range<i64>| {
+        let steps = [(ids.start.into(), 1), (ids.end.into(), 0)];
+        let plan = QueryPlan {
+            filter: Expr::Step(Expr::Value(0).into(), StepFunction::new(0, steps)),
+            group_keys: Vec::new(),
+            aggregates: functions.map(|x| Aggregate::from_column(x, 2)).into(),
+            ..build_plan(1)
+        };
+        ReceivedAnswer::request_verified(&fixture, &plan).await
+    };
+    let count_units = |answer: &Answer| {
+        let FinalStep::Whole(step) = &answer.final_step else {
+            panic!("one group needs one final step");
+        };
+        (answer.pieces.iter()).fold(step.unit_indexes.len(), |sum, x| sum + x.unit_indexes.len())
+    };
+    let get_time = |id: i64| match build_rows(id..id + 1).columns[2][0] {
+        Value::Integer(time) => Cell::Value(time.into()),
+        _ => panic!("row {id} has no time"),
+    };
+    // The first selection has both extremes, one of them, or no row.
+    for (ids, max_unit_count) in [
+        (0..LOADED_ROW_COUNT, 10),
+        (500..30_000, 40),
+        (20_000..20_050, 40),
+    ] {
+        for _ in 0..3 {
+            let received = request_extremes(ids.clone()).await;
+            assert_eq!(
+                received.answer.result.rows[0].cells,
+                [ids.start, ids.end - 1].map(get_time)
+            );
+            let unit_count = count_units(&received.answer);
+            assert!(unit_count <= max_unit_count, "{unit_count} units");
+        }
+    }
+    let empty = request_extremes(-9..-1).await;
+    assert_eq!(
+        (empty.answer.result.rows.len(), count_units(&empty.answer)),
+        (0, 40)
+    );
+
+    let received = request_extremes(0..LOADED_ROW_COUNT).await;
+    for cell in [get_time(LOADED_ROW_COUNT / 2), Cell::Null, Cell::Withheld] {
+        for index in 0..2 {
+            let outcome = received.verify_changed(|x| x.result.rows[0].cells[index] = cell);
+            assert!(matches!(outcome, Err(AnswerError::OmittedUnit(_))));
+        }
+    }
+}
+
+#[derive(Default)]
+struct StepCache(RefCell<HashMap<Digest, Option<VerifiedPiece>>>);
+
+impl PieceCache for StepCache {
+    fn get_piece(&self, key: &Digest) -> Option<VerifiedPiece> {
+        self.0.borrow().get(key)?.clone()
+    }
+
+    fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
+        self.0.borrow_mut().insert(key, Some(piece));
+    }
+
+    fn has_final_step(&self, key: &Digest) -> bool {
+        self.0.borrow().contains_key(key)
+    }
+
+    fn insert_final_step(&self, key: Digest) {
+        self.0.borrow_mut().insert(key, None);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cached_final_step_proves_only_its_own_result_plan_and_units() {
+    let (fixture, cache) = (Fixture::start_with_rows().await, StepCache::default());
+    let key = decode_verifier_key(fixture.network.genesis()).unwrap();
+    let reduce = |x: &ReceivedAnswer| reduce_answer(&key, &x.header, &x.query, &x.answer, &cache);
+    let is_valid = |x: &ReceivedAnswer| reduce(x).and_then(|x| x.verify(&cache)).is_ok();
+    let mut first = ReceivedAnswer::request_verified(&fixture, &build_plan(500)).await;
+    for _ in 0..2 {
+        assert!(!reduce(&first).unwrap().is_empty());
+    }
+    assert!(is_valid(&first));
+    assert!(reduce(&first).unwrap().is_empty());
+
+    let other_plan = ReceivedAnswer::request_verified(&fixture, &build_plan(600)).await;
+    fixture.append_rows(ROW_COUNT..ROW_COUNT + 1).await;
+    let other_units = ReceivedAnswer::request_verified(&fixture, &build_plan(500)).await;
+    for mut other in [other_plan, other_units] {
+        let steps = (&mut other.answer.final_step, &first.answer.final_step);
+        let (FinalStep::Whole(step), FinalStep::Whole(cached)) = steps else {
+            panic!("ten groups need one final step");
+        };
+        (step.proof, other.answer.result) = (cached.proof.clone(), first.answer.result.clone());
+        assert!(!is_valid(&other));
+    }
+    first.answer.result.rows[0].cells[0] = Cell::Value(I256::ONE);
+    assert!(!is_valid(&first));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cached_final_step_does_not_hold_after_its_scan_has_grown() {
+    let (fixture, plan) = (Fixture::start().await, build_plan(500));
+    fixture.append_rows(0..200).await;
+    let stale = ReceivedAnswer::request_verified(&fixture, &plan).await;
+    fixture.append_rows(199..200).await;
+    let mut current = ReceivedAnswer::request_verified(&fixture, &plan).await;
+    assert!(current.answer.pieces.is_empty() && current.query.context() == stale.query.context());
+    current.cache = stale.cache;
+    let outcome = current.verify_changed(|x| {
+        (x.result, x.final_step) = (stale.answer.result, stale.answer.final_step)
+    });
+    assert!(outcome.is_err());
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }

@@ -14,6 +14,7 @@ pub fn build_allowed_plan() -> QueryPlan {
         filter: Expr::TRUE,
         group_keys: vec![Expr::Value(1)],
         aggregates,
+        outer: None,
         suppression: Some(AggregatePolicy::default().suppression),
     }
 }

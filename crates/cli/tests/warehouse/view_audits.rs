@@ -24,7 +24,12 @@ async fn honest_views_pass_an_audit_within_the_grant() {
         run_sql(owner, statement).await.unwrap();
     }
     wait_for_views(&fixture).await;
-    for view in ["hourly", "daily", "calls_port_default_idx"] {
+    for view in [
+        "hourly",
+        "calls_dwell_default_idx",
+        "daily",
+        "calls_port_default_idx",
+    ] {
         let report = query_lines(owner, &format!("AUDIT VIEW {view}"))
             .await
             .concat();
@@ -53,6 +58,7 @@ async fn honest_views_pass_an_audit_within_the_grant() {
                 level: Level::Segment,
             },
             key_count,
+            challenge: None,
         }));
         let error = (buyer.session().pool().call(node, &request, TIMEOUT).await).unwrap_err();
         assert_eq!(error.kind, tallyhouse_rpc::ErrorKind::Denied, "{error}");

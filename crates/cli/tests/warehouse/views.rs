@@ -9,7 +9,7 @@ use tallyhouse_rpc::messages::usage::{ListScanUsage, ScanUsageRequest};
 use tallyhouse_verifier::Answer;
 use tokio::time::Instant;
 
-use crate::fixture::{Fixture, ROW_COUNT, TIMEOUT, format_rows, query_lines, run_sql};
+use crate::fixture::{Fixture, ROW_COUNT, TIMEOUT, format_rows, get_dwell, query_lines, run_sql};
 
 const DAILY_QUERY: &str = "SELECT port, date_trunc('day', arrived_at) AS day, count(dwell) AS count, sum(dwell) AS total \
                            FROM calls GROUP BY 1, 2";
@@ -33,6 +33,10 @@ pub async fn create_views(fixture: &Fixture) {
 }
 
 pub async fn wait_for_views(fixture: &Fixture) {
+    wait_for_view_count(fixture, 5).await;
+}
+
+async fn wait_for_view_count(fixture: &Fixture, view_count: usize) {
     let (table, deadline) = (
         fixture.read_table(&fixture.owner).await,
         Instant::now() + TIMEOUT,
@@ -43,7 +47,10 @@ pub async fn wait_for_views(fixture: &Fixture) {
             .read_view_progress(table.table.id, deadline)
             .await
             .unwrap();
-        assert!(views.len() == 4 && views[0].unit_count > 0, "{views:?}");
+        assert!(
+            views.len() == view_count && views[0].unit_count > 0,
+            "{views:?}"
+        );
         if views
             .iter()
             .all(|view| view.attested_unit_count == view.unit_count)
@@ -83,6 +90,7 @@ async fn views_are_backfilled_and_read_without_changing_answers() {
             filter,
             group_keys: Vec::new(),
             aggregates: vec![aggregate],
+            outer: None,
             suppression: None,
         };
         let (.., reply) = fixture.send_plan(owner, &plan).await.unwrap();
@@ -116,6 +124,7 @@ async fn views_are_backfilled_and_read_without_changing_answers() {
         "medians,materialized view,port,",
         "calls_arrived_at_default_idx,index,arrived_at::date,5,5,4608",
         "calls_port_default_idx,index,port, arrived_at::date,5,5,4608",
+        "calls_dwell_default_idx,index,dwell, arrived_at::date,5,5,4608",
     ];
     assert_eq!(listing.len(), expected_starts.len());
     for (line, start) in listing.iter().zip(expected_starts) {
@@ -148,8 +157,8 @@ async fn views_are_backfilled_and_read_without_changing_answers() {
     assert_eq!(format_rows(&saved.unwrap()), expected_rows);
 
     for statement in [
-        "CREATE INDEX ON calls (dwell)",
-        "CREATE INDEX ON calls (port, dwell)",
+        "CREATE INDEX ON calls (dwell, dwell)",
+        "CREATE INDEX ON calls (port, id)",
         "CREATE INDEX ON calls (port)",
         "CREATE INDEX ON calls (port, port)",
         "CREATE INDEX ON calls (id)",
@@ -224,8 +233,68 @@ async fn views_follow_the_stream_while_a_holder_is_down_or_wiped() {
         "DROP MATERIALIZED VIEW daily",
         "DROP INDEX calls_port_default_idx",
         "DROP INDEX calls_arrived_at_default_idx",
+        "DROP INDEX calls_dwell_default_idx",
     ] {
         run_sql(&fixture.owner, statement).await.unwrap();
     }
     assert_eq!(run_queries(&fixture.owner).await, with_views);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_by_day_answers_inclusive_ranges() {
+    let fixture = Fixture::start().await;
+    let owner = &fixture.owner;
+    let times = [
+        "00:00:00",
+        "00:00:00.000001",
+        "12:00",
+        "23:59:59",
+        "23:59:59.000001",
+    ];
+    let format_row = |row: usize| {
+        let time = format!("'2024-01-0{} {}'", 1 + row % 4, times[row % 5]);
+        let other_time = if row.is_multiple_of(7) { "NULL" } else { &time };
+        let dwell = get_dwell(row as i64).map_or("NULL".into(), |x| x.to_string());
+        format!("({time}, {other_time}, {dwell})")
+    };
+    for statement in [
+        "DROP TABLE calls",
+        "CREATE TABLE calls (arrived_at TIMESTAMP, left_at TIMESTAMP, dwell INTEGER) WITH (time_column = 'arrived_at')",
+    ] {
+        run_sql(owner, statement).await.unwrap();
+    }
+    for rows in Vec::from_iter((0..2_048).map(format_row)).chunks(1_024) {
+        let statement = format!("INSERT INTO calls VALUES {}", rows.join(", "));
+        run_sql(owner, &statement).await.unwrap();
+    }
+    let (columns, mut cases) = (["arrived_at", "left_at"], Vec::new());
+    for column in columns {
+        for range in [
+            "BETWEEN '2024-01-02' AND '2024-01-03'",
+            "BETWEEN '2024-01-02' AND '2024-01-03 23:59:59'",
+            "> '2024-01-03'",
+            "<= '2024-01-02'",
+        ] {
+            let sql = format!(
+                "SELECT {column}::date, count(*), avg(dwell) FROM calls WHERE {column} {range} GROUP BY 1 ORDER BY 1"
+            );
+            cases.push((query_lines(owner, &sql).await, sql, column));
+        }
+    }
+    for column in columns {
+        let statement = format!(
+            "CREATE MATERIALIZED VIEW by_{column} WITH (inclusive_ranges = true) AS \
+             SELECT date_trunc('day', {column}), avg(dwell) FROM calls GROUP BY 1"
+        );
+        run_sql(owner, &statement).await.unwrap();
+    }
+    wait_for_view_count(&fixture, 4).await;
+    for (expected, sql, column) in cases {
+        assert_eq!(query_lines(owner, &sql).await, expected, "{sql}");
+        let explanation = query_lines(owner, &format!("EXPLAIN {sql}"))
+            .await
+            .join("\n");
+        let line = format!("Can use materialized view by_{column} for 2 units");
+        assert!(explanation.contains(&line), "{explanation}");
+    }
 }

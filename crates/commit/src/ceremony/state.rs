@@ -11,6 +11,7 @@ use tallyhouse_curve::{
     is_pairing_product_one, normalize_points,
 };
 use tallyhouse_field::{Field, PrimeField, Scalar};
+use tallyhouse_opening::{count_secrets, get_secret_range};
 use tallyhouse_primitives::{Digest, Geometry, Level};
 
 use super::{
@@ -19,9 +20,7 @@ use super::{
 };
 use crate::{
     KeyError,
-    reference_string::{
-        ReferenceString, Secrets, count_secrets, get_basis_range, get_secret_range,
-    },
+    reference_string::{ReferenceString, Secrets, get_basis_range},
 };
 
 /// The unverified contents of a ceremony file.

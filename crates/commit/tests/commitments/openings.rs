@@ -47,8 +47,15 @@ fn prove_claim(key: &ProverKey, levels: &[Level], rng: &mut ChaCha8Rng) -> Claim
         let values: Vec<i32> = (0..row_count)
             .map(|_| rng.random_range(-2000..2000))
             .collect();
-        let (commitment, hint) =
+        let (commitment, mut hint) =
             key.commit_unit(level, IntSlice::I32(&values), Scalar::random(&mut *rng));
+        if level == Block && terms.len() % 2 == 1 {
+            let pages = Vec::from_iter(values.chunks(page_size).map(|page| {
+                let blinder = derive_blinder(&[1; 32], &page);
+                (key.commit_page(IntSlice::I32(page), blinder), blinder)
+            }));
+            hint = UnitHint::for_blinded_pages(hint.blinder(), &pages).unwrap();
+        }
         let coefficient = Scalar::random(&mut *rng);
         let weights = build_eq_table(&point[page_bits..GEOMETRY.row_bits(level) as usize]);
         for (row, value) in values.iter().enumerate() {

@@ -33,7 +33,14 @@ use super::{
     committee::{Payload, Scheme, SimplexFinalization, SimplexVote},
     elect_leader,
     mesh::Mesh,
+<<<<<<< HEAD
     timeouts::{TimeoutScale, ViewMonitor, ViewOutcome},
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    timeouts::TimeoutScale,
+=======
+    relay::RelayRouter,
+    timeouts::TimeoutScale,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 use crate::{clock::log_clock_offset, run_blocking};
 
@@ -49,6 +56,7 @@ type ProposalContext = Context<Payload, PublicKey>;
 pub(super) struct Application {
     pub validator: Arc<Validator>,
     pub mesh: Arc<Mesh>,
+    pub relays: Arc<RelayRouter>,
     /// Belongs to the engine's runtime, so that busy services cannot delay a fetch.
     pub pool: Pool,
     /// The highest finalization that the engine has reported.
@@ -249,6 +257,7 @@ impl Application {
     fn record_vote(&self, signer: Participant, vote: SimplexVote) {
         let cluster = self.validator.committee.members[usize::from(signer)].1;
         self.connected_clusters.lock().insert(cluster);
+<<<<<<< HEAD
         let (node, view) = (&self.validator.node, vote.view().get());
         if matches!(vote, Vote::Notarize(_)) {
             if cluster == elect_leader(&node.config.genesis, view) {
@@ -261,6 +270,10 @@ impl Application {
                 node.participation.lock().record_vote(view);
             }
         }
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+        self.relays.record_vote(cluster, vote.view().get());
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         self.validator.peer_votes.insert_vote(cluster, &vote);
     }
 

@@ -151,7 +151,11 @@ pub(super) mod tests {
     use super::*;
 
     pub fn create_committee(own: ClusterId) -> (TestChain, Committee) {
-        let mut config = build_genesis_config(10, 1);
+        create_sized_committee(10, own)
+    }
+
+    pub fn create_sized_committee(cluster_count: u16, own: ClusterId) -> (TestChain, Committee) {
+        let mut config = build_genesis_config(cluster_count, 1);
         for cluster in &mut config.clusters {
             cluster.consensus_address = "localhost:1".into();
         }

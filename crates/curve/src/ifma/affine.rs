@@ -9,7 +9,7 @@ use std::{arch::x86_64::*, marker::PhantomData, ptr};
 use blst::{blst_fp, blst_fp_inverse, blst_fp_mul};
 use blstrs::G1Affine;
 
-use super::field::{LANE_COUNT, PackedField, Words};
+use super::field::{LANE_COUNT, PackedField, PointWords, Words};
 
 /// In groups of eight additions.
 const PREFETCH_DISTANCE: usize = 6;
@@ -68,6 +68,7 @@ type Operands<'a, 'b> = [&'b [PointRef<'a>; LANE_COUNT]; 2];
 
 /// What the forward pass leaves for the later ones, per eight additions.
 struct GroupState {
+    /// Replaced by that of the sum.
     left_x: PackedField,
     /// With its sign applied limb by limb.
     left_y: PackedField,
@@ -108,16 +109,16 @@ impl Adder {
             irregular_mask: 0,
         };
         (self.states).resize_with(self.states.len().max(left.len()), create_state);
-        let states = &mut self.states[..left.len()];
         let mut product = PackedField::power_of_two::<416>();
-        for (index, state) in states.iter_mut().enumerate() {
-            for side in [left, right] {
-                prefetch_points(side.get(index + PREFETCH_DISTANCE).unwrap_or(&side[index]));
+        let groups = left.iter().zip(right).map(Operands::from);
+        for (index, (operands, state)) in groups.zip(&mut self.states).enumerate() {
+            for (side, current) in [left, right].into_iter().zip(operands) {
+                prefetch_points(side.get(index + PREFETCH_DISTANCE).unwrap_or(current));
             }
-            let operands = [&left[index], &right[index]];
             // SAFETY: the caller guarantees that the operands are present.
             let trivial_mask = unsafe { prepare_group(operands, state) };
             for lane in list_set_bits(trivial_mask.into()) {
+                #[expect(clippy::indexing_slicing, reason = "a mask of eight lanes")]
                 let sum = add_trivially(operands.map(|side| side[lane].read_point()));
                 self.trivial_sums.push((LANE_COUNT * index + lane, sum));
             }
@@ -128,7 +129,7 @@ impl Adder {
         let inverses = invert_lanes(product.to_words());
         let mut inverse =
             PackedField::load(inverses.each_ref()).multiply(&PackedField::power_of_two::<464>());
-        for state in states.iter_mut().rev() {
+        for state in self.states.iter_mut().take(left.len()).rev() {
             let next_inverse = inverse.multiply(&state.denominator);
             state.slope = state.slope.multiply(&inverse);
             inverse = next_inverse;
@@ -142,12 +143,9 @@ impl Adder {
     /// Every output is valid for a write. Equal outputs belong to equal additions.
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub unsafe fn write_sums(&mut self, outputs: &[[*mut G1Affine; LANE_COUNT]]) {
-        let states = &mut self.states[..self.group_count];
-        let list_outputs = |outputs: &[*mut G1Affine; LANE_COUNT], axis| {
-            outputs.map(|output| output.cast::<Words>().wrapping_add(axis))
-        };
+        let states = self.states.get_mut(..self.group_count).unwrap_or_default();
         // Separate loops keep consecutive multiplications independent, so that they overlap.
-        for (state, outputs) in states.iter_mut().zip(outputs) {
+        for state in &mut *states {
             // The denominator of a doubling is not the distance of its operands.
             let distance = (state.denominator).blend(state.irregular_mask, &PackedField::modulus());
             let square = state.slope.square_lazily();
@@ -155,20 +153,21 @@ impl Adder {
                 3,
                 [(1, &square), (-2, &state.left_x), (-1, &distance)],
             );
-            // SAFETY: the outputs are writable points, each laid out as two `Words`.
-            unsafe { x.store(list_outputs(outputs, 0)) };
             state.denominator =
                 PackedField::combine(1, [(1, &state.left_x), (-1, &x)]).shift_left_16();
+            state.left_x = x;
         }
         for (state, outputs) in states.iter().zip(outputs) {
             let product = state.slope.multiply_lazily(&state.denominator);
             let y = PackedField::combine_canonical(1, [(1, &product), (-1, &state.left_y)]);
-            // SAFETY: as above.
-            unsafe { y.store(list_outputs(outputs, 1)) };
+            // SAFETY: the outputs are writable points, each laid out as `PointWords`.
+            unsafe { PackedField::store_points([&state.left_x, &y], outputs.map(<*mut _>::cast)) };
         }
         for (index, sum) in &self.trivial_sums {
-            // SAFETY: the caller guarantees that the output is writable.
-            unsafe { outputs.as_flattened()[*index].write(*sum) };
+            if let Some(output) = outputs.as_flattened().get(*index) {
+                // SAFETY: the caller guarantees that the output is writable.
+                unsafe { output.write(*sum) };
+            }
         }
     }
 }
@@ -194,20 +193,31 @@ fn prefetch_points(points: &[PointRef<'_>; LANE_COUNT]) {
     }
 }
 
-/// Loads coordinate `axis` (0 for x, 1 for y) of `points`, ignoring their signs.
+/// Starts to load a base into the second-level cache. Bases enter their buckets in order, which the
+/// memory system serves faster than the random order in which they are added.
+#[inline(always)]
+pub(super) fn prefetch_base(point: &G1Affine) {
+    for offset in [size_of::<G1Affine>() - 64, size_of::<G1Affine>() - 1] {
+        let address = ptr::from_ref(point).cast::<i8>().wrapping_add(offset);
+        // SAFETY: every x86-64 CPU has the instruction, which does not fault on any address.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(address) };
+    }
+}
+
+/// Loads the coordinates of `points`, ignoring their signs.
 ///
 /// # Safety
 ///
 /// No point is [`PointRef::NONE`].
 #[inline]
 #[target_feature(enable = "avx512ifma")]
-unsafe fn load_coordinate(points: &[PointRef<'_>; LANE_COUNT], axis: usize) -> PackedField {
-    let mut lanes = [&[0; 6]; LANE_COUNT];
+unsafe fn load_points(points: &[PointRef<'_>; LANE_COUNT]) -> [PackedField; 2] {
+    let mut lanes = [&[[0; 6]; 2]; LANE_COUNT];
     for (lane, point) in lanes.iter_mut().zip(points) {
-        // SAFETY: the point is present, and is laid out as two `Words`.
-        *lane = &unsafe { &*point.as_pointer().cast::<[Words; 2]>() }[axis];
+        // SAFETY: the point is present, and is laid out as `PointWords`.
+        *lane = unsafe { &*point.as_pointer().cast::<PointWords>() };
     }
-    PackedField::load(lanes)
+    PackedField::load_points(lanes)
 }
 
 #[inline]
@@ -227,17 +237,17 @@ fn collect_sign_mask(points: &[PointRef<'_>; LANE_COUNT]) -> u8 {
 #[target_feature(enable = "avx512ifma,avx512dq")]
 unsafe fn prepare_group([left, right]: Operands<'_, '_>, state: &mut GroupState) -> u8 {
     // SAFETY: guaranteed by the caller.
-    let (left_x, right_x) = unsafe { (load_coordinate(left, 0), load_coordinate(right, 0)) };
+    let [left_x, left_y] = unsafe { load_points(left) };
+    state.left_x = left_x;
+    state.left_y = left_y.negate_lanes(collect_sign_mask(left));
+    // SAFETY: guaranteed by the caller.
+    let [right_x, right_y] = unsafe { load_points(right) };
     let zero = PackedField::zero();
     let suspect_mask = left_x.compare_lowest_limbs(&right_x)
         | left_x.compare_lowest_limbs(&zero)
         | right_x.compare_lowest_limbs(&zero);
     state.denominator = PackedField::combine(1, [(1, &right_x), (-1, &left_x)]);
-    state.left_x = left_x;
-    // SAFETY: guaranteed by the caller.
-    let (left_y, right_y) = unsafe { (load_coordinate(left, 1), load_coordinate(right, 1)) };
     let right_y = right_y.negate_lanes(collect_sign_mask(right));
-    state.left_y = left_y.negate_lanes(collect_sign_mask(left));
     state.slope = PackedField::combine(2, [(1, &right_y), (-1, &state.left_y)]);
     state.irregular_mask = 0;
     match suspect_mask {
@@ -256,9 +266,8 @@ unsafe fn prepare_group([left, right]: Operands<'_, '_>, state: &mut GroupState)
 #[target_feature(enable = "avx512ifma,avx512dq")]
 unsafe fn prepare_irregular_lanes([left, right]: Operands<'_, '_>, state: &mut GroupState) -> u8 {
     // SAFETY: guaranteed by the caller.
-    let load = |points, axis| unsafe { load_coordinate(points, axis) };
-    let (left_y, right_y, zero) = (load(left, 1), load(right, 1), PackedField::zero());
-    let equal_mask = state.left_x.compare_equal(&load(right, 0));
+    let ([_, left_y], [right_x, right_y]) = unsafe { (load_points(left), load_points(right)) };
+    let (equal_mask, zero) = (state.left_x.compare_equal(&right_x), PackedField::zero());
     // The curve's order is odd, so only the identity has y = 0.
     let identity_mask = left_y.compare_equal(&zero) | right_y.compare_equal(&zero);
     let same_y_mask =
@@ -290,6 +299,7 @@ pub(super) fn list_set_bits(mut mask: usize) -> impl Iterator<Item = usize> {
 }
 
 /// Inverts non-zero residues in blst's Montgomery form with one inversion.
+#[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
 pub(super) fn invert_lanes(lanes: [Words; LANE_COUNT]) -> [Words; LANE_COUNT] {
     let multiply = |left: Words, right: Words| {
         let mut product = blst_fp::default();

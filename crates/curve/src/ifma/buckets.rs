@@ -27,6 +27,8 @@ pub(super) struct Buckets<'a> {
     batch: Box<Batch<'a>>,
     batch_length: usize,
     arena: Arena,
+    /// Set if a point could not be added.
+    has_failed: bool,
 }
 
 /// The first `batch_length` items of each array describe the queued additions.
@@ -46,6 +48,7 @@ impl<'a> Buckets<'a> {
                 outputs: [ptr::null_mut(); BATCH_SIZE],
             }),
             batch_length: 0,
+            has_failed: false,
             // Live sums are in a bucket, or are one of the two operands of an addition.
             arena: Arena::new(bucket_count + 2 * BATCH_SIZE),
         }
@@ -54,64 +57,84 @@ impl<'a> Buckets<'a> {
     /// Adds `point`, which must not be [`PointRef::NONE`], to bucket `index`.
     #[inline]
     pub fn add_point(&mut self, index: usize, point: PointRef<'a>) {
-        assert!(point.is_some(), "bucket {index} received no point");
+        if !point.is_some() {
+            return self.record_failure();
+        }
         self.insert_point(index, point);
         while self.batch_length == BATCH_SIZE {
             self.execute_batch();
         }
     }
 
-    /// Returns the sum of each bucket, or [`PointRef::NONE`] if it received no point.
-    pub fn finish_sums(&mut self) -> &[PointRef<'_>] {
+    /// Returns the sum of each bucket, or [`PointRef::NONE`] if it received no point. Returns
+    /// `None` if any point was absent, or had no bucket.
+    pub fn finish_sums(&mut self) -> Option<&[PointRef<'_>]> {
         while self.batch_length > 0 {
             self.execute_batch();
         }
-        &self.contents
+        (!self.has_failed).then_some(&self.contents)
+    }
+
+    #[cold]
+    fn record_failure(&mut self) {
+        self.has_failed = true;
     }
 
     /// Branch-free, because whether a bucket is occupied is unpredictable.
     #[inline]
+    #[expect(clippy::indexing_slicing, reason = "modulo the array length")]
     fn insert_point(&mut self, index: usize, point: PointRef<'a>) {
-        let previous = self.contents[index];
+        let Some(bucket) = self.contents.get_mut(index) else {
+            return self.record_failure();
+        };
+        let previous = *bucket;
         let position = self.batch_length % BATCH_SIZE;
         self.batch.operands[0][position] = previous;
         self.batch.operands[1][position] = point;
         self.batch.buckets[position] = index;
         self.batch_length += usize::from(previous.is_some());
-        self.contents[index] = select_unpredictable(previous.is_some(), PointRef::NONE, point);
+        *bucket = select_unpredictable(previous.is_some(), PointRef::NONE, point);
     }
 
     #[inline(never)]
     fn execute_batch(&mut self) {
+        self.has_failed |= self.try_execute_batch().is_none();
+    }
+
+    fn try_execute_batch(&mut self) -> Option<()> {
         let length = std::mem::take(&mut self.batch_length);
         let Batch {
             operands, outputs, ..
         } = &mut *self.batch;
         for side in &*operands {
-            self.arena.release_points(&side[..length]);
+            self.arena.release_points(side.get(..length)?);
         }
-        self.arena.allocate_outputs(&mut outputs[..length]);
+        self.arena.allocate_outputs(outputs.get_mut(..length)?)?;
         // Spare lanes repeat an addition, which writes the same result again.
-        let end = length.next_multiple_of(LANE_COUNT);
-        for position in length..end {
-            operands
-                .iter_mut()
-                .for_each(|side| side[position] = side[0]);
-            outputs[position] = outputs[0];
-        }
+        let [left, right] = (operands.each_mut()).map(|side| fill_spare_lanes(side, length));
+        let (operands, outputs) = ([left?, right?], fill_spare_lanes(outputs, length)?);
         // SAFETY: `new` took proof of processor support, and queued operands are present. Only
         // operands, which have been read by then, refer to the arena slots of the outputs.
         ADDER.with_borrow_mut(|adder| unsafe {
-            adder.read_operands(operands.each_ref().map(|side| side[..end].as_chunks().0));
-            adder.write_sums(outputs[..end].as_chunks().0);
+            adder.read_operands(operands);
+            adder.write_sums(outputs);
         });
         // Reinsertion writes only at or before the position that it has just read.
         for position in 0..length {
             // SAFETY: the slot was just written, and is only reused after it has been an operand.
-            let sum = unsafe { PointRef::from_pointer(self.batch.outputs[position]) };
-            self.insert_point(self.batch.buckets[position], sum);
+            let sum = unsafe { PointRef::from_pointer(*self.batch.outputs.get(position)?) };
+            self.insert_point(*self.batch.buckets.get(position)?, sum);
         }
+        Some(())
     }
+}
+
+/// Returns the first `length` of `items` in groups of eight, extended with copies of the first.
+fn fill_spare_lanes<T: Copy>(items: &mut [T], length: usize) -> Option<&[[T; LANE_COUNT]]> {
+    let first = *items.first()?;
+    let items = items.get_mut(..length.next_multiple_of(LANE_COUNT))?;
+    items.get_mut(length..)?.fill(first);
+    Some(items.as_chunks().0)
 }
 
 /// Slots for intermediate sums. Released slots are reused first, while they are still cached.
@@ -131,20 +154,22 @@ impl Arena {
         }
     }
 
-    fn allocate_outputs(&mut self, outputs: &mut [*mut G1Affine]) {
+    fn allocate_outputs(&mut self, outputs: &mut [*mut G1Affine]) -> Option<()> {
         let kept_count = self.free_slots.len().saturating_sub(outputs.len());
-        let (reused, fresh) = outputs.split_at_mut(self.free_slots.len() - kept_count);
-        reused.copy_from_slice(&self.free_slots[kept_count..]);
+        let (reused, fresh) = outputs.split_at_mut_checked(self.free_slots.len() - kept_count)?;
+        for (output, slot) in reused.iter_mut().zip(self.free_slots.get(kept_count..)?) {
+            *output = *slot;
+        }
         self.free_slots.truncate(kept_count);
         let first_slot = self.slots.as_mut_ptr().wrapping_add(self.used_count);
+        if self.used_count + fresh.len() > self.slots.capacity() {
+            return None;
+        }
         self.used_count += fresh.len();
-        assert!(
-            self.used_count <= self.slots.capacity(),
-            "the arena is exhausted"
-        );
         for (index, output) in fresh.iter_mut().enumerate() {
             *output = first_slot.wrapping_add(index).cast();
         }
+        Some(())
     }
 
     /// Frees those of `points` that are slots of this arena.
@@ -155,7 +180,9 @@ impl Arena {
         let free_slots = &mut self.free_slots[..];
         for point in points {
             let pointer = point.as_pointer();
-            free_slots[length] = pointer.cast_mut();
+            if let Some(slot) = free_slots.get_mut(length) {
+                *slot = pointer.cast_mut();
+            }
             length += usize::from(pointer.addr().wrapping_sub(start) < used_bytes);
         }
         self.free_slots.truncate(length);

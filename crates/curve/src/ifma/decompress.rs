@@ -36,6 +36,7 @@ impl Ifma {
 }
 
 /// Returns x if the flags denote a compressed finite point and x is below `p`.
+#[expect(clippy::indexing_slicing, reason = "48 bytes are six words")]
 fn parse_x(point: &CompressedPoint) -> Option<Words> {
     let chunks = point.0.as_chunks().0;
     let mut x: Words = array::from_fn(|word| u64::from_be_bytes(chunks[5 - word]));
@@ -49,6 +50,7 @@ fn is_less(left: &Words, right: &Words) -> bool {
 
 /// Returns, for each integer x, the point with the smaller y if there is one.
 #[target_feature(enable = "avx512ifma,avx512dq")]
+#[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
 fn solve_curve_equation(x: &[Words; LANE_COUNT]) -> [Option<G1Affine>; LANE_COUNT] {
     let x = PackedField::load(x.each_ref()).multiply(&PackedField::power_of_two::<832>());
     let y_squared = PackedField::combine(
@@ -83,6 +85,7 @@ fn solve_curve_equation(x: &[Words; LANE_COUNT]) -> [Option<G1Affine>; LANE_COUN
 
 /// Returns `value^((p + 1) / 4)`, a square root of `value` if one exists.
 #[target_feature(enable = "avx512ifma")]
+#[expect(clippy::indexing_slicing, reason = "381 bits, 5-bit digits")]
 fn compute_square_root(value: &PackedField) -> PackedField {
     let mut powers = [PackedField::power_of_two::<416>(); 32];
     for exponent in 1..powers.len() {

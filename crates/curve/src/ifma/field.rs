@@ -7,6 +7,9 @@ use blst::blst_fp;
 /// A 384-bit little-endian integer.
 pub(super) type Words = [u64; 6];
 
+/// The two coordinates of an affine point.
+pub(super) type PointWords = [Words; 2];
+
 pub(super) const LANE_COUNT: usize = 8;
 pub(super) const MODULUS: Words = [
     0xb9fe_ffff_ffff_aaab,
@@ -21,6 +24,7 @@ const MODULUS_LIMBS: [u64; 8] = split_words(MODULUS);
 /// `-1 / p` modulo 2^52.
 const NEGATED_INVERSE: u64 = 0x89f3_fffc_fffc_fffd & LIMB_MASK;
 
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 const fn split_words(words: Words) -> [u64; 8] {
     let mut limbs = [0; 8];
     let mut bit = 0;
@@ -32,6 +36,7 @@ const fn split_words(words: Words) -> [u64; 8] {
 }
 
 /// Returns the limbs of `2^exponent` modulo `p`.
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 const fn compute_power_of_two(exponent: usize) -> [u64; 8] {
     let mut power = [1, 0, 0, 0, 0, 0, 0, 0];
     let mut step = 0;
@@ -103,6 +108,7 @@ impl PackedField {
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn modulus() -> Self {
         Self(unroll!(limb => broadcast(MODULUS_LIMBS[limb])))
     }
@@ -111,6 +117,7 @@ impl PackedField {
     /// `2^(EXPONENT - 416)`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn power_of_two<const EXPONENT: usize>() -> Self {
         let limbs = const { compute_power_of_two(EXPONENT) };
         Self(unroll!(limb => broadcast(limbs[limb])))
@@ -118,40 +125,86 @@ impl PackedField {
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn load(lanes: [&Words; LANE_COUNT]) -> Self {
         let rows = unroll!(lane => {
             // SAFETY: the mask selects the six words behind the reference.
             unsafe { _mm512_maskz_loadu_epi64(0x3f, lanes[lane].as_ptr().cast()) }
         });
-        let words = transpose(rows);
+        let [words @ .., _, _] = transpose(rows);
+        Self::from_packed_words(words)
+    }
+
+    /// Loads both coordinates. Two masked loads would also wait for the cache line after the point.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant lane indexes")]
+    pub fn load_points(lanes: [&PointWords; LANE_COUNT]) -> [Self; 2] {
+        let starts = unroll!(lane => lanes[lane].as_ptr().cast::<__m512i>());
+        // SAFETY: a point has 96 bytes, of which `heads` has the first 64 and `tails` the last 32.
+        let (heads, tails) = unsafe {
+            let tails = unroll!(lane => _mm512_inserti64x4::<1>(
+                _mm512_castsi256_si512(_mm256_loadu_si256(starts[lane].add(1).cast())),
+                _mm256_loadu_si256(starts[lane | 4].add(1).cast()),
+            ); 0 1 2 3);
+            (unroll!(lane => _mm512_loadu_si512(starts[lane])), tails)
+        };
+        let ([x @ .., y0, y1], [y2, y3, y4, y5]) = (transpose(heads), transpose_halves(tails));
+        let y = Self::from_packed_words([y0, y1, y2, y3, y4, y5]);
+        [Self::from_packed_words(x), y]
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
+    fn from_packed_words(words: [__m512i; 6]) -> Self {
         Self(unroll!(limb => {
             let (word, shift) = (52 * limb / 64, (52 * limb % 64) as u64);
             let low = _mm512_srlv_epi64(words[word], broadcast(shift));
-            let high = _mm512_sllv_epi64(words[word + 1], broadcast(64 - shift));
+            let next_word = words.get(word + 1).copied().unwrap_or(_mm512_setzero_si512());
+            let high = _mm512_sllv_epi64(next_word, broadcast(64 - shift));
             mask_limb(_mm512_or_si512(low, high))
         }))
     }
 
-    /// Writes the lanes, which must be below 2^384.
+    /// Writes points whose coordinates are below 2^384.
     ///
     /// # Safety
     ///
     /// Every pointer is valid for a write.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub unsafe fn store(&self, lanes: [*mut Words; LANE_COUNT]) {
-        let words = unroll!(word => {
+    #[expect(clippy::indexing_slicing, reason = "constant lane indexes")]
+    pub unsafe fn store_points([x, y]: [&Self; 2], lanes: [*mut PointWords; LANE_COUNT]) {
+        let ([x0, x1, x2, x3, x4, x5], [y0, y1, tails @ ..]) =
+            (x.to_packed_words(), y.to_packed_words());
+        let heads = transpose([x0, x1, x2, x3, x4, x5, y0, y1]);
+        let tails = transpose_halves(tails);
+        unroll!(lane => {
+            let start = lanes[lane].cast::<__m512i>();
+            let tail = match lane & 4 {
+                0 => _mm512_castsi512_si256(tails[lane & 3]),
+                _ => _mm512_extracti64x4_epi64::<1>(tails[lane & 3]),
+            };
+            // SAFETY: these are the 96 bytes that the caller guarantees to be writable.
+            unsafe {
+                _mm512_storeu_si512(start, heads[lane]);
+                _mm256_storeu_si256(start.add(1).cast(), tail);
+            }
+        });
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    fn to_packed_words(self) -> [__m512i; 6] {
+        unroll!(word => {
             let (first, shift) = (64 * word / 52, (64 * word % 52) as u64);
             let get_limb = |limb: usize| self.0.get(limb).copied().unwrap_or(_mm512_setzero_si512());
             let low = _mm512_srlv_epi64(get_limb(first), broadcast(shift));
             let middle = _mm512_sllv_epi64(get_limb(first + 1), broadcast(52 - shift));
             let high = _mm512_sllv_epi64(get_limb(first + 2), broadcast(104 - shift));
             _mm512_or_si512(_mm512_or_si512(low, middle), high)
-        });
-        for (lane, row) in lanes.into_iter().zip(transpose(words)) {
-            // SAFETY: the mask selects six words, which the caller guarantees to be writable.
-            unsafe { _mm512_mask_storeu_epi64(lane.cast(), 0x3f, row) };
-        }
+        }; 0 1 2 3 4 5)
     }
 
     /// Converts from blst's Montgomery form. The lanes of the result are below `2p`.
@@ -170,18 +223,16 @@ impl PackedField {
     /// Returns the canonical residues of lanes that are below `2p`.
     #[target_feature(enable = "avx512ifma")]
     pub fn to_words(self) -> [Words; LANE_COUNT] {
-        let mut lanes = [[0; 6]; LANE_COUNT];
-        // SAFETY: the pointers come from mutable references.
-        unsafe {
-            self.reduce_once()
-                .store(lanes.each_mut().map(std::ptr::from_mut))
-        };
-        lanes
+        let words = self.reduce_once().to_packed_words();
+        // SAFETY: both types are 48 words, of which every value is valid.
+        let words: [[u64; LANE_COUNT]; 6] = unsafe { std::mem::transmute(words) };
+        std::array::from_fn(|lane| words.map(|word| word.get(lane).copied().unwrap_or(0)))
     }
 
     /// Returns `self * other / 2^416`, which is below `2p` if `self * other < 2^35 p^2`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn multiply(&self, other: &Self) -> Self {
         Self::normalize(multiply_limbs!(self.0, other.0))
     }
@@ -189,6 +240,7 @@ impl PackedField {
     /// Equals `self.multiply(self)`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn square(&self) -> Self {
         Self::normalize(square_limbs!(self.0))
     }
@@ -196,6 +248,7 @@ impl PackedField {
     /// As [`Self::multiply`], with limbs below 2^58 that only [`Self::combine_canonical`] accepts.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn multiply_lazily(&self, other: &Self) -> Self {
         Self(multiply_limbs!(self.0, other.0))
     }
@@ -203,6 +256,7 @@ impl PackedField {
     /// Equals `self.multiply_lazily(self)`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn square_lazily(&self) -> Self {
         Self(square_limbs!(self.0))
     }
@@ -219,6 +273,7 @@ impl PackedField {
     /// magnitudes of the coefficients must sum to at most 4.
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn combine_canonical<const COUNT: usize>(
         offset: u64,
         terms: [(i64, &Self); COUNT],
@@ -240,6 +295,7 @@ impl PackedField {
 
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     fn sum_limbs<const COUNT: usize>(offset: u64, terms: [(i64, &Self); COUNT]) -> [__m512i; 8] {
         let mut limbs = unroll!(limb => broadcast(MODULUS_LIMBS[limb] * offset));
         for (coefficient, value) in terms {
@@ -253,6 +309,7 @@ impl PackedField {
     /// Negates the lanes in `mask` limb by limb. The result is only valid in [`Self::combine`].
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn negate_lanes(&self, mask: u8) -> Self {
         Self(
             unroll!(limb => _mm512_mask_sub_epi64(self.0[limb], mask, _mm512_setzero_si512(), self.0[limb])),
@@ -262,6 +319,7 @@ impl PackedField {
     /// Multiplies lanes below 2^400 by 2^16.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn shift_left_16(&self) -> Self {
         Self(unroll!(limb => {
             let lower = limb.checked_sub(1).map_or(_mm512_setzero_si512(), |lower| self.0[lower]);
@@ -272,6 +330,7 @@ impl PackedField {
     /// Subtracts `p` from the lanes that are at least that large.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     fn reduce_once(&self) -> Self {
         let difference = Self::normalize(
             unroll!(limb => _mm512_sub_epi64(self.0[limb], broadcast(MODULUS_LIMBS[limb]))),
@@ -285,6 +344,7 @@ impl PackedField {
     /// Takes the lanes in `mask` from `other`, and the rest from `self`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn blend(&self, mask: u8, other: &Self) -> Self {
         Self(unroll!(limb => _mm512_mask_blend_epi64(mask, self.0[limb], other.0[limb])))
     }
@@ -292,6 +352,7 @@ impl PackedField {
     /// Returns the mask of the lanes that hold equal integers.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     pub fn compare_equal(&self, other: &Self) -> u8 {
         let mut difference = _mm512_setzero_si512();
         unroll!(limb => difference = _mm512_or_si512(difference, _mm512_xor_si512(self.0[limb], other.0[limb])));
@@ -308,6 +369,7 @@ impl PackedField {
     /// Propagates signed carries. The top limb keeps the sign.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     fn normalize(mut limbs: [__m512i; 8]) -> Self {
         for limb in 0..7 {
             limbs[limb + 1] =
@@ -332,6 +394,7 @@ fn mask_limb(value: __m512i) -> __m512i {
 
 #[inline]
 #[target_feature(enable = "avx512ifma")]
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 fn add_product(sums: &mut [__m512i; 16], index: usize, left: __m512i, right: __m512i) {
     sums[index] = _mm512_madd52lo_epu64(sums[index], left, right);
     sums[index + 1] = _mm512_madd52hi_epu64(sums[index + 1], left, right);
@@ -340,6 +403,7 @@ fn add_product(sums: &mut [__m512i; 16], index: usize, left: __m512i, right: __m
 /// Adds the multiple of `p` that clears limb `index`, and carries into the next limb.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 fn eliminate_limb(sums: &mut [__m512i; 16], index: usize) {
     let factor = _mm512_madd52lo_epu64(
         _mm512_setzero_si512(),
@@ -353,6 +417,7 @@ fn eliminate_limb(sums: &mut [__m512i; 16], index: usize) {
 /// Transposes an 8 by 8 matrix of words.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
+#[expect(clippy::indexing_slicing, reason = "constant row indexes")]
 fn transpose(rows: [__m512i; 8]) -> [__m512i; 8] {
     let pairs = unroll!(index => match index & 1 {
         0 => _mm512_unpacklo_epi64(rows[index], rows[index | 1]),
@@ -366,4 +431,20 @@ fn transpose(rows: [__m512i; 8]) -> [__m512i; 8] {
         0 => _mm512_shuffle_i64x2::<0x88>(quads[index], quads[index | 4]),
         _ => _mm512_shuffle_i64x2::<0xdd>(quads[index & !4], quads[index]),
     })
+}
+
+/// Transposes two 4 by 4 matrices of words: that of the rows' lower halves, and that of the upper.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn transpose_halves([a, b, c, d]: [__m512i; 4]) -> [__m512i; 4] {
+    let even = [_mm512_unpacklo_epi64(a, b), _mm512_unpacklo_epi64(c, d)];
+    let odd = [_mm512_unpackhi_epi64(a, b), _mm512_unpackhi_epi64(c, d)];
+    let low_pairs = _mm512_setr_epi64(0, 1, 8, 9, 4, 5, 12, 13);
+    let high_pairs = _mm512_setr_epi64(2, 3, 10, 11, 6, 7, 14, 15);
+    [
+        _mm512_permutex2var_epi64(even[0], low_pairs, even[1]),
+        _mm512_permutex2var_epi64(odd[0], low_pairs, odd[1]),
+        _mm512_permutex2var_epi64(even[0], high_pairs, even[1]),
+        _mm512_permutex2var_epi64(odd[0], high_pairs, odd[1]),
+    ]
 }

@@ -66,22 +66,21 @@ impl PackedPoint {
 impl Ifma {
     /// Applies [`evaluate_horner`] to each list.
     pub(crate) fn evaluate_horner(self, lists: &[Vec<G1Affine>]) -> Vec<G1Projective> {
-        let mut order = Vec::from_iter((0..lists.len()).filter(|x| !lists[*x].is_empty()));
-        order.sort_by_key(|index| lists[*index].len());
         let mut results = vec![G1Projective::identity(); lists.len()];
-        for indexes in order.chunks(LANE_COUNT) {
-            let lanes =
-                array::from_fn(|lane| indexes.get(lane).map_or(&[][..], |index| &lists[*index]));
-            let sums = match indexes {
+        let mut jobs = Vec::from_iter(lists.iter().zip(&mut results).filter(|x| !x.0.is_empty()));
+        jobs.sort_by_key(|(list, _)| list.len());
+        for jobs in jobs.chunks_mut(LANE_COUNT) {
+            let lanes = array::from_fn(|lane| jobs.get(lane).map_or(&[][..], |job| job.0));
+            let sums = match jobs {
                 // blst is faster for a single list.
                 [_] => [G1Projective::identity(); LANE_COUNT],
                 // SAFETY: `self` is proof of processor support.
                 _ => unsafe { evaluate_lanes(lanes) },
             };
-            for (index, sum) in indexes.iter().zip(sums) {
+            for ((list, result), sum) in jobs.iter_mut().zip(sums) {
                 let is_unknown = bool::from(sum.is_identity());
-                results[*index] = if is_unknown {
-                    evaluate_horner(&lists[*index])
+                **result = if is_unknown {
+                    evaluate_horner(list)
                 } else {
                     sum
                 };
@@ -93,6 +92,7 @@ impl Ifma {
 
 /// Returns each lane's sum, or the identity if the lane met an exceptional case.
 #[target_feature(enable = "avx512ifma,avx512dq")]
+#[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
 fn evaluate_lanes(lanes: [&[G1Affine]; LANE_COUNT]) -> [G1Projective; LANE_COUNT] {
     let (zero, identity) = (PackedField::zero(), G1Affine::default());
     let mut sum = PackedPoint {

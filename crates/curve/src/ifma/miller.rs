@@ -169,6 +169,7 @@ impl Ifma {
 }
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
+#[expect(clippy::indexing_slicing, reason = "6 degrees, 8 lanes")]
 fn compute_lane_products(left: &[G1Affine], right: &[PreparedGroup]) -> [blst_fp12; LANE_COUNT] {
     let groups = left.chunks(LANE_COUNT).zip(right);
     let groups = Vec::from_iter(groups.filter_map(|(left, group)| group.bind_points(left)));
@@ -177,7 +178,7 @@ fn compute_lane_products(left: &[G1Affine], right: &[PreparedGroup]) -> [blst_fp
         product = product.square();
         line_range = line_range.end..line_range.end + 1 + usize::from(has_addition);
         for (lines, [inverse, ratio]) in &groups {
-            for [a, b] in &lines[line_range.clone()] {
+            for [a, b] in lines.iter().take(line_range.end).skip(line_range.start) {
                 product = product.multiply_by_line(&[a.scale(inverse), b.scale(ratio)]);
             }
         }

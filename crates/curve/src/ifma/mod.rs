@@ -5,20 +5,19 @@ mod buckets;
 mod decompress;
 mod field;
 mod horner;
-mod joint;
 mod miller;
 mod pippenger;
-mod planes;
 mod tower;
 
 pub(crate) use miller::PreparedGroup;
+pub use pippenger::{BitTerms, Window};
 
 /// Proof that the processor supports the instructions that this module uses.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Ifma(());
+pub struct Ifma(());
 
 impl Ifma {
-    pub(crate) fn detect() -> Option<Self> {
+    pub fn detect() -> Option<Self> {
         let is_supported =
             is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq");
         is_supported.then_some(Self(()))

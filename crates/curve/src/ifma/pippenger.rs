@@ -3,20 +3,30 @@
 //! The usual running sum over buckets is sequential. Instead, a bucket of weight `w` is added to
 //! the two buckets of the high and low half of `w`, and each of those to one bucket per set bit.
 //! Horner's rule then combines the per-bit sums.
+//!
+//! A method returns `None` if the index of a point or a bucket is out of range.
 
 use blstrs::{G1Affine, G1Projective};
 
 use super::{
     Ifma,
-    affine::{PointRef, list_set_bits},
+    affine::{PointRef, list_set_bits, prefetch_base},
     buckets::Buckets,
-    joint::{BitTerms, Window},
 };
 use crate::msm::{Msm, TABLE_WINDOW_BITS, Term};
 
 /// MSMs share batches until they have this many buckets, which bounds the live sums.
 const GROUP_BUCKET_COUNT: usize = 8192;
 const MAX_WINDOW_BITS: usize = 14;
+
+/// One weight of `bit_count` bits for each base.
+pub struct Window {
+    pub weights: Vec<u16>,
+    pub bit_count: usize,
+}
+
+/// A list of `(bit, point)`, which stands for the sum of `2^bit * point`.
+pub type BitTerms = Vec<(usize, G1Affine)>;
 
 /// How one MSM's scalars are cut into signed digits.
 #[derive(Clone, Copy)]
@@ -30,7 +40,7 @@ struct WindowPlan {
 }
 
 impl WindowPlan {
-    fn choose(msm: &Msm<'_>) -> Self {
+    fn choose(msm: &Msm<'_>) -> Option<Self> {
         let (term_count, bit_count) = msm.scalars.measure_terms();
         let create_plan = |window_bits: usize, table_stride| Self {
             window_bits,
@@ -47,7 +57,6 @@ impl WindowPlan {
         plans
             .chain(table_plan)
             .min_by_key(|plan| plan.estimate_cost(term_count))
-            .expect("there is a plan per window size")
     }
 
     fn count_sets(self) -> usize {
@@ -95,29 +104,28 @@ impl WindowPlan {
 }
 
 impl Ifma {
-    pub(crate) fn compute_msms(self, msms: &[Msm<'_>]) -> Vec<G1Projective> {
+    pub(crate) fn compute_msms(self, msms: &[Msm<'_>]) -> Option<Vec<G1Projective>> {
         let mut bit_sums = Vec::with_capacity(msms.len());
         let (mut group, mut bucket_count) = (Vec::new(), 0);
         for (index, msm) in msms.iter().enumerate() {
-            let plan = WindowPlan::choose(msm);
+            let plan = WindowPlan::choose(msm)?;
             group.push((msm, plan));
             bucket_count += plan.count_sets() * plan.count_weights();
             if bucket_count >= GROUP_BUCKET_COUNT || index + 1 == msms.len() {
-                self.compute_bit_sums(&group, bucket_count, &mut bit_sums);
+                bit_sums.extend(self.compute_bit_sums(&group, bucket_count)?);
                 group.clear();
                 bucket_count = 0;
             }
         }
-        self.evaluate_horner(&bit_sums)
+        Some(self.evaluate_horner(&bit_sums))
     }
 
-    /// Appends, per MSM, the points `S` such that its result is the sum of `2^bit * S[bit]`.
+    /// Returns, per MSM, the points `S` such that its result is the sum of `2^bit * S[bit]`.
     fn compute_bit_sums(
         self,
         group: &[(&Msm<'_>, WindowPlan)],
         bucket_count: usize,
-        output: &mut Vec<Vec<G1Affine>>,
-    ) {
+    ) -> Option<Vec<Vec<G1Affine>>> {
         let mut digit_buckets = Buckets::new(self, bucket_count);
         let mut start = 0;
         for (msm, plan) in group {
@@ -129,16 +137,13 @@ impl Ifma {
             .iter()
             .flat_map(|(_, plan)| std::iter::repeat_n(*plan, plan.count_sets()))
             .collect();
-        let mut sums = self.reduce_buckets(&sets, digit_buckets).into_iter();
-        output.extend(
-            group
-                .iter()
-                .map(|(_, plan)| sums.by_ref().take(plan.count_bits()).collect()),
-        );
+        let mut sums = self.reduce_buckets(&sets, digit_buckets)?.into_iter();
+        let counts = group.iter().map(|(_, plan)| plan.count_bits());
+        Some(counts.map(|x| sums.by_ref().take(x).collect()).collect())
     }
 
     /// Returns, for each bit of each window, the sum of the points whose weight has that bit.
-    pub(super) fn sum_bit_planes(self, points: &[G1Affine], windows: &[Window]) -> Vec<G1Affine> {
+    pub fn sum_bit_planes(self, points: &[G1Affine], windows: &[Window]) -> Option<Vec<G1Affine>> {
         let sets = Vec::from_iter(windows.iter().map(|window| WindowPlan {
             window_bits: window.bit_count,
             window_count: 1,
@@ -149,6 +154,7 @@ impl Ifma {
         let mut start = 0;
         for (window, set) in windows.iter().zip(&sets) {
             for (point, weight) in points.iter().zip(&window.weights).filter(|x| *x.1 != 0) {
+                prefetch_base(point);
                 buckets.add_point(start + usize::from(*weight), PointRef::new(point, false));
             }
             start += set.count_weights();
@@ -157,7 +163,7 @@ impl Ifma {
     }
 
     /// Returns the sum that each of `lists` stands for.
-    pub(super) fn sum_bit_terms(self, lists: &[BitTerms]) -> Vec<G1Projective> {
+    pub fn sum_bit_terms(self, lists: &[BitTerms]) -> Option<Vec<G1Projective>> {
         let count_bits = |list: &BitTerms| list.iter().map(|(bit, _)| bit + 1).max().unwrap_or(0);
         let mut buckets = Buckets::new(self, lists.iter().map(count_bits).sum());
         let mut start = 0;
@@ -167,24 +173,33 @@ impl Ifma {
             }
             start += count_bits(list);
         }
-        let mut sums = buckets.finish_sums().iter().map(|sum| sum.read_point());
+        let mut sums = buckets.finish_sums()?.iter().map(|sum| sum.read_point());
         let take_sums = |list| sums.by_ref().take(count_bits(list)).collect();
-        self.evaluate_horner(&Vec::from_iter(lists.iter().map(take_sums)))
+        Some(self.evaluate_horner(&Vec::from_iter(lists.iter().map(take_sums))))
     }
 
     /// Returns, for each bit of each set, the sum of the buckets whose weight has that bit.
-    fn reduce_buckets(self, sets: &[WindowPlan], mut buckets: Buckets<'_>) -> Vec<G1Affine> {
-        let mut half_buckets = self.split_weights(sets, buckets.finish_sums());
-        let mut bit_buckets = self.split_bits(sets, half_buckets.finish_sums());
-        Vec::from_iter(bit_buckets.finish_sums().iter().map(|sum| sum.read_point()))
+    fn reduce_buckets(
+        self,
+        sets: &[WindowPlan],
+        mut buckets: Buckets<'_>,
+    ) -> Option<Vec<G1Affine>> {
+        let mut half_buckets = self.split_weights(sets, buckets.finish_sums()?)?;
+        let mut bit_buckets = self.split_bits(sets, half_buckets.finish_sums()?)?;
+        let sums = bit_buckets.finish_sums()?.iter();
+        Some(sums.map(|sum| sum.read_point()).collect())
     }
 
-    fn split_weights<'a>(self, sets: &[WindowPlan], mut sums: &[PointRef<'a>]) -> Buckets<'a> {
+    fn split_weights<'a>(
+        self,
+        sets: &[WindowPlan],
+        mut sums: &[PointRef<'a>],
+    ) -> Option<Buckets<'a>> {
         let mut buckets = Buckets::new(self, sets.iter().flat_map(|set| set.count_halves()).sum());
         let mut start = 0;
         for set in sets {
             let (low_bits, [low_count, high_count]) = (set.count_low_bits(), set.count_halves());
-            for (weight, sum) in take_occupied(&mut sums, set.count_weights()) {
+            for (weight, sum) in take_occupied(&mut sums, set.count_weights())? {
                 let (low, high) = (weight & (low_count - 1), weight >> low_bits);
                 if low != 0 {
                     buckets.add_point(start + low, sum);
@@ -195,10 +210,10 @@ impl Ifma {
             }
             start += low_count + high_count;
         }
-        buckets
+        Some(buckets)
     }
 
-    fn split_bits<'a>(self, sets: &[WindowPlan], mut sums: &[PointRef<'a>]) -> Buckets<'a> {
+    fn split_bits<'a>(self, sets: &[WindowPlan], mut sums: &[PointRef<'a>]) -> Option<Buckets<'a>> {
         let mut buckets = Buckets::new(self, sets.iter().map(|set| set.window_bits).sum());
         let mut start = 0;
         for set in sets {
@@ -207,32 +222,30 @@ impl Ifma {
                 .into_iter()
                 .zip([0, set.count_low_bits()])
             {
-                for (weight, sum) in take_occupied(&mut sums, count) {
+                for (weight, sum) in take_occupied(&mut sums, count)? {
                     list_set_bits(weight << shift)
                         .for_each(|bit| buckets.add_point(start + bit, sum));
                 }
             }
             start += set.window_bits;
         }
-        buckets
+        Some(buckets)
     }
 
     /// Returns, per list of indexes, the sum of those items of `points`.
-    pub(crate) fn sum_points(
+    pub fn sum_points(
         self,
         points: &[G1Affine],
         lists: impl ExactSizeIterator<Item = impl Iterator<Item = usize>>,
-    ) -> Vec<G1Projective> {
+    ) -> Option<Vec<G1Projective>> {
         let mut buckets = Buckets::new(self, lists.len());
         for (bucket, indexes) in lists.enumerate() {
-            indexes
-                .for_each(|index| buckets.add_point(bucket, PointRef::new(&points[index], false)));
+            for index in indexes {
+                buckets.add_point(bucket, PointRef::new(points.get(index)?, false));
+            }
         }
-        buckets
-            .finish_sums()
-            .iter()
-            .map(|sum| sum.read_point().into())
-            .collect()
+        let sums = buckets.finish_sums()?.iter();
+        Some(sums.map(|sum| sum.read_point().into()).collect())
     }
 }
 
@@ -240,15 +253,9 @@ impl Ifma {
 fn take_occupied<'a>(
     sums: &mut &[PointRef<'a>],
     count: usize,
-) -> impl Iterator<Item = (usize, PointRef<'a>)> {
-    let taken = sums
-        .split_off(..count)
-        .expect("the plans match the buckets");
-    taken
-        .iter()
-        .copied()
-        .enumerate()
-        .filter(|(_, sum)| sum.is_some())
+) -> Option<impl Iterator<Item = (usize, PointRef<'a>)>> {
+    let taken = sums.split_off(..count)?.iter().copied();
+    Some(taken.enumerate().filter(|(_, sum)| sum.is_some()))
 }
 
 /// Adds the base of `term` to the bucket of each non-zero digit. The MSM's buckets begin at `start`.
@@ -265,7 +272,8 @@ fn distribute_term<'a>(
         None => (plan.count_weights(), 0),
     };
     // Commitments to zeros are common among hints. Reading a base early only pays for long scalars.
-    if plan.count_sets() > 1 && msm.bases.points[term.index].as_ref().y.l == [0; 6] {
+    let is_identity = |point: &G1Affine| point.as_ref().y.l == [0; 6];
+    if plan.count_sets() > 1 && msm.bases.points.get(term.index).is_some_and(is_identity) {
         return;
     }
     let radix = 1 << plan.window_bits;
@@ -276,10 +284,15 @@ fn distribute_term<'a>(
         carry = digit > radix / 2;
         let weight = digit.min(radix - digit);
         if weight != 0 {
-            let point = &msm.bases.points[term.index + window * point_stride];
+            let point = msm.bases.points.get(term.index + window * point_stride);
+            if let Some(point) = point.filter(|_| point_stride > 0) {
+                prefetch_base(point);
+            }
             buckets.add_point(
                 start + window * bucket_stride + weight,
-                PointRef::new(point, carry ^ term.is_negative),
+                point.map_or(PointRef::NONE, |x| {
+                    PointRef::new(x, carry ^ term.is_negative)
+                }),
             );
         }
     }

@@ -9,6 +9,7 @@ use super::{
 
 /// Returns the inverse of each non-zero lane, and zero in the others.
 #[target_feature(enable = "avx512ifma")]
+#[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
 pub(super) fn invert_or_zero(value: PackedField) -> PackedField {
     let lanes = value
         .to_blst()
@@ -37,6 +38,7 @@ impl PackedFp2 {
     }
 
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
     pub fn from_blst(lanes: [&blst_fp2; LANE_COUNT]) -> Self {
         let [real, imaginary] =
             [0, 1].map(|part| PackedField::from_blst(lanes.map(|lane| &lane.fp[part])));
@@ -44,6 +46,7 @@ impl PackedFp2 {
     }
 
     #[target_feature(enable = "avx512ifma")]
+    #[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
     pub fn to_blst(self) -> [blst_fp2; LANE_COUNT] {
         let parts: [[blst_fp; LANE_COUNT]; 2] = [self.real.to_blst(), self.imaginary.to_blst()];
         std::array::from_fn(|lane| blst_fp2 {
@@ -143,6 +146,7 @@ impl PackedFp12 {
 
     /// Takes ten products: Karatsuba's five for the even powers of `w`, and five for the odd ones.
     #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[expect(clippy::indexing_slicing, reason = "degrees below 6")]
     pub fn multiply_by_line(&self, [a, b]: &PackedLine) -> Self {
         let add = |x: &PackedFp2, y: &PackedFp2| PackedFp2::combine(0, [(1, x), (1, y)]);
         let (mut result, line_sum) = (self.0, add(a, b));
@@ -166,6 +170,7 @@ impl PackedFp12 {
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]
+    #[expect(clippy::indexing_slicing, reason = "degrees below 6")]
     pub fn square(&self) -> Self {
         let mut result = [PackedFp2::from_real(PackedField::zero()); 6];
         for left in 0..6 {

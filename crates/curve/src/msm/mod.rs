@@ -1,17 +1,17 @@
 //! Multi-scalar multiplication (MSM) in G1.
 
-pub(crate) mod portable;
+pub mod portable;
 mod scalars;
-mod table;
 
 use blstrs::{G1Affine, G1Projective};
 pub use scalars::Scalars;
-pub use table::WindowTable;
+pub(crate) use scalars::Term;
 use tallyhouse_field::Scalar;
-use tallyhouse_primitives::IntSlice;
-pub(crate) use {scalars::Term, table::TABLE_WINDOW_BITS};
 
-/// The points of an MSM, with their precomputed multiples if they come from a [`WindowTable`].
+/// Minimizes additions for 2^12 full-width scalars.
+pub const TABLE_WINDOW_BITS: usize = 13;
+
+/// The points of an MSM, optionally with precomputed multiples.
 #[derive(Debug, Clone, Copy)]
 pub struct Bases<'a> {
     /// The first `count` items are the bases.
@@ -19,6 +19,22 @@ pub struct Bases<'a> {
     count: usize,
     /// The distance in `points` from a multiple of a base to the multiple for the next window.
     pub(crate) table_stride: Option<usize>,
+}
+
+impl<'a> Bases<'a> {
+    pub fn as_slice(self) -> &'a [G1Affine] {
+        self.points.get(..self.count).unwrap_or(self.points)
+    }
+
+    /// Takes `count` bases, where `points[index + window * stride]` is
+    /// `2^(TABLE_WINDOW_BITS * window) * points[index]`.
+    pub fn from_table(points: &'a [G1Affine], count: usize, stride: usize) -> Self {
+        Self {
+            points,
+            count: count.min(points.len()),
+            table_stride: Some(stride),
+        }
+    }
 }
 
 impl<'a> From<&'a [G1Affine]> for Bases<'a> {
@@ -52,23 +68,12 @@ impl<'a> Msm<'a> {
 /// or 1.
 pub fn compute_msms(msms: &[Msm<'_>]) -> Vec<G1Projective> {
     #[cfg(target_arch = "x86_64")]
-    if let Some(ifma) = crate::ifma::Ifma::detect() {
-        return ifma.compute_msms(msms);
+    if let Some(ifma) = crate::ifma::Ifma::detect()
+        && let Some(sums) = ifma.compute_msms(msms)
+    {
+        return sums;
     }
     msms.iter().map(portable::compute_msm).collect()
-}
-
-/// Returns the sum of `vector[i] * bases[i]` for each of `vectors`, on the current Rayon pool. The
-/// longer of the two is truncated. The vectors share point additions.
-pub fn compute_joint_msms(bases: Bases<'_>, vectors: &[IntSlice<'_>]) -> Vec<G1Projective> {
-    let vectors = Vec::from_iter(vectors.iter().map(|vector| vector.slice(0..bases.count)));
-    let row_count = vectors.iter().map(|vector| vector.len()).max();
-    let points = &bases.points[..row_count.unwrap_or(0)];
-    #[cfg(target_arch = "x86_64")]
-    if let Some(ifma) = crate::ifma::Ifma::detect() {
-        return ifma.compute_joint_msms(points, &vectors);
-    }
-    portable::compute_joint_msms(points, &vectors)
 }
 
 /// Returns the sum of `scalars[i] * points[i]`.

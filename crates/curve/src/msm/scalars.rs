@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tallyhouse_field::Scalar;
+use tallyhouse_field::{Field, Scalar};
 use tallyhouse_primitives::{I256, IntSlice};
 
 /// The scalars of an MSM. Zeros cost nothing, and small magnitudes cost less than large ones.
@@ -59,7 +59,7 @@ impl Scalars<'_> {
         match self {
             Self::Field(values) => {
                 let end = range.end.min(values.len());
-                Self::Field(&values[range.start.min(end)..end])
+                Self::Field(values.get(range.start..end).unwrap_or_default())
             }
             Self::Integers(values) => Self::Integers(values.slice(range)),
         }
@@ -82,16 +82,24 @@ impl Scalars<'_> {
 
     /// Returns the number of non-zero scalars and the bit length of the largest magnitude.
     pub(crate) fn measure_terms(self) -> (usize, usize) {
-        let (mut term_count, mut union) = (0, [0; 4]);
+        // Splitting a field element takes a multiplication, and most vectors are uniform.
+        let is_full_width = |value: &Scalar| split_field_element(*value).1[3] >> 61 != 0;
+        if let Self::Field(values) = self
+            && values.iter().any(is_full_width)
+        {
+            let terms = values.iter().filter(|value| !value.is_zero_vartime());
+            return (terms.count(), 254);
+        }
+        let (mut term_count, mut union) = (0, [0u64; 4]);
         self.visit_terms(|term| {
             term_count += 1;
-            union = std::array::from_fn(|limb| union[limb] | term.magnitude[limb]);
+            (union.iter_mut().zip(term.magnitude)).for_each(|(bits, limb)| *bits |= limb);
         });
-        let top_limb = union.iter().rposition(|limb| *limb != 0);
+        let top_limb = union.into_iter().enumerate().rfind(|(_, limb)| *limb != 0);
         (
             term_count,
-            top_limb.map_or(0, |limb| {
-                64 * (limb + 1) - union[limb].leading_zeros() as usize
+            top_limb.map_or(0, |(index, limb)| {
+                64 * (index + 1) - limb.leading_zeros() as usize
             }),
         )
     }
@@ -134,6 +142,6 @@ fn split_field_element(value: Scalar) -> (bool, [u64; 4]) {
 }
 
 fn split_limbs(bytes: [u8; 32]) -> [u64; 4] {
-    let limbs = bytes.as_chunks().0;
-    std::array::from_fn(|limb| u64::from_le_bytes(limbs[limb]))
+    let mut limbs = bytes.as_chunks().0.iter().copied();
+    std::array::from_fn(|_| limbs.next().map_or(0, u64::from_le_bytes))
 }

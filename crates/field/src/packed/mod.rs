@@ -108,12 +108,14 @@ pub trait Packed: sealed::PlainData + Copy + Send + Sync + 'static {
 
     /// Returns `left - right` modulo 2^64. Unlike a plain loop, it always uses the backend's vectors.
     #[inline(always)]
+    #[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
     fn subtract_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
         std::array::from_fn(|lane| left[lane].wrapping_sub(right[lane]))
     }
 
     /// Returns `left * right` modulo 2^64, as [`Packed::subtract_integers`] does.
     #[inline(always)]
+    #[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
     fn multiply_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
         std::array::from_fn(|lane| left[lane].wrapping_mul(right[lane]))
     }

@@ -37,8 +37,9 @@ impl Packed for Portable {
         Self([value; LANE_COUNT])
     }
 
+    #[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
     fn broadcast_lane(&self, lane: usize) -> Self {
-        Self::broadcast(self.0[lane])
+        Self::broadcast(self.0[lane % LANE_COUNT])
     }
 
     fn from_scalars(values: &[Scalar; LANE_COUNT]) -> Self {
@@ -49,26 +50,32 @@ impl Packed for Portable {
         self.0
     }
 
+    #[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
     fn add(&self, other: &Self) -> Self {
         self.update_lanes(|lane, value| *value += &other.0[lane])
     }
 
+    #[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
     fn sub(&self, other: &Self) -> Self {
         self.update_lanes(|lane, value| *value -= &other.0[lane])
     }
 
+    #[expect(clippy::indexing_slicing, reason = "arrays of N items")]
     fn sub_lazy_each<const N: usize>(left: [&Self; N], right: [&Self; N]) -> [Self; N] {
         from_fn(|index| left[index].sub(right[index]))
     }
 
+    #[expect(clippy::indexing_slicing, reason = "arrays of N items")]
     fn mul_each<const N: usize>(left: [&Self; N], right: [&Self; N]) -> [Self; N] {
         from_fn(|index| left[index].update_lanes(|lane, value| *value *= &right[index].0[lane]))
     }
 
+    #[expect(clippy::indexing_slicing, reason = "arrays of N items")]
     fn sum_two_products_each<const N: usize>([a, b, c, d]: [[&Self; N]; 4]) -> [Self; N] {
         from_fn(|index| a[index].mul(b[index]).add(&c[index].mul(d[index])))
     }
 
+    #[expect(clippy::indexing_slicing, reason = "arrays of N items")]
     fn add_scaled_each<const N: usize>(
         addends: [&Self; N],
         challenge: &Challenge,

@@ -1,7 +1,16 @@
 //! Collecting replicas' signatures on a chunk, and submitting its certificate.
 
 use std::{
+<<<<<<< HEAD
     sync::{Arc, OnceLock},
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use std::{sync::Arc, time::Duration};
+=======
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     time::Duration,
 };
 
@@ -174,6 +183,7 @@ pub(super) async fn certify_chunk(
     active: Arc<ActiveLane>,
     chunk: Arc<SignedChunk>,
     mut replies: mpsc::Receiver<Reply>,
+    is_certified: Arc<AtomicBool>,
 ) {
     let genesis = &node.context.genesis;
     let check_decided = || {
@@ -208,6 +218,8 @@ pub(super) async fn certify_chunk(
         }
     }
     drop(replies);
+    is_certified.store(true, Ordering::Relaxed);
+    active.change.notify_waiters();
     if node.is_misbehaving(Misbehavior::WithholdCertificate) {
         return;
     }

@@ -15,6 +15,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+<<<<<<< HEAD
 pub(crate) use replica::handle_proposal;
 use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
@@ -23,6 +24,23 @@ use tallyhouse_rpc::{
     messages::ingest::{CheckPendingChunk, SubmitBatches},
 };
 use tallyhouse_runtime::{Consumer, Reservation};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+pub(crate) use replica::handle_proposal;
+use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, TableId};
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::{ErrorKind, Misbehavior, RpcError, messages::ingest::SubmitBatches};
+use tallyhouse_runtime::Consumer;
+=======
+pub(crate) use replica::{CHUNK_LIFETIME_BLOCKS, handle_proposal};
+use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, StateReader, TableId};
+use tallyhouse_primitives::{Digest, Level, NodeId};
+use tallyhouse_rpc::{
+    ErrorKind, Misbehavior, RpcError,
+    messages::ingest::{ProposeChunk, SubmitBatches},
+};
+use tallyhouse_runtime::Consumer;
+use tallyhouse_schema::Layout;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tokio::{sync::Notify, time::Instant};
 pub(crate) use watchdog::Observations;
 
@@ -105,6 +123,20 @@ fn get_assigned_lane(
             "node {node} is not a candidate of lane {id}"
         ))),
     }
+}
+
+fn count_values(state: &State, table: TableId, row_count: usize) -> usize {
+    let table = state.get_table(table);
+    row_count * table.map_or(0, |x| Layout::new(&x.definition.schema).vector_count())
+}
+
+/// Returns the rows of `proposal`, and whether they complete a block.
+fn count_chunk_rows(state: &State, proposal: &ProposeChunk) -> (usize, bool) {
+    let row_counts = (proposal.batches.iter()).map(|batch| batch.info.row_count as usize);
+    let row_count: usize = row_counts.sum();
+    let block_rows = state.genesis().geometry().row_capacity(Level::Block);
+    let offset = (proposal.first_row % block_rows as u64) as usize;
+    (row_count, offset + row_count >= block_rows)
 }
 
 fn activate_lane(node: &Arc<Node>, lane: &Lane) -> Arc<ActiveLane> {
@@ -206,13 +238,18 @@ pub(crate) async fn handle_submission(
             batch,
         ));
     }
+    let row_count = (reserved.iter()).map(|(_, batch)| batch.info.row_count as usize);
+    let value_count = count_values(&state, table, row_count.sum());
     let verify_batches = move || {
         Vec::from_iter(reserved.into_iter().map(|(permit, batch)| {
             verify_batch(&state, table, id, &batch).map(|_| (permit, batch))
         }))
     };
     let start = Instant::now();
-    let verified = node.executor.run_compute(id, verify_batches).await;
+    let verified = node
+        .executor
+        .run_compute(id, value_count, verify_batches)
+        .await;
     node.observations.raise_build_time(id, start.elapsed());
     let state = node.get_state();
     // A forwarded request mixes writers, so one bad batch must not keep the others out.

@@ -9,12 +9,21 @@ use tallyhouse_rpc::{
     Misbehavior, RpcError, messages::ingest::ProposeChunk, run_with_transfer_timeout,
 };
 use tallyhouse_runtime::Consumer;
+<<<<<<< HEAD
 use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
 use tallyhouse_storage::{Append, BuiltUnits, Durability, StorageError, build_units};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
+use tallyhouse_storage::{Append, BuiltUnits, Durability, build_units};
+=======
+use tallyhouse_schema::{DayBounder, DayRange, Layout, MICROSECONDS_PER_DAY};
+use tallyhouse_storage::{Append, BuiltUnits, Durability, build_units};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    ActiveLane, activate_lane, get_assigned_lane, get_proposal_timeout,
+    ActiveLane, activate_lane, count_chunk_rows, count_values, get_assigned_lane,
+    get_proposal_timeout,
     queue::{PendingSequences, count_saved_batches, get_session_key},
 };
 use crate::{
@@ -24,9 +33,11 @@ use crate::{
 };
 
 /// Bounds how long after a revocation a withheld certificate can still save rows.
-const CHUNK_LIFETIME_BLOCKS: u64 = 600;
+pub(crate) const CHUNK_LIFETIME_BLOCKS: u64 = 600;
 /// Bounds the disk space that a Byzantine sequencer can occupy with forks.
 const MAX_UNDECIDED_CHUNKS: usize = 64;
+/// The time for a streamed chunk from which a replica logs its stages.
+const MIN_LOGGED_LATENCY: Duration = Duration::from_millis(700);
 /// The delay of [`Misbehavior::Slow`].
 pub(super) const SLOW_DELAY: Duration = Duration::from_secs(3);
 
@@ -170,6 +181,7 @@ pub(super) async fn sign_chunk(
     active: &ActiveLane,
     proposal: Arc<ProposeChunk>,
 ) -> Result<Arc<SignedChunk>, RpcError> {
+    let arrival = Instant::now();
     let check_parent = || find_parent(node, active, &proposal).transpose();
     // A small chunk overtakes a parent that is still arriving.
     let sequencer = node
@@ -234,22 +246,46 @@ pub(super) async fn sign_chunk(
     let state = node.context.chain.get_fresh()?.state.clone();
     check_undecided(&state.get_lane(table, lane)?, &proposal)?;
     let sequences = advance_sequences(&state, &proposal, parent.sequences)?;
+    let queue_time = arrival.elapsed();
     download_units(node, table, &parent.open_units, Purpose::Append).await?;
 
     let (mut open_units, start) = (parent.open_units, Instant::now());
     let (owner, prefix) = (node.clone(), open_units.clone());
     let parent_digest = proposal.parent;
+<<<<<<< HEAD
     let byte_count = proposal.batches.iter().map(|batch| batch.rows.len()).sum();
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    let (row_count, completes_block) = count_chunk_rows(&state, &proposal);
+    let block_rows = state.genesis().geometry().row_capacity(Level::Block);
+    let value_count = count_values(
+        &state,
+        table,
+        row_count + usize::from(completes_block) * block_rows,
+    );
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let build = move || build_chunk(&owner, &state, &proposal, &prefix);
     let BuiltUnits {
         mut units,
         objects,
         block_hints,
-    } = node.executor.run_compute(lane, build).await?;
+    } = node.executor.run_compute(lane, value_count, build).await?;
+    let compute_time = start.elapsed();
     if !node.is_misbehaving(Misbehavior::DropData) {
         node.write_objects(objects, Durability::Synced).await?;
     }
     node.observations.record_build_time(lane, start.elapsed());
+    if arrival.elapsed() >= MIN_LOGGED_LATENCY && !matches!(lane, LaneId::Bulk(_)) {
+        tracing::info!(
+            %table,
+            %lane,
+            queue_ms = queue_time.as_millis(),
+            download_ms = (start - arrival - queue_time).as_millis(),
+            compute_ms = compute_time.as_millis(),
+            sync_ms = (start.elapsed() - compute_time).as_millis(),
+            "a chunk was signed late"
+        );
+    }
 
     open_units.retain(|unit| unit.id.first_row < units[0].id.first_row);
     open_units.extend(units.iter().cloned().map(Arc::new));
@@ -346,6 +382,10 @@ fn build_chunk(
         .get_table(table)
         .ok_or(Rejection::UnknownTable(table))?
         .definition;
+    // All replicas must round by the same range. One that lacks the proposal's state takes the next
+    // that it has, where the range is nearly always the same.
+    let blocks = (node.context.chain).list_after(proposal.height.saturating_sub(1));
+    let head = (blocks.first().map_or(state, |block| &block.state)).get_table_head(table);
     let append = Append {
         table,
         lane,
@@ -357,6 +397,7 @@ fn build_chunk(
             schema: &definition.schema,
             dictionaries: (state.get_dictionaries(table)).ok_or(Rejection::UnknownTable(table))?,
             anchor_day: (definition.created_at_ms as i64 / (MICROSECONDS_PER_DAY / 1_000)) as i32,
+            table_days: head.map_or(DayRange::EMPTY, |head| head.days),
         },
         seed,
         batches: &batches,

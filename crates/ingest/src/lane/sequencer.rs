@@ -1,10 +1,16 @@
 //! Packing queued batches into a pipeline of chunks.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tallyhouse_ledger::{Lane, LaneId, State};
-use tallyhouse_primitives::Level;
 use tallyhouse_rpc::{
     Misbehavior, RpcError,
     messages::ingest::{MAX_BLOCK_HINT_BYTES, ProposeChunk},
@@ -13,15 +19,29 @@ use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     ActiveLane,
+<<<<<<< HEAD
     certificate::{Reply, certify_chunk, request_signatures},
     queue::{BatchQueue, PendingSequences},
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    certificate::{certify_chunk, request_signatures},
+    queue::PendingSequences,
+=======
+    certificate::{certify_chunk, request_signatures},
+    count_chunk_rows,
+    queue::PendingSequences,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     replica::{SLOW_DELAY, SignedChunk, sign_chunk},
 };
 use crate::{batch::ChunkCapacity, node::Node};
 
 /// The shortest time between the chunks of a streaming lane. Every chunk costs each replica a
-/// blinding per vector and an fsync, and a batch that finds the lane idle does not wait.
-const CHUNK_INTERVAL: Duration = Duration::from_millis(100);
+/// blinding per vector and an fsync, and each validator `f + 2` signature checks, so a block gets
+/// about one. A batch that finds the lane idle does not wait.
+const CHUNK_INTERVAL: Duration = Duration::from_millis(190);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Replicas sign a lane's chunks in sequence. If the quorum is slow, batches wait here and form
+/// larger chunks, and not in a queue of small ones. See `journal/write-recovery.md`.
+const MAX_UNCERTIFIED_CHUNKS: usize = 2;
 const MAX_STREAM_PIPELINE_DEPTH: usize = 16;
 const MAX_BULK_PIPELINE_DEPTH: usize = 2;
 /// A chunk is renewed before it is sent if its build has used more of its lifetime.
@@ -29,9 +49,18 @@ const MAX_PROPOSAL_AGE_BLOCKS: u64 = 25;
 
 #[derive(Default)]
 pub(super) struct Sequencer {
+<<<<<<< HEAD
     /// The proposed chunks that are not saved yet, each the parent of the next, and their proposals
     /// without the rows.
     pipeline: VecDeque<(Arc<SignedChunk>, ProposeChunk)>,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    /// The proposed chunks that are not saved yet, each the parent of the next.
+    pipeline: VecDeque<Arc<SignedChunk>>,
+=======
+    /// The proposed chunks that are not saved yet, each the parent of the next, and whether each has
+    /// its certificate.
+    pipeline: VecDeque<(Arc<SignedChunk>, Arc<AtomicBool>)>,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     next_chunk_time: Option<Instant>,
 }
 
@@ -77,7 +106,11 @@ impl Sequencer {
         {
             return self.next_chunk_time;
         }
-        if self.pipeline.len() >= max_depth || !node.context.chain.is_caught_up() {
+        let uncertified = (self.pipeline.iter()).filter(|(_, x)| !x.load(Ordering::Relaxed));
+        if uncertified.count() >= MAX_UNCERTIFIED_CHUNKS
+            || self.pipeline.len() >= max_depth
+            || !node.context.chain.is_caught_up()
+        {
             return None;
         }
         let no_sequences = PendingSequences::new();
@@ -111,6 +144,7 @@ impl Sequencer {
             tokio::time::sleep(SLOW_DELAY).await;
         }
         // The replicas compute pages at the same time as this node, and check its blocks afterwards.
+<<<<<<< HEAD
         let row_count: u64 = (proposal.batches.iter())
             .map(|batch| u64::from(batch.info.row_count))
             .sum();
@@ -123,6 +157,20 @@ impl Sequencer {
             result = renew_chunk(node, active, &mut proposal).await;
         }
         match result {
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let row_count: u64 = (proposal.batches.iter())
+            .map(|batch| u64::from(batch.info.row_count))
+            .sum();
+        let block_bits = state.genesis().geometry().row_bits(Level::Block);
+        let signatures = (first_row >> block_bits == (first_row + row_count) >> block_bits)
+            .then(|| request_signatures(node, active, lane, &proposal));
+        match sign_chunk(node, active, proposal.clone()).await {
+=======
+        let (_, completes_block) = count_chunk_rows(state, &proposal);
+        let signatures =
+            (!completes_block).then(|| request_signatures(node, active, lane, &proposal));
+        match sign_chunk(node, active, proposal.clone()).await {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             Ok(chunk) => {
                 let signatures = signatures.unwrap_or_else(|| {
                     if chunk.block_hints.len() <= MAX_BLOCK_HINT_BYTES {
@@ -130,7 +178,27 @@ impl Sequencer {
                     }
                     request_signatures(node, active, lane, &proposal)
                 });
+<<<<<<< HEAD
                 self.add_chunk(node, active, chunk, &proposal, signatures);
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+                self.pipeline.push_back(chunk.clone());
+                node.spawn_task(certify_chunk(
+                    node.clone(),
+                    active.clone(),
+                    chunk,
+                    signatures,
+                ));
+=======
+                let is_certified = Arc::<AtomicBool>::default();
+                (self.pipeline).push_back((chunk.clone(), is_certified.clone()));
+                node.spawn_task(certify_chunk(
+                    node.clone(),
+                    active.clone(),
+                    chunk,
+                    signatures,
+                    is_certified,
+                ));
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             }
             Err(error) => {
                 // Writers resend in the next epoch. If every disk is full, forwarded batches would
@@ -139,7 +207,7 @@ impl Sequencer {
                     active.shared.lock().queue = BatchQueue::default();
                 }
                 active.complain(node, lane.epoch, &error.message);
-                self.next_chunk_time = Some(Instant::now() + 5 * CHUNK_INTERVAL);
+                self.next_chunk_time = Some(Instant::now() + RETRY_DELAY);
             }
         }
         self.next_chunk_time

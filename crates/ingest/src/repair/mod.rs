@@ -8,6 +8,7 @@ mod duties;
 mod garbage;
 mod heartbeat;
 mod maintainer;
+mod pacing;
 mod read_replica;
 mod transfer;
 mod verification;
@@ -20,7 +21,13 @@ use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::Failover;
 pub(crate) use transfer::{Purpose, download_units, handle_fetch, probe_peer};
 
+<<<<<<< HEAD
 use self::{downloads::DownloadQueue, duties::Duties, verification::Verification};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use self::{downloads::DownloadQueue, duties::Duties};
+=======
+use self::{downloads::DownloadQueue, duties::Duties, pacing::Pacer};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use crate::node::Node;
 
 /// The interval between rounds of maintenance and of audits: about one block.
@@ -37,6 +44,7 @@ pub(crate) struct Repair {
     large_audit_lock: tokio::sync::Mutex<()>,
     /// Orders the sources of downloads.
     sources: Failover,
+    pub pacer: Pacer,
 }
 
 impl Repair {
@@ -44,7 +52,12 @@ impl Repair {
         Self {
             downloads: DownloadQueue::default(),
             duties: Mutex::default(),
+<<<<<<< HEAD
             verification: Mutex::default(),
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+            pacer: Pacer::default(),
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             silent_peers: Mutex::default(),
             large_audit_lock: Default::default(),
             sources: Failover::new(genesis.max_faulty_clusters()).with_bounded_responses(),

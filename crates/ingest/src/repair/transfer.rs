@@ -11,7 +11,13 @@ use tallyhouse_rpc::{
     messages::ingest::{FetchObject, MAX_FETCH_BYTES},
 };
 use tallyhouse_runtime::{Consumer, Reservation};
+<<<<<<< HEAD
 use tallyhouse_storage::{Durability, Object, ObjectMap, Spool};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_storage::{Durability, Object, ObjectMap};
+=======
+use tallyhouse_storage::{Durability, Object, ObjectMap};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tokio::time::Instant;
 
 use crate::node::Node;
@@ -282,6 +288,18 @@ async fn download_object(
         .await
 }
 
+/// Returns whether a write or a query waits for the download, or `segment` has lost half its copies.
+fn is_urgent(node: &Node, segment: SegmentId, purpose: Purpose) -> bool {
+    match purpose {
+        Purpose::Append | Purpose::QueryTail => true,
+        Purpose::QueryHistory => false,
+        Purpose::Repair => {
+            let holders = node.get_state().get_reported_holders(segment);
+            2 * holders.nodes.len() <= node.context.genesis.append_quorum()
+        }
+    }
+}
+
 /// Downloads and stores every missing or corrupt object of `units`, which are in one segment.
 /// Returns the number of those objects.
 pub(crate) async fn download_units(
@@ -306,9 +324,15 @@ pub(crate) async fn download_units(
         let segment = units[0]
             .id
             .get_segment(node.context.genesis.geometry(), table);
-        let downloads = digests
-            .into_iter()
-            .map(|digest| download_object(node, segment, digest, purpose));
+        let downloads = digests.into_iter().map(|digest| async move {
+            let start = Instant::now();
+            download_object(node, segment, digest, purpose).await?;
+            let pause = (node.repair.pacer).compute_pause(start.elapsed(), node.get_progress_ms());
+            if pause >= Duration::from_millis(1) && !is_urgent(node, segment, purpose) {
+                tokio::time::sleep(pause).await;
+            }
+            Ok(())
+        });
         let mut results = stream::iter(Vec::from_iter(downloads))
             .buffer_unordered(purpose.get_max_concurrent_objects());
         while let Some(next) = results.next().await {

@@ -56,6 +56,8 @@ pub struct TestNode {
     /// Stays readable while the node is down.
     pub store: Arc<Store>,
     pub misbehavior: MisbehaviorSwitch,
+    /// Each computation and each disk access is delayed by a random time up to this.
+    pub max_job_delay: Arc<Mutex<Duration>>,
     process: Option<(Arc<Node>, ChainPublisher)>,
 }
 
@@ -69,7 +71,6 @@ pub struct TestNetwork {
     latest: Arc<Finalized>,
     links: Arc<Mutex<Links>>,
     run_count: u64,
-    max_job_delay: Arc<Mutex<Duration>>,
 }
 
 fn open_store(disk: &MemoryDisk) -> Arc<Store> {
@@ -99,7 +100,6 @@ impl TestNetwork {
                 state: ledger.state.clone(),
             })),
             run_count: 0,
-            max_job_delay: Arc::default(),
             ledger,
         };
         for (id, _) in network.genesis().list_nodes() {
@@ -112,6 +112,7 @@ impl TestNetwork {
                     disk_delay: Arc::default(),
                     store,
                     misbehavior,
+                    max_job_delay: Arc::default(),
                     process: None,
                 },
             );
@@ -128,9 +129,11 @@ impl TestNetwork {
         MutexGuard::map(self.links.lock(), |links| &mut links.faults)
     }
 
-    /// Delays each computation and each disk access of every node by a random time up to `delay`.
+    /// Sets [`TestNode::max_job_delay`] of every node.
     pub fn set_max_job_delay(&self, delay: Duration) {
-        *self.max_job_delay.lock() = delay;
+        for node in self.nodes.values() {
+            *node.max_job_delay.lock() = delay;
+        }
     }
 
     /// Returns the value of the ingest metric `name` of a running `node`.
@@ -200,8 +203,14 @@ impl TestNetwork {
             .insert(id, (self.run_count, context.router.clone()));
         let executor = Executor::Inline(Box::new(InlineExecutor {
             rng: Mutex::new(StdRng::from_rng(&mut links.rng)),
+<<<<<<< HEAD
             disk_delay: node.disk_delay.clone(),
             max_delay: self.max_job_delay.clone(),
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            max_delay: self.max_job_delay.clone(),
+=======
+            max_delay: node.max_job_delay.clone(),
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }));
         node.process = Some((
             Node::start(context, node.store.clone(), executor),

@@ -112,3 +112,34 @@ fn repair_takes_time_and_work_in_proportion_to_the_missing_segments() {
             .await;
     });
 }
+
+#[test]
+fn repair_on_a_congested_machine_yields_to_a_stream_and_still_progresses() {
+    let count_restored_segments = |is_streaming| {
+        run_simulated(async move {
+            let mut fixture = Fixture::start(5, 1, 1, 0).await;
+            let writer = Writer::new(0, LaneId::Stream(0), 1);
+            let candidates = fixture.get_lane(writer.lane).candidates;
+            let mut nodes = fixture.network.nodes.keys().copied();
+            let node = nodes.find(|node| !candidates.contains(node)).unwrap();
+            fixture.load_segments(LANE_COUNT).await;
+            fixture.network.replace_disk(node, MemoryDisk::default());
+            fixture.network.start_node(node);
+            let missing_count = fixture.get_health(node).await.incomplete_segment_count;
+            *fixture.network.nodes[&node].max_job_delay.lock() = Duration::from_millis(200);
+            let start = tokio::time::Instant::now();
+            while start.elapsed() < Duration::from_secs(20) {
+                if is_streaming {
+                    fixture.save_batch(&writer, 0..1).await;
+                }
+                fixture.wait_for_seconds(1).await;
+            }
+            missing_count - fixture.get_health(node).await.incomplete_segment_count
+        })
+    };
+    let [idle_count, streaming_count] = [false, true].map(count_restored_segments);
+    assert!(
+        (idle_count / 6..idle_count / 2).contains(&streaming_count) && idle_count >= 24,
+        "{streaming_count} segments beside a stream, and {idle_count} without"
+    );
+}

@@ -382,12 +382,14 @@ fn a_migration_waits_for_the_views_of_new_holders_for_a_bounded_time() {
             table: fixture.table,
             name: "total".into(),
             definition: ViewDefinition {
+                is_merged: false,
                 kind: ViewKind::Materialized,
                 sql: "SELECT count(*) FROM rows".into(),
                 plan: QueryPlan {
                     filter: Expr::TRUE,
                     group_keys: Vec::new(),
                     aggregates: vec![Aggregate::COUNT_ROWS],
+                    outer: None,
                     suppression: None,
                 },
             },

@@ -30,7 +30,10 @@ pub(crate) fn prefix_namespace(namespace: &[u8], message: &[u8]) -> Vec<u8> {
 
 impl ValidatorKey {
     /// Derives a key from 32 uniformly random bytes.
-    #[allow(clippy::expect_used, reason = "it fails only for a shorter seed")]
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "it fails only for a shorter seed"
+    )]
     pub fn from_seed(seed: [u8; 32]) -> Self {
         Self(min_sig::SecretKey::key_gen(&seed, &[]).expect("key_gen accepts 32 bytes"))
     }

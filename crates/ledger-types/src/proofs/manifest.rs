@@ -9,7 +9,8 @@ use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
 use super::manifest_columns::{Cell, ColumnProof, Shape, ShapeNode};
 use crate::{
-    Header, ProofError, StateProof, StateReader, TableHead, TableId, Unit, UnitId, ViewAttestation,
+    Header, ProofError, SegmentInterval, SegmentSet, StateProof, StateReader, TableHead, TableId,
+    Unit, UnitId, ViewAttestation,
     state::manifest::{DayBounds, VIEW_COLUMN_COUNT},
 };
 
@@ -25,12 +26,17 @@ pub struct ManifestQuery {
     pub column_days: ColumnDays,
     pub vectors: BTreeSet<VectorIndex>,
     pub includes_views: bool,
+    /// Deselects the segments that generations stand in for. Prover and verifier each derive it.
+    #[serde(skip)]
+    pub merged_segments: SegmentSet,
 }
 
 /// A unit restricted to the columns of a [`ManifestQuery`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestUnit {
     pub id: UnitId,
+    /// As [`Unit::number`].
+    pub number: Option<u32>,
     pub info: UnitInfo,
     /// As [`Unit::column_days`].
     pub column_days: ColumnDays,
@@ -67,6 +73,7 @@ impl ManifestQuery {
             column_days: ColumnDays::default(),
             vectors: BTreeSet::new(),
             includes_views: false,
+            merged_segments: SegmentSet::default(),
         }
     }
 
@@ -76,6 +83,11 @@ impl ManifestQuery {
 
     pub fn selects_bounds(&self, bounds: &DayBounds) -> bool {
         self.selects_days(bounds.days) && bounds.column_days.overlaps(&self.column_days)
+    }
+
+    /// Returns whether generations stand in for all units of a subtree with these `numbers`.
+    pub fn is_merged(&self, numbers: Option<SegmentInterval>) -> bool {
+        numbers.is_some_and(|numbers| self.merged_segments.contains(numbers))
     }
 
     pub fn selects_column(&self, vector_count: VectorIndex, column: usize) -> bool {
@@ -93,6 +105,7 @@ impl ManifestQuery {
             .filter_map(|vector| unit.commitments.get(usize::from(*vector)));
         ManifestUnit {
             id: unit.id,
+            number: unit.number,
             info: unit.info(),
             column_days: unit.column_days.clone(),
             commitments: commitments.copied().collect(),
@@ -165,21 +178,25 @@ impl ManifestProof {
         }
         let mut units = Vec::new();
         for node in &self.nodes {
+            let is_merged = query.is_merged(node.get_numbers());
             match node {
-                ShapeNode::Unit(unit) if !query.selects_days(unit.info.days) => {
+                ShapeNode::Unit(unit) if is_merged || !query.selects_days(unit.info.days) => {
                     return Err(WRONG_SHAPE);
                 }
-                ShapeNode::Pruned(bounds, _) if query.selects_bounds(bounds) => {
+                ShapeNode::Pruned(bounds, _) | ShapeNode::Numbered(bounds, ..)
+                    if !is_merged && query.selects_bounds(bounds) =>
+                {
                     return Err(ProofError::Incomplete);
                 }
                 ShapeNode::Unit(unit) => units.push(ManifestUnit {
                     id: unit.id,
+                    number: unit.number,
                     info: unit.info,
                     column_days: unit.column_days.clone(),
                     commitments: Vec::new(),
                     views: Vec::new(),
                 }),
-                ShapeNode::Pruned(..) | ShapeNode::Branch => {}
+                ShapeNode::Pruned(..) | ShapeNode::Numbered(..) | ShapeNode::Branch => {}
             }
         }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Digest;
 
 use crate::{
-    CompressedPoint, ViewAttestation,
+    CompressedPoint, SegmentInterval, ViewAttestation,
     state::manifest::{
         DayBounds, ManifestSummary, UnitDescription, hash_column_pair, hash_commitment, hash_views,
     },
@@ -21,6 +21,9 @@ pub enum ShapeNode {
     Pruned(DayBounds, Digest),
     /// The parent of the two preceding subtrees.
     Branch,
+    /// As `Pruned`, for a subtree whose units all have numbers. It may instead lie within the
+    /// generations that an answer reads.
+    Numbered(DayBounds, Digest, SegmentInterval),
 }
 
 /// The value of one column for one unit.
@@ -52,6 +55,24 @@ enum Link {
     Branch(usize),
 }
 
+impl ShapeNode {
+    pub fn from_pruned(summary: &ManifestSummary) -> Self {
+        let (bounds, description) = (summary.bounds.clone(), summary.description);
+        match summary.numbers {
+            Some(numbers) => Self::Numbered(bounds, description, numbers),
+            None => Self::Pruned(bounds, description),
+        }
+    }
+
+    pub(super) fn get_numbers(&self) -> Option<SegmentInterval> {
+        match self {
+            Self::Unit(unit) => unit.number.map(SegmentInterval::from_number),
+            Self::Numbered(.., numbers) => Some(*numbers),
+            Self::Pruned(..) | Self::Branch => None,
+        }
+    }
+}
+
 impl Shape {
     /// Also returns the root's summary, without columns. Fails unless `nodes` form one tree.
     pub fn parse(nodes: &[ShapeNode]) -> Option<(Self, ManifestSummary)> {
@@ -64,9 +85,11 @@ impl Shape {
                     let link = Link::Unit(unit_indexes.next()?);
                     (link, 0, ManifestSummary::from_unit(unit))
                 }
-                ShapeNode::Pruned(bounds, description) => {
+                ShapeNode::Pruned(bounds, description)
+                | ShapeNode::Numbered(bounds, description, _) => {
                     let summary = ManifestSummary {
                         bounds: bounds.clone(),
+                        numbers: node.get_numbers(),
                         description: *description,
                         columns: Vec::new(),
                     };

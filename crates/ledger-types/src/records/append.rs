@@ -59,6 +59,10 @@ pub struct BatchInfo {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unit {
     pub id: UnitId,
+    /// The position of a full segment in the order in which views are merged. The ledger assigns it
+    /// once, and only if the table has a merged view.
+    #[serde(with = "Extension::<2>")]
+    pub number: Option<u32>,
     pub row_count: u32,
     /// Coarse bounds of the non-NULL values of the other dates and timestamps. A unit with rows
     /// from format 1 may have none.
@@ -192,6 +196,9 @@ impl ChunkHeader {
                     "unit {:?} has reversed day bounds: {:?}, {:?}",
                     unit.id, unit.days, unit.column_days
                 ));
+            }
+            if unit.number.is_some() {
+                return reject(format!("unit {:?} has a number, expected none", unit.id));
             }
             unit.check_views(geometry, &unit.views)?;
         }

@@ -23,10 +23,20 @@ pub use transaction::{
     Transaction, TransactionId,
 };
 pub use version::VersionReport;
+<<<<<<< HEAD
 pub use voucher::{EscrowId, Voucher};
 pub use work::{MAX_BLOCK_WORK, MAX_TRANSACTION_VALUES};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+pub use voucher::{EscrowId, Voucher};
+=======
+pub use voucher::{
+    ChannelId, EscrowId, MAX_CHANNEL_LIFETIME_MS, MIN_VOUCHER_LIFETIME_MS, PaymentTotals, Voucher,
+};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
-use crate::{Genesis, LaneId, MAX_BLOCK_BYTES, Rejection, TableId, rejection::check_limit};
+use crate::{
+    GenerationChange, Genesis, LaneId, MAX_BLOCK_BYTES, Rejection, TableId, rejection::check_limit,
+};
 
 const OPERATION_CHARGE_BYTES: usize = 2_048;
 
@@ -44,6 +54,10 @@ pub enum Record {
         #[serde(serialize_with = "codec::Extension::<2>::serialize_variant")]
         NodeSigned<VersionReport>,
     ),
+    GenerationChange(
+        #[serde(serialize_with = "codec::Extension::<2>::serialize_variant")]
+        Certificate<GenerationChange>,
+    ),
 }
 
 /// The party that a record is charged to in a mempool's fairness accounting.
@@ -52,6 +66,7 @@ pub enum RecordSource {
     User(Identity),
     Lane(TableId, LaneId),
     Node(tallyhouse_primitives::NodeId),
+    Generations(TableId),
 }
 
 impl Record {
@@ -80,6 +95,9 @@ impl Record {
             Self::ViewBackfill(Certificate { message, .. }) => {
                 RecordSource::Lane(message.table, message.unit.lane)
             }
+            Self::GenerationChange(Certificate { message, .. }) => {
+                RecordSource::Generations(message.table)
+            }
             Self::Complaint(NodeSigned { node, .. })
             | Self::HolderAttestation(NodeSigned { node, .. })
             | Self::LossReport(NodeSigned { node, .. })
@@ -105,6 +123,7 @@ impl Record {
             Self::Settlement(signed) => Ok(signed.verify_signature(genesis.network_id())?),
             Self::Append(certificate) => certificate.verify(genesis),
             Self::ViewBackfill(certificate) => certificate.verify(genesis),
+            Self::GenerationChange(certificate) => certificate.verify(genesis),
             Self::Complaint(signed) => signed.verify(genesis),
             Self::HolderAttestation(signed) => signed.verify(genesis),
             Self::LossReport(signed) => signed.verify(genesis),

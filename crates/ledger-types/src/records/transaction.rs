@@ -7,7 +7,13 @@ use tallyhouse_plan::{AggregatePolicy, DimensionUse, ViewDefinition};
 use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed, codec::Extension};
 use tallyhouse_schema::{DayRange, TableSchema, Value};
 
+<<<<<<< HEAD
 use crate::{DictionaryUsage, FingerprintPage, ReservationOverlap, SessionId, TableId};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use crate::{SessionId, TableId};
+=======
+use crate::{Replication, SessionId, TableId};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
 pub const MAX_OPERATIONS: usize = 256;
@@ -117,11 +123,16 @@ pub enum Operation {
     ReserveRows(#[serde(serialize_with = "Extension::<2>::serialize_variant")] ReservationRequest),
     /// As [`Self::CreateTable`], with an index on each date, timestamp and dimension.
     CreateIndexedTable {
+        /// Whether each measure gets an index too.
+        #[serde(with = "Extension::<2>")]
+        indexes_measures: bool,
         #[serde(serialize_with = "Extension::<2>::serialize_variant")]
         name: String,
+        #[serde(with = "Extension::<2>")]
+        replication: Replication,
         schema: TableSchema,
     },
-    /// Changes the given fields of a table's [`Replication`](crate::Replication). Owner only.
+    /// Changes the given fields of a table's [`Replication`]. Owner only.
     SetReplication {
         #[serde(serialize_with = "Extension::<2>::serialize_variant")]
         table: TableId,

@@ -16,9 +16,20 @@ use super::{
     value_reservation::{FingerprintPage, ValueReservation, ValueReservationId},
 };
 use crate::{
+<<<<<<< HEAD
     Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Liveness, Outcome, Privilege,
     Purchases, Rejection, Replication, Reservation, Revenue, SegmentHolders, Session, SessionId,
     TableDefinition, TableHead, TableId, TableUsage, Totals, TransactionId, VersionReport, View,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Outcome, Privilege, Purchases,
+    Rejection, Replication, Reservation, Revenue, SegmentHolders, Session, SessionId,
+    TableDefinition, TableHead, TableId, TableUsage, Totals, TransactionId, VersionReport, View,
+=======
+    Account, ChannelId, Contribution, Escrow, Generation, Grant, Grantee, Lane, LaneId, Outcome,
+    PaymentTotals, Privilege, Purchases, Rejection, Replication, Reservation, Revenue,
+    SegmentHolders, Session, SessionId, TableDefinition, TableHead, TableId, TableUsage, Totals,
+    TransactionId, VersionReport, View, ViewId,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
 pub type Path = [u8; 64];
@@ -38,10 +49,9 @@ pub trait Collection {
     }
 
     fn compute_path(group: &Self::Group, key: &Self::Key) -> [u8; 64] {
-        let mut path = [0; 64];
-        path[..32].copy_from_slice(&Self::compute_prefix(group));
-        path[32..].copy_from_slice(&Digest::hash_value("tallyhouse/state-key/v1", key).0);
-        path
+        let suffix = Digest::hash_value("tallyhouse/state-key/v1", key).0;
+        let mut bytes = Self::compute_prefix(group).into_iter().chain(suffix);
+        std::array::from_fn(|_| bytes.next().unwrap_or(0))
     }
 }
 
@@ -122,6 +132,7 @@ define_collections! {
     ReservationCounts: TableId, Grantee => u64;
     /// Absent while the table has the defaults.
     Replications: (), TableId => Replication;
+<<<<<<< HEAD
     /// Grouped by namespace. From format 3 on.
     DroppedTables: Identity, TableId => ();
     /// From format 3 on.
@@ -134,6 +145,13 @@ define_collections! {
     ValueFingerprints: TableId, (ValueReservationId, u16) => FingerprintPage;
     /// The tables whose metadata still has its size of format 2. From format 3 on.
     MetadataRecounts: (), TableId => ();
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    /// Sorted by id, and absent if there are none.
+    Generations: TableId, ViewId => Vec<Generation>;
+    /// The settled totals of unexpired channels, grouped by table, buyer and channel.
+    Channels: (TableId, Identity, ChannelId), ClusterId => PaymentTotals;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +181,7 @@ impl Entry {
             Self::Sessions(_, (_, session), _) | Self::Reservations(_, (_, session), _) => {
                 (session.expires_at_ms, crate::SESSION_RETENTION_MS)
             }
+            Self::Channels((_, _, channel), ..) => (channel.expires_at_ms, 0),
             _ => return None,
         };
         expires_at_ms.checked_add(retention_ms)

@@ -90,7 +90,7 @@ impl Lane {
     pub fn get_sequencer(&self) -> NodeId {
         let offset = match self.id {
             LaneId::Stream(index) => 1 + u64::from(index),
-            LaneId::Late => 0,
+            LaneId::Late | LaneId::Generation(_) => 0,
             // Among the first `f + 2` candidates, which are the usual signers of the whole group.
             LaneId::Bulk(index) => u64::from(index) % (self.candidates.len() as u64 / 2 + 1),
         };

@@ -12,7 +12,7 @@ use tallyhouse_primitives::{
 };
 use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo};
 
-use crate::{Unit, UnitId, ViewAttestation, ViewId};
+use crate::{SegmentInterval, Unit, UnitId, ViewAttestation, ViewId};
 
 /// Views whose ids differ by a multiple of this number share a column.
 pub const VIEW_COLUMN_COUNT: usize = 16;
@@ -33,6 +33,8 @@ pub struct DayBounds {
 /// What a manifest shows of every unit that it selects.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnitDescription {
+    #[serde(with = "Extension::<2>")]
+    pub number: Option<u32>,
     pub id: UnitId,
     #[serde(with = "Extension::<2>")]
     pub column_days: ColumnDays,
@@ -42,6 +44,7 @@ pub struct UnitDescription {
 impl From<&Unit> for UnitDescription {
     fn from(unit: &Unit) -> Self {
         Self {
+            number: unit.number,
             id: unit.id,
             column_days: unit.column_days.clone(),
             info: unit.info(),
@@ -50,9 +53,11 @@ impl From<&Unit> for UnitDescription {
 }
 
 /// The digests of a subtree.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ManifestSummary {
     pub bounds: DayBounds,
+    /// Contains the number of each unit, if all have one.
+    pub numbers: Option<SegmentInterval>,
     /// Commits to the subtree's shape, its units' descriptions and its inner nodes' day bounds.
     pub description: Digest,
     pub columns: Vec<Digest>,
@@ -88,6 +93,7 @@ impl ManifestSummary {
                 column_days: unit.column_days.clone(),
                 days: unit.info.days,
             },
+            numbers: unit.number.map(SegmentInterval::from_number),
             description: Digest::hash_value("tallyhouse/manifest-unit/v1", unit),
             columns: Vec::new(),
         }
@@ -96,15 +102,17 @@ impl ManifestSummary {
     pub fn join(left: &Self, right: &Self) -> Self {
         let children = (
             &left.bounds,
-            left.description,
+            left.hash_description(),
             &right.bounds,
-            right.description,
+            right.hash_description(),
         );
         Self {
             bounds: DayBounds {
                 column_days: left.bounds.column_days.union(&right.bounds.column_days),
                 days: left.bounds.days.union(right.bounds.days),
             },
+            numbers: (left.numbers.zip(right.numbers))
+                .map(|(left, right)| left.compute_hull(right)),
             description: Digest::hash_value("tallyhouse/manifest-branch/v1", &children),
             columns: left
                 .columns
@@ -116,6 +124,17 @@ impl ManifestSummary {
     }
 
     pub fn compute_root(&self) -> Digest {
-        Digest::hash_value("tallyhouse/manifest-root/v1", self)
+        let content = (&self.bounds, self.hash_description(), &self.columns);
+        Digest::hash_value("tallyhouse/manifest-root/v1", &content)
+    }
+
+    /// Returns a digest that commits to `description` and to `numbers`.
+    fn hash_description(&self) -> Digest {
+        self.numbers.map_or(self.description, |numbers| {
+            Digest::hash_value(
+                "tallyhouse/manifest-numbers/v2",
+                &(numbers, self.description),
+            )
+        })
     }
 }

@@ -8,10 +8,21 @@ use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
 
 use super::entry::*;
 use crate::{
+<<<<<<< HEAD
     Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId,
     FingerprintPage, Grant, Grantee, Lane, LaneId, Privilege, Purchases, Rejection, Replication,
     Reservation, Revenue, Session, SessionId, Table, TableHead, TableId, TableName, TableUsage,
     Totals, TransactionId, ValueReservation, ValueReservationId, View,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    Access, Account, Contribution, DictionaryQuota, Escrow, EscrowId, Grant, Grantee, Lane, LaneId,
+    Privilege, Purchases, Rejection, Replication, Reservation, Revenue, Session, SessionId, Table,
+    TableHead, TableId, TableName, TableUsage, Totals, TransactionId, View,
+=======
+    Access, Account, ChannelId, Contribution, DictionaryQuota, Escrow, EscrowId, Generation,
+    GenerationId, Grant, Grantee, Lane, LaneId, PaymentTotals, Privilege, Purchases, Rejection,
+    Replication, Reservation, Revenue, Session, SessionId, Table, TableHead, TableId, TableName,
+    TableUsage, Totals, TransactionId, View, ViewId,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
 /// The result of an executed transaction.
@@ -176,6 +187,15 @@ pub trait StateReader: EntrySource {
             .collect()
     }
 
+    /// Also returns the generations that a larger one is about to replace.
+    fn list_generations(&self, table: TableId, view: ViewId) -> &[Generation] {
+        self.get::<Generations>(&table, &view).map_or(&[], |x| x)
+    }
+
+    fn get_generation(&self, table: TableId, id: GenerationId) -> Option<&Generation> {
+        (self.list_generations(table, id.view).iter()).find(|generation| generation.id == id)
+    }
+
     fn list_grants(&self, table: TableId) -> Vec<(Grantee, Grant)> {
         let grants = self.list::<Grants>(&table).into_iter();
         grants
@@ -304,6 +324,19 @@ pub trait StateReader: EntrySource {
     /// Returns an escrow, which is all zero if it was never funded or settled.
     fn get_escrow(&self, id: EscrowId) -> Escrow {
         self.get::<Escrows>(&(id.table, id.buyer), &id.cluster)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Returns what the vouchers of `channel` have paid out of an escrow. Zero once it has expired.
+    fn get_settled_totals(&self, id: EscrowId, channel: Option<ChannelId>) -> PaymentTotals {
+        let Some(channel) = channel else {
+            let escrow = self.get_escrow(id);
+            return escrow
+                .settled_totals()
+                .saturating_sub(escrow.channel_totals);
+        };
+        self.get::<Channels>(&(id.table, id.buyer, channel), &id.cluster)
             .copied()
             .unwrap_or_default()
     }

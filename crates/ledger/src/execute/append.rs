@@ -1,6 +1,6 @@
 //! Append certificates and view backfills.
 
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{Level, NodeId};
 
 use super::{Executor, runs::number_stream_segment};
 use crate::{
@@ -178,6 +178,10 @@ impl Executor {
         if unit.views.len() == saved.views.len() {
             return Err(Rejection::NoEffect);
         }
-        self.save_unit(table, unit)
+        self.save_unit(table, unit)?;
+        match id.level {
+            Level::Segment => self.number_segments(table, views),
+            _ => Ok(()),
+        }
     }
 }

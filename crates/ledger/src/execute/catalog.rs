@@ -163,6 +163,7 @@ impl Executor {
         state.remove::<TableUsages>(&(), &table);
         state.remove::<Replications>(&(), &table);
         state.remove_group::<Views>(&table);
+        state.remove_group::<Generations>(&table);
         state.remove_group::<Grants>(&table);
         state.remove_group::<Allowances>(&table);
         state.remove_group::<DictionaryUsages>(&table);
@@ -226,9 +227,19 @@ impl Executor {
             .state
             .get::<Views>(&table, name)
             .ok_or_else(|| Rejection::UnknownView(name.clone()))?;
+<<<<<<< HEAD
         if !view.id.is_default_index() {
             self.resize_metadata(table, count_view_bytes(view, self.version), 0)?;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        if !view.id.is_default_index() {
+            self.resize_metadata(table, count_bytes(view), 0)?;
+=======
+        let id = view.id;
+        if !id.is_default_index() {
+            self.resize_metadata(table, count_bytes(view), 0)?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }
+        self.state.remove::<Generations>(&table, &id);
         self.state.remove::<Views>(&table, name);
         self.state.remove::<ViewNames>(&signer, name);
         Ok(())

@@ -2,10 +2,15 @@
 
 mod append;
 mod catalog;
+<<<<<<< HEAD
 mod isolated_rows;
 mod liveness;
 mod metadata_recount;
 mod metadata_size;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+mod generations;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 mod payments;
 mod repair;
 mod reservation;
@@ -246,6 +251,7 @@ impl Executor {
             }
             Record::LossReport(signed) => executor.apply_loss_report(signed.node, &signed.message),
             Record::ViewBackfill(certificate) => executor.apply_view_backfill(certificate),
+            Record::GenerationChange(certificate) => executor.apply_generation_change(certificate),
             Record::Settlement(signed) => executor.settle_voucher(signed.signer, &signed.message),
             Record::VersionReport(signed) => {
                 executor.apply_version_report(signed.node, signed.message)

@@ -9,7 +9,7 @@ use crate::{
     internal::check_limit,
     state::{
         check_expiry,
-        entry::{NetworkTotals, Outcomes, Replications},
+        entry::{Generations, NetworkTotals, Outcomes, Replications},
     },
 };
 
@@ -103,12 +103,17 @@ impl Executor {
                 ref schema,
             } => self.create_table(signer, name, schema),
             Operation::CreateIndexedTable {
+                indexes_measures,
                 ref name,
+                replication,
                 ref schema,
             } => {
                 let table = TableId(self.state.get_totals().created_table_count);
                 self.create_table(signer, name, schema)?;
-                self.create_default_indexes(table);
+                self.create_default_indexes(table, indexes_measures);
+                if replication != Replication::default() {
+                    self.state.put::<Replications>((), table, replication);
+                }
                 Ok(())
             }
             Operation::DropTable { table } => self.drop_table(signer, table),
@@ -183,7 +188,12 @@ impl Executor {
                     max_read_replicas: max_read_replicas.unwrap_or(current.max_read_replicas),
                     replicated_segments: replicated_segments.unwrap_or(current.replicated_segments),
                 };
+                let merge_nodes = self.state.list_merge_nodes(table);
                 self.state.put::<Replications>((), table, replication);
+                // Other nodes would hold the shards. They derive them again.
+                if self.state.list_merge_nodes(table) != merge_nodes {
+                    self.state.remove_group::<Generations>(&table);
+                }
                 Ok(())
             }
             Operation::ClaimRevenue { table } => self.claim_revenue(signer, table),

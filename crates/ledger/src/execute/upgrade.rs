@@ -96,7 +96,7 @@ impl Executor {
         (self.state).update::<Upgrades>((), self.version, |x| x.first_height = height);
         for (table, mut content) in self.state.tables.clone() {
             if self.version == 2 {
-                self.create_default_indexes(table);
+                self.create_default_indexes(table, false);
                 // Copies would show rows to more operators before the owner could object.
                 let replication = Replication {
                     max_read_replicas: 0,

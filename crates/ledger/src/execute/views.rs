@@ -13,14 +13,17 @@ use crate::{
     state::entry::{ViewNames, Views},
 };
 
+/// The limit under which records without `indexes_measures` were executed, and so must be replayed.
+const MAX_DEFAULT_INDEXES_WITHOUT_MEASURES: usize = 16;
+
 fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 impl Executor {
-    /// Creates an index on each date and timestamp, and then on each dimension. Their ids are fixed,
-    /// so it must run at most once for a table.
-    pub(super) fn create_default_indexes(&mut self, table: TableId) {
+    /// Creates an index on each date and timestamp, then on each dimension, and then, if
+    /// `indexes_measures`, on each measure. Their ids are fixed, so it must run at most once for a table.
+    pub(super) fn create_default_indexes(&mut self, table: TableId, indexes_measures: bool) {
         let Some(definition) = self.state.get_table(table).map(|table| table.definition) else {
             return;
         };
@@ -28,12 +31,21 @@ impl Executor {
         let mut columns = Vec::from_iter(definition.schema.iter_columns());
         columns.retain(|(_, column)| match column.role {
             Role::Identifier => false,
-            role => role == Role::Dimension || column.data_type.ticks_per_day().is_some(),
+            Role::Dimension => true,
+            Role::Measure => indexes_measures,
+            Role::Plain | Role::Time => column.data_type.ticks_per_day().is_some(),
         });
-        columns.sort_by_key(|(_, column)| column.data_type.ticks_per_day().is_none());
-        columns.truncate(MAX_DEFAULT_INDEXES);
-        // The last ids share their columns of the manifest with the fewest declared views.
-        let first_id = ViewId::FIRST_DEFAULT.0 + (MAX_DEFAULT_INDEXES - columns.len()) as u32;
+        columns.sort_by_key(|(_, x)| {
+            (
+                x.data_type.ticks_per_day().is_none(),
+                x.role == Role::Measure,
+            )
+        });
+        columns.truncate(match indexes_measures {
+            true => MAX_DEFAULT_INDEXES,
+            false => MAX_DEFAULT_INDEXES_WITHOUT_MEASURES,
+        });
+        let first_id = ViewId::get_first_default(columns.len()).0;
         for (id, (index, column)) in (first_id..).zip(columns) {
             let names = [
                 format!("{table_name}_{}_default_idx", column.name),

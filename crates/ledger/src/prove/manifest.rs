@@ -6,7 +6,8 @@ use tallyhouse_primitives::NodeId;
 use tallyhouse_schema::DayRange;
 
 use crate::{
-    ManifestProof, ManifestQuery, Rejection, State, StateQuery, TableId, Unit, UnitId, ViewId,
+    ManifestProof, ManifestQuery, Rejection, SegmentInterval, State, StateQuery, TableId, Unit,
+    UnitId, ViewId,
     internal::{Cell, ColumnProof, ShapeNode},
     state::{
         content::ManifestLeaf,
@@ -28,6 +29,11 @@ enum Visit<'a> {
     Branch,
 }
 
+fn selects_subtree(query: &ManifestQuery, node: &Node<ManifestLeaf>) -> bool {
+    let summary = node.summarize();
+    query.selects_bounds(&summary.bounds) && !query.is_merged(summary.numbers)
+}
+
 /// Visits in post-order the part of the tree that `query` selects.
 fn visit_subtree<'a>(
     node: &'a Node<ManifestLeaf>,
@@ -35,9 +41,7 @@ fn visit_subtree<'a>(
     visit: &mut impl FnMut(Visit<'a>, &'a ManifestSummary),
 ) {
     match &node.content {
-        _ if !query.selects_bounds(&node.summarize().bounds) => {
-            visit(Visit::Pruned, node.summarize())
-        }
+        _ if !selects_subtree(query, node) => visit(Visit::Pruned, node.summarize()),
         Content::Leaf(leaf) => visit(Visit::Unit(&leaf.unit), node.summarize()),
         Content::Branch { children, .. } => {
             children
@@ -55,33 +59,56 @@ impl State {
         table: TableId,
         days: Option<DayRange>,
     ) -> Result<Vec<StoredUnit<'_>>, Rejection> {
-        self.list_selected_units(&ManifestQuery {
+        let units = self.list_selected_units(&ManifestQuery {
             days,
             ..ManifestQuery::new(table)
-        })
+        })?;
+        let stored = units.into_iter().map(|unit| {
+            let holders = self.get_holders(unit.id.get_segment(self.genesis.geometry(), table));
+            StoredUnit {
+                unit,
+                holders: holders.map_or(&[], |holders| &holders.nodes),
+            }
+        });
+        Ok(stored.collect())
     }
 
     /// Returns the units that a manifest proof for `query` contains, in the same order.
-    pub fn list_selected_units(
-        &self,
-        query: &ManifestQuery,
-    ) -> Result<Vec<StoredUnit<'_>>, Rejection> {
-        let table = query.table;
+    pub fn list_selected_units(&self, query: &ManifestQuery) -> Result<Vec<&Arc<Unit>>, Rejection> {
         let mut units = Vec::new();
-        if let Some(root) = self.get_content(table)?.manifest.root() {
+        if let Some(root) = self.get_content(query.table)?.manifest.root() {
             visit_subtree(root, query, &mut |visit, _| {
                 if let Visit::Unit(unit) = visit {
-                    let holders =
-                        self.get_holders(unit.id.get_segment(self.genesis.geometry(), table));
-                    units.push(StoredUnit {
-                        unit,
-                        holders: holders.map_or(&[], |holders| &holders.nodes),
-                    });
+                    units.push(unit);
                 }
             });
         }
-        units.sort_unstable_by_key(|stored| stored.unit.id);
+        units.sort_unstable_by_key(|unit| unit.id);
         Ok(units)
+    }
+
+    /// Returns those of `segments` that `query` selects, lazily and from the latest day.
+    pub fn iter_selected_segments(
+        &self,
+        query: &ManifestQuery,
+        segments: SegmentInterval,
+    ) -> impl Iterator<Item = &Arc<Unit>> {
+        let content = self.tables.get(&query.table);
+        let mut pending = Vec::from_iter(content.and_then(|content| content.manifest.root()));
+        std::iter::from_fn(move || {
+            loop {
+                let node = pending.pop()?;
+                let overlaps = node.summarize().numbers.map(|x| x.overlaps(segments));
+                match &node.content {
+                    _ if overlaps == Some(false) || !selects_subtree(query, node) => {}
+                    Content::Leaf(leaf) if overlaps.is_some() => return Some(&leaf.unit),
+                    Content::Leaf(_) => {}
+                    Content::Branch { children, .. } => {
+                        pending.extend(children.iter().map(Arc::as_ref))
+                    }
+                }
+            }
+        })
     }
 
     pub fn prove_manifest(&self, query: &ManifestQuery) -> Result<ManifestProof, Rejection> {
@@ -122,7 +149,7 @@ impl State {
         visit_subtree(root, query, &mut |visit, summary| {
             shape.push(match visit {
                 Visit::Unit(unit) => ShapeNode::Unit(unit.as_ref().into()),
-                Visit::Pruned => ShapeNode::Pruned(summary.bounds.clone(), summary.description),
+                Visit::Pruned => ShapeNode::from_pruned(summary),
                 Visit::Branch => ShapeNode::Branch,
             });
             visits.push((visit, summary));

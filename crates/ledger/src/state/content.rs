@@ -22,6 +22,10 @@ pub(crate) struct TableContent {
     /// The same units, ordered by day.
     pub manifest: Trie<ManifestLeaf>,
     pub row_count: u64,
+    /// The full segments, by their [`Unit::number`].
+    pub numbered_segments: imbl::OrdMap<u32, UnitId>,
+    /// The other full segments. Those of bulk lanes are last.
+    pub unnumbered_segments: imbl::OrdSet<UnitId>,
 }
 
 pub(crate) struct ManifestLeaf {
@@ -66,6 +70,12 @@ impl TableContent {
         }
         self.row_count += u64::from(unit.row_count);
         self.units.insert(unit.id, unit.clone());
+        if let Some(number) = unit.number {
+            self.numbered_segments.insert(number, unit.id);
+            self.unnumbered_segments.remove(&unit.id);
+        } else if unit.id.level == Level::Segment {
+            self.unnumbered_segments.insert(unit.id);
+        }
         self.manifest.insert(ManifestLeaf::new(unit));
     }
 
@@ -111,6 +121,7 @@ impl ManifestLeaf {
             LaneId::Stream(index) => (0, index.into()),
             LaneId::Late => (1, 0),
             LaneId::Bulk(index) => (2, index),
+            LaneId::Generation(_) => (3, 0),
         };
         // Without a time column, the first other date orders the units.
         let other_days = unit

@@ -258,6 +258,22 @@ fn replica_sets_have_distinct_clusters_and_spread_evenly() {
 }
 
 #[test]
+fn few_holders_of_a_run_share_a_cluster_with_the_stream_unless_the_genesis_has_format_1() {
+    for (version, cluster_count, expected_count) in [(2, 60, 2), (2, 20, 2), (1, 60, 8)] {
+        let mut config = build_genesis_config(cluster_count, 5);
+        config.version = version;
+        let (genesis, table) = (Genesis::from_trusted(config).unwrap(), TableId(3));
+        let candidates = Lane::new(&genesis, table, STREAM).candidates;
+        let is_candidate = |node: &&NodeId| candidates.iter().any(|x| x.cluster == node.cluster);
+        let count_candidates = |segment_number| {
+            let order = genesis.list_run_order(table, segment_number);
+            (order[..genesis.append_quorum()].iter().filter(is_candidate)).count()
+        };
+        assert_eq!((0..1_000).map(count_candidates).max(), Some(expected_count));
+    }
+}
+
+#[test]
 fn signed_message_has_the_simplex_layout() {
     let genesis = Genesis::from_trusted(build_genesis_config(4, 1)).unwrap();
     let finalization = Finalization::new(&genesis, 300, 5, [], [0; 48]);

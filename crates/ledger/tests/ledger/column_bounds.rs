@@ -46,7 +46,7 @@ fn a_proof_opens_the_units_that_overlap_or_have_no_bounds() {
         assert_eq!(Vec::from_iter(indexes), expected);
         let stored = chain.state.list_selected_units(&query).unwrap();
         assert_eq!(
-            Vec::from_iter(stored.iter().map(|x| query.project_unit(x.unit))),
+            Vec::from_iter(stored.iter().map(|x| query.project_unit(x))),
             units
         );
     }

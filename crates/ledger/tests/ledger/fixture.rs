@@ -34,11 +34,13 @@ pub fn build_schema() -> TableSchema {
 pub fn build_view() -> ViewDefinition {
     ViewDefinition {
         kind: tallyhouse_plan::ViewKind::Materialized,
+        is_merged: false,
         sql: "SELECT kind, count(*) FROM events GROUP BY 1".into(),
         plan: QueryPlan {
             filter: Expr::TRUE,
             group_keys: vec![Expr::Value(0)],
             aggregates: vec![Aggregate::COUNT_ROWS],
+            outer: None,
             suppression: None,
         },
     }

@@ -480,6 +480,7 @@ fn view_attestations_come_with_chunks_or_backfills_and_never_change() {
         table,
         days: None,
         column_days: Default::default(),
+        merged_segments: Default::default(),
         vectors: [].into(),
         includes_views: true,
     };

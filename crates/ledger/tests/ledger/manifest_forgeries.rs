@@ -39,6 +39,7 @@ fn a_manifest_is_one_tree_whose_units_have_all_commitments_or_none() {
         table,
         days: None,
         column_days: Default::default(),
+        merged_segments: Default::default(),
         vectors: vectors.iter().copied().collect(),
         includes_views: false,
     };

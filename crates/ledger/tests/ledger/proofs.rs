@@ -36,6 +36,7 @@ fn build_query(table: TableId, first: i32, last: i32) -> ManifestQuery {
         table,
         days: Some(DayRange { first, last }),
         column_days: Default::default(),
+        merged_segments: Default::default(),
         vectors: [0, 3].into(),
         includes_views: false,
     }
@@ -153,6 +154,7 @@ fn manifest_has_exactly_the_overlapping_units() {
             table,
             days,
             column_days: Default::default(),
+            merged_segments: Default::default(),
             vectors,
             includes_views: index % 3 == 0,
         };

@@ -487,6 +487,8 @@ fn default_indexes_get_free_names_and_take_no_quota() {
     for operation in [
         create_view(fixture.table, "calls_kind_default_idx"),
         Operation::CreateIndexedTable {
+            indexes_measures: true,
+            replication: Default::default(),
             name: "calls".into(),
             schema: build_schema(),
         },
@@ -501,6 +503,9 @@ fn default_indexes_get_free_names_and_take_no_quota() {
     }
     let state = &fixture.chain.state;
     let names = Vec::from_iter(state.list_views(table).iter().map(|x| x.name.clone()));
-    assert_eq!(names, ["table_1_column_0_default_idx"]);
+    assert_eq!(
+        names,
+        ["calls_size_default_idx", "table_1_column_0_default_idx"]
+    );
     assert_eq!(state.get_table_usage(table).unwrap().metadata_bytes, 0);
 }

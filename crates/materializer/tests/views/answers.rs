@@ -12,7 +12,7 @@ use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
 use crate::fixture::*;
 
-fn generate_plan(rng: &mut StdRng) -> QueryPlan {
+pub fn generate_plan(rng: &mut StdRng) -> QueryPlan {
     let start = (FIRST_DAY + rng.random_range(-1..8)) * MICROSECONDS_PER_DAY;
     let ports =
         Vec::from_iter((0..rng.random_range(1..4)).map(|_| rng.random_range(1..=PORT_COUNT / 4)));
@@ -85,6 +85,14 @@ fn generate_plan(rng: &mut StdRng) -> QueryPlan {
         min_group_size: 10,
         contributors,
     });
+    let threshold = match rng.random_range(0..16) {
+        0 => test_minimum(DWELL, rng.random_range(-25..105)),
+        1 => !test_minimum(DWELL, rng.random_range(-25..105)),
+        2 => test_minimum(PRICE, rng.random_range(-999..=999) * PRICE_STEP),
+        3 => !test_minimum(PRICE, rng.random_range(-999..=999) * PRICE_STEP + 1),
+        _ => return plan,
+    };
+    plan.filter = Expr::all([plan.filter, threshold]);
     plan
 }
 
@@ -132,20 +140,20 @@ fn a_view_is_useful_exactly_if_it_has_the_keys_and_sums() {
     assert_eq!(list_useful(at_port(), &[get_day()], &sum), [0, 2]);
     assert_eq!(list_useful(Expr::Value(HOLD), &[], &sum), [1, 3, 9]);
     assert_eq!(list_useful(Expr::TRUE, &[Expr::Value(FIRM)], &max), [4, 9]);
-    assert_eq!(list_useful(!test_minimum(DWELL, 40), &[], &max), [4]);
-    assert_eq!(list_useful(test_minimum(DWELL, 40), &[], &sum), [4, 5]);
+    assert_eq!(list_useful(!test_minimum(DWELL, 40), &[], &max), [4, 10]);
+    assert_eq!(list_useful(test_minimum(DWELL, 40), &[], &sum), [4, 5, 10]);
     assert_eq!(
         list_useful(test_minimum(DWELL, 40), &[], &Aggregate::COUNT_ROWS),
-        [2, 3, 4, 5, 8]
+        [2, 3, 4, 5, 8, 10]
     );
     assert_eq!(
         list_useful(test_minimum(DWELL, 41), &[], &Aggregate::COUNT_ROWS),
-        [4]
+        [4, 10]
     );
     let unaligned = test_minimum(TIME, FIRST_DAY * MICROSECONDS_PER_DAY + 1);
     assert_eq!(
         list_useful(unaligned, &[Expr::Value(PORT)], &sum),
-        [0, 1, 2, 3, 6, 7, 8]
+        [0, 1, 2, 3, 6, 7, 8, 10, 11]
     );
     assert_eq!(list_useful(at_port(), &[Expr::Value(ID)], &sum), [0]);
     assert_eq!(

@@ -7,12 +7,10 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyhouse_circuit::{
-    InputData, InputId, PieceStatement, prove_final, prove_piece, verify_piece,
-};
+use tallyhouse_circuit::{InputId, PieceStatement, verify_piece};
 use tallyhouse_commit::{BatchVerifier, ProverKey};
 use tallyhouse_ledger::{
-    Access, BatchInfo, LaneId, Operation, Record, SessionId, StateReader, Table, Unit,
+    Access, BatchInfo, LaneId, Operation, Record, SegmentSet, SessionId, StateReader, Table, Unit,
     ViewAttestation, ViewBackfill, ViewId,
     testing::{TestChain, build_genesis_config, derive_user_key},
 };
@@ -32,10 +30,10 @@ use tallyhouse_schema::{
 };
 use tallyhouse_storage::{Append, StorageError, Store, UnitReader, build_units};
 use tallyhouse_verifier::{
-    ANSWER_FORMAT_VERSION, Answer, AnswerError, CompiledQuery, NoCache, Piece, Source,
-    verify_answer,
+    ANSWER_FORMAT_VERSION, Answer, AnswerError, CompiledQuery, NoCache, Piece, verify_answer,
 };
 use tallyhouse_views::{ViewLayout, is_attestable};
+use tallyhouse_witness::{InputData, prove_final, prove_piece};
 
 pub const PORT: ColumnIndex = 0;
 pub const FIRM: ColumnIndex = 1;
@@ -46,6 +44,12 @@ pub const ID: ColumnIndex = 5;
 /// A timestamp that is not the time column, and a date dimension whose codes are not in order.
 pub const LEFT: ColumnIndex = 6;
 pub const DUE: ColumnIndex = 7;
+/// A DECIMAL(38) measure, whose values are up to 999 times [`PRICE_STEP`], of either sign.
+pub const PRICE: ColumnIndex = 8;
+pub const PRICE_STEP: i128 = 10i128.pow(35) + 1;
+/// The ids of the indexes on the two measures.
+pub const DWELL_INDEX: usize = 10;
+pub const PRICE_INDEX: usize = 11;
 pub const DUE_DAY_COUNT: i64 = 31;
 /// The upper digit of a day that is not the time column's changes 14 days later.
 pub const FIRST_DAY: i64 = 20_466;
@@ -66,7 +70,7 @@ pub struct Fixture {
     /// The requester's, which is the owner's at first.
     pub access: Access,
     batches: Vec<EncodedRows>,
-    files: ViewStore,
+    pub files: ViewStore,
     store: Store,
     pub units: Vec<Arc<Unit>>,
     pub views: Vec<Arc<PreparedView>>,
@@ -105,7 +109,7 @@ pub fn test_codes(column: ColumnIndex, codes: impl IntoIterator<Item = i64>) -> 
     Expr::Value(column).apply_step(StepFunction::from_points(0, points))
 }
 
-pub fn test_minimum(column: ColumnIndex, minimum: i64) -> Expr {
+pub fn test_minimum(column: ColumnIndex, minimum: impl Into<I256>) -> Expr {
     let is_above = Expr::Value(column).apply_step(StepFunction::at_least(minimum.into()));
     Expr::all([Expr::IsValid(column), is_above])
 }
@@ -122,6 +126,7 @@ pub fn build_plan(filter: Expr, group_keys: Vec<Expr>, aggregates: Vec<Aggregate
         filter,
         group_keys,
         aggregates,
+        outer: None,
         suppression: None,
     }
 }
@@ -129,6 +134,7 @@ pub fn build_plan(filter: Expr, group_keys: Vec<Expr>, aggregates: Vec<Aggregate
 fn define_view(plan: QueryPlan) -> ViewDefinition {
     ViewDefinition {
         kind: ViewKind::Materialized,
+        is_merged: false,
         sql: String::new(),
         plan,
     }
@@ -167,6 +173,8 @@ fn list_definitions() -> Vec<ViewDefinition> {
                 Aggregate::from_column(AggregateFunction::Min, LEFT),
             ],
         ),
+        define_index(&[DWELL]),
+        define_index(&[PRICE]),
     ]
 }
 
@@ -180,6 +188,14 @@ fn build_schema(is_nullable: bool) -> TableSchema {
         ("id", DataType::BigInt, Role::Identifier),
         ("left", DataType::Timestamp, Role::Plain),
         ("due", DataType::Date, Role::Dimension),
+        (
+            "price",
+            DataType::Decimal {
+                precision: 38,
+                scale: 0,
+            },
+            Role::Measure,
+        ),
     ];
     let to_column = |(name, data_type, role)| Column {
         is_nullable,
@@ -216,8 +232,11 @@ fn generate_rows(rng: &mut StdRng, is_nullable: bool, rows: Range<i64>) -> RowBa
             .map(|row| generate_value(column, row))
             .collect()
     });
+    let prices = rows
+        .clone()
+        .map(|row| Value::Integer(i128::from(row * 761 % 1_999 - 999) * PRICE_STEP));
     RowBatch {
-        columns: columns.collect(),
+        columns: columns.chain([prices.collect()]).collect(),
     }
 }
 
@@ -240,7 +259,7 @@ impl Fixture {
         fixture
     }
 
-    fn create_table(is_nullable: bool) -> Self {
+    pub fn create_table(is_nullable: bool) -> Self {
         let mut config = build_genesis_config(4, 1);
         config.geometry = GEOMETRY;
         let (mut chain, owner) = (TestChain::from_config(config), derive_user_key(0));
@@ -260,7 +279,8 @@ impl Fixture {
             chain.execute_operation(&owner, operation).unwrap();
         }
         let mut views = Vec::new();
-        for (id, definition) in (0..).zip(list_definitions()) {
+        for (id, mut definition) in (0..).zip(list_definitions()) {
+            definition.is_merged = true;
             let layout = ViewLayout::new(GEOMETRY, &schema, &definition).unwrap();
             views.push(Arc::new(PreparedView::new(ViewId(id), layout, &schema)));
             let operation = Operation::CreateView {
@@ -285,7 +305,7 @@ impl Fixture {
         }
     }
 
-    fn append_rows(&mut self, rows: Range<i64>) {
+    pub fn append_rows(&mut self, rows: Range<i64>) {
         let (state, table) = (&self.chain.state, self.table.id);
         let (schema, writer) = (&self.table.definition.schema, derive_user_key(0).identity());
         let dictionaries = state.get_dictionaries(table).unwrap();
@@ -304,6 +324,7 @@ impl Fixture {
                 schema,
                 dictionaries,
                 anchor_day: FIRST_DAY as i32,
+                table_days: tallyhouse_schema::DayRange::EMPTY,
             },
             seed: [7; 32],
             batches: &[(writer, rows.clone())],
@@ -328,7 +349,7 @@ impl Fixture {
         self.commit_record(self.chain.certify_chunk(chunk));
     }
 
-    fn commit_record(&mut self, record: Record) {
+    pub fn commit_record(&mut self, record: Record) {
         self.chain.commit_record(record).unwrap();
         self.table = self.chain.state.get_table(self.table.id).unwrap();
         let units = self.chain.state.list_units(self.table.id, None).unwrap();
@@ -474,26 +495,43 @@ impl Fixture {
     pub fn prove_statement(
         &self,
         plan: &QueryPlan,
+        choose_view: impl FnMut(&[usize]) -> Option<usize>,
+    ) -> (Answer, PieceStatement) {
+        self.prove_shards(plan, SegmentSet::default(), &[], choose_view)
+    }
+
+    pub fn get_reader(&self) -> ViewReader<'_> {
+        ViewReader {
+            key: &KEY,
+            units: &self.store,
+            files: &self.files,
+        }
+    }
+
+    /// As [`Self::prove_statement`], with `shards` in place of `merged_segments`.
+    pub fn prove_shards(
+        &self,
+        plan: &QueryPlan,
+        merged_segments: SegmentSet,
+        shards: &[Arc<Unit>],
         mut choose_view: impl FnMut(&[usize]) -> Option<usize>,
     ) -> (Answer, PieceStatement) {
         let query = self.compile_query(plan);
         let vectors = &query.manifest_query().vectors;
-        let manifest_query = query.build_manifest_query(vectors.clone(), true);
+        let mut manifest_query = query.build_manifest_query(vectors.clone(), true);
+        manifest_query.merged_segments = merged_segments;
         let usable = self.list_usable_views(plan);
         let (mut units, mut choices, mut covers, mut views) =
             (Vec::new(), Vec::new(), Vec::new(), BTreeMap::new());
-        let reader = ViewReader {
-            key: &KEY,
-            units: &self.store,
-            files: &self.files,
-        };
+        let reader = self.get_reader();
         let selected = self.chain.state.list_selected_units(&manifest_query);
-        for unit in selected.unwrap().iter().map(|stored| stored.unit) {
+        for unit in selected.unwrap().into_iter().chain(shards) {
             let facts = (query.filter())
                 .describe_unit(&query.list_column_days(unit.days, &unit.column_days));
             let candidates =
                 (usable.iter()).filter(|x| x.serves_unit(&facts) && is_attestable(unit.id.level));
             let mut candidates = Vec::from_iter(candidates.map(|x| x.view.id.0 as usize));
+            candidates.retain(|x| !unit.id.is_shard() || unit.views[0].view.0 == *x as u32);
             candidates.sort_unstable();
             let select_parts = |view: usize| {
                 let usable = usable.iter().find(|x| x.view.id.0 == view as u32).unwrap();
@@ -511,6 +549,7 @@ impl Fixture {
             units.push(manifest_query.project_unit(unit));
             choices.push((unit, choice));
         }
+<<<<<<< HEAD
         let (statement, sources) = (query.build_covered_statement(
             &Vec::from_iter(&units),
             vectors,
@@ -526,6 +565,26 @@ impl Fixture {
             reader.read_inputs(unit, part, &[vector]).unwrap().remove(0)
         };
         let stored = Vec::from_iter(statement.list_inputs().iter().map(read_input));
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let (statement, sources) =
+            (query.build_covered_statement(&Vec::from_iter(&units), vectors, &covers, &views))
+                .unwrap();
+        let read_input = |&InputId { unit, vector }| {
+            let Source { unit, part } = sources[unit];
+            let (unit, selection) = &choices[unit];
+            let part = selection.as_ref().map(|selection| (selection, part));
+            reader.read_inputs(unit, part, &[vector]).unwrap().remove(0)
+        };
+        let stored = Vec::from_iter(statement.list_inputs().iter().map(read_input));
+=======
+        let (statement, sources) =
+            (query.build_covered_statement(&Vec::from_iter(&units), vectors, &covers, &views))
+                .unwrap();
+        let to_request = |&InputId { unit, vector }| (sources[unit], vector);
+        let requests = Vec::from_iter(statement.list_inputs().iter().map(to_request));
+        let selections = Vec::from_iter(choices.iter().map(|(unit, x)| (&***unit, x.as_ref())));
+        let stored = reader.read_inputs(&selections, &requests).unwrap();
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let inputs = Vec::from_iter(stored.iter().map(|(vector, hint)| InputData {
             runs: vector.iter_runs().collect(),
             hint: hint.clone(),
@@ -544,7 +603,7 @@ impl Fixture {
             let index = units.iter().position(|unit| unit.id == id)?;
             Some(covers[index].as_ref()?.view)
         };
-        let manifest_query = query.build_manifest_query(vectors.clone(), !views.is_empty());
+        manifest_query.includes_views = !views.is_empty();
         let manifest = (self.chain.state).prove_sparse_manifest(&manifest_query, find_view);
         let answer = Answer {
             format_version: ANSWER_FORMAT_VERSION,
@@ -562,6 +621,7 @@ impl Fixture {
             })),
             result,
             long_texts: Vec::new(),
+            generations: None,
             source_plan: None,
             merges: Vec::new(),
             final_step: final_proof.into(),

@@ -4,6 +4,8 @@ mod answers;
 mod exchange;
 mod fixture;
 mod forgeries;
+mod generations;
+mod measures;
 mod separators;
 mod sizes;
 mod verification;

@@ -2,16 +2,36 @@
 
 use std::{
     cell::{self, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
 };
 
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::CompressedPoint;
+<<<<<<< HEAD
 use tallyhouse_ledger::{Table, TableId, ViewId, testing::TestChain};
 use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan, Suppression};
 use tallyhouse_primitives::{Digest, Level, codec};
 use tallyhouse_schema::{DayRange, UnitInfo};
 use tallyhouse_verifier::{Answer, AnswerError, CompiledQuery, PieceCache, verify_answer};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_ledger::{Table, TableId, ViewId, testing::TestChain};
+use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan};
+use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_verifier::{Answer, AnswerError, CompiledQuery, PieceCache, verify_answer};
+=======
+use tallyhouse_ledger::{
+    StateReader, Table, TableId, ViewId,
+    testing::{TestChain, derive_user_key},
+};
+use tallyhouse_plan::{
+    Aggregate, AggregatePolicy, Cell, Expr, OuterAggregation, QueryPlan, QueryResult, ResultRow,
+};
+use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_schema::{Column, DataType, Role, TableSchema, encode_text};
+use tallyhouse_verifier::{
+    Answer, AnswerError, CompiledQuery, DeferredEquations, PieceCache, reduce_answer, verify_answer,
+};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_views::{LayoutError, ViewLayout};
 
 use crate::fixture::*;
@@ -20,6 +40,7 @@ use crate::fixture::*;
 struct Cache {
     pieces: RefCell<BTreeMap<Digest, VerifiedPiece>>,
     hit_count: cell::Cell<usize>,
+    final_steps: RefCell<BTreeSet<Digest>>,
 }
 
 impl PieceCache for Cache {
@@ -30,6 +51,14 @@ impl PieceCache for Cache {
 
     fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
         self.pieces.borrow_mut().insert(key, piece);
+    }
+
+    fn has_final_step(&self, key: &Digest) -> bool {
+        self.final_steps.borrow().contains(key)
+    }
+
+    fn insert_final_step(&self, key: Digest) {
+        self.final_steps.borrow_mut().insert(key);
     }
 }
 
@@ -95,14 +124,17 @@ fn the_number_of_views_in_an_answer_is_limited() {
     let (fixture, plan) = (Fixture::new(false), count_port(3));
     let mut answer = fixture.prove_answer(&plan, |views| views.first().copied());
     let layout = &fixture.views[0].layout;
-    (answer.views).extend((100..132).map(|id| (ViewId(id), layout.clone())));
+    (answer.views).extend((100..140).map(|id| (ViewId(id), layout.clone())));
     let error = fixture.verify_answer(&plan, &answer).unwrap_err();
     assert!(matches!(error, AnswerError::TooManyViews { .. }), "{error}");
 
     let (geometry, schema) = (KEY.geometry(), &fixture.table.definition.schema);
-    let on_measure = define_index(&[DWELL]);
-    let layout = ViewLayout::new(geometry, schema, &on_measure);
-    assert_eq!(layout, Err(LayoutError::InvalidKey("dwell".into())));
+    let layout = ViewLayout::new(geometry, schema, &define_index(&[ID]));
+    assert_eq!(layout, Err(LayoutError::InvalidKey("id".into())));
+    let layout = ViewLayout::new(geometry, schema, &define_index(&[PORT, PORT]));
+    assert_eq!(layout, Err(LayoutError::RepeatedKey("port".into())));
+    let layout = ViewLayout::new(geometry, schema, &define_index(&[]));
+    assert_eq!(layout, Err(LayoutError::KeyCount(0)));
 }
 
 #[test]
@@ -126,6 +158,7 @@ fn the_context_of_the_final_proof_names_the_whole_question() {
 }
 
 #[test]
+<<<<<<< HEAD
 fn a_worker_may_read_only_a_usable_view_with_its_visible_keys() {
     let (fixture, plan) = (Fixture::new(false), count_port(3));
     let answer = fixture.prove_answer(&plan, |views| views.first().copied());
@@ -172,4 +205,110 @@ fn a_sample_covers_enough_rows_and_under_suppression_all() {
         contributors: None,
     };
     assert_eq!([None, Some(suppression)].map(count_units), [1, 3]);
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+fn a_batch_accepts_and_caches_only_its_true_answers() {
+    let (fixture, plan) = (Fixture::new(false), count_port(3));
+    let (query, honest) = (
+        fixture.compile_query(&plan),
+        fixture.prove_answer(&plan, |_| None),
+    );
+    let mut forged = honest.clone();
+    break_opening(&mut forged.final_step);
+    for expected in [
+        [true; 3],
+        [true, false, true],
+        [true, true, false],
+        [false; 3],
+    ] {
+        let (header, cache) = (fixture.chain.state.header(), Cache::default());
+        let equations = expected.map(|is_honest| {
+            let answer = if is_honest { &honest } else { &forged };
+            reduce_answer(KEY.verifier_key(), header, &query, answer, &cache).unwrap()
+        });
+        let outcomes = DeferredEquations::verify_each(equations.into(), &cache);
+        assert_eq!(Vec::from_iter(outcomes.iter().map(Result::is_ok)), expected);
+        assert_eq!(cache.final_steps.borrow().len(), usize::from(expected[0]));
+    }
+}
+
+#[test]
+fn a_cached_final_step_holds_only_for_its_plans_and_pieces() {
+    let (fixture, mut plan, cache) = (Fixture::new(false), count_port(3), Cache::default());
+    plan.aggregates.push(count_long_dwells());
+    let is_valid = |plan: &QueryPlan, answer: &Answer| {
+        let (header, query) = (fixture.chain.state.header(), fixture.compile_query(plan));
+        verify_answer(
+            KEY.verifier_key(),
+            header,
+            &query,
+            &codec::encode(answer),
+            &cache,
+        )
+        .is_ok()
+    };
+    let cached = fixture.prove_answer(&plan, |_| None);
+    assert!(is_valid(&plan, &cached));
+    let other_pieces = Answer {
+        final_step: cached.final_step.clone(),
+        ..fixture.prove_answer(&plan, |views| views.first().copied())
+    };
+    let other_source = Answer {
+        source_plan: Some(plan.clone()),
+        ..cached.clone()
+    };
+    assert!(!is_valid(&plan, &other_pieces) && !is_valid(&plan, &other_source));
+    // This plan has the same pieces.
+    plan.aggregates.reverse();
+    assert!(!is_valid(&plan, &cached));
+}
+
+#[test]
+fn suppression_reads_no_sample_and_an_outer_key_is_no_text() {
+    let mut chain = TestChain::new(4, 1);
+    let columns = vec![Column::new(
+        "label",
+        DataType::Varchar { max_length: None },
+        Role::Identifier,
+    )];
+    let id = chain.create_table(
+        &derive_user_key(0),
+        "labels",
+        TableSchema::new(columns).unwrap(),
+    );
+    let table = chain.state.get_table(id).unwrap();
+    let row = ResultRow {
+        keys: vec![encode_text(&"x".repeat(40))],
+        cells: Vec::new(),
+    };
+    let result = QueryResult {
+        rows: vec![row],
+        has_suppressed_groups: false,
+    };
+    let count_units_and_texts = |plan: &QueryPlan| {
+        let (query, mut units) = (
+            CompiledQuery::new(&chain.genesis, &table, plan).unwrap(),
+            vec![(); 3],
+        );
+        query.retain_covered_units(&mut units, |()| tallyhouse_schema::UnitInfo {
+            level: tallyhouse_primitives::Level::Page,
+            row_count: 1,
+            days: tallyhouse_schema::DayRange::EMPTY,
+        });
+        (units.len(), query.list_text_digests(&result).len())
+    };
+    let mut plan = build_plan(
+        Expr::RowSample(1),
+        vec![Expr::Value(0)],
+        vec![Aggregate::COUNT_ROWS],
+    );
+    assert_eq!(count_units_and_texts(&plan), (1, 1));
+    plan.suppression = Some(AggregatePolicy::default().suppression);
+    plan.outer = Some(Box::new(OuterAggregation {
+        filter: Expr::TRUE,
+        group_keys: vec![Expr::Value(1)],
+        aggregates: Vec::new(),
+    }));
+    assert_eq!(count_units_and_texts(&plan), (3, 0));
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }

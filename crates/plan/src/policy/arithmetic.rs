@@ -266,7 +266,9 @@ impl PlanChecker<'_> {
         has_strict_term
             && units.len() == columns.len()
             && units.len() > 1
-            && units.iter().all(|unit| unit.is_some() && *unit == units[0])
+            && units
+                .iter()
+                .all(|unit| unit.is_some() && Some(unit) == units.first())
             && !columns.iter().any(|index| self.is_time_column(*index))
     }
 }

@@ -62,8 +62,17 @@ impl<'a> PlanChecker<'a> {
         }
     }
 
+    /// A validated plan reads no unknown column. One would get the most restricted role.
     pub fn get_column(&self, index: ColumnIndex) -> &'a Column {
-        &self.schema.columns()[usize::from(index)]
+        static UNKNOWN_COLUMN: Column = Column {
+            name: String::new(),
+            data_type: DataType::BigInt,
+            is_nullable: true,
+            role: Role::Identifier,
+            check_range: None,
+            holds_writer: false,
+        };
+        self.schema.get_column(index).unwrap_or(&UNKNOWN_COLUMN)
     }
 
     /// Returns whether `expression` is a measure or one of the policy's expressions.
@@ -175,7 +184,7 @@ impl<'a> PlanChecker<'a> {
         )
     }
 
-    fn require_identifier_counts(&mut self, index: ColumnIndex) {
+    pub fn require_identifier_counts(&mut self, index: ColumnIndex) {
         let usage = format!(
             "counting the values of the identifier {:?}",
             self.get_column(index).name
@@ -188,14 +197,18 @@ impl<'a> PlanChecker<'a> {
     }
 
     /// Returns whether only counts may read the column.
-    fn is_hidden_column(&self, index: ColumnIndex) -> bool {
+    pub fn is_hidden_column(&self, index: ColumnIndex) -> bool {
         matches!(self.get_column(index).role, Role::Identifier | Role::Plain)
             && !self.is_time_column(index)
     }
 
     pub fn check_aggregate(&mut self, aggregate: &Aggregate) -> Result<(), PolicyViolation> {
         use AggregateFunction::*;
-        let (function, argument) = (aggregate.function, &aggregate.argument);
+        let argument = &aggregate.argument;
+        let function = match aggregate.function {
+            Average => Sum,
+            function => function,
+        };
         self.check_classifier(&aggregate.filter)?;
         self.check_validity(aggregate)?;
         self.check_contributors(aggregate)?;
@@ -276,7 +289,7 @@ impl<'a> PlanChecker<'a> {
         use AggregateFunction::*;
         let policy = self.policy;
         match function {
-            Count | Sum => {}
+            Count | Sum | Average => {}
             CountDistinct => self.require_option(
                 policy.allows_distinct_counts,
                 "COUNT(DISTINCT)",

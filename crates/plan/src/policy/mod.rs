@@ -3,9 +3,10 @@
 mod arithmetic;
 mod checker;
 mod rounding;
+mod outer;
 mod time;
 
-use std::collections::BTreeSet;
+use std::{borrow::Cow, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::codec::Extension;
@@ -253,10 +254,16 @@ impl AggregatePolicy {
                 "the plan must use the grant's minimum group size and contributors",
             ));
         }
-        let mut checker = PlanChecker::new(self, schema);
+        let schema = match plan.outer {
+            Some(_) => Cow::Owned(outer::append_count_column(schema)?),
+            None => Cow::Borrowed(schema),
+        };
+        let mut checker = PlanChecker::new(self, &schema);
         checker.time_bounds = time_bounds;
-        for expression in std::iter::once(&plan.filter).chain(&plan.group_keys) {
-            checker.check_classifier(expression)?;
+        checker.check_classifier(&plan.filter)?;
+        match &plan.outer {
+            Some(outer) => checker.check_outer_aggregation(plan, outer)?,
+            None => (plan.group_keys.iter()).try_for_each(|key| checker.check_classifier(key))?,
         }
         plan.aggregates
             .iter()
@@ -270,7 +277,8 @@ impl AggregatePolicy {
         plan: &QueryPlan,
         row_count: usize,
     ) -> Result<(), PolicyViolation> {
-        let cell_count = row_count.saturating_mul(plan.group_keys.len() + plan.aggregates.len());
+        let (keys, aggregates) = plan.get_result_columns();
+        let cell_count = row_count.saturating_mul(keys.len() + aggregates.len());
         if cell_count > self.max_cells as usize {
             let usage = format!("an answer of more than {} cells", self.max_cells);
             return Err(PolicyViolation::new(usage, PolicyViolation::SIZE_REMEDY));

@@ -9,7 +9,7 @@ use crate::{Expr, StepFunction};
 
 pub(super) const MICROSECONDS_PER_SECOND: i128 = 1_000_000;
 /// The granularities that a denial proposes, in seconds.
-const PROPOSED_GRANULARITIES: [u32; 6] = [3600, 1800, 900, 300, 60, 1];
+const PROPOSED_GRANULARITIES: [u32; 9] = [3600, 1800, 900, 600, 300, 60, 30, 5, 1];
 /// SQL Server's `datetime` ends a day at `23:59:59.997`, and so do queries that were written for it.
 const SQL_SERVER_END_DISTANCE: i128 = 3_000;
 
@@ -64,6 +64,19 @@ impl TimeUse<'_> {
         self.is_date
             || self.divisor % period == 0
             || (self.function).is_some_and(|function| function.iter_steps().all(is_boundary))
+    }
+
+    /// Returns the shortest buckets that are multiples of `seconds`, and no shorter than these.
+    fn describe_nearest_buckets(&self, name: &str, seconds: u32) -> Option<String> {
+        let length = u64::try_from(self.divisor / MICROSECONDS_PER_SECOND).ok()?;
+        Some(
+            match length.max(1).checked_next_multiple_of(seconds.into())? {
+                86_400 => format!("date_trunc('day', {name})"),
+                3_600 => format!("date_trunc('hour', {name})"),
+                60 => format!("date_trunc('minute', {name})"),
+                length => format!("date_bin('{length} seconds', {name}, '1970-01-01')"),
+            },
+        )
     }
 
     /// Returns the smallest range of multiples of `seconds` that contains the accepted times.
@@ -145,6 +158,8 @@ impl PlanChecker<'_> {
         let mut usage = format!("using {name:?} at a resolution finer than {current} s in UTC");
         if let Some(range) = time.describe_nearest_range(name, current) {
             usage += &format!(" (the nearest range that it allows is {range})");
+        } else if let Some(buckets) = time.describe_nearest_buckets(name, current) {
+            usage += &format!(" (the nearest time grain that it allows is {buckets})");
         }
         self.require_granularity(seconds, &usage);
         if !time.is_aligned(seconds, TimeBounds::Aligned) {

@@ -60,6 +60,7 @@ fn find_use(
         filter,
         group_keys,
         aggregates: vec![Aggregate::COUNT_ROWS, aggregate],
+        outer: None,
         suppression: Some(policy.suppression),
     };
     (plan.validate(&TableBounds::new(schema, |_| MAX_CODE, None))).unwrap();

@@ -7,7 +7,7 @@ use tallyhouse_plan::{
     AggregateFunction::*,
     AggregatePolicy, Expr,
     Expr::{Constant, IsValid, Value},
-    PolicyExtensions, QueryPlan, StepFunction,
+    OuterAggregation, PolicyExtensions, QueryPlan, StepFunction,
 };
 use tallyhouse_schema::{Column, DataType, MICROSECONDS_PER_DAY, Role, TableSchema};
 
@@ -40,7 +40,7 @@ fn create_policy() -> AggregatePolicy {
     }
 }
 
-fn allows_plan(policy: &AggregatePolicy, group_keys: Vec<Expr>, aggregate: Aggregate) -> bool {
+fn create_schema() -> TableSchema {
     let columns = [
         ("id", DataType::BigInt, Role::Identifier),
         ("firm", DataType::Integer, Role::Dimension),
@@ -53,15 +53,18 @@ fn allows_plan(policy: &AggregatePolicy, group_keys: Vec<Expr>, aggregate: Aggre
         ("secret_date", DataType::Date, Role::Identifier),
     ];
     let columns = columns.map(|(name, data_type, role)| Column::new(name, data_type, role));
+    TableSchema::new(columns.into()).unwrap()
+}
+
+fn allows_plan(policy: &AggregatePolicy, group_keys: Vec<Expr>, aggregate: Aggregate) -> bool {
     let plan = QueryPlan {
         filter: Expr::TRUE,
         group_keys,
         aggregates: vec![aggregate],
+        outer: None,
         suppression: Some(policy.suppression),
     };
-    policy
-        .check_plan(&plan, &TableSchema::new(columns.into()).unwrap())
-        .is_ok()
+    policy.check_plan(&plan, &create_schema()).is_ok()
 }
 
 fn allows_key(policy: &AggregatePolicy, key: Expr) -> bool {
@@ -69,16 +72,19 @@ fn allows_key(policy: &AggregatePolicy, key: Expr) -> bool {
 }
 
 /// The aggregate excludes the NULLs of each column whose validity `argument` does not read.
-fn allows_argument(policy: &AggregatePolicy, function: AggregateFunction, argument: &Expr) -> bool {
+fn build_aggregate(function: AggregateFunction, argument: &Expr) -> Aggregate {
     let mut tests = Vec::from_iter(argument.list_columns().into_iter().map(IsValid));
     argument.visit_nodes(&mut |node| tests.retain(|test| test != node));
-    let aggregate = Aggregate {
+    Aggregate {
         function,
         argument: argument.clone(),
         is_valid: Expr::all(tests),
         filter: Expr::TRUE,
-    };
-    allows_plan(policy, Vec::new(), aggregate)
+    }
+}
+
+fn allows_argument(policy: &AggregatePolicy, function: AggregateFunction, argument: &Expr) -> bool {
+    allows_plan(policy, Vec::new(), build_aggregate(function, argument))
 }
 
 fn test_at_least(input: Expr, threshold: i128) -> Expr {
@@ -250,5 +256,115 @@ fn weights_read_only_the_named_columns_and_whole_days() {
         CURRENCY + ID,
     ] {
         assert!(!allows_weight(key.clone()), "{key:?}");
+    }
+}
+
+#[test]
+fn an_outer_aggregation_shows_no_identifier_and_weights_no_group() {
+    let policy = create_policy();
+    let [
+        id,
+        firm,
+        total,
+        fees,
+        row_count,
+        fee_count,
+        firm_total,
+        large_count,
+        packed,
+    ] = std::array::from_fn(|index| Value(index as u16));
+    let allows = |key: &Expr, function, argument: &Expr| {
+        let firm_sum = Aggregate {
+            filter: test_at_least(FIRM, 7),
+            ..build_aggregate(Sum, &AMOUNT)
+        };
+        let fee_count = Aggregate {
+            is_valid: IsValid(6),
+            ..Aggregate::COUNT_ROWS
+        };
+        let plan = QueryPlan {
+            filter: Expr::TRUE,
+            group_keys: vec![ID, FIRM],
+            aggregates: vec![
+                build_aggregate(Sum, &AMOUNT),
+                build_aggregate(Sum, &FEE),
+                Aggregate::COUNT_ROWS,
+                fee_count,
+                firm_sum,
+                build_aggregate(Sum, &LARGE),
+                build_aggregate(Sum, &(AMOUNT * LARGE + FEE)),
+            ],
+            outer: Some(Box::new(OuterAggregation {
+                filter: Expr::TRUE,
+                group_keys: vec![key.clone()],
+                aggregates: vec![build_aggregate(function, argument)],
+            })),
+            suppression: Some(policy.suppression),
+        };
+        policy.check_plan(&plan, &create_schema()).is_ok()
+    };
+    for argument in [&total, &row_count, &fee_count, &firm_total] {
+        assert!(allows(&firm, Max, argument), "{argument:?}");
+        assert!(allows(&test_at_least(argument.clone(), 7), Sum, &packed));
+    }
+    // The last key is 0 if the group is one row.
+    for key in [
+        id.clone(),
+        test_at_least(id.clone(), 7),
+        !IsValid(4) * id.clone(),
+    ] {
+        assert!(!allows(&key, Sum, &total), "{key:?}");
+    }
+    for (function, argument) in [
+        (Max, id.clone()),
+        (Sum, total.clone() + id),
+        (Sum, total.clone() * firm.clone()),
+        (Sum, total.clone() * test_at_least(row_count, 7)),
+        (
+            Sum,
+            total.clone() * test_at_least(large_count.clone(), 7 << 40),
+        ),
+        (Sum, total.clone() - firm_total),
+        (Sum, total.clone() * fee_count.clone()),
+        (Sum, fee_count + IsValid(3) * fees),
+        (Max, total + large_count),
+        (Max, packed),
+    ] {
+        assert!(!allows(&firm, function, &argument), "{argument:?}");
+    }
+}
+
+/// `sum((count(DISTINCT firm >= 7) - 1) * total)` covers every invoice, and adds up only chosen ones.
+#[test]
+fn a_distinct_count_of_an_expression_cannot_weight_an_inner_group() {
+    let policy = create_policy();
+    let allows = |counted: &Expr, argument: Expr| {
+        let distinct_count = Aggregate {
+            is_valid: Expr::TRUE,
+            ..build_aggregate(CountDistinct, counted)
+        };
+        let plan = QueryPlan {
+            filter: Expr::TRUE,
+            group_keys: vec![ID],
+            aggregates: vec![distinct_count, build_aggregate(Sum, &AMOUNT)],
+            outer: Some(Box::new(OuterAggregation {
+                filter: Expr::TRUE,
+                group_keys: Vec::new(),
+                aggregates: vec![build_aggregate(Sum, &argument)],
+            })),
+            suppression: Some(policy.suppression),
+        };
+        policy.check_plan(&plan, &create_schema()).is_ok()
+    };
+    for (counted, is_column) in [
+        (FIRM, true),
+        (FIRM.tag_validity(IsValid(1)), true),
+        (test_at_least(FIRM, 7), false),
+        (test_at_least(TIME, 7 * DAY), false),
+        (divide(TIME, 20_000 * DAY), false),
+    ] {
+        assert!(allows(&counted, Value(1)), "{counted:?}");
+        let weighted_total = (Value(1) - Constant(1)) * Value(2);
+        assert_eq!(allows(&counted, weighted_total), is_column, "{counted:?}");
     }
 }

@@ -61,6 +61,7 @@ fn create_plan(
         filter,
         group_keys,
         aggregates: vec![aggregate],
+        outer: None,
         suppression: Some(policy.suppression),
     };
     plan.validate(&TableBounds::new(&create_schema(), |_| 40, None))

@@ -23,6 +23,7 @@ fn create_plan() -> QueryPlan {
         filter: Expr::TRUE,
         group_keys: Vec::new(),
         aggregates: vec![Aggregate::COUNT_ROWS],
+        outer: None,
         suppression: Some(AggregatePolicy::default().suppression),
     }
 }

@@ -30,7 +30,17 @@ pub struct DecodeError {
 ///
 /// If `T` serializes a sequence of unknown length, which is a programming error.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_vec(value).expect("postcard encodes every type with sequences of known length")
+    append_encoding(Vec::new(), value)
+}
+
+/// As [`encode`], after `bytes`.
+#[expect(
+    clippy::disallowed_methods,
+    reason = "a failure depends on the type T, never on a value"
+)]
+pub(crate) fn append_encoding<T: Serialize + ?Sized>(bytes: Vec<u8>, value: &T) -> Vec<u8> {
+    postcard::serialize_with_flavor(value, bytes)
+        .expect("postcard encodes every type with sequences of known length")
 }
 
 /// Decodes a value that spans all of `bytes`, and takes at most 256 MiB plus three times their size.

@@ -1,7 +1,7 @@
 //! The digest that binds a proof to its program.
 
 use serde::{Serialize, Serializer};
-use tallyhouse_primitives::{Digest, I256, IntVector, codec::wide_integer, match_int_slice};
+use tallyhouse_primitives::{Digest, IntSlice, IntVector, codec::wide_integers};
 
 use super::{Column, Expr, Program, Table};
 
@@ -37,17 +37,39 @@ impl Serialize for Column {
 
 struct Integers<'a>(&'a IntVector);
 
-#[derive(Serialize)]
-struct Integer(#[serde(with = "wide_integer")] I256);
+/// Writes the bytes of [`wide_integers`], whose upper half is then 0, without 128-bit arithmetic.
+fn serialize_narrow<S: Serializer>(
+    values: &[impl Copy + Into<i64>],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(values.iter().map(|value| (0u8, (*value).into())))
+}
 
 impl Serialize for Integers<'_> {
-    #[allow(
-        clippy::useless_conversion,
-        reason = "the macro expands one body for every width"
-    )]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match_int_slice!(self.0.as_slice(), values => {
-            serializer.collect_seq(values.iter().map(|value| Integer(I256::from(*value))))
-        })
+        match self.0.as_slice() {
+            IntSlice::U8(values) => serialize_narrow(values, serializer),
+            IntSlice::U16(values) => serialize_narrow(values, serializer),
+            IntSlice::I32(values) => serialize_narrow(values, serializer),
+            IntSlice::I64(values) => serialize_narrow(values, serializer),
+            IntSlice::Wide(values) => wide_integers::serialize(values, serializer),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_primitives::codec::encode;
+
+    use super::*;
+
+    #[test]
+    fn the_encoding_of_a_vector_does_not_depend_on_its_width() {
+        let values = [i64::MIN, -65, -1, 0, 64, 1 << 40, i64::MAX];
+        let [narrow, wide] = [
+            IntVector::I64(values.into()),
+            IntVector::Wide(values.map(Into::into).into()),
+        ];
+        assert_eq!(encode(&Integers(&narrow)), encode(&Integers(&wide)));
     }
 }

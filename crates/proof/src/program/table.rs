@@ -49,9 +49,17 @@ pub struct Interaction {
     pub weights: Vec<Expr>,
 }
 
+impl Interaction {
+    /// The bus of [`Table::assert_nonzero`]. Instead of balancing, its keys must not be zero on any row.
+    /// Its interactions have one key and no weights.
+    pub const NONZERO_BUS: u32 = u32::MAX;
+}
+
 /// `2^row_bits` rows of columns, with constraints on each row.
 ///
-/// The methods that create an [`Expr`] fold constants and share equal nodes.
+/// The methods that create an [`Expr`] fold constants and share equal nodes. Results for an
+/// expression of another table are meaningless, and [`Program::validate`](super::Program::validate)
+/// rejects one that does not precede its user.
 #[derive(Debug, Clone)]
 pub struct Table {
     /// Appears in diagnostics only.
@@ -135,16 +143,22 @@ impl Table {
             && let Some(offset) = self.find_padding_value(*index, values)
             && offset != 0
         {
+            let widen_range = |(min, max): (I256, I256), value| (min.min(value), max.max(value));
+            let (min, max) = values.as_slice().iter().fold((offset, offset), widen_range);
             // Non-negative entries have narrower storage types.
-            let is_greatest = values.as_slice().iter().all(|value| value <= offset);
+            let is_greatest = max == offset;
             let subtract = |value: I256| match is_greatest {
                 true => offset.wrapping_sub(value),
                 false => value.wrapping_sub(offset),
             };
-            let differences: Vec<I256> = values.as_slice().iter().map(subtract).collect();
+            let [low, high] = match is_greatest {
+                true => [I256::ZERO, offset.saturating_sub(min)],
+                false => [min, max].map(|end| end.saturating_sub(offset)),
+            };
+            let differences = values.as_slice().iter().map(subtract);
             let difference = self.add_column(Column::Lookup {
                 index: *index,
-                values: IntVector::from_values(&differences).into(),
+                values: IntVector::collect_in_range(differences, low, high).into(),
             });
             let offset = self.add_constant(offset);
             return match is_greatest {
@@ -162,7 +176,7 @@ impl Table {
 
     /// Returns the entry of `values` at the constant term of `index`, if `index` is affine and that
     /// term is in range.
-    pub(crate) fn find_padding_value(&self, index: Expr, values: &IntVector) -> Option<I256> {
+    pub fn find_padding_value(&self, index: Expr, values: &IntVector) -> Option<I256> {
         let (constant, _) = (self.get_degree(index) <= 1).then(|| self.expand_affine(index))?;
         let position = usize::try_from(constant.to_i256()).ok()?;
         (position < values.len()).then(|| values.as_slice().get_padded(position))
@@ -225,6 +239,11 @@ impl Table {
         }
     }
 
+    /// Requires that `expression` is zero on no row, padding included. It costs one leaf a row.
+    pub fn assert_nonzero(&mut self, expression: Expr) {
+        self.add_interaction(Interaction::NONZERO_BUS, vec![expression], Vec::new());
+    }
+
     pub fn add_interaction(&mut self, bus: u32, key: Vec<Expr>, weights: Vec<Expr>) {
         self.interactions.push(Interaction { bus, key, weights });
     }
@@ -252,19 +271,24 @@ impl Table {
         follows_columns: bool,
     ) -> Vec<bool> {
         let mut is_used = vec![false; self.nodes.len()];
+        let mark_node = |is_used: &mut [bool], expression: Expr| {
+            if let Some(flag) = is_used.get_mut(expression.index()) {
+                *flag = true;
+            }
+        };
         for root in roots {
-            is_used[root.index()] = true;
+            mark_node(&mut is_used, root);
         }
         for (index, node) in self.nodes.iter().enumerate().rev() {
             match *node {
-                _ if !is_used[index] => {}
+                _ if is_used.get(index) == Some(&false) => {}
                 Node::Add(x, y) | Node::Sub(x, y) | Node::Mul(x, y) => {
-                    is_used[x.index()] = true;
-                    is_used[y.index()] = true;
+                    mark_node(&mut is_used, x);
+                    mark_node(&mut is_used, y);
                 }
                 Node::Column(column) if follows_columns => {
-                    if let Some(operand) = self.columns[column].get_operand() {
-                        is_used[operand.index()] = true;
+                    if let Some(operand) = self.columns.get(column).and_then(Column::get_operand) {
+                        mark_node(&mut is_used, operand);
                     }
                 }
                 _ => {}
@@ -281,12 +305,13 @@ impl Table {
     ) -> Vec<Scalar> {
         let mut values: Vec<Scalar> = Vec::with_capacity(self.nodes.len());
         for node in &self.nodes {
+            let get_value = |x: Expr| values.get(x.index()).copied().unwrap_or_default();
             values.push(match *node {
                 Node::Column(index) => get_column(index, &values),
                 Node::Constant(value) => Scalar::from_i256(value),
-                Node::Add(x, y) => values[x.index()] + values[y.index()],
-                Node::Sub(x, y) => values[x.index()] - values[y.index()],
-                Node::Mul(x, y) => values[x.index()] * values[y.index()],
+                Node::Add(x, y) => get_value(x) + get_value(y),
+                Node::Sub(x, y) => get_value(x) - get_value(y),
+                Node::Mul(x, y) => get_value(x) * get_value(y),
             });
         }
         values
@@ -295,27 +320,34 @@ impl Table {
     /// Expands `expression`, of degree at most 1, to a constant and a coefficient for each column
     /// index that it reads.
     pub fn expand_affine(&self, expression: Expr) -> (Scalar, Vec<(usize, Scalar)>) {
-        let mut weights = vec![Scalar::ZERO; expression.index() + 1];
-        weights[expression.index()] = Scalar::ONE;
+        let mut weights = vec![Scalar::ZERO; expression.index()];
+        weights.push(Scalar::ONE);
         let (mut constant, mut terms) = (Scalar::ZERO, Vec::new());
-        while let Some(weight) = weights.pop() {
-            match self.nodes[weights.len()] {
+        while let Some(weight) = weights.pop()
+            && let Some(node) = self.nodes.get(weights.len())
+        {
+            let mut add_weight = |operand: Expr, addend: Scalar| {
+                if let Some(sum) = weights.get_mut(operand.index()) {
+                    *sum += addend;
+                }
+            };
+            match *node {
                 _ if weight == Scalar::ZERO => {}
                 Node::Column(index) => terms.push((index, weight)),
                 Node::Constant(value) => constant += weight * Scalar::from_i256(value),
                 Node::Add(x, y) => {
-                    weights[x.index()] += weight;
-                    weights[y.index()] += weight;
+                    add_weight(x, weight);
+                    add_weight(y, weight);
                 }
                 Node::Sub(x, y) => {
-                    weights[x.index()] += weight;
-                    weights[y.index()] -= weight;
+                    add_weight(x, weight);
+                    add_weight(y, -weight);
                 }
                 Node::Mul(x, y) => {
                     // Constants are folded, so an operand of degree 0 is a constant node.
                     for (factor, operand) in [(x, y), (y, x)] {
                         if let Some(factor) = self.get_constant(factor) {
-                            weights[operand.index()] += weight * Scalar::from_i256(factor);
+                            add_weight(operand, weight * Scalar::from_i256(factor));
                         }
                     }
                 }
@@ -326,8 +358,10 @@ impl Table {
 
     /// Makes `expression` read the column with index `column`, whose values the caller supplies.
     /// The result is fit only for the kernels.
-    pub(crate) fn redirect_node(&mut self, expression: Expr, column: usize) {
-        self.nodes[expression.index()] = Node::Column(column);
+    pub fn redirect_node(&mut self, expression: Expr, column: usize) {
+        if let Some(node) = self.nodes.get_mut(expression.index()) {
+            *node = Node::Column(column);
+        }
     }
 
     fn fold_constants(&mut self, x: I256, y: I256, apply: fn(Scalar, Scalar) -> Scalar) -> Expr {

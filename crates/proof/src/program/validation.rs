@@ -48,6 +48,10 @@ pub enum ProgramError {
     TooFewRows { table: String, actual: u32 },
     #[error("table `{table}` uses an expression of another table")]
     ForeignExpression { table: String },
+    #[error(
+        "table `{table}` has an interaction on NONZERO_BUS with weights or without exactly one key"
+    )]
+    InvalidNonzeroTest { table: String },
     #[error("column {column} of table `{table}` is invalid: {reason}")]
     InvalidColumn {
         table: String,
@@ -144,33 +148,22 @@ impl Program {
         totals.leaves += table.interactions.len() << table.row_bits;
         totals.check_limits()?;
 
-        let are_operands_earlier =
-            table
-                .nodes()
-                .iter()
-                .enumerate()
-                .all(|(index, node)| match node {
-                    Node::Add(x, y) | Node::Sub(x, y) | Node::Mul(x, y) => x.max(y).index() < index,
-                    Node::Column(_) | Node::Constant(_) => true,
-                });
-        if !are_operands_earlier || roots.iter().any(|root| root.index() >= table.nodes().len()) {
+        let has_roots = roots.iter().all(|root| root.index() < table.nodes().len());
+        let Some(facts) = trace_columns(table).filter(|_| has_roots) else {
             let table = table.label.to_string();
             return Err(ProgramError::ForeignExpression { table });
+        };
+        let mut tests =
+            (table.interactions.iter()).filter(|x| x.bus == super::Interaction::NONZERO_BUS);
+        if tests.any(|test| test.key.len() != 1 || !test.weights.is_empty()) {
+            let table = table.label.to_string();
+            return Err(ProgramError::InvalidNonzeroTest { table });
         }
         for root in roots {
             check_limit("a degree", table.get_degree(root) as usize, limits::DEGREE)?;
         }
 
-        let is_forward_reference = |(expression, column): (Expr, &Column)| {
-            column
-                .get_operand()
-                .is_some_and(|operand| operand >= expression)
-        };
-        if table.iterate_columns().any(is_forward_reference) {
-            let table = table.label.to_string();
-            return Err(ProgramError::ForeignExpression { table });
-        }
-        let (reads_lookup, depths): (Vec<_>, Vec<_>) = trace_columns(table).into_iter().unzip();
+        let (reads_lookup, depths): (Vec<_>, Vec<_>) = facts.into_iter().unzip();
         let depth = depths.into_iter().max().unwrap_or(0);
         check_limit("the derivation depth", depth, limits::DERIVATION_DEPTH)?;
         for (index, column) in table.columns().iter().enumerate() {
@@ -248,7 +241,9 @@ impl Program {
                 } else if table.row_bits < MIN_LOOKUP_ROW_BITS {
                     Some("a look-up needs a table of at least 32 rows")
                 } else {
-                    (table.get_degree(*index) > 1 || reads_lookup[index.index()]).then_some(
+                    (table.get_degree(*index) > 1
+                        || reads_lookup.get(index.index()) != Some(&false))
+                    .then_some(
                         "its index has a degree above 1 or reads a look-up or a derived column",
                     )
                 }
@@ -258,22 +253,22 @@ impl Program {
 }
 
 /// Returns, for each node, whether it depends on a look-up or a derived column, and the longest
-/// chain of derived columns that it depends on.
-fn trace_columns(table: &Table) -> Vec<(bool, usize)> {
+/// chain of derived columns that it depends on. Returns `None` unless operands precede their users.
+fn trace_columns(table: &Table) -> Option<Vec<(bool, usize)>> {
     let mut facts: Vec<(bool, usize)> = Vec::with_capacity(table.nodes().len());
     for node in table.nodes() {
         facts.push(match *node {
-            Node::Column(index) => match table.columns()[index] {
-                Column::Lookup { .. } => (true, 0),
-                Column::Derived(definition) => (true, facts[definition.index()].1 + 1),
+            Node::Column(index) => match table.columns().get(index)? {
+                Column::Lookup { index, .. } => facts.get(index.index()).map(|_| (true, 0))?,
+                Column::Derived(definition) => (true, facts.get(definition.index())?.1 + 1),
                 _ => (false, 0),
             },
             Node::Constant(_) => (false, 0),
             Node::Add(x, y) | Node::Sub(x, y) | Node::Mul(x, y) => {
-                let [x, y] = [facts[x.index()], facts[y.index()]];
+                let [x, y] = [facts.get(x.index())?, facts.get(y.index())?];
                 (x.0 || y.0, x.1.max(y.1))
             }
         });
     }
-    facts
+    Some(facts)
 }

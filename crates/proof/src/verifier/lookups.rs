@@ -1,11 +1,12 @@
 //! Checks that each pushforward sums `eq(table point, row)` over the rows of each index.
 //!
 //! The tree's leaves are nodes of four rows. Two more sumchecks reduce them to pairs, and the pairs
-//! to the indexes; the kernels' `lookup` module defines all three.
+//! to the indexes; the prover's module `kernels::lookup` defines all three.
 
 use std::ops::Range;
 
-use tallyhouse_field::{Backend, Field, Scalar, compute_dot_product, evaluate_eq};
+use tallyhouse_field::{Field, Scalar, build_eq_table, compute_dot_product, evaluate_eq};
+use tallyhouse_primitives::{CheckedSlice, require_item};
 
 use super::{
     Receiver, VerifyError,
@@ -14,12 +15,11 @@ use super::{
     sumcheck::{check_fraction_tree, check_round},
 };
 use crate::{
-    ValueVector,
     fractions::{LookupChallenges, PairChallenges},
-    kernels::{LANE_BITS, build_eq_table, iterate_binding_order, split_slots},
     layout::{Layout, LookupSource},
     multilinear::{iterate_powers, sum_eq_below},
-    tape::{Form, Value},
+    tape::{Form, Value, Weights},
+    variables::{LANE_BITS, iterate_binding_order, split_slots},
 };
 
 struct LookupVerifier<'a> {
@@ -48,8 +48,7 @@ pub(super) fn check_pushforwards(
     };
     let (node_point, pairs) = verifier.check_nodes()?;
     let (pair_point, denominators) = verifier.check_pairs(node_point, &pairs)?;
-    verifier.check_indexes(pair_point, &denominators);
-    Ok(())
+    verifier.check_indexes(pair_point, &denominators)
 }
 
 impl LookupVerifier<'_> {
@@ -65,17 +64,17 @@ impl LookupVerifier<'_> {
             .add(leaves.numerator, denominator * lambda);
         let mut weights = vec![Scalar::ZERO; self.layout.lookup_groups.len()];
         for segment in &self.layout.lookup_tree.segments {
-            let (point, weight) = segment.split_point(&leaves.point);
+            let (point, weight) = segment.split_point(&leaves.point)?;
             claim = claim + lambda * weight;
             match segment.source {
-                LookupSource::Group(group) => weights[group] = weight,
+                LookupSource::Group(group) => *weights.try_get_mut(group)? = weight,
                 LookupSource::Pushforwards => {
                     let entries = self.evaluate_entries(point, lambda);
                     claim = self.receiver.tape.add(claim, entries * -weight);
                 }
             }
         }
-        let point = leaves.point[..self.layout.count_node_bits()].to_vec();
+        let point = (leaves.point.try_get(..self.layout.count_node_bits())?).to_vec();
         let point = self.check_rounds(&mut claim, point, 3)?;
         let pairs = self.receive_children::<4>()?;
         let tape = &mut self.receiver.tape;
@@ -83,8 +82,8 @@ impl LookupVerifier<'_> {
         for ((group, weight), [p0, p1, q0, q1]) in
             self.layout.lookup_groups.iter().zip(weights).zip(&pairs)
         {
-            let ([_, d], table_point) = split_slots(&self.table_points[group.table]);
-            let node_weight = evaluate_eq(&table_point, &point[..table_point.len()]);
+            let ([_, d], table_point) = split_slots(self.table_points.try_get(group.table)?);
+            let node_weight = evaluate_eq(&table_point, point.try_get(..table_point.len())?);
             let factor = tape.add(*p0 * (node_weight * (Scalar::ONE - d)), *q0 * lambda);
             let (left, right) = (tape.multiply(factor, *q1), tape.multiply(*p1, *q0));
             let summand = tape.add(left, right * (node_weight * d));
@@ -96,14 +95,14 @@ impl LookupVerifier<'_> {
 
     /// Returns `numerator + lambda * denominator` of the pushforwards' leaves at `point`.
     fn evaluate_entries(&mut self, point: &[Scalar], lambda: Scalar) -> Value {
-        let mut weights = build_eq_table(Backend::default(), point);
+        let mut weights = build_eq_table(point);
         weights.truncate(self.pushforwards.len());
         let denominators = self.challenges.list_entry_denominators(self.layout);
         let padding = Scalar::ONE - sum_eq_below(point, weights.len());
         let denominator = compute_dot_product(&weights, &denominators) + padding;
         let form = Form::Auxiliary {
             start: self.pushforwards.start,
-            weights: ValueVector::Field(weights),
+            weights: Weights::Field(weights),
         };
         self.receiver.tape.read_form(form) + lambda * denominator
     }
@@ -111,7 +110,7 @@ impl LookupVerifier<'_> {
     /// Reads the sumcheck over pairs. Returns its point, and `[a0, a1]` of each group there.
     fn check_pairs(
         &mut self,
-        mut point: Vec<Scalar>,
+        point: Vec<Scalar>,
         pairs: &[[Value; 4]],
     ) -> Result<(Vec<Scalar>, Vec<[Value; 2]>), VerifyError> {
         let PairChallenges {
@@ -119,17 +118,17 @@ impl LookupVerifier<'_> {
             lambda,
             base,
         } = PairChallenges::draw(&mut self.receiver.transcript);
-        point.insert(LANE_BITS, selector);
+        let point = insert_slot_coordinate(&point, selector)?;
         let groups = Vec::from_iter(self.layout.lookup_groups.iter().zip(iterate_powers(base)));
         let mut claim = Value::default();
         for ((index, (group, power)), [p0, p1, q0, q1]) in
             groups.iter().copied().enumerate().zip(pairs)
         {
             // The summand of a padding row has a numerator, which the pairs lack.
-            let pair_point = &point[..self.table_points[group.table].len() - 1];
+            let pair_point = point.try_get(..group.row_bits as usize - 1)?;
             let padding_weight = Scalar::ONE - sum_eq_below(pair_point, group.row_count / 2);
-            let (padding_index, _) =
-                self.layout.program.tables[group.table].expand_affine(group.index);
+            let table = self.layout.program.tables.try_get(group.table)?;
+            let (padding_index, _) = table.expand_affine(group.index);
             let padding = padding_weight * (self.challenges.compute_offset(index) + padding_index);
             let tape = &mut self.receiver.tape;
             let p = tape.interpolate(*p0, *p1, selector) + padding;
@@ -142,7 +141,7 @@ impl LookupVerifier<'_> {
         let tape = &mut self.receiver.tape;
         let mut expected = Value::default();
         for ((group, power), [a0, a1]) in groups.into_iter().zip(&denominators) {
-            let ([c, _], _) = split_slots(&self.table_points[group.table]);
+            let ([c, _], _) = split_slots(self.table_points.try_get(group.table)?);
             let (q, p) = (tape.multiply(*a0, *a1), tape.interpolate(*a1, *a0, c));
             let summand = tape.add(q, p * lambda);
             expected = tape.add(expected, summand * power);
@@ -152,9 +151,13 @@ impl LookupVerifier<'_> {
     }
 
     /// Asserts that `denominators` are those of the groups' indexes.
-    fn check_indexes(&mut self, mut point: Vec<Scalar>, denominators: &[[Value; 2]]) {
+    fn check_indexes(
+        &mut self,
+        point: Vec<Scalar>,
+        denominators: &[[Value; 2]],
+    ) -> Result<(), VerifyError> {
         let selector = self.receiver.transcript.draw_scalar();
-        point.insert(LANE_BITS, selector);
+        let point = insert_slot_coordinate(&point, selector)?;
         for (index, (group, [a0, a1])) in self
             .layout
             .lookup_groups
@@ -165,16 +168,17 @@ impl LookupVerifier<'_> {
             let evaluator = RowEvaluator {
                 layout: self.layout,
                 table: group.table,
-                point: point[..self.table_points[group.table].len()].into(),
+                point: point.try_get(..group.row_bits as usize)?.into(),
                 pushforward_start: self.pushforwards.start,
                 inputs: &[],
             };
             let tape = &mut self.receiver.tape;
-            let denominator = self.challenges.build_row_denominator(self.layout, index);
-            let expected = evaluator.evaluate_combination(tape, &denominator);
+            let denominator = self.challenges.build_row_denominator(index, group.index);
+            let expected = evaluator.evaluate_combination(tape, &denominator)?;
             let actual = tape.interpolate(*a0, *a1, selector);
             tape.assert_equal(actual, expected);
         }
+        Ok(())
     }
 
     /// Reads one round of `degree` for each coordinate of `point`, and returns their challenges.
@@ -185,7 +189,8 @@ impl LookupVerifier<'_> {
         degree: usize,
     ) -> Result<Vec<Scalar>, VerifyError> {
         for coordinate in iterate_binding_order(point.len()) {
-            point[coordinate] = check_round(self.receiver, claim, point[coordinate], degree)?;
+            let coordinate = point.try_get_mut(coordinate)?;
+            *coordinate = check_round(self.receiver, claim, *coordinate, degree)?;
         }
         Ok(point)
     }
@@ -196,4 +201,10 @@ impl LookupVerifier<'_> {
         let values: Vec<Value> = values.collect::<Result<_, _>>()?;
         Ok(values.as_chunks().0.to_vec())
     }
+}
+
+/// Inserts `selector` above the coordinates of the lanes.
+fn insert_slot_coordinate(point: &[Scalar], selector: Scalar) -> Result<Vec<Scalar>, VerifyError> {
+    let (lanes, rest) = require_item(point.split_at_checked(LANE_BITS))?;
+    Ok([lanes, &[selector], rest].concat())
 }

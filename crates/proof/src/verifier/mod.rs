@@ -6,20 +6,18 @@ mod reduction;
 mod rows;
 mod sumcheck;
 
-use tallyhouse_commit::{BatchVerifier, Commitment, OpeningTerm};
-use tallyhouse_field::{Backend, Field, Scalar, compute_dot_product};
-use tallyhouse_primitives::Level;
-
-pub(crate) use receiver::Receiver;
-pub(crate) use reduction::{build_relation, check_tables};
-#[cfg(test)]
-pub(crate) use sumcheck::check_fraction_tree;
+use tallyhouse_field::{Field, Scalar, build_eq_table, compute_dot_product};
+use tallyhouse_opening::{BatchVerifier, Commitment, OpeningTerm};
+use tallyhouse_primitives::{CheckedSlice, InvariantError, Level};
 
 use crate::{
-    LengthError, Program, ProgramError, Proof, assignment::check_unit_counts,
-    closing::ClosingClaim, kernels::build_eq_table, layout::Layout, proof::start_transcript,
-    relation::Relation,
+    LengthError, Program, ProgramError, Proof, check_unit_counts, closing::ClosingClaim,
+    layout::Layout, proof::start_transcript, relation::Relation,
 };
+
+pub use receiver::Receiver;
+pub use reduction::{build_relation, check_tables};
+pub use sumcheck::check_fraction_tree;
 
 /// Why [`verify`] rejects.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -28,12 +26,14 @@ pub enum VerifyError {
     Program(#[from] ProgramError),
     #[error(transparent)]
     Length(#[from] LengthError),
+    #[error(transparent)]
+    Invariant(#[from] InvariantError),
     #[error("the proof has too few {0} for the program")]
     Truncated(&'static str),
     #[error("the proof does not satisfy the program")]
     FalseRelation,
     #[error(transparent)]
-    Opening(#[from] tallyhouse_commit::VerifyError),
+    Opening(#[from] tallyhouse_opening::VerifyError),
 }
 
 /// Checks the field equations of `proof` and adds its curve equations to `batch`.
@@ -59,26 +59,26 @@ pub fn verify(
     let mut receiver = Receiver::new(transcript, proof.messages.clone(), layout.page_bits());
     check_tables(&mut receiver, &layout)?;
     let relation = build_relation(&mut receiver, &layout)?;
-    commitments.extend(&receiver.messages.commitments[..receiver.commitment_count]);
+    commitments.extend((receiver.messages.commitments).try_get(..receiver.commitment_count)?);
 
     let mask_commitment = receiver.receive_commitment()?;
     let (point, mut claim) = check_closing_rounds(&mut receiver, &layout, &relation)?;
-    let page_table = build_eq_table(Backend::default(), &point[..layout.page_bits()]);
+    let page_table = build_eq_table(point.try_get(..layout.page_bits())?);
     claim.add_masks(&page_table);
     let value = receiver.receive_scalar()?;
     check_masks(&mut receiver, batch, mask_commitment, &claim, value)?;
     receiver.check_end()?;
 
-    let weights = relation.evaluate_weights(&point, &page_table);
+    let weights = relation.evaluate_weights(&point, &page_table)?;
     commitments.push(mask_commitment);
-    let terms = list_opening_terms(&layout, &relation, &weights, &commitments);
+    let terms = list_opening_terms(&layout, &relation, &weights, &commitments)?;
     batch.add_opening(&terms, &point, value, &proof.opening)?;
     let outputs = layout.iterate_outputs();
-    Ok(outputs.map(|units| commitments[units].to_vec()).collect())
+    (outputs.map(|units| Ok(commitments.try_get(units)?.to_vec()))).collect()
 }
 
 /// Reads the closing sumcheck. Returns its point in index order and its last claim.
-pub(crate) fn check_closing_rounds(
+pub fn check_closing_rounds(
     receiver: &mut Receiver,
     layout: &Layout,
     relation: &Relation,
@@ -87,8 +87,9 @@ pub(crate) fn check_closing_rounds(
     let mut point = vec![Scalar::ZERO; layout.opening_bits];
     for coordinate in layout.list_closing_coordinates() {
         let masked = [receiver.receive_scalar()?, receiver.receive_scalar()?];
-        point[coordinate] = receiver.transcript.draw_challenge().value();
-        claim.apply_round(masked, point[coordinate]);
+        let challenge = receiver.transcript.draw_challenge().value();
+        *point.try_get_mut(coordinate)? = challenge;
+        claim.apply_round(masked, challenge);
     }
     Ok((point, claim))
 }
@@ -121,18 +122,19 @@ fn check_masks(
 
 /// Returns the opened combination. `commitments` lists the inputs, the witness pages, the
 /// auxiliary pages and the second pad.
-pub(crate) fn list_opening_terms(
+pub fn list_opening_terms(
     layout: &Layout,
     relation: &Relation,
     weights: &[Scalar],
     commitments: &[Commitment],
-) -> Vec<OpeningTerm> {
-    let coefficients = relation.list_opening_coefficients(weights, commitments.len() - 1);
-    (commitments.iter().zip(coefficients).enumerate())
-        .map(|(index, (commitment, coefficient))| OpeningTerm {
+) -> Result<Vec<OpeningTerm>, InvariantError> {
+    let coefficients = relation.list_opening_coefficients(weights, commitments.len() - 1)?;
+    let terms = (commitments.iter().zip(coefficients).enumerate()).map(
+        |(index, (commitment, coefficient))| OpeningTerm {
             coefficient,
             level: (layout.units.get(index)).map_or(Level::Page, |unit| unit.level),
             commitment: *commitment,
-        })
-        .collect()
+        },
+    );
+    Ok(terms.collect())
 }

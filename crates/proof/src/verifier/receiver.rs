@@ -2,19 +2,19 @@
 
 use std::ops::Range;
 
-use tallyhouse_commit::Commitment;
 use tallyhouse_field::Scalar;
+use tallyhouse_opening::Commitment;
 
 use super::VerifyError;
 use crate::{
-    assignment::check_length,
+    check_length,
     proof::Messages,
     tape::{Form, Tape, Value},
     transcript::Transcript,
 };
 
 /// Reads messages in order and absorbs each into the transcript.
-pub(crate) struct Receiver {
+pub struct Receiver {
     pub transcript: Transcript,
     pub tape: Tape,
     pub messages: Messages,

@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use tallyhouse_field::{Backend, Field, Scalar};
-use tallyhouse_primitives::Level;
+use tallyhouse_field::{Field, Scalar, scale_integers, scale_values};
+use tallyhouse_primitives::{CheckedSlice, Level};
 
 use super::{
     Receiver, VerifyError,
@@ -13,16 +13,15 @@ use super::{
 };
 use crate::{
     fractions::{BusChallenges, Combination, combine_inputs},
-    kernels::combine_vectors,
     layout::Layout,
     multilinear::iterate_powers,
     program::{Expr, VectorId},
     relation::{Claim, ClaimKind, Group, Relation, Weight},
-    tape::{Form, Value},
+    tape::{Form, Value, Weights},
 };
 
 /// Reads the messages up to the second fraction tree, and records their checks on the tape.
-pub(crate) fn check_tables(receiver: &mut Receiver, layout: &Layout) -> Result<(), VerifyError> {
+pub fn check_tables(receiver: &mut Receiver, layout: &Layout) -> Result<(), VerifyError> {
     for _ in 0..layout.count_witness_units() {
         receiver.receive_commitment()?;
     }
@@ -34,7 +33,7 @@ pub(crate) fn check_tables(receiver: &mut Receiver, layout: &Layout) -> Result<(
     let mu = receiver.transcript.draw_scalar();
     let denominator = leaves.denominator - Scalar::ONE;
     let claim = receiver.tape.add(leaves.numerator, denominator * mu);
-    let polynomials = challenges.build_row_polynomials(layout, &leaf_point, mu);
+    let polynomials = challenges.build_row_polynomials(layout, &leaf_point, mu)?;
     let (layer_claims, table_points) =
         check_layers(receiver, layout, claim, polynomials, leaf_point)?;
 
@@ -49,7 +48,7 @@ pub(crate) fn check_tables(receiver: &mut Receiver, layout: &Layout) -> Result<(
                 pushforward_start: pushforwards.start,
                 inputs: &summand.inputs,
             };
-            let value = evaluator.evaluate_combination(&mut receiver.tape, &summand.polynomial);
+            let value = evaluator.evaluate_combination(&mut receiver.tape, &summand.polynomial)?;
             expected = receiver.tape.add(expected, value);
         }
         receiver.tape.assert_equal(claim, expected);
@@ -82,19 +81,20 @@ fn check_layers(
     mut point: Vec<Scalar>,
 ) -> Result<(Vec<LayerClaim>, Vec<Point>), VerifyError> {
     let tables = layout.program.tables.iter();
-    let mut table_points =
-        Vec::from_iter(tables.map(|x| Point::from(&point[..x.row_bits as usize])));
+    let table_points = tables.map(|x| point.try_get(..x.row_bits as usize).map(Point::from));
+    let mut table_points = table_points.collect::<Result<Vec<_>, _>>()?;
     let mut layer_claims = Vec::new();
     for layer in &layout.layers {
         for &(coordinate, degree) in &layer.rounds {
-            point[coordinate] = check_round(receiver, &mut claim, point[coordinate], degree)?;
+            let coordinate = point.try_get_mut(coordinate)?;
+            *coordinate = check_round(receiver, &mut claim, *coordinate, degree)?;
         }
         let mut summands = Vec::new();
         for ((part, polynomial), table_point) in
             layer.tables.iter().zip(polynomials).zip(&mut table_points)
         {
             if part.degree > 0 {
-                *table_point = point[..table_point.len()].into();
+                *table_point = point.try_get(..table_point.len())?.into();
             }
             let inputs =
                 (part.inputs.iter()).map(|[column, _]| Ok((*column, receiver.receive_masked()?)));
@@ -118,28 +118,29 @@ fn check_layers(
 }
 
 /// Turns the tape's products into linear assertions, and returns the relation of all assertions.
-pub(crate) fn build_relation(
-    receiver: &mut Receiver,
-    layout: &Layout,
-) -> Result<Relation, VerifyError> {
+pub fn build_relation(receiver: &mut Receiver, layout: &Layout) -> Result<Relation, VerifyError> {
     check_products(receiver)?;
     check_padding(receiver, layout);
     let base = receiver.transcript.draw_scalar();
     let mut relation = Relation::default();
     let mut slot_weights = vec![Scalar::ZERO; receiver.count_auxiliary_entries()];
     let add_form = |coefficient, form: &Form| match form {
-        Form::Slot(slot) => slot_weights[*slot] += coefficient,
+        Form::Slot(slot) => (slot_weights.try_get_mut(*slot)).map(|sum| *sum += coefficient),
         Form::Auxiliary { start, weights } => {
-            let terms = [(coefficient, weights.as_values())];
-            let scaled = combine_vectors(Backend::default(), &terms, weights.as_values().len());
-            (slot_weights[*start..].iter_mut().zip(scaled)).for_each(|(sum, x)| *sum += x);
+            let scaled = match weights {
+                Weights::Int(values) => scale_integers(values.as_slice(), coefficient),
+                Weights::Field(values) => scale_values(values, coefficient),
+            };
+            let sums = slot_weights.try_get_mut(*start..start + scaled.len())?;
+            (sums.iter_mut().zip(scaled)).for_each(|(sum, x)| *sum += x);
+            Ok(())
         }
         Form::Vector(claim) => relation.add_claim(layout, coefficient, claim),
     };
-    relation.constant = receiver.tape.expand_assertions(base, add_form);
+    relation.constant = receiver.tape.expand_assertions(base, add_form)?;
     for (index, page) in receiver.auxiliary_pages.iter().enumerate() {
         relation.groups.push(Group {
-            weight: Weight::from_values(slot_weights[page.clone()].to_vec()),
+            weight: Weight::from_values(slot_weights.try_get(page.clone())?.to_vec()),
             units: vec![(Scalar::ONE, layout.units.len() + index)],
         });
     }

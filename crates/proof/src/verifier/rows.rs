@@ -2,18 +2,16 @@
 
 use std::rc::Rc;
 
-use tallyhouse_field::{Backend, Field, Scalar, ScalarExt};
-use tallyhouse_primitives::IntVector;
+use tallyhouse_field::{Field, Scalar, ScalarExt, evaluate_integers};
+use tallyhouse_primitives::{CheckedSlice, InvariantError, require_item};
 
 use crate::{
-    ValueVector, Values,
     fractions::Combination,
-    kernels::evaluate_columns,
     layout::Layout,
-    multilinear::{evaluate_eq_at_index, sum_eq_below},
+    multilinear::sum_eq_below,
     program::{Column, Expr, Node},
     relation::{Claim, ClaimKind},
-    tape::{Form, Tape, Value},
+    tape::{Form, Tape, Value, Weights},
 };
 
 /// One table at one point.
@@ -30,8 +28,12 @@ pub(super) struct RowEvaluator<'a> {
 }
 
 impl RowEvaluator<'_> {
-    pub fn evaluate_combination(&self, tape: &mut Tape, combination: &Combination) -> Value {
-        let table = &self.layout.program.tables[self.table];
+    pub fn evaluate_combination(
+        &self,
+        tape: &mut Tape,
+        combination: &Combination,
+    ) -> Result<Value, InvariantError> {
+        let table = self.layout.program.tables.try_get(self.table)?;
         let is_used = table.mark_operands(combination.terms.iter().map(|(_, term)| *term));
         let mut values: Vec<Value> = Vec::with_capacity(is_used.len());
         let mut inputs = self.inputs.iter().peekable();
@@ -42,19 +44,30 @@ impl RowEvaluator<'_> {
             }
             values.push(match *node {
                 _ if !is_used => Value::default(),
-                Node::Column(index) => self.evaluate_column(tape, &table.columns()[index]),
+                Node::Column(index) => {
+                    self.evaluate_column(tape, table.columns().try_get(index)?)?
+                }
                 Node::Constant(value) => Scalar::from_i256(value).into(),
-                Node::Add(x, y) => tape.add(values[x.index()], values[y.index()]),
-                Node::Sub(x, y) => tape.add(values[x.index()], -values[y.index()]),
-                Node::Mul(x, y) => tape.multiply(values[x.index()], values[y.index()]),
+                Node::Add(x, y) => {
+                    tape.add(*values.try_get(x.index())?, *values.try_get(y.index())?)
+                }
+                Node::Sub(x, y) => {
+                    tape.add(*values.try_get(x.index())?, -*values.try_get(y.index())?)
+                }
+                Node::Mul(x, y) => {
+                    tape.multiply(*values.try_get(x.index())?, *values.try_get(y.index())?)
+                }
             });
         }
-        (combination.terms.iter()).fold(combination.constant.into(), |sum, (coefficient, term)| {
-            tape.add(sum, values[term.index()] * *coefficient)
-        })
+        (combination.terms.iter()).try_fold(
+            combination.constant.into(),
+            |sum, (coefficient, term)| {
+                Ok(tape.add(sum, *values.try_get(term.index())? * *coefficient))
+            },
+        )
     }
 
-    fn evaluate_column(&self, tape: &mut Tape, column: &Column) -> Value {
+    fn evaluate_column(&self, tape: &mut Tape, column: &Column) -> Result<Value, InvariantError> {
         let point = &self.point;
         let mut read_vector = |vector, kind| {
             tape.read_form(Form::Vector(Claim {
@@ -63,7 +76,7 @@ impl RowEvaluator<'_> {
                 point: point.clone(),
             }))
         };
-        match column {
+        Ok(match column {
             Column::Committed(vector) => read_vector(*vector, ClaimKind::Evaluation),
             Column::Next(vector) => read_vector(*vector, ClaimKind::Next),
             Column::Indicator(ranges) => (ranges.iter())
@@ -71,26 +84,23 @@ impl RowEvaluator<'_> {
                 .sum::<Scalar>()
                 .into(),
             Column::IndexBits { shift, width } => {
-                let bits = point[*shift as usize..][..*width as usize].iter().rev();
-                (bits.fold(Scalar::ZERO, |sum, bit| sum.double() + bit)).into()
+                let bits = point.try_get(*shift as usize..(shift + width) as usize)?;
+                (bits
+                    .iter()
+                    .rfold(Scalar::ZERO, |sum, bit| sum.double() + bit))
+                .into()
             }
-            Column::Explicit(values) => evaluate_explicit(values, point).into(),
-            Column::Derived(_) => unreachable!("a layer's inputs include its derived columns"),
+            Column::Explicit(values) => evaluate_integers(values.as_slice(), point).into(),
+            // A layer's inputs include its derived columns.
+            Column::Derived(_) => require_item(None)?,
             Column::Lookup { index, values } => {
-                let group = (self.layout).find_lookup_group(self.table, *index, values.len());
+                let group = (self.layout).find_lookup_group(self.table, *index, values.len())?;
                 let form = Form::Auxiliary {
                     start: self.pushforward_start + group.entries.start,
-                    weights: ValueVector::Int(IntVector::clone(values)),
+                    weights: Weights::Int(values.clone()),
                 };
                 tape.read_form(form)
             }
-        }
+        })
     }
-}
-
-/// Evaluates `values` at `point` in time linear in their length, however long `point` is.
-fn evaluate_explicit(values: &IntVector, point: &[Scalar]) -> Scalar {
-    let (inner, outer) = point.split_at(values.len().next_power_of_two().ilog2() as usize);
-    let column = Values::Int(values.as_slice()).into();
-    evaluate_columns(Backend::default(), &[&column], inner)[0] * evaluate_eq_at_index(outer, 0)
 }

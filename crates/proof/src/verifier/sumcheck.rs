@@ -1,12 +1,13 @@
 //! Sumcheck rounds and fraction trees, with masked messages.
 
 use tallyhouse_field::{Field, Scalar};
+use tallyhouse_primitives::require_item;
 
 use super::{Receiver, VerifyError};
-use crate::{kernels::LANE_BITS, multilinear::iterate_powers, tape::Value};
+use crate::{multilinear::iterate_powers, tape::Value, variables::LANE_BITS};
 
 /// What remains to be checked of a fraction tree: its leaves' extensions at `point`.
-pub(crate) struct LeafClaim {
+pub struct LeafClaim {
     pub point: Vec<Scalar>,
     pub numerator: Value,
     pub denominator: Value,
@@ -33,7 +34,7 @@ pub(super) fn check_round(
 
 /// Checks that `2^depth` fractions have non-zero denominators and sum to zero. A `depth` of 0
 /// stands for the empty sum, and takes no messages.
-pub(crate) fn check_fraction_tree(
+pub fn check_fraction_tree(
     receiver: &mut Receiver,
     depth: usize,
 ) -> Result<LeafClaim, VerifyError> {
@@ -53,7 +54,8 @@ pub(crate) fn check_fraction_tree(
     for _ in 0..depth {
         claim = check_layer(receiver, &claim)?;
     }
-    claim.point.rotate_right(LANE_BITS);
+    let (upper, lanes) = require_item(claim.point.split_last_chunk::<LANE_BITS>())?;
+    claim.point = [lanes, upper].concat();
     Ok(claim)
 }
 
@@ -73,9 +75,8 @@ fn check_layer(receiver: &mut Receiver, parent: &LeafClaim) -> Result<LeafClaim,
     let expected = tape.add(left, right);
     tape.assert_equal(sum, expected);
     let mu = receiver.transcript.draw_scalar();
-    point.insert(0, mu);
     Ok(LeafClaim {
-        point,
+        point: [&[mu], &point[..]].concat(),
         numerator: tape.interpolate(p0, p1, mu),
         denominator: tape.interpolate(q0, q1, mu),
     })

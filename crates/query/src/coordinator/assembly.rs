@@ -6,7 +6,8 @@ use std::{
 };
 
 use tallyhouse_ledger::{Unit, UnitId, ViewId};
-use tallyhouse_primitives::codec;
+use tallyhouse_plan::QueryResult;
+use tallyhouse_primitives::{Level, codec};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep};
@@ -14,6 +15,7 @@ use tallyhouse_views::Cover;
 
 use super::{
     final_step::ProvedStep,
+    generations::Coverage,
     history::{Subtree, find_unit},
 };
 use crate::{admission::AdmittedQuery, result::EncodedResult, units::PieceUnits};
@@ -92,11 +94,21 @@ impl ProvedAnswer {
         }
         let final_step = match step {
             ProvedStep::Whole {
+                result,
+                proof,
+                reductions,
+                ..
+            } if !reductions.is_empty() => {
+                whole_result.append_rows(result);
+                FinalStep::Reduced(reductions, *proof)
+            }
+            ProvedStep::Whole {
                 scan,
                 covers,
                 unit_vectors,
                 result,
                 proof,
+                ..
             } => {
                 tree.vectors.extend(unit_vectors);
                 whole_result.append_rows(result);
@@ -124,6 +136,10 @@ impl ProvedAnswer {
         }
     }
 
+    pub fn decode_result(&self) -> Result<QueryResult, RpcError> {
+        codec::decode(&codec::encode(&self.result)).map_err(RpcError::internal)
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.tree.byte_count
             + self.result.count_bytes()
@@ -132,17 +148,24 @@ impl ProvedAnswer {
     }
 
     /// Adds the manifest at the header of `query`.
-    pub fn build_answer(&self, query: &AdmittedQuery) -> Result<Answer<&EncodedResult>, RpcError> {
+    pub fn build_answer(
+        &self,
+        query: &AdmittedQuery,
+        coverage: &Coverage,
+    ) -> Result<Answer<&EncodedResult>, RpcError> {
         let tree = &self.tree;
-        let view_ids = BTreeSet::from_iter(tree.unit_views.values().flatten());
+        let mut view_ids = BTreeSet::from_iter(tree.unit_views.values().flatten());
+        view_ids.extend(coverage.covers.iter().map(|cover| &cover.id.view));
         let views = (query.views.bound.iter()).filter(|(id, _)| view_ids.contains(id));
-        let manifest_query =
+        let mut manifest_query =
             (query.compiled).build_manifest_query(tree.vectors.clone(), !view_ids.is_empty());
+        manifest_query.merged_segments = coverage.merged_segments.clone();
         // A unit outside a sample needs no commitments, as if it had a view.
         let find_view = |id| *tree.unit_views.get(&id).unwrap_or(&Some(ViewId(0)));
-        Ok(Answer {
+        let answer = Answer {
             format_version: ANSWER_FORMAT_VERSION,
             manifest: (query.block.state).prove_sparse_manifest(&manifest_query, find_view)?,
+            generations: coverage.prove_generations(query)?,
             vectors: manifest_query.vectors,
             views: views.map(|(id, x)| (*id, x.layout().clone())).collect(),
             source_plan: query.request.message.source_plan.clone(),
@@ -151,6 +174,43 @@ impl ProvedAnswer {
             result: &self.result,
             long_texts: self.long_texts.clone(),
             final_step: self.final_step.clone(),
-        })
+        };
+        log_sizes(query, coverage, &answer);
+        Ok(answer)
     }
+}
+
+fn log_sizes(query: &AdmittedQuery, coverage: &Coverage, answer: &Answer<&EncodedResult>) {
+    let scanned_covers = match &answer.final_step {
+        FinalStep::Whole(step) => &step.covers[..],
+        _ => &[],
+    };
+    let covers = (answer.pieces.iter().flat_map(|piece| &piece.covers)).chain(scanned_covers);
+    let count_units = |level| {
+        coverage
+            .units
+            .iter()
+            .filter(|x| x.id.level == level && !x.id.is_shard())
+            .count()
+    };
+    tracing::debug!(
+        statement = query.ticket.log_id,
+        piece_count = answer.pieces.len(),
+        generation_count = coverage.covers.len(),
+        shard_count = coverage.units.iter().filter(|x| x.id.is_shard()).count(),
+        segment_count = count_units(Level::Segment),
+        inherited_count = covers
+            .clone()
+            .flatten()
+            .filter(|x| x.get_attested_view() != x.view)
+            .count(),
+        block_count = count_units(Level::Block),
+        page_count = count_units(Level::Page),
+        manifest_bytes = codec::encode(&answer.manifest).len(),
+        generation_bytes = codec::encode(&answer.generations).len(),
+        cover_bytes = codec::encode(&Vec::from_iter(covers.clone())).len(),
+        result_bytes = answer.result.count_bytes(),
+        total_bytes = codec::encode(answer).len(),
+        "assembled an answer"
+    );
 }

@@ -1,24 +1,31 @@
 //! Coordination of a query: admitting it, and proving its answer.
 
 mod assembly;
+mod extremes;
 mod final_step;
+mod generations;
 mod history;
 mod partition;
 mod planning;
+mod reductions;
+mod size_check;
 mod tail;
 mod tree;
 
 use std::{sync::Arc, time::Duration};
 
+use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
-    RpcError,
+    ErrorKind, RpcError,
     messages::query::{AnswerQuery, QueryReply},
 };
 use tallyhouse_verifier::encode_answer;
 
+use self::generations::Coverage;
 pub(crate) use self::{
     assembly::ProvedAnswer,
+    extremes::ExtremeSelection,
     history::{PlanHistory, Subtree},
     partition::partition_units,
 };
@@ -36,7 +43,8 @@ impl QueryService {
         call: AnswerQuery,
     ) -> Result<QueryReply, RpcError> {
         let (waited_ms, ticket) = (call.waited_ms, Ticket::for_request(&call.request));
-        let ticket = Arc::new(ticket.with_client_wait(Duration::from_millis(waited_ms.into())));
+        let ticket = ticket.with_client_wait(Duration::from_millis(waited_ms.into()));
+        let ticket = Arc::new(ticket.with_continuation(call.is_continuation));
         let result = self.coordinate_query(call, &ticket).await;
         let error = result.as_ref().err().map(tracing::field::debug);
         tracing::debug!(
@@ -78,30 +86,79 @@ impl QueryService {
         {
             return Err(RpcError::denied("the request's nonce has been used"));
         }
-        if let Some(voucher) = call.voucher {
-            self.billing.accept_voucher(voucher)?;
-        }
-        let sale = self.billing.admit_sale(&query)?;
+        let sale = self.billing.admit_sale(&query, call.voucher)?;
         self.metrics.answer_requests.inc();
         let query = self.corrupt_query(query).await;
         ticket.end_stage("billing");
+<<<<<<< HEAD
         let answer = self.encode_reply(&query, call.known_pieces).await;
         // An exceeded limit depends on the rows, so it needs the claim like an answer.
         if !answer.as_ref().is_err_and(RpcError::is_retryable) {
             query.check_delivery(&self.chain)?;
         }
         let reply = self.billing.build_reply(sale, answer?)?;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let answer = self.encode_reply(&query, call.known_pieces).await?;
+        query.check_delivery(&self.chain)?;
+        let reply = self.billing.build_reply(sale, answer);
+=======
+        let _waiter = self.scheduler.add_waiter(ticket, query.plan_id);
+        let answer = self.encode_reply(&query, call.known_pieces).await?;
+        query.check_delivery(&self.chain)?;
+        let reply = self.billing.build_reply(sale, answer)?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         ticket.end_stage("reply");
         Ok(reply)
     }
 
-    /// Returns the encoded answer, without the pieces whose digests are in `known_pieces`.
-    async fn encode_reply(
+    /// Proves the answer from generations if that costs less, and else or if that fails from segments.
+    async fn prove_answer(
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
-        known_pieces: Vec<Digest>,
-    ) -> Result<Vec<u8>, RpcError> {
-        let units: Arc<[_]> = self.corrupt_units(query.list_units()?).into();
+    ) -> Result<(Arc<ProvedAnswer>, Coverage), RpcError> {
+        if query.iter_generations().next().is_some() {
+            let (service, admitted, ticket) = (self.clone(), query.clone(), &query.ticket);
+            let choose = move || service.choose_coverage(&admitted);
+            let coverage =
+                (self
+                    .scheduler
+                    .run_task(ticket, TaskKind::Plan, JobCost::SHORT, choose))
+                .await??;
+            match self.prove_coverage(query, &coverage).await {
+                Err(
+                    error @ RpcError {
+                        kind: ErrorKind::Unavailable | ErrorKind::NotFound,
+                        ..
+                    },
+                ) if !coverage.covers.is_empty() => {
+                    query.check_header_age(&self.chain)?;
+                    tracing::info!(statement = ticket.log_id, %error, "proving a query without generations");
+                }
+                proved => return Ok((proved?, coverage)),
+            }
+        }
+        let coverage = Coverage::from_units(query)?;
+        Ok((self.prove_coverage(query, &coverage).await?, coverage))
+    }
+
+    async fn prove_coverage(
+        self: &Arc<Self>,
+        query: &Arc<AdmittedQuery>,
+        coverage: &Coverage,
+    ) -> Result<Arc<ProvedAnswer>, RpcError> {
+        let units = self.corrupt_units(coverage.units.clone());
+        self.prove_relevant_units(query, units.into()).await
+    }
+
+    /// Proves the result of `query` over those `units` of its manifest that are in `selected`.
+    async fn prove_units(
+        self: &Arc<Self>,
+        query: &Arc<AdmittedQuery>,
+        units: &Arc<[Arc<Unit>]>,
+        selected: Arc<[Arc<Unit>]>,
+    ) -> Result<Arc<ProvedAnswer>, RpcError> {
+        let subset =
+            (selected.len() < units.len()).then(|| Vec::from_iter(selected.iter().map(|x| x.id)));
         let content = (
             (
                 query.compiled.context(),
@@ -112,23 +169,35 @@ impl QueryService {
             ),
             query.views.compute_digest(),
             Vec::from_iter(units.iter().map(|unit| (unit.content, &unit.views))),
+            subset,
         );
         let key = Digest::hash_value("tallyhouse/answer-cache-key/v2", &content);
-        let proving = self.clone().prove_tree(query.clone(), units);
+        let proving = self
+            .clone()
+            .prove_tree(query.clone(), units.clone(), selected);
         let proving = async move {
             let proved = proving.await?;
             let byte_count = proved.count_bytes();
             check_reply_size(byte_count).map(|()| (proved, byte_count))
         };
         let rank = self.scheduler.get_rank(&query.ticket);
-        let proved = self.answers.get_or_compute(key, rank, proving).await?;
+        self.answers.get_or_compute(key, rank, proving).await
+    }
+
+    /// Returns the encoded answer, without the pieces whose digests are in `known_pieces`.
+    async fn encode_reply(
+        self: &Arc<Self>,
+        query: &Arc<AdmittedQuery>,
+        known_pieces: Vec<Digest>,
+    ) -> Result<Vec<u8>, RpcError> {
+        let (proved, coverage) = self.prove_answer(query).await?;
         let cost = JobCost {
             memory_bytes: 3 * proved.count_bytes() as u64,
             ..JobCost::SHORT
         };
         let (service, admitted) = (self.clone(), query.clone());
         let encode = move || {
-            let answer = proved.build_answer(&admitted)?;
+            let answer = proved.build_answer(&admitted, &coverage)?;
             let encoded = match service.corrupt_answer(&admitted, &answer) {
                 Some(corrupted) => encode_answer(corrupted, &known_pieces),
                 None => encode_answer(answer, &known_pieces),

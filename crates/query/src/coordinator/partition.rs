@@ -92,6 +92,7 @@ pub(super) mod tests {
         };
         let unit = Unit {
             id,
+            number: None,
             row_count: row_count as u32,
             days: DayRange::from_day(id.first_row as i32),
             content: Digest::hash_value("test", &(id, row_count)),
@@ -144,6 +145,27 @@ pub(super) mod tests {
                 .values()
                 .all(|count| 2 * count < 3 * mean_count)
         );
+    }
+
+    #[test]
+    fn runs_with_common_holders_share_a_piece_of_twice_their_rows() {
+        // 60 runs of 8 segments, each on the next 8 of 300 nodes.
+        let build_segment = |index: u64| {
+            let id = UnitId {
+                lane: LaneId::Bulk(index as u16),
+                first_row: 0,
+                level: Level::Segment,
+            };
+            build_part(
+                id,
+                1,
+                &Vec::from_iter((0..8).map(|x| (index / 8 * 8 + x) % 300)),
+            )
+        };
+        let parts = Vec::from_iter((0..480).map(build_segment));
+        let count_pieces =
+            |max_row_count| partition_units(parts.clone(), max_row_count, Some).len();
+        assert_eq!([8, 16].map(count_pieces), [60, 37]);
     }
 
     #[test]

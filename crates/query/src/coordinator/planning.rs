@@ -7,11 +7,12 @@ use tallyhouse_circuit::MergeStatement;
 use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::Level;
 use tallyhouse_rpc::RpcError;
+use tallyhouse_witness::{FinalStatementExt, PieceStatementExt};
 
 use super::{
     history::{PlanHistory, Subtree},
     partition::{partition_units, rank_node},
-    tail::{count_overhead_rows, get_generation, plan_tail},
+    tail::{count_overhead_rows, get_replacement_key, plan_tail},
 };
 use crate::{
     admission::AdmittedQuery, scheduler::JobCost, service::QueryService, units::PieceUnits,
@@ -20,10 +21,14 @@ use crate::{
 
 /// The CPU time of a proof that does not depend on its rows.
 pub const FIXED_PROOF_TIME: Duration = Duration::from_millis(15);
+/// A piece's rows are rounded down to a power of two, so it may take this multiple of a job's limit.
+const MAX_JOB_TIME_FACTOR: f64 = 1.5;
 /// The final step waits for all pieces, so its scan adds to the latency.
 const MAX_SCANNED_BLOCKS: usize = 4;
 /// Above this many segments of rows, the final step is estimated before any piece is proved.
 const MAX_UNESTIMATED_SEGMENTS: usize = 1;
+/// A plan with more pieces, which take over 1.3 MB, checks whether pieces of twice the rows fit a job.
+const MAX_UNREVISED_PIECES: usize = 48;
 
 /// The estimated cost of a scan of one segment. It serves all pieces of a plan.
 #[derive(Clone, Copy)]
@@ -66,8 +71,9 @@ impl RowCost {
     /// Returns the rows of the largest piece within `limit`. It is a power of two, so that pieces
     /// do not change with small changes of the limit. A table's length is rounded up to one too.
     fn count_max_rows(self, limit: JobCost) -> u64 {
-        let share = (1.5 * limit.cpu_time.div_duration_f64(self.segment_cost.cpu_time))
-            .min(limit.memory_bytes as f64 / self.segment_cost.memory_bytes as f64);
+        let share = (MAX_JOB_TIME_FACTOR
+            * limit.cpu_time.div_duration_f64(self.segment_cost.cpu_time))
+        .min(limit.memory_bytes as f64 / self.segment_cost.memory_bytes as f64);
         1 << ((share * self.segment_rows) as u64)
             .clamp(1, 1 << 28)
             .ilog2()
@@ -91,27 +97,44 @@ impl QueryService {
         let row_count = parts.iter().map(|part| part.row_count).sum();
         let holder_count = BTreeSet::from_iter(parts.iter().flat_map(|x| &x.holders)).len();
         let cpu_time = row_cost.estimate_piece(row_count).cpu_time;
-        let max_rows =
-            row_cost.count_max_rows(self.scheduler.get_job_limit(cpu_time, holder_count));
+        let job_limit = self.scheduler.get_job_limit(cpu_time, holder_count);
+        let max_rows = row_cost.count_max_rows(job_limit);
 
         let (local, mut parts): (Vec<_>, _) =
             (parts.into_iter()).partition(|x| self.can_read_unit(query, &x.units[0]));
         let max_scanned_rows = (MAX_SCANNED_BLOCKS * geometry.row_capacity(Level::Block)) as u64;
         let max_scanned_rows = max_scanned_rows.min(max_rows / 2);
+        // A final step that waits for no piece may scan for as long again.
+        let is_single_proof = parts.is_empty() && row_count <= 2 * max_scanned_rows;
         let mut tail = plan_tail(
             geometry,
             local,
             &history.scan_counts,
-            max_scanned_rows,
+            max_scanned_rows << u32::from(is_single_proof),
             !parts.is_empty(),
         );
         parts.append(&mut tail.excess);
         parts.sort_by_key(|part| part.units[0].id);
+        let slow_nodes = self.scheduler.list_slow_nodes();
         let rank_holder = |node| {
+<<<<<<< HEAD
             let rank = (node != self.node, rank_node(query.stable_plan_id, node));
             (!self.scheduler.failover.is_penalized(node)).then_some(rank)
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            let rank = (node != self.node, rank_node(query.plan_id, node));
+            (!self.scheduler.failover.is_penalized(node)).then_some(rank)
+=======
+            let rank = (node != self.node, rank_node(query.plan_id, node));
+            let is_avoided =
+                slow_nodes.contains(&node) || self.scheduler.failover.is_penalized(node);
+            (!is_avoided).then_some(rank)
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
-        let mut pieces = partition_units(parts, max_rows, rank_holder);
+        let mut pieces = partition_units(parts.clone(), max_rows, rank_holder);
+        if pieces.len() > MAX_UNREVISED_PIECES && fits_job(query, &parts, 2 * max_rows, job_limit)?
+        {
+            pieces = partition_units(parts, 2 * max_rows, rank_holder);
+        }
         for local in tail.checkpoints.iter_mut().chain([&mut tail.scan]) {
             local.holders = vec![self.node];
         }
@@ -176,6 +199,32 @@ impl QueryService {
     }
 }
 
+/// Returns whether a scan of `row_count` rows of the segments in `parts` is within `limit`.
+/// [`RowCost`] overestimates that, since it multiplies the fixed cost of a proof too.
+fn fits_job(
+    query: &AdmittedQuery,
+    parts: &[PieceUnits],
+    row_count: u64,
+    limit: JobCost,
+) -> Result<bool, RpcError> {
+    let segment_rows = query.get_geometry().row_capacity(Level::Segment) as u64;
+    let segments = parts
+        .iter()
+        .filter(|part| part.row_count == segment_rows && !part.units[0].id.is_shard());
+    let piece = PieceUnits::unite(segments.take((row_count / segment_rows) as usize).cloned());
+    if piece.row_count < row_count {
+        return Ok(false);
+    }
+    let statement = query.build_raw_statement(&piece.project_units(query))?;
+    Ok(statement
+        .estimate_cost()
+        .map(JobCost::from)
+        .is_ok_and(|cost| {
+            cost.memory_bytes <= limit.memory_bytes
+                && cost.cpu_time <= limit.cpu_time.mul_f64(MAX_JOB_TIME_FACTOR)
+        }))
+}
+
 /// Adds to `piece` the cached pieces of `roots` that cost little more to prove again, and removes
 /// them. As in a log-structured merge tree, that keeps the number of pieces logarithmic. A merge
 /// would not, since a new client must verify its children too.
@@ -185,8 +234,9 @@ fn absorb_small_leaves(
     overhead_rows: u64,
     max_row_count: u64,
 ) -> PieceUnits {
-    let list_generations =
-        |piece: &PieceUnits| BTreeSet::from_iter(piece.units.iter().map(|x| get_generation(x.id)));
+    let list_replacement_keys = |piece: &PieceUnits| {
+        BTreeSet::from_iter(piece.units.iter().map(|x| get_replacement_key(x.id)))
+    };
     let can_absorb = |piece: &PieceUnits, other: &PieceUnits| {
         other.row_count <= 2 * piece.row_count + overhead_rows
             && other.row_count + piece.row_count <= max_row_count
@@ -194,7 +244,7 @@ fn absorb_small_leaves(
                 .holders
                 .iter()
                 .any(|node| piece.holders.contains(node))
-            && list_generations(other) == list_generations(piece)
+            && list_replacement_keys(other) == list_replacement_keys(piece)
     };
     while let Some(index) = roots.iter().position(|x| can_absorb(&piece, &x.piece)) {
         piece = PieceUnits::unite([piece, PieceUnits::clone(&roots.remove(index).piece)]);

@@ -12,7 +12,13 @@ use tallyhouse_primitives::{Digest, Geometry, Level};
 use crate::units::{PieceUnits, get_lifetime};
 
 /// Opening, checking and merging one more proof costs as much as scanning this many pages.
-const PAGES_PER_PROOF: u64 = 16;
+pub const PAGES_PER_PROOF: u64 = 16;
+/// A further piece also adds about 20 KB to the answer. So a scan may delay the final step by the
+/// time of this many proofs before it runs beside the other pieces.
+const MAX_SERIAL_PROOFS: u64 = 3;
+/// A piece of units that are never replaced adds its bytes to every later answer, so it counts as
+/// this many proofs.
+const PROOFS_PER_PERMANENT_PIECE: u64 = 3;
 
 pub struct TailPlan {
     /// The units that the final step reads.
@@ -28,7 +34,7 @@ pub fn count_overhead_rows(geometry: Geometry) -> u64 {
 }
 
 /// Equal for units that are replaced at the same time. `None` for those that stay.
-pub fn get_generation(id: UnitId) -> Option<(Level, LaneId)> {
+pub fn get_replacement_key(id: UnitId) -> Option<(Level, LaneId)> {
     (get_lifetime(id) != Level::Segment).then_some((id.level, id.lane))
 }
 
@@ -49,11 +55,12 @@ pub fn plan_tail(
         levels.entry(part.get_lifetime()).or_default().push(part);
     }
     let (mut scan, mut excess, mut row_count) = (Vec::new(), Vec::new(), 0);
-    let mut generations = BTreeMap::<_, Vec<PieceUnits>>::new();
+    let mut groups = BTreeMap::<_, Vec<PieceUnits>>::new();
     // The shortest-lived units gain the least from a cache.
     for (level, parts) in levels {
         let added_count: u64 = parts.iter().map(|part| part.row_count).sum();
-        let is_large = level != Level::Page && added_count > count_overhead_rows(geometry);
+        let is_large =
+            level != Level::Page && added_count > MAX_SERIAL_PROOFS * count_overhead_rows(geometry);
         if row_count + added_count > max_row_count || has_other_pieces && is_large {
             excess.extend(parts);
             continue;
@@ -62,18 +69,21 @@ pub fn plan_tail(
         for part in parts {
             let unit = &part.units[0];
             let is_full = unit.row_count as usize == geometry.row_capacity(unit.id.level);
-            match get_generation(unit.id) {
+            match get_replacement_key(unit.id) {
                 Some(_) if !is_full => scan.push(part),
                 None if !is_full && get_scan_count(&part).is_none() => scan.push(part),
-                generation => generations.entry(generation).or_default().push(part),
+                key => groups.entry(key).or_default().push(part),
             }
         }
     }
     let mut checkpoints = Vec::new();
-    for parts in generations.into_values() {
+    for (key, parts) in groups {
+        let proof_count = key.map_or(PROOFS_PER_PERMANENT_PIECE, |_| 1);
         let count_repeated =
             |x: &PieceUnits| x.row_count * u64::from(get_scan_count(x).unwrap_or(0));
-        match parts.iter().map(count_repeated).sum::<u64>() > count_overhead_rows(geometry) {
+        match parts.iter().map(count_repeated).sum::<u64>()
+            > proof_count * count_overhead_rows(geometry)
+        {
             true => checkpoints.push(PieceUnits::unite(parts)),
             false => scan.extend(parts),
         }

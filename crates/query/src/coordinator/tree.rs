@@ -7,17 +7,25 @@ use futures::{
     future::{BoxFuture, try_join_all},
 };
 use parking_lot::Mutex;
+<<<<<<< HEAD
 use tallyhouse_circuit::{MergeStatement, PieceSecret, TreeStorage, VerifiedPiece};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_circuit::{MergeStatement, PieceSecret, VerifiedPiece};
+=======
+use tallyhouse_circuit::{MergeStatement, VerifiedPiece};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_ledger::{Unit, UnitId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_runtime::{Consumer, Reservation};
+use tallyhouse_witness::{MergeStatementExt, PieceSecret};
 
 use super::{
     assembly::ProvedAnswer,
     history::{PlanHistory, Subtree},
     partition::rank_node,
     planning::{FIXED_PROOF_TIME, RowCost},
+    size_check::ReceivedTrees,
 };
 use crate::{
     admission::AdmittedQuery,
@@ -29,6 +37,10 @@ use crate::{
 
 /// After this time, another node proves the streamed units that this one lacks.
 const TAIL_TIMEOUT: Duration = Duration::from_millis(60);
+/// All of a shard's few holders may be faulty. After this time, plus a multiple of the piece's own, the
+/// query reads the segments instead. That costs more, so like a hedge it also waits for a spare core.
+const SHARD_TIMEOUT: Duration = Duration::from_secs(3);
+const SHARD_TIMEOUT_FACTOR: u32 = 8;
 /// The most children of a final step. A merge has half as many.
 const MAX_FAN_IN: usize = 64;
 /// The time that a final step spends on one child, and on each of its committed values.
@@ -46,6 +58,7 @@ pub struct TreeProver {
     pub admitted_time: Duration,
     /// The memory of the partial results, and its size.
     held: Mutex<(Option<Reservation>, u64)>,
+    pub received: Mutex<ReceivedTrees>,
 }
 
 pub fn split_outputs(trees: &[Subtree]) -> (Vec<Arc<VerifiedPiece>>, Vec<&PieceSecret>) {
@@ -72,6 +85,7 @@ impl QueryService {
     pub(super) async fn prove_tree(
         self: Arc<Self>,
         query: Arc<AdmittedQuery>,
+        manifest_units: Arc<[Arc<Unit>]>,
         units: Arc<[Arc<Unit>]>,
     ) -> Result<ProvedAnswer, RpcError> {
         let (ticket, version) = (&query.ticket, query.compiled.table().head.version);
@@ -99,6 +113,7 @@ impl QueryService {
             row_cost: plan.row_cost,
             admitted_time: plan.final_cost.cpu_time,
             held: Mutex::default(),
+            received: Mutex::default(),
         });
         if let Err(denial) = query.check_partial_results() {
             prover.prepare_pieces(plan.tasks).await?;
@@ -114,6 +129,7 @@ impl QueryService {
             scanned_row_count = plan.scan.row_count,
             "planned a query"
         );
+        prover.check_received_trees(&plan.reused).await?;
         let (mut roots, pieces) = futures::try_join!(
             prover.merge_history(plan.reused),
             prover.obtain_pieces(plan.tasks)
@@ -141,12 +157,22 @@ impl QueryService {
         }
         let (roots, step) = prover.prove_final_step(roots, plan.scan).await?;
         ticket.end_stage("final");
+<<<<<<< HEAD
         let digests = step.list_text_digests(query.compiled.get_max_delivered_rows());
         let reserve_memory = |byte_count| prover.reserve_memory(byte_count);
         let long_texts = self
             .collect_texts(&query, &units, digests, reserve_memory)
             .await?;
         Ok(ProvedAnswer::new(&units, &roots, step, long_texts))
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let long_texts = self.collect_texts(&query, &units, step.list_text_digests());
+        let long_texts = long_texts.await?;
+        Ok(ProvedAnswer::new(&units, &roots, step, long_texts))
+=======
+        let long_texts = self.collect_texts(&query, step.list_text_digests());
+        let long_texts = long_texts.await?;
+        Ok(ProvedAnswer::new(&manifest_units, &roots, step, long_texts))
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 }
 
@@ -194,7 +220,13 @@ impl TreeProver {
         let (requests, task_count) = (&self.service.metrics.piece_requests, tasks.len());
         requests.inc_by(task_count as u64);
         async move {
-            let pieces = self.share_pieces(tasks).await?;
+            let obtain_checked = |task| async move {
+                let leaves = self.share_piece(task).await?;
+                self.check_received_trees(&leaves).await.map(|()| leaves)
+            };
+            let pieces = try_join_all(tasks.into_iter().map(obtain_checked))
+                .await?
+                .concat();
             // The parts of a divided piece count in its place, and only if they replace it.
             requests.inc_by(pieces.len().saturating_sub(task_count) as u64);
             Ok(pieces)
@@ -212,9 +244,23 @@ impl TreeProver {
 
     /// Concurrent answers, such as those of adjacent versions, wait for one proof of `task`.
     async fn share_piece(self: &Arc<Self>, task: Arc<PieceTask>) -> Result<Vec<Subtree>, RpcError> {
+<<<<<<< HEAD
         let obtain_leaves = |task| {
             let prover = self.clone();
             async move { Ok((prover.obtain_piece(task).await?, usize::MAX)) }
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let (prover, key) = (self.clone(), task.cache_key);
+        let leaves = async move { Ok((prover.obtain_piece(task).await?, usize::MAX)) };
+=======
+        let (prover, key) = (self.clone(), task.cache_key);
+        let has_shard = task.piece.units.iter().any(|unit| unit.id.is_shard());
+        let leaves = async move {
+            let timeout = prover.wait_for_shard_timeout(task.cost.cpu_time);
+            tokio::select! {
+                leaves = prover.obtain_piece(task) => Ok((leaves?, usize::MAX)),
+                error = timeout, if has_shard => Err(error),
+            }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         let rank = self.service.scheduler.get_rank(&self.query.ticket);
         let pending = &self.service.pending_pieces;
@@ -240,6 +286,7 @@ impl TreeProver {
         Ok(Arc::unwrap_or_clone(leaves.await?))
     }
 
+<<<<<<< HEAD
     fn can_split_task(&self, PieceTask { piece, cost, .. }: &PieceTask) -> bool {
         // The units of one segment have the same holders, so only a lack of memory divides them.
         self.query.find_only_segment(piece).is_none()
@@ -268,6 +315,18 @@ impl TreeProver {
         };
         let pieces = try_join_all(tasks.into_iter().map(prepare_piece));
         async { pieces.await.map(drop) }.boxed()
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    /// Returns the error with which a query abandons a piece of `cpu_time` that reads a shard.
+    async fn wait_for_shard_timeout(&self, cpu_time: Duration) -> RpcError {
+        let (service, margin) = (&self.service, SHARD_TIMEOUT_FACTOR * cpu_time);
+        let timeout = SHARD_TIMEOUT + margin;
+        tokio::time::sleep(timeout).await;
+        (service.scheduler)
+            .wait_for_spare_core(&self.query.ticket, service.node, margin.as_secs_f64())
+            .await;
+        RpcError::unavailable(format!("no node proved a shard within {timeout:?}"))
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Obtains `task` as one piece, or as several if no node proves all of it in time.

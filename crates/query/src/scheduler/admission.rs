@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::join_all;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
+use tallyhouse_runtime::Consumer;
 use tokio::time::{Instant, sleep_until};
 
 use super::{
@@ -15,18 +16,11 @@ use super::{
     cost_model::WorkClass,
     intake::QuerySlot,
     jobs::compute_hedge_delay,
-    load::{Capacity, LoadReport, RANK_COUNT},
-    messages::{GetWorkerLoad, JobState, WorkerLoad},
+    load::{Capacity, RANK_COUNT},
+    messages::JobState,
     placement::{Assignment, Candidate, Placement, assign_jobs},
 };
 
-/// Holders are asked for their load and caches if a query's jobs cost this much more than four
-/// round trips. Otherwise the reports that came with their last results are used.
-const MIN_PROBED_SECONDS: f64 = 0.25;
-/// The timeout of that question, beyond two round trips.
-const PROBE_MARGIN: Duration = Duration::from_millis(25);
-/// Without a newer report, a node counts as idle, so that it gets a job and reports again.
-const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// A shorter job costs less to run here than to transfer and verify.
 const MAX_LOCAL_SECONDS: f64 = 0.12;
 
@@ -35,12 +29,6 @@ const JOB_OVERHEAD_SECONDS: f64 = 0.01;
 /// A hedge must start before its header expires, or one coordinator could withhold a long query.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(6);
 
-pub struct PeerLoad {
-    report: LoadReport,
-    received_at: Instant,
-    advanced_at: Instant,
-}
-
 /// What would happen if a query started now.
 struct Forecast {
     query_seconds: f64,
@@ -48,10 +36,16 @@ struct Forecast {
     assignment: Assignment,
 }
 
+fn sum_seconds(costs: &[JobCost]) -> f64 {
+    costs.iter().map(|cost| cost.cpu_time.as_secs_f64()).sum()
+}
+
 impl Scheduler {
     /// Counts a query that this node coordinates, until the result is dropped.
     pub fn acquire_slot(&self, ticket: &Ticket) -> Result<QuerySlot<'_>, RpcError> {
-        let slot = self.intake.acquire_slot(ticket.accounts[0]);
+        let slot = self
+            .intake
+            .acquire_slot(ticket.accounts[0], ticket.is_continuation);
         slot.inspect_err(|_| _ = self.metrics.refusals.inc())
     }
 
@@ -59,12 +53,18 @@ impl Scheduler {
     /// cost is known, it counts as a scan, and a hedge as the last of all since it may be deferred.
     pub fn get_rank(&self, ticket: &Ticket) -> f64 {
         let query_seconds = ticket.state.lock().query_seconds;
+        // The queries of one plan have the same waiter count, but at different times.
+        let weight = ticket.state.lock().weight.get_own_value();
         let (seconds, is_deferred) = match query_seconds > 0.0 {
             true => (query_seconds, false),
             false => (1e3, !ticket.client_wait.is_zero()),
         };
-        let rank =
-            (self.queue.lock().demotions()).compute_rank(&ticket.accounts, seconds, seconds, 0.0);
+        let rank = (self.queue.lock().demotions()).compute_rank(
+            &ticket.accounts,
+            seconds,
+            seconds / weight,
+            0.0,
+        );
         rank + if is_deferred { RANK_COUNT as f64 } else { 0.0 }
     }
 
@@ -78,8 +78,26 @@ impl Scheduler {
         for cost in jobs.iter().map(|job| &job.cost).chain([&final_step]) {
             self.check_memory(*cost)?;
         }
+<<<<<<< HEAD
         let class = WorkClass::for_admitted_final_step(ticket.state.lock().shape);
         let later_seconds = self.costs.predict_seconds(class, final_step.cpu_time);
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let get_seconds = |cost: &JobCost| cost.cpu_time.as_secs_f64();
+        let later_seconds: f64 = later_steps.iter().map(get_seconds).sum();
+        let final_seconds = later_steps.last().map_or(0.0, get_seconds);
+=======
+        let predict_seconds = |job| {
+            self.build_candidate(ticket, TaskKind::Piece, job)
+                .cpu_seconds
+        };
+        let piece_seconds = jobs.iter().map(predict_seconds).sum();
+        let known_seconds = {
+            let state = ticket.state.lock();
+            (self.costs).predict_later_seconds(state.weight.plan_id, state.shape, piece_seconds)
+        };
+        let later_seconds = sum_seconds(later_steps).max(known_seconds);
+        let final_seconds = later_steps.last().map_or(0.0, |x| x.cpu_time.as_secs_f64());
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let estimate_latency = |forecast: &Forecast| {
             let placements = forecast.assignment.placements.iter();
             let capacity = self.estimate_capacity(self.node, ticket, later_seconds);
@@ -87,8 +105,7 @@ impl Scheduler {
                 + capacity.estimate_deadline(later_seconds, later_seconds)
         };
         let mut forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
-        let is_hedge = !ticket.client_wait.is_zero();
-        if is_hedge {
+        if !ticket.client_wait.is_zero() {
             // A client hedges without knowing the cost. The first coordinator is not late until then.
             let delay = compute_hedge_delay(estimate_latency(&forecast)).min(MAX_HEDGE_DELAY);
             let start = ticket.arrival + delay.saturating_sub(ticket.client_wait);
@@ -97,17 +114,32 @@ impl Scheduler {
                 forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
             }
         }
+<<<<<<< HEAD
         let node_seconds = &forecast.assignment.node_seconds;
         let final_capacity = self.estimate_capacity(self.node, ticket, later_seconds);
         let mut demands = (node_seconds.iter())
             .map(|(node, seconds)| (forecast.capacities[node], *seconds))
             .chain([(final_capacity, later_seconds)]);
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let node_seconds = &forecast.assignment.node_seconds;
+        let final_capacity = self.estimate_capacity(self.node, ticket, final_seconds);
+        let mut demands = (node_seconds.iter())
+            .map(|(node, seconds)| (forecast.capacities[node], *seconds))
+            .chain([(final_capacity, final_seconds)]);
+=======
+        let machine_seconds = &forecast.assignment.machine_seconds;
+        let final_capacity = self.estimate_capacity(self.node, ticket, later_seconds);
+        let mut demands = (forecast.capacities.values())
+            .filter_map(|capacity| Some((*capacity, *machine_seconds.get(&capacity.machine)?)))
+            .chain([(final_capacity, final_seconds)]);
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let query_seconds = forecast.query_seconds;
         if let Some(delay) =
-            demands.find_map(|(capacity, x)| capacity.find_excessive_delay(x, is_hedge))
+            demands.find_map(|(capacity, x)| capacity.find_excessive_delay(x, ticket))
         {
             self.metrics.refusals.inc();
-            (self.intake).record_refusal(ticket.accounts[0], ticket.state.lock().used_time);
+            let planning_time = ticket.state.lock().used_time;
+            (self.intake).record_refusal(ticket.accounts[0], ticket.is_continuation, planning_time);
             return Err(RpcError::over_capacity(format!(
                 "the query needs {query_seconds:.2} s of CPU time, and would wait {delay:.1} s for other queries"
             )));
@@ -115,7 +147,7 @@ impl Scheduler {
         tracing::debug!(
             statement = ticket.log_id,
             job_count = jobs.len(),
-            worker_count = node_seconds.len(),
+            worker_count = machine_seconds.len(),
             predicted_cpu_ms = (query_seconds * 1e3) as u64,
             predicted_ms = (estimate_latency(&forecast) * 1e3) as u64,
             "admitted a query"
@@ -129,11 +161,35 @@ impl Scheduler {
         Ok(())
     }
 
+<<<<<<< HEAD
     /// Ranks an admitted query by the `cpu_time` of later steps that far exceed their estimate.
     pub fn raise_later_cost(&self, ticket: &Ticket, cpu_time: Duration) {
         let mut state = ticket.state.lock();
         state.later_seconds = state.later_seconds.max(cpu_time.as_secs_f64());
         state.query_seconds = state.query_seconds.max(state.later_seconds);
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    /// Replaces the `later_steps` with which a query was admitted, also for later queries like it.
+    /// Only a hedge can still be deferred or refused.
+    pub async fn revise_later_steps(
+        &self,
+        ticket: &Ticket,
+        later_steps: &[JobCost],
+    ) -> Result<(), RpcError> {
+        {
+            let (mut state, seconds) = (ticket.state.lock(), sum_seconds(later_steps));
+            let (plan_id, piece_seconds) = (
+                state.weight.plan_id,
+                state.query_seconds - state.later_seconds,
+            );
+            (self.costs).record_later_seconds(plan_id, state.shape, piece_seconds, seconds);
+            state.later_seconds = seconds;
+        }
+        match ticket.client_wait.is_zero() {
+            true => Ok(()),
+            false => self.admit_jobs(ticket, &[], later_steps).await,
+        }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Returns the placement of `job`, and makes one if the query was admitted without it.
@@ -176,6 +232,8 @@ impl Scheduler {
         }
         Candidate {
             cpu_seconds,
+            memory_share: job.cost.memory_bytes as f64
+                / self.memory.get_limit(Consumer::Proving) as f64,
             holders,
             cached_at: None,
         }
@@ -197,7 +255,10 @@ impl Scheduler {
         }
         let total_seconds: f64 = candidates.iter().map(|job| job.cpu_seconds).sum();
         let probes = (keys.into_iter()).map(|(node, keys)| async move {
-            (node, self.probe_holder(node, keys, total_seconds).await)
+            (
+                node,
+                self.probe_holder(ticket, node, keys, total_seconds).await,
+            )
         });
         let states = BTreeMap::from_iter(join_all(probes).await);
         let mut query_seconds = later_seconds;
@@ -219,41 +280,21 @@ impl Scheduler {
         self.forecast_candidates(ticket, &candidates, query_seconds)
     }
 
-    /// Refreshes the load of `node`, and returns what it reports of `keys`.
-    async fn probe_holder(
-        &self,
-        node: NodeId,
-        keys: Vec<Digest>,
-        job_seconds: f64,
-    ) -> BTreeMap<Digest, JobState> {
-        let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
-        if job_seconds < MIN_PROBED_SECONDS + 4.0 * round_trip.as_secs_f64() {
-            return BTreeMap::new();
-        }
-        let (request, timeout) = (GetWorkerLoad(keys), 2 * round_trip + PROBE_MARGIN);
-        let Ok(reply) = self.pool.call(node, &request, timeout).await else {
-            return BTreeMap::new();
-        };
-        self.record_load(node, reply.load);
-        request.0.into_iter().zip(reply.job_states).collect()
-    }
-
-    /// Answers [`GetWorkerLoad`].
-    pub fn describe_load(&self, job_states: Vec<JobState>) -> WorkerLoad {
-        let load = self.report_load();
-        WorkerLoad { job_states, load }
-    }
-
     fn forecast_candidates(
         &self,
         ticket: &Ticket,
         jobs: &[Candidate],
         query_seconds: f64,
     ) -> Forecast {
-        let mut capacities = BTreeMap::new();
+        let mut capacities = BTreeMap::<_, Capacity>::new();
         for node in jobs.iter().flat_map(|job| &job.holders) {
             let estimate = || self.estimate_capacity(*node, ticket, query_seconds);
             capacities.entry(*node).or_insert_with(estimate);
+        }
+        // This machine also checks every result, while the other jobs are still running.
+        let own_machine = self.get_own_machine();
+        for capacity in capacities.values_mut().filter(|x| x.machine == own_machine) {
+            capacity.ahead_seconds += JOB_OVERHEAD_SECONDS * (jobs.len() - 1) as f64;
         }
         Forecast {
             query_seconds,
@@ -262,49 +303,14 @@ impl Scheduler {
         }
     }
 
-    fn estimate_capacity(&self, node: NodeId, ticket: &Ticket, query_seconds: f64) -> Capacity {
-        let accounts = &ticket.accounts;
-        if node == self.node {
-            return (self.report_load()).estimate_capacity(accounts, query_seconds, Duration::ZERO);
-        }
-        let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
-        self.access_report(node, |report| {
-            report.estimate_capacity(accounts, query_seconds, round_trip)
-        })
-    }
-
     fn record_assignment(&self, ticket: &Ticket, forecast: &Forecast) {
-        for (node, cpu_seconds) in &forecast.assignment.node_seconds {
-            self.access_report(*node, |report| {
-                report.add_job(&ticket.accounts, forecast.query_seconds, *cpu_seconds);
-            });
-        }
-    }
-
-    pub(super) fn record_load(&self, node: NodeId, report: LoadReport) {
-        self.peer_loads.lock().insert(node, PeerLoad::new(report));
-    }
-
-    /// Calls `access` on the last report of `node`, extrapolated to now.
-    fn access_report<T>(&self, node: NodeId, access: impl FnOnce(&mut LoadReport) -> T) -> T {
-        let build_idle = || PeerLoad::new(LoadReport::for_idle_node(self.thread_count));
         let mut loads = self.peer_loads.lock();
-        let load = loads.entry(node).or_insert_with(build_idle);
-        if load.received_at.elapsed() > REPORT_LIFETIME {
-            *load = build_idle();
-        }
-        load.report.advance_time(load.advanced_at.elapsed());
-        load.advanced_at = Instant::now();
-        access(&mut load.report)
-    }
-}
-
-impl PeerLoad {
-    fn new(report: LoadReport) -> Self {
-        Self {
-            report,
-            received_at: Instant::now(),
-            advanced_at: Instant::now(),
+        for (machine, cpu_seconds) in &forecast.assignment.machine_seconds {
+            (loads.extrapolate_report(*machine)).add_job(
+                ticket,
+                forecast.query_seconds,
+                *cpu_seconds,
+            );
         }
     }
 }

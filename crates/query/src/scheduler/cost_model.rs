@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use moka::{policy::EvictionPolicy, sync::Cache};
+use moka::sync::Cache;
+use tallyhouse_primitives::Digest;
+use tallyhouse_runtime::build_lru_cache;
 
 use super::TaskKind;
 
@@ -13,6 +15,8 @@ const MAX_SAMPLE_COUNT: f64 = 8.0;
 const MAX_STEP_RATIO: f64 = 4.0;
 const MAX_RATIO: f64 = 16.0;
 const MIN_SECONDS: f64 = 1e-4;
+/// A query with cheaper pieces may have found most of them cached.
+const MIN_SAMPLED_PIECE_SECONDS: f64 = 0.3;
 
 /// Work whose estimates are wrong in the same way.
 #[derive(Clone, Copy)]
@@ -32,7 +36,13 @@ struct Correction {
     sample_count: f64,
 }
 
-pub struct CostModel(Cache<Key, Correction>);
+pub struct CostModel {
+    corrections: Cache<Key, Correction>,
+    /// The CPU time of the steps after the pieces, for the plans whose groups far exceeded the estimate.
+    later_seconds: Cache<Digest, f64>,
+    /// The same for their shapes, after the CPU time of the pieces.
+    shape_samples: Cache<u64, (f64, f64)>,
+}
 
 impl Default for Correction {
     fn default() -> Self {
@@ -61,19 +71,46 @@ impl WorkClass {
 
 impl CostModel {
     pub fn new() -> Self {
-        let builder = Cache::builder().eviction_policy(EvictionPolicy::lru());
-        Self(builder.max_capacity(MAX_ENTRY_COUNT).build())
+        Self {
+            corrections: build_lru_cache(MAX_ENTRY_COUNT),
+            later_seconds: build_lru_cache(MAX_ENTRY_COUNT),
+            shape_samples: build_lru_cache(MAX_ENTRY_COUNT),
+        }
     }
 
     pub fn predict_seconds(&self, class: WorkClass, estimate: Duration) -> f64 {
-        let correction = (class.list_keys(estimate).iter()).find_map(|key| self.0.get(key));
+        let correction =
+            (class.list_keys(estimate).iter()).find_map(|key| self.corrections.get(key));
         estimate.as_secs_f64().max(MIN_SECONDS) * correction.unwrap_or_default().ratio
+    }
+
+    /// Returns what earlier queries suggest for the steps after pieces of `piece_seconds`, or 0.
+    pub fn predict_later_seconds(&self, plan_id: Digest, shape: u64, piece_seconds: f64) -> f64 {
+        let extrapolate = || {
+            let (sampled_piece_seconds, seconds) = self.shape_samples.get(&shape)?;
+            // The number of groups levels off as the rows grow.
+            Some(seconds * (piece_seconds / sampled_piece_seconds).min(2.0))
+        };
+        (self.later_seconds.get(&plan_id).or_else(extrapolate)).unwrap_or(0.0)
+    }
+
+    pub fn record_later_seconds(
+        &self,
+        plan_id: Digest,
+        shape: u64,
+        piece_seconds: f64,
+        seconds: f64,
+    ) {
+        self.later_seconds.insert(plan_id, seconds);
+        if piece_seconds >= MIN_SAMPLED_PIECE_SECONDS {
+            self.shape_samples.insert(shape, (piece_seconds, seconds));
+        }
     }
 
     pub fn record_time(&self, class: WorkClass, estimate: Duration, measured: Duration) {
         let ratio = measured.as_secs_f64() / estimate.as_secs_f64().max(MIN_SECONDS);
         for key in class.list_keys(estimate) {
-            let previous = self.0.get(&key).unwrap_or_default();
+            let previous = self.corrections.get(&key).unwrap_or_default();
             let sample = ratio.clamp(
                 previous.ratio / MAX_STEP_RATIO,
                 previous.ratio * MAX_STEP_RATIO,
@@ -84,7 +121,7 @@ impl CostModel {
                 ratio: mean.clamp(1.0 / MAX_RATIO, MAX_RATIO),
                 sample_count,
             };
-            self.0.insert(key, correction);
+            self.corrections.insert(key, correction);
         }
     }
 }
@@ -92,6 +129,17 @@ impl CostModel {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn costly_later_steps_are_remembered_for_their_plan_and_scaled_for_their_shape() {
+        let (model, [plan, other_plan]) = (CostModel::new(), [1, 2].map(|x| Digest([x; 32])));
+        model.record_later_seconds(plan, 7, 2.0, 3.0);
+        model.record_later_seconds(plan, 7, 0.01, 3.0);
+        assert_eq!(model.predict_later_seconds(plan, 7, 0.0), 3.0);
+        assert_eq!(model.predict_later_seconds(other_plan, 7, 1.0), 1.5);
+        assert_eq!(model.predict_later_seconds(other_plan, 7, 100.0), 6.0);
+        assert_eq!(model.predict_later_seconds(other_plan, 8, 1.0), 0.0);
+    }
 
     #[test]
     fn each_shape_converges_to_its_measurements_despite_an_outlier() {

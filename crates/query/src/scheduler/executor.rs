@@ -19,6 +19,8 @@ use tallyhouse_rpc::RpcError;
 use tallyhouse_runtime::{configure_thread_pool, get_thread_cpu_time};
 use tokio::sync::SetOnce;
 
+use super::background::{TaskTimes, ThreadClock};
+
 /// The scheduler's control over one task.
 #[derive(Default)]
 pub struct Gate {
@@ -41,11 +43,13 @@ pub struct TaskPool {
     kind: PoolKind,
     threads: ThreadPool,
     gate: Arc<RwLock<Arc<Gate>>>,
+    clocks: Arc<Mutex<Vec<ThreadClock>>>,
 }
 
 pub struct Executor {
     /// For each kind.
     max_idle_count: usize,
+    pub task_times: TaskTimes,
     idle_pools: Mutex<HashMap<PoolKind, Vec<Arc<TaskPool>>>>,
 }
 
@@ -96,6 +100,7 @@ impl Executor {
     pub fn new(thread_count: usize) -> Arc<Self> {
         Arc::new(Self {
             max_idle_count: 2 * thread_count.min(8),
+            task_times: TaskTimes::default(),
             idle_pools: Mutex::default(),
         })
     }
@@ -111,14 +116,18 @@ impl Executor {
         let threads = builder.build().map_err(RpcError::internal)?;
         let gate = Arc::<RwLock<Arc<Gate>>>::default();
         let current_gate = gate.clone();
+        let clocks = Arc::<Mutex<Vec<_>>>::default();
+        let own_clocks = clocks.clone();
         threads.spawn_broadcast(move |_| {
+            own_clocks.lock().extend(ThreadClock::for_current_thread());
             let gate = current_gate.clone();
-            tallyhouse_proof::set_checkpoint_hook(move || gate.read().wait_for_threads());
+            tallyhouse_prover::set_checkpoint_hook(move || gate.read().wait_for_threads());
         });
         Ok(Arc::new(TaskPool {
             kind,
             threads,
             gate,
+            clocks,
         }))
     }
 
@@ -137,8 +146,12 @@ impl Executor {
             let sum_cpu_time =
                 || -> Duration { rayon::broadcast(|_| get_thread_cpu_time()).iter().sum() };
             let start_time = sum_cpu_time();
+            executor
+                .task_times
+                .begin_task(used_pool.clocks.lock().clone(), start_time);
             let result = catch_unwind(AssertUnwindSafe(work)).ok();
             let cpu_time = sum_cpu_time() - start_time;
+            executor.task_times.end_task(cpu_time);
             executor.return_pool(used_pool);
             finish(result, cpu_time);
         });
@@ -162,7 +175,7 @@ impl Executor {
 mod tests {
     use std::sync::mpsc;
 
-    use tallyhouse_proof::pass_checkpoint;
+    use tallyhouse_prover::pass_checkpoint;
 
     use super::*;
 

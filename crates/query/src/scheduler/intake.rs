@@ -22,8 +22,8 @@ pub struct Intake {
 
 struct State {
     slot_counts: BTreeMap<Account, usize>,
-    /// The recent planning time of each key's refused queries.
-    wasted_seconds: BTreeMap<Account, f64>,
+    /// The recent planning time of refused queries, by their key and whether they were continuations.
+    wasted_seconds: BTreeMap<(Account, bool), f64>,
     decayed_at: Instant,
 }
 
@@ -46,7 +46,11 @@ impl Intake {
     }
 
     /// A key gets a slot while it holds fewer than are free, so it never takes more than half.
-    pub fn acquire_slot(&self, key: Account) -> Result<QuerySlot<'_>, RpcError> {
+    pub fn acquire_slot(
+        &self,
+        key: Account,
+        is_continuation: bool,
+    ) -> Result<QuerySlot<'_>, RpcError> {
         let mut state = self.state.lock();
         let factor = (-state.decayed_at.elapsed().as_secs_f64() / WASTE_WINDOW_SECONDS).exp();
         state.decayed_at = Instant::now();
@@ -55,7 +59,8 @@ impl Intake {
             *seconds > 1e-4
         });
         let wasted = &state.wasted_seconds;
-        if (wasted.get(&key)).is_some_and(|own| own * wasted.len() as f64 > self.max_wasted_seconds)
+        if (wasted.get(&(key, is_continuation)))
+            .is_some_and(|own| own * wasted.len() as f64 > self.max_wasted_seconds)
             && wasted.values().sum::<f64>() > self.max_wasted_seconds
         {
             return Err(RpcError::over_capacity(
@@ -73,8 +78,9 @@ impl Intake {
         Ok(QuerySlot { intake: self, key })
     }
 
-    pub fn record_refusal(&self, key: Account, planning_time: Duration) {
-        *self.state.lock().wasted_seconds.entry(key).or_default() += planning_time.as_secs_f64();
+    pub fn record_refusal(&self, key: Account, is_continuation: bool, planning_time: Duration) {
+        let wasted = &mut self.state.lock().wasted_seconds;
+        *wasted.entry((key, is_continuation)).or_default() += planning_time.as_secs_f64();
     }
 }
 
@@ -97,7 +103,11 @@ mod tests {
     fn each_requester_leaves_slots_for_the_next() {
         let intake = Intake::new(1);
         let acquire_all = |key| {
-            let acquire = || intake.acquire_slot(Account::Key(Identity([key; 32]))).ok();
+            let acquire = || {
+                intake
+                    .acquire_slot(Account::Key(Identity([key; 32])), false)
+                    .ok()
+            };
             Vec::from_iter(std::iter::from_fn(acquire))
         };
         let held = [0, 1, 2].map(acquire_all);

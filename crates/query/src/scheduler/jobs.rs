@@ -20,7 +20,13 @@ use super::{
     JobCost, Scheduler, TaskKind, Ticket,
     cost_model::WorkClass,
     messages::{JobId, JobReply, RunJob},
+<<<<<<< HEAD
     stalls::Attempts,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    require_node,
+    weight::Weight,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
 /// Work is late after this time, plus twice the time that it was expected to take.
@@ -152,6 +158,13 @@ async fn serve_job<J: Job>(
         let mut state = J::Service::get_ticket(&query).state.lock();
         state.query_seconds = f64::from(call.query_cpu_ms) / 1e3;
         state.later_seconds = f64::from(call.later_cpu_ms) / 1e3;
+        let waiter_counts = &service.scheduler().waiter_counts;
+        state.weight = Weight {
+            plan_id: call.waiters.plan_id,
+            waiter_count: waiter_counts.apply_update(require_node(peer)?, call.waiters),
+            is_hedge: call.is_hedge,
+            is_continuation: call.is_continuation,
+        };
     }
     let job = J::from_id(&service, query.clone(), call.id).await?;
     let result = run_measured(&service, job).await;
@@ -226,6 +239,7 @@ async fn dispatch_job<J: Job, T>(
         drop(check_lock.lock().await);
         let attempt_index = attempt_count.fetch_add(1, Ordering::Relaxed);
         scheduler.metrics.job_retries.inc_by(attempt_index.min(1));
+<<<<<<< HEAD
         let pending = attempts.start_attempt();
         let (output, cpu_time) = tokio::select! {
             biased;
@@ -242,6 +256,15 @@ async fn dispatch_job<J: Job, T>(
                 )));
             }
         };
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let (output, cpu_time) = request_output(service, job, worker).await?;
+=======
+        let log_failure = |error: &RpcError| {
+            tracing::debug!(statement = ticket.log_id, %worker, ?error, "a job's attempt failed");
+        };
+        let (output, cpu_time) =
+            (request_output(service, job, worker).await).inspect_err(log_failure)?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let _checking = check_lock.lock().await;
         let checked = match job.clone().check(service, worker, output).await {
             Ok(checked) => checked,
@@ -279,6 +302,7 @@ async fn dispatch_job<J: Job, T>(
         );
         Ok(Ok(convert(checked)))
     };
+<<<<<<< HEAD
     let result = match alternative {
         Some(_) => {
             failover
@@ -291,6 +315,30 @@ async fn dispatch_job<J: Job, T>(
                 .await
         }
     };
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    let (failover, delay) = (
+        &scheduler.failover,
+        compute_hedge_delay(placement.expected_seconds),
+    );
+    let result = failover
+        .call_hedged_or(nodes, delay, attempt, alternative)
+        .await;
+=======
+    let (failover, delay) = (
+        &scheduler.failover,
+        compute_hedge_delay(placement.expected_seconds),
+    );
+    let wait_for_spare_core = |node: Option<NodeId>| {
+        scheduler.wait_for_spare_core(
+            ticket,
+            node.unwrap_or(scheduler.node),
+            estimate.as_secs_f64(),
+        )
+    };
+    let result = failover
+        .call_hedged_or(nodes, delay, attempt, alternative, wait_for_spare_core)
+        .await;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     result.map_err(|errors| match failover.find_confirmed_refusal(&errors) {
         Some(refusal) => refusal.clone(),
         None => RpcError::unavailable(format!("no node ran a {:?} job: {errors:?}", J::KIND)),
@@ -307,17 +355,29 @@ async fn request_output<J: Job>(
         run_measured(service, job.clone()).await?
     } else {
         let (request, id) = (J::Service::encode_request(job.query()), job.get_id());
+        let ticket = J::Service::get_ticket(job.query());
+        let weight = ticket.state.lock().weight.clone();
         let call = {
-            let state = J::Service::get_ticket(job.query()).state.lock();
+            let state = ticket.state.lock();
             RunJob {
                 request,
                 id,
                 query_cpu_ms: (state.query_seconds * 1e3) as u32,
                 later_cpu_ms: (state.later_seconds * 1e3) as u32,
+                waiters: weight.build_update(),
+                is_hedge: weight.is_hedge,
+                is_continuation: weight.is_continuation,
             }
         };
-        let reply = scheduler.pool.call(worker, &call, JOB_TIMEOUT).await?;
-        scheduler.record_load(worker, reply.load);
+        let reply = tokio::select! {
+            biased;
+            reply = scheduler.pool.call(worker, &call, JOB_TIMEOUT) => reply?,
+            never = scheduler.forward_weight(worker, &weight, call.waiters.waiter_count) => never,
+        };
+        scheduler
+            .peer_loads
+            .lock()
+            .insert_report(worker, reply.load);
         (reply.output, Duration::from_micros(reply.cpu_us.into()))
     })
 }

@@ -1,4 +1,4 @@
-//! A node's report of its load, and the delay that follows from it for a new query.
+//! A node's report of its machine's load, and the delay that follows from it for a new query.
 //!
 //! Reports are unverified. A node that overstates its load gets no jobs. One that understates it is
 //! late, and is hedged like any other.
@@ -6,27 +6,41 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::NodeId;
 
-use super::fairness::{Account, Demotions};
+use super::{Ticket, fairness::Demotions};
 
 pub const RANK_COUNT: usize = 48;
+/// The time constant of the averages of usage and speed. It is longer than a burst.
+pub const WINDOW_SECONDS: f64 = 10.0;
 /// Bounds the reported speed.
 const CORE_RANGE: (f64, f64) = (0.05, 256.0);
+const MAX_BACKGROUND_SLOWDOWN: f64 = 10.0;
 /// What one job gains from the threads of an idle node.
-const MIN_SPEEDUP: f64 = 1.3;
-/// A node whose threads have been this busy over several seconds has more than a burst to absorb.
+pub const MIN_SPEEDUP: f64 = 1.3;
+/// A machine has more than a burst to absorb if its cores have been this busy over several seconds,
+/// the work that precedes a query included.
 const SATURATED_SHARE: f64 = 0.85;
-/// How long a query may be expected to wait for other queries at a saturated node, and at another.
-const MAX_DELAY_SECONDS: (f64, f64) = (2.0, 6.0);
-/// It may also wait for this many times its own duration, up to [`MAX_SCAN_DELAY_SECONDS`].
-const MAX_SLOWDOWN: f64 = 5.0;
+/// How long a query may be expected to wait for other queries: this many seconds, plus this many times
+/// its own duration up to [`MAX_SCAN_DELAY_SECONDS`].
+const MAX_BURST_DELAY: (f64, f64) = (6.0, 5.0);
+/// The same at a saturated node, where a longer queue adds no throughput.
+const MAX_SATURATED_DELAY: (f64, f64) = (1.0, 2.0);
 const MAX_SCAN_DELAY_SECONDS: f64 = 20.0;
 const MAX_HEDGE_DELAY_SECONDS: f64 = 1.0;
+/// A continuation is refused only if the tasks that are already queued delay it for this long.
+const MAX_CONTINUATION_DELAY_SECONDS: f64 = 10.0;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LoadReport {
+    /// The lowest index among the node and its siblings.
+    pub(super) machine_index: u16,
     /// The CPU time that the node's threads get, in thousandths of a core.
     pub(super) millicores: u32,
+    /// The cores that ingest, views and the other services use on the machine.
+    pub(super) background_millicores: u32,
+    /// The [memory time](super::placement::compute_memory_seconds) of the tasks of this node alone.
+    pub(super) memory_ms: u32,
     /// By the integer part of the rank.
     pub(super) ranks: Vec<RankLoad>,
     pub(super) demotions: Demotions,
@@ -43,12 +57,17 @@ pub struct RankLoad {
 /// What one node offers to one query.
 #[derive(Debug, Clone, Copy)]
 pub struct Capacity {
+    /// Equal for siblings.
+    pub machine: NodeId,
     pub cores: f64,
     /// The cores that new queries of lower ranks are expected to leave.
     pub free_cores: f64,
     /// The CPU time that precedes the query, and the CPU time that it would preempt.
     pub ahead_seconds: f64,
     pub behind_seconds: f64,
+    /// How many times longer work takes because other services use the cores at this moment.
+    pub slowdown: f64,
+    pub memory_seconds: f64,
     pub is_saturated: bool,
     pub round_trip_seconds: f64,
 }
@@ -77,19 +96,43 @@ fn sum_backlogs(ranks: &[RankLoad]) -> f64 {
 impl LoadReport {
     pub(super) fn for_idle_node(thread_count: usize) -> Self {
         Self {
+            machine_index: 0,
+            background_millicores: 0,
+            memory_ms: 0,
             millicores: 1_000 * thread_count as u32,
             ranks: Vec::new(),
             demotions: Demotions::default(),
         }
     }
 
-    fn find_rank_index(&self, accounts: &[Account], query_seconds: f64) -> usize {
-        get_rank_index((self.demotions).compute_rank(accounts, query_seconds, query_seconds, 0.0))
+    fn find_rank_index(&self, ticket: &Ticket, query_seconds: f64) -> usize {
+        let weighted_seconds = query_seconds / ticket.state.lock().weight.get_value();
+        let accounts = &ticket.accounts;
+        get_rank_index((self.demotions).compute_rank(
+            accounts,
+            query_seconds,
+            weighted_seconds,
+            0.0,
+        ))
+    }
+
+    /// Adds the load that a sibling reported `age` ago. Its backlog counts only if it `is_live`.
+    pub(super) fn add_sibling(&mut self, sibling: &Self, age: Duration, is_live: bool) {
+        let rank_count = (self.ranks.len().max(sibling.ranks.len())).min(RANK_COUNT);
+        self.ranks.resize(rank_count, RankLoad::default());
+        let decay = (-age.as_secs_f64() / WINDOW_SECONDS).exp();
+        self.background_millicores = (self.background_millicores)
+            .saturating_add(sibling.background_millicores * u32::from(is_live));
+        for (sum, load) in self.ranks.iter_mut().zip(&sibling.ranks) {
+            let share_permille = (f64::from(load.share_permille) * decay).round() as u16;
+            sum.share_permille = sum.share_permille.saturating_add(share_permille);
+            sum.backlog_ms = (sum.backlog_ms).saturating_add(load.backlog_ms * u32::from(is_live));
+        }
     }
 
     /// Counts a job that was sent after the report.
-    pub(super) fn add_job(&mut self, accounts: &[Account], query_seconds: f64, cpu_seconds: f64) {
-        let index = self.find_rank_index(accounts, query_seconds);
+    pub(super) fn add_job(&mut self, ticket: &Ticket, query_seconds: f64, cpu_seconds: f64) {
+        let index = self.find_rank_index(ticket, query_seconds);
         self.ranks.resize(RANK_COUNT, RankLoad::default());
         let load = &mut self.ranks[index];
         load.backlog_ms = load.backlog_ms.saturating_add((cpu_seconds * 1e3) as u32);
@@ -110,24 +153,34 @@ impl LoadReport {
         (f64::from(self.millicores) / 1e3).clamp(CORE_RANGE.0, CORE_RANGE.1)
     }
 
+    pub(super) fn estimate_slowdown(&self) -> f64 {
+        let background_cores = f64::from(self.background_millicores) / 1e3;
+        1.0 / (1.0 - background_cores / self.get_cores()).max(1.0 / MAX_BACKGROUND_SLOWDOWN)
+    }
+
     pub(super) fn estimate_capacity(
         &self,
-        accounts: &[Account],
+        machine: NodeId,
+        ticket: &Ticket,
         query_seconds: f64,
         round_trip: Duration,
     ) -> Capacity {
         let (index, length) = (
-            self.find_rank_index(accounts, query_seconds),
+            self.find_rank_index(ticket, query_seconds),
             self.ranks.len(),
         );
         let (ahead, behind) = self.ranks.split_at(length.min(index + 1));
         let lower_share = sum_shares(&self.ranks[..length.min(index)]);
+        let queued_share = sum_backlogs(ahead) / (self.get_cores() * WINDOW_SECONDS);
         Capacity {
+            machine,
             cores: self.get_cores(),
             free_cores: self.get_cores() * (1.0 - lower_share).max(0.02),
             ahead_seconds: sum_backlogs(ahead),
             behind_seconds: sum_backlogs(behind),
-            is_saturated: sum_shares(&self.ranks) > SATURATED_SHARE,
+            slowdown: self.estimate_slowdown(),
+            memory_seconds: f64::from(self.memory_ms) / 1e3,
+            is_saturated: sum_shares(&self.ranks) + queued_share > SATURATED_SHARE,
             round_trip_seconds: round_trip.as_secs_f64(),
         }
     }
@@ -149,13 +202,37 @@ impl Capacity {
     }
 
     /// Returns the time for which other queries would delay `cpu_seconds` of work, if it is too long.
-    /// A hedge that has to wait would only repeat a query that is waiting too.
-    pub fn find_excessive_delay(&self, cpu_seconds: f64, is_hedge: bool) -> Option<f64> {
+    /// A hedge that has to wait would only repeat a query that is waiting too. The refusal of a
+    /// continuation wastes earlier work, so a forecast is no reason for it.
+    pub fn find_excessive_delay(&self, cpu_seconds: f64, ticket: &Ticket) -> Option<f64> {
+        let is_hedge = !ticket.client_wait.is_zero();
+        if ticket.is_continuation && !is_hedge {
+            let backlog_seconds = self.ahead_seconds / self.cores;
+            return (backlog_seconds > MAX_CONTINUATION_DELAY_SECONDS).then_some(backlog_seconds);
+        }
         let idle_seconds = cpu_seconds / self.cores;
         let delay_seconds = (self.ahead_seconds + cpu_seconds) / self.free_cores - idle_seconds;
+<<<<<<< HEAD
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let base_seconds = match self.is_saturated {
+            true => MAX_DELAY_SECONDS.0,
+            false => MAX_DELAY_SECONDS.1,
+        };
+=======
+        let (base_seconds, factor) = match self.is_saturated {
+            true => MAX_SATURATED_DELAY,
+            false => MAX_BURST_DELAY,
+        };
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let limit = match is_hedge {
             true => MAX_HEDGE_DELAY_SECONDS,
+<<<<<<< HEAD
             false => compute_max_delay(idle_seconds, self.is_saturated),
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            false => base_seconds + (MAX_SLOWDOWN * idle_seconds).min(MAX_SCAN_DELAY_SECONDS),
+=======
+            false => base_seconds + (factor * idle_seconds).min(MAX_SCAN_DELAY_SECONDS),
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         // The shares outlast an overload, but its backlog does not.
         (delay_seconds > limit && self.ahead_seconds > 0.0).then_some(delay_seconds)

@@ -10,7 +10,7 @@ use tallyhouse_rpc::{
     messages::query::{MAX_ANSWER_BYTES, MAX_QUERY_REQUEST_BYTES, QueryRequest},
 };
 
-use super::load::LoadReport;
+use super::{load::LoadReport, machine::Demand};
 
 /// Names a job within its query, and carries its inputs.
 pub trait JobId: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -28,6 +28,9 @@ pub struct RunJob<I> {
     /// The CPU time of the query's missing work, and of its steps after the pieces. They set its rank.
     pub query_cpu_ms: u32,
     pub later_cpu_ms: u32,
+    pub waiters: SetWaiterCount,
+    pub is_hedge: bool,
+    pub is_continuation: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +48,9 @@ impl<I> RunJob<I> {
             id,
             query_cpu_ms: 0,
             later_cpu_ms: 0,
+            waiters: SetWaiterCount::default(),
+            is_hedge: false,
+            is_continuation: false,
         }
     }
 }
@@ -82,4 +88,30 @@ impl Rpc for GetWorkerLoad {
     const REQUIRES_NODE_KEY: bool = true;
     const IS_IMMEDIATE: bool = true;
     type Response = WorkerLoad;
+}
+
+/// Tells a worker how many requests wait for the calling coordinator's jobs of one plan.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SetWaiterCount {
+    pub plan_id: Digest,
+    pub waiter_count: u32,
+}
+
+impl Rpc for SetWaiterCount {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/SetWaiterCount";
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = ();
+}
+
+/// Returns whether the node runs on the caller's machine, in which case it records the demand.
+#[derive(Serialize, Deserialize)]
+pub struct ShareDemand {
+    pub(super) machine_id: Digest,
+    pub(super) demand: Demand,
+}
+
+impl Rpc for ShareDemand {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/ShareDemand";
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = bool;
 }

@@ -1,49 +1,68 @@
 //! Where and when the work of queries runs. See `journal/scheduler.md`.
 //!
-//! A **task** is CPU work on this node. The `queue` ranks tasks by their query's remaining cost and
-//! by `fairness`, and the `executor` runs and preempts them. A **job** is work that any of several
+//! A **task** is CPU work on this node. The `queue` ranks tasks by their query's remaining cost, its
+//! `weight` and `fairness`, among those of the whole `machine`, and the `executor` runs and preempts them.
+//!
+//! A **job** is work that any of several
 //! holders can do. A coordinator makes the `admission` decision once for all jobs of a query, from
 //! their `placement` on the holders' reported `load`, and then obtains each through `jobs`.
 
 mod admission;
+mod background;
 mod cost_model;
 mod executor;
 mod fairness;
 mod intake;
 mod jobs;
 mod load;
+mod machine;
 pub(crate) mod messages;
 mod metrics;
+mod peer_loads;
 mod placement;
+mod probes;
 mod queue;
 #[cfg(test)]
 mod simulation;
 mod stalls;
 mod ticket;
+mod weight;
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tallyhouse_primitives::NodeId;
+<<<<<<< HEAD
 use tallyhouse_rpc::{Failover, Pool, RpcError};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_rpc::{Failover, Pool, RpcError};
+use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reservation, get_resident_bytes};
+=======
+use tallyhouse_rpc::{Failover, Pool, Router, RpcError};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_runtime::{
     Consumer, MemoryError, MemoryPool, Reclaimable, Reservation, get_resident_bytes,
 };
 use tokio::{sync::oneshot, time::Instant};
 
 pub(crate) use self::jobs::{Job, JobDescription, JobError, JobService, register_job};
-pub use self::ticket::Ticket;
 use self::{
-    admission::PeerLoad,
     cost_model::{CostModel, WorkClass},
     executor::{Executor, Gate, PoolKind},
     intake::Intake,
     load::LoadReport,
     metrics::Metrics,
+    peer_loads::PeerLoads,
     queue::{RunQueue, TaskSpec, get_max_task_bytes},
+<<<<<<< HEAD
     stalls::StallTimeouts,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    weight::WaiterCounts,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
+pub use self::{machine::Machine, ticket::Ticket};
 
 /// The tasks of a query with more CPU time run at a lower priority of the kernel.
 const MIN_SCAN_SECONDS: f64 = 1.0;
@@ -84,9 +103,16 @@ pub struct Scheduler {
     executor: Arc<Executor>,
     costs: CostModel,
     intake: Intake,
+<<<<<<< HEAD
     max_faulty_clusters: usize,
     stall_timeouts: StallTimeouts,
     peer_loads: Mutex<HashMap<NodeId, PeerLoad>>,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    peer_loads: Mutex<HashMap<NodeId, PeerLoad>>,
+=======
+    peer_loads: Mutex<PeerLoads>,
+    waiter_counts: WaiterCounts,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     metrics: Metrics,
 }
 
@@ -121,6 +147,10 @@ fn compute_job_time(query_cpu_time: Duration, thread_count: usize) -> Duration {
         .max(Duration::from_secs_f64(optimal_seconds))
 }
 
+fn require_node(peer: Option<NodeId>) -> Result<NodeId, RpcError> {
+    peer.ok_or_else(|| RpcError::denied("the call requires a node key"))
+}
+
 impl Scheduler {
     pub fn new(
         node: NodeId,
@@ -141,9 +171,16 @@ impl Scheduler {
             executor: Executor::new(thread_count),
             costs: CostModel::new(),
             intake: Intake::new(thread_count),
+<<<<<<< HEAD
             max_faulty_clusters,
             stall_timeouts: StallTimeouts::new(),
             peer_loads: Mutex::default(),
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            peer_loads: Mutex::default(),
+=======
+            peer_loads: PeerLoads::new(thread_count).into(),
+            waiter_counts: WaiterCounts::new(),
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             metrics: Metrics::register(registry),
         });
         scheduler.add_reclaimers();
@@ -158,6 +195,22 @@ impl Scheduler {
                 scheduler.queue.lock().cancel_largest_task();
             }
         });
+<<<<<<< HEAD
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+        })
+=======
+    }
+
+    /// Serves the calls of other schedulers that need no job's data.
+    pub fn register_methods(self: &Arc<Self>, router: &Router) {
+        router.register_method(self, async |scheduler: Arc<Self>, peer, call| {
+            Ok(scheduler.receive_demand(require_node(peer)?, call))
+        });
+        router.register_method(self, async |scheduler: Arc<Self>, peer, update| {
+            (scheduler.waiter_counts).apply_update(require_node(peer)?, update);
+            Ok(())
+        });
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Returns the largest job into which a query of `query_cpu_time` should be cut, if
@@ -185,8 +238,18 @@ impl Scheduler {
         )))
     }
 
+    /// Returns the node that stands for this one and its siblings.
+    fn get_own_machine(&self) -> NodeId {
+        let queue = self.queue.lock();
+        let index = (queue.siblings.list_indexes()).fold(self.node.index, u16::min);
+        NodeId { index, ..self.node }
+    }
+
     fn report_load(&self) -> LoadReport {
-        self.queue.lock().report_load(Instant::now())
+        LoadReport {
+            machine_index: self.get_own_machine().index,
+            ..self.queue.lock().report_load(Instant::now())
+        }
     }
 
     /// Runs `work` on a Rayon pool, when the rank of its query allows. Dropping the future cancels it,
@@ -229,9 +292,13 @@ impl Scheduler {
         execute: impl FnOnce(TaskEntry, PoolKind) -> F,
     ) -> Result<T, RpcError> {
         self.check_memory(cost)?;
-        let (shape, query_seconds) = {
+        let (shape, weight, query_seconds) = {
             let state = ticket.state.lock();
-            (state.shape, state.get_ranked_seconds(kind))
+            (
+                state.shape,
+                state.weight.clone(),
+                state.get_ranked_seconds(kind),
+            )
         };
         let class = WorkClass {
             kind,
@@ -243,6 +310,7 @@ impl Scheduler {
             group: (ticket.id, kind),
             accounts: ticket.accounts,
             arrival: ticket.arrival,
+            weight,
             query_seconds,
             cpu_seconds,
             memory_bytes: cost.memory_bytes,
@@ -260,7 +328,7 @@ impl Scheduler {
         };
         let pool_kind = PoolKind {
             size: entry.gate.wait_for_start().await,
-            is_scan: query_seconds.max(cpu_seconds) >= MIN_SCAN_SECONDS,
+            is_scan: query_seconds.max(cpu_seconds) > MIN_SCAN_SECONDS,
         };
         let queue_time = start.elapsed();
         entry.reservation = Some((self.memory).try_reserve(Consumer::Proving, cost.memory_bytes)?);

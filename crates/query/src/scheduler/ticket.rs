@@ -14,7 +14,7 @@ use tallyhouse_primitives::{Digest, Identity, Signed};
 use tallyhouse_rpc::messages::query::QueryRequest;
 use tokio::time::Instant;
 
-use super::{TaskKind, fairness::Account, placement::Placement};
+use super::{TaskKind, fairness::Account, placement::Placement, weight::Weight};
 
 /// One query at one node.
 pub struct Ticket {
@@ -26,12 +26,15 @@ pub struct Ticket {
     pub(super) arrival: Instant,
     /// For a client's hedge, how long the client had waited for other coordinators at `arrival`.
     pub(super) client_wait: Duration,
+    /// Whether the client says that an earlier request of its statement has been answered.
+    pub(super) is_continuation: bool,
     pub(super) state: Mutex<TicketState>,
 }
 
 #[derive(Default)]
 pub(super) struct TicketState {
     pub shape: u64,
+    pub weight: Weight,
     /// The corrected CPU time of the query's missing jobs and its later steps.
     pub query_seconds: f64,
     /// That of the later steps alone.
@@ -75,6 +78,7 @@ impl Ticket {
             accounts: [Account::Key(requester), Account::Table(table)],
             arrival: Instant::now(),
             client_wait: Duration::ZERO,
+            is_continuation: false,
             state: Mutex::default(),
         }
     }
@@ -84,11 +88,16 @@ impl Ticket {
         Self::new(request.signer, request.message.table, log_id)
     }
 
-    pub fn with_client_wait(self, client_wait: Duration) -> Self {
-        Self {
-            client_wait,
-            ..self
-        }
+    pub fn with_client_wait(mut self, client_wait: Duration) -> Self {
+        self.client_wait = client_wait;
+        self.state.get_mut().weight.is_hedge = !client_wait.is_zero();
+        self
+    }
+
+    pub fn with_continuation(mut self, is_continuation: bool) -> Self {
+        self.is_continuation = is_continuation;
+        self.state.get_mut().weight.is_continuation = is_continuation;
+        self
     }
 
     /// Queries of one `shape` share the corrections of their estimates.

@@ -3,10 +3,23 @@
 
 use std::{sync::Arc, time::Duration};
 
+<<<<<<< HEAD
 use tallyhouse_circuit::{CircuitError, FinalProof, MergeStatement, TreeStorage};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_circuit::{CircuitError, FinalProof};
+=======
+use tallyhouse_circuit::FinalProof;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
+<<<<<<< HEAD
 use tallyhouse_rpc::{ErrorKind, RpcError};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_rpc::RpcError;
+=======
+use tallyhouse_rpc::RpcError;
+use tallyhouse_witness::{FinalStatementExt, MergeStatementExt, WitnessError};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use super::{CheckError, CheckedPiece};
 use crate::{
@@ -35,12 +48,18 @@ pub(crate) trait Step: MergeOutput {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
+<<<<<<< HEAD
         service: &QueryService,
     ) -> Result<JobCost, CircuitError>;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    ) -> Result<JobCost, CircuitError>;
+=======
+    ) -> Result<JobCost, WitnessError>;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     fn prove_step(
         job: &PartialTableJob<Self>,
         service: &QueryService,
-    ) -> Result<Self, CircuitError>;
+    ) -> Result<Self, WitnessError>;
     fn count_checked_bytes(&self, query: &AdmittedQuery) -> usize;
     fn check_step(
         self: Arc<Self>,
@@ -75,12 +94,20 @@ impl Step for ProvedPiece {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
+<<<<<<< HEAD
         service: &QueryService,
     ) -> Result<JobCost, CircuitError> {
         service.estimate_merge_cost(query, &input.statement)
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    ) -> Result<JobCost, CircuitError> {
+        Ok((input.statement.estimate_cost(query.compiled.circuit())?).into())
+=======
+    ) -> Result<JobCost, WitnessError> {
+        Ok((input.statement.estimate_cost(query.compiled.circuit())?).into())
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
-    fn prove_step(job: &MergeJob, service: &QueryService) -> Result<Self, CircuitError> {
+    fn prove_step(job: &MergeJob, service: &QueryService) -> Result<Self, WitnessError> {
         let (input, circuit) = (&job.input, job.query.compiled.circuit());
         let limit = service.get_merge_group_limit(&job.query, &input.statement);
         let (proof, secret) =
@@ -110,6 +137,10 @@ impl Step for ProvedPiece {
         let circuit = job.query.compiled.circuit();
         let verified = (job.input.statement).verify_outputs(circuit, &self.proof, &mut batch)?;
         let checked = service.check_outputs(worker, self, verified, batch)?;
+        if job.input.statement.reduction.is_some() {
+            // Its key does not identify its inputs, and no later answer has its cuts.
+            return Ok(checked.into());
+        }
         let byte_count = checked.byte_count;
         Ok((service.checked_pieces).insert_value(job.key, checked, byte_count))
     }
@@ -121,14 +152,20 @@ impl Step for ProvedRange {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
+<<<<<<< HEAD
         _service: &QueryService,
     ) -> Result<JobCost, CircuitError> {
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    ) -> Result<JobCost, CircuitError> {
+=======
+    ) -> Result<JobCost, WitnessError> {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         Ok(query
             .estimate_final_cost(&input.statement, None, usize::MAX)
             .0)
     }
 
-    fn prove_step(job: &RangeJob, service: &QueryService) -> Result<Self, CircuitError> {
+    fn prove_step(job: &RangeJob, service: &QueryService) -> Result<Self, WitnessError> {
         let statement = job.query.build_final_statement(&job.input.statement, None);
         let (result, proof) =
             statement.prove_result(&service.prover_key, &job.input.secret, &[], usize::MAX)?;

@@ -6,23 +6,39 @@ mod texts;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tallyhouse_circuit::{VerifiedPiece, check_secret};
+use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_runtime::Consumer;
 use tallyhouse_schema::VectorIndex;
+use tallyhouse_witness::check_secret;
 
+<<<<<<< HEAD
 pub(crate) use self::{
     merge::{MergeJob, RangeJob},
     piece::{LocalPiece, PieceTask},
     texts::TextsJob,
 };
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+pub(crate) use self::{
+    merge::{MergeJob, RangeJob},
+    piece::PieceTask,
+    texts::TextsJob,
+};
+=======
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use crate::{
     admission::AdmittedQuery,
     messages::ProvedPiece,
     scheduler::{JobCost, JobError, TaskKind},
     service::QueryService,
+};
+
+pub(crate) use self::{
+    merge::{MergeJob, PartialTableJob, RangeJob, Step},
+    piece::PieceTask,
+    texts::TextsJob,
 };
 
 /// The CPU time of verifying a proof, and of committing to one byte of its outputs again.

@@ -7,10 +7,17 @@ use std::{
     time::Duration,
 };
 
+<<<<<<< HEAD
 use tallyhouse_circuit::{CircuitError, TreeStorage, prove_bounded_piece, verify_piece};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_circuit::{CircuitError, prove_bounded_piece, verify_piece};
+=======
+use tallyhouse_circuit::verify_piece;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
+use tallyhouse_witness::{PieceStatementExt, WitnessError, prove_bounded_piece};
 
 use super::{CheckError, CheckedPiece};
 use crate::{
@@ -177,7 +184,7 @@ impl PieceTask {
                 ))
             })?;
         let (proof, secret) = match outcome {
-            Err(CircuitError::TooManyGroups(_)) => return Ok(None),
+            Err(WitnessError::TooManyGroups(_)) => return Ok(None),
             outcome => outcome.map_err(RpcError::invalid)?,
         };
         // Rows are read in place, so they can be damaged after they were hashed.
@@ -271,7 +278,7 @@ impl Job for PieceTask {
         id: PieceId,
     ) -> Result<Arc<Self>, RpcError> {
         service.delay_if_slow().await;
-        let piece = service.corrupt_piece(PieceUnits::from_id(&query, &id)?);
+        let piece = service.corrupt_piece(PieceUnits::from_id(service, &query, &id)?);
         let ticket = query.ticket.clone();
         let build = move || Self::new(&query, piece, JobCost::default()).map(Arc::new);
         (service
@@ -350,7 +357,11 @@ impl QueryService {
     }
 
     pub(crate) fn check_units_held(&self, piece: &PieceUnits) -> Result<(), RpcError> {
-        match piece.units.iter().find(|x| !self.store.has_unit(x.content)) {
+        match piece
+            .units
+            .iter()
+            .find(|x| !x.id.is_shard() && !self.store.has_unit(x.content))
+        {
             None => Ok(()),
             Some(missing) => Err(RpcError::not_found(format!(
                 "node {} does not hold {:?}",

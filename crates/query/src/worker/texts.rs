@@ -2,8 +2,15 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+<<<<<<< HEAD
 use futures::{StreamExt, stream};
 use tallyhouse_ledger::Unit;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use futures::future::join_all;
+use tallyhouse_ledger::Unit;
+=======
+use futures::future::join_all;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_primitives::{Digest, I256, NodeId};
 use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_schema::encode_text;
@@ -36,18 +43,19 @@ pub(crate) struct TextsJob {
 }
 
 impl QueryService {
-    /// Asks the holders of `units` in turn, until every digest in `missing` has its string.
+    /// Asks the holders of the query's rows in turn, until every digest in `missing` has its string.
     pub(crate) async fn collect_texts(
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
-        units: &Arc<[Arc<Unit>]>,
         mut missing: BTreeSet<I256>,
         reserve_memory: impl Fn(usize) -> Result<(), RpcError>,
     ) -> Result<Vec<String>, RpcError> {
         if missing.is_empty() {
             return Ok(Vec::new());
         }
-        let (service, admitted, units) = (self.clone(), query.clone(), units.clone());
+        // Shards have only the digests.
+        let units = query.list_units(query.compiled.manifest_query())?;
+        let (service, admitted) = (self.clone(), query.clone());
         let plan = move || {
             partition_units(service.describe_units(&admitted, &units), u64::MAX, |_| {
                 None::<()>
@@ -155,7 +163,7 @@ impl Job for TextsJob {
     }
 
     async fn from_id(
-        _service: &Arc<QueryService>,
+        service: &Arc<QueryService>,
         query: Arc<AdmittedQuery>,
         id: TextsId,
     ) -> Result<Arc<Self>, RpcError> {
@@ -163,7 +171,7 @@ impl Job for TextsJob {
             return Err(RpcError::denied("reading strings needs a SELECT grant"));
         }
         Ok(Arc::new(Self {
-            piece: PieceUnits::from_id(&query, &id.piece)?,
+            piece: PieceUnits::from_id(service, &query, &id.piece)?,
             query,
             digests: id.digests,
             workers: Vec::new(),

@@ -1,13 +1,23 @@
 //! Hedged calls to a list of interchangeable nodes, some of which may be slow, down or lying.
 
+<<<<<<< HEAD
 mod downloads;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+mod hedge_budget;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 mod outcomes;
 mod penalties;
 mod stalls;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashMap, future::Pending, pin::pin, time::Duration};
+use std::{
+    collections::HashMap,
+    future::{Pending, pending},
+    pin::pin,
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -16,10 +26,18 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tallyhouse_primitives::NodeId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
 
 use self::{
+<<<<<<< HEAD
     downloads::Downloads,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    hedge_budget::HedgeBudget,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     outcomes::{Attempt, Outcomes},
     penalties::Peer,
 };
@@ -39,10 +57,6 @@ const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// An attempt fails once its node has ignored a probe for this long.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Each call earns one credit, and hedging a late attempt costs this many. Under overload every
-/// attempt is late, and hedging them all would double the load.
-const HEDGE_COST: u32 = 10;
-const MAX_HEDGE_CREDITS: u32 = 16 * HEDGE_COST;
 /// The hedge delay is this many times longer without credits, or if the node completes other calls.
 const UNFUNDED_FACTOR: u32 = 6;
 
@@ -74,8 +88,21 @@ pub struct Failover {
     max_faulty_clusters: usize,
     peers: Mutex<HashMap<NodeId, Peer>>,
     probe_pool: Option<Pool>,
+<<<<<<< HEAD
     hedge_credits: Mutex<u32>,
     max_download_time: Duration,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    hedge_credits: Mutex<u32>,
+=======
+    hedge_budget: HedgeBudget,
+    penalty_added: Notify,
+}
+
+/// Why a call starts another attempt beside a pending one.
+enum HedgeCause {
+    Silence,
+    Lateness { is_charged: bool },
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl AttemptError for RpcError {
@@ -95,8 +122,15 @@ impl Failover {
             max_faulty_clusters,
             peers: Mutex::default(),
             probe_pool: None,
+<<<<<<< HEAD
             max_download_time: downloads::MAX_DURATION,
             hedge_credits: Mutex::new(MAX_HEDGE_CREDITS),
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            hedge_credits: Mutex::new(MAX_HEDGE_CREDITS),
+=======
+            hedge_budget: HedgeBudget::new(),
+            penalty_added: Notify::new(),
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }
     }
 
@@ -125,23 +159,29 @@ impl Failover {
         refusals.nth(self.max_faulty_clusters)
     }
 
-    fn try_spend_credits(&self) -> bool {
-        let mut credits = self.hedge_credits.lock();
-        let remainder = credits.checked_sub(HEDGE_COST);
-        remainder.inspect(|value| *credits = *value).is_some()
-    }
-
-    /// Returns when an attempt on `node` should be hedged: with `true` if it is late, and with `false`
-    /// if the node is silent.
-    async fn wait_for_hedge(&self, node: Option<NodeId>, delay: Duration) -> bool {
+    /// Returns once an attempt on `node` is late, with whether the budget was charged for its hedge.
+    async fn wait_for_lateness(
+        &self,
+        node: Option<NodeId>,
+        delay: Duration,
+        spare_capacity: impl Future,
+    ) -> bool {
         let round_trip = (self.probe_pool.as_ref()).and_then(|pool| pool.get_round_trip(node?));
         let delay = delay + 2 * round_trip.unwrap_or_default().min(DEFAULT_ROUND_TRIP);
-        let mut silence = pin!(self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN));
         let start = Instant::now();
-        let is_busy = || node.is_some_and(|node| self.has_succeeded_since(node, start));
-        timeout(delay, &mut silence).await.is_err()
-            && (!is_busy() && self.try_spend_credits()
-                || (timeout((UNFUNDED_FACTOR - 1) * delay, silence).await).is_err())
+        sleep(delay).await;
+        let is_busy = node.is_some_and(|node| self.has_succeeded_since(node, start));
+        if !is_busy && self.hedge_budget.try_charge_hedge() {
+            return true;
+        }
+        // Once another call's hedge has shown that the node is stalled, this one needs no credits.
+        let (penalty, spare_capacity) = (pin!(self.wait_for_penalty(node)), pin!(spare_capacity));
+        _ = timeout(
+            (UNFUNDED_FACTOR - 1) * delay,
+            select(penalty, spare_capacity),
+        )
+        .await;
+        false
     }
 
     /// Returns once `node` has answered neither a probe nor any other call.
@@ -152,7 +192,7 @@ impl Failover {
         margin: Duration,
     ) {
         let Some((pool, node)) = self.probe_pool.as_ref().zip(node) else {
-            return std::future::pending().await;
+            return pending().await;
         };
         loop {
             let start = Instant::now();
@@ -199,26 +239,29 @@ impl Failover {
         hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, Vec<E>> {
-        (self.call_hedged_or(nodes, hedge_delay, attempt, None::<Pending<_>>)).await
+        (self.call_hedged_or(nodes, hedge_delay, attempt, None::<Pending<_>>, |_| {
+            pending::<()>()
+        }))
+        .await
     }
 
     /// As [`Self::call_hedged`], with one more attempt after those on the nodes without a penalty.
-    pub async fn call_hedged_or<T, E: AttemptError, F: Future<Output = Result<T, E>>>(
+    /// A late attempt is also hedged, for free, once `wait_for_spare_capacity` returns for the next
+    /// node, or for `None` if `alternative` is next.
+    pub async fn call_hedged_or<T, E: AttemptError, F: Future<Output = Result<T, E>>, S: Future>(
         &self,
         nodes: Vec<NodeId>,
         mut hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
         mut alternative: Option<impl Future<Output = Result<T, E>>>,
+        wait_for_spare_capacity: impl Fn(Option<NodeId>) -> S,
     ) -> Result<T, Vec<E>> {
         let max_hedge_delay = MAX_DELAY_FACTOR * hedge_delay;
         // `None` stands for the alternative.
         let mut targets = Vec::from_iter(nodes.into_iter().map(Some));
         targets.extend(alternative.is_some().then_some(None));
         targets.sort_by_cached_key(|node| self.access_peer((*node)?, |x| x.get_penalty_end()));
-        {
-            let mut credits = self.hedge_credits.lock();
-            *credits = MAX_HEDGE_CREDITS.min(*credits + 1);
-        }
+        self.hedge_budget.record_call();
         let (mut attempts, mut outcomes) = (FuturesUnordered::new(), Outcomes::default());
         let (mut downloads, mut starts_next) = (Downloads::default(), true);
         let mut latest_index = 0;
@@ -247,6 +290,7 @@ impl Failover {
             // One of `f + 1` working clusters is honest, so further copies would only add load.
             let may_be_late = outcomes.count_working_clusters() <= self.max_faulty_clusters;
             let hedge = async {
+<<<<<<< HEAD
                 let node = targets[latest_index];
                 let is_late = if may_be_late {
                     self.wait_for_hedge(node, hedge_delay).await
@@ -257,13 +301,50 @@ impl Failover {
                 };
                 downloads.wait_until_idle().await;
                 is_late
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+                let node = targets[started_count - 1];
+                if may_be_late {
+                    return self.wait_for_hedge(node, hedge_delay).await;
+                }
+                self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN)
+                    .await;
+                false
+=======
+                let node = targets[started_count - 1];
+                let spare_capacity = wait_for_spare_capacity(targets[started_count]);
+                let lateness = self.wait_for_lateness(node, hedge_delay, spare_capacity);
+                tokio::select! {
+                    biased;
+                    () = self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN) => {
+                        HedgeCause::Silence
+                    }
+                    is_charged = lateness, if may_be_late => {
+                        HedgeCause::Lateness { is_charged }
+                    }
+                }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             };
             let finished = tokio::select! {
                 biased;
                 finished = attempts.next() => finished,
+<<<<<<< HEAD
                 is_late = hedge, if started_count < targets.len() => {
                     hedge_delay *= if is_late { 2 } else { 1 };
                     outcomes.silent_indexes.extend((!is_late).then_some(latest_index));
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+                is_late = hedge, if started_count < targets.len() => {
+                    hedge_delay *= if is_late { 2 } else { 1 };
+                    outcomes.silent_indexes.extend((!is_late).then_some(started_count - 1));
+=======
+                cause = hedge, if started_count < targets.len() => {
+                    match cause {
+                        HedgeCause::Silence => outcomes.silent_indexes.push(started_count - 1),
+                        HedgeCause::Lateness { is_charged } => {
+                            hedge_delay *= 2;
+                            outcomes.charged_indexes.extend(is_charged.then_some(started_count));
+                        }
+                    }
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
                     starts_next = true;
                     continue;
                 }
@@ -285,6 +366,9 @@ impl Failover {
                 }
                 Some(Ok(value)) => {
                     self.judge_attempts(&outcomes.attempts, index);
+                    if outcomes.charged_indexes.contains(&index) {
+                        self.hedge_budget.refund_hedge();
+                    }
                     return Ok(value);
                 }
                 Some(Err(error)) => {

@@ -16,6 +16,8 @@ pub struct Outcomes<E> {
     /// The first error of each class from each cluster.
     pub errors: Vec<E>,
     pub silent_indexes: Vec<usize>,
+    /// The hedges for which the budget was charged.
+    pub charged_indexes: Vec<usize>,
 }
 
 impl<E> Default for Outcomes<E> {
@@ -24,6 +26,7 @@ impl<E> Default for Outcomes<E> {
             attempts: Vec::new(),
             errors: Vec::new(),
             silent_indexes: Vec::new(),
+            charged_indexes: Vec::new(),
         }
     }
 }

@@ -61,6 +61,18 @@ impl Failover {
     /// Penalizes a node that may only have been busy. A success since its last penalty excuses that one.
     pub(super) fn report_lost_attempt(&self, node: NodeId) {
         self.access_peer(node, |peer| peer.add_failure(peer.failing_since.is_some()));
+        self.penalty_added.notify_waiters();
+    }
+
+    /// Returns once `node` has a penalty, and never for `None`.
+    pub(super) async fn wait_for_penalty(&self, node: Option<NodeId>) {
+        loop {
+            let notification = self.penalty_added.notified();
+            if node.is_some_and(|node| self.is_penalized(node)) {
+                return;
+            }
+            notification.await;
+        }
     }
 
     /// Penalizes a node for which a call has waited in vain, for longer than a repeated call takes.

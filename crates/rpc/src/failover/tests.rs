@@ -1,10 +1,11 @@
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join_all};
 use tallyhouse_primitives::{ClusterId, codec};
 
 use super::*;
 
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
+const SERVICE_TIME: Duration = Duration::from_millis(10);
 
 fn list_nodes() -> Vec<NodeId> {
     (0..4)
@@ -13,6 +14,20 @@ fn list_nodes() -> Vec<NodeId> {
             index: 0,
         })
         .collect()
+}
+
+struct SilentNodes;
+
+impl crate::Transport for SilentNodes {
+    fn send_request(
+        &self,
+        _: NodeId,
+        _: &'static str,
+        _: Bytes,
+        _: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        Box::pin(std::future::pending())
+    }
 }
 
 /// Responds after its caller has been woken four times.
@@ -66,7 +81,65 @@ async fn an_overload_causes_few_hedges() {
         let result = failover.call_hedged(list_nodes(), HEDGE_DELAY, attempt);
         result.await.unwrap();
     }
-    assert_eq!(*attempt_count.lock(), 200 + 35);
+    assert_eq!(*attempt_count.lock(), 200 + 12);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_slow_calls_causes_few_hedges() {
+    let (failover, attempt_count) = (Failover::new(1), Mutex::new(0));
+    let attempt = async |_| {
+        *attempt_count.lock() += 1;
+        sleep(2 * HEDGE_DELAY).await;
+        Ok::<_, RpcError>(())
+    };
+    let calls = (0..200).map(|_| failover.call_hedged(list_nodes(), HEDGE_DELAY, attempt));
+    try_join_all(calls).await.unwrap();
+    assert_eq!(*attempt_count.lock(), 200 + 3);
+}
+
+/// Returns the duration of 200 concurrent calls that cluster 0 never answers.
+async fn measure_burst(failover: Failover, hedge_delay: Duration) -> Duration {
+    let attempt = async |node: NodeId| {
+        if node.cluster.0 == 0 {
+            std::future::pending().await
+        }
+        sleep(SERVICE_TIME).await;
+        Ok::<_, RpcError>(())
+    };
+    let start = Instant::now();
+    let calls = (0..200).map(|_| failover.call_hedged(list_nodes(), hedge_delay, attempt));
+    try_join_all(calls).await.unwrap();
+    start.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_node_costs_a_burst_at_most_one_hedge_delay() {
+    let pool = Pool::from_transport(std::sync::Arc::new(SilentNodes));
+    let hedge_delay = 10 * HEDGE_DELAY;
+    let elapsed = measure_burst(Failover::new(1).with_probes(pool), hedge_delay).await;
+    assert!(elapsed <= hedge_delay + SERVICE_TIME, "{elapsed:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_leaves_a_stalled_node_when_its_first_hedge_wins() {
+    let pool = Pool::from_transport(std::sync::Arc::new(ResponsiveNodes));
+    let elapsed = measure_burst(Failover::new(1).with_probes(pool), HEDGE_DELAY).await;
+    assert_eq!(elapsed, HEDGE_DELAY + 2 * SERVICE_TIME);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_that_win_do_not_exhaust_the_budget() {
+    let failover = Failover::new(1);
+    let attempt = async |node: NodeId| match node.cluster.0 {
+        0 => std::future::pending().await,
+        _ => Ok::<_, RpcError>(()),
+    };
+    for index in 0..10 {
+        let (mut nodes, start) = (list_nodes(), Instant::now());
+        nodes[0].index = index;
+        let result = failover.call_hedged(nodes, HEDGE_DELAY, attempt).await;
+        assert_eq!((result, start.elapsed()), (Ok(()), HEDGE_DELAY));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -124,7 +197,9 @@ async fn the_alternative_starts_one_hedge_delay_after_the_only_holder() {
     };
     for expected_elapsed in [HEDGE_DELAY, Duration::ZERO] {
         let (start, parts) = (Instant::now(), Some(async { Ok(()) }));
-        let result = failover.call_hedged_or(list_nodes(), HEDGE_DELAY, attempt, parts);
+        let result = failover.call_hedged_or(list_nodes(), HEDGE_DELAY, attempt, parts, |_| {
+            pending::<()>()
+        });
         assert_eq!((result.await, start.elapsed()), (Ok(()), expected_elapsed));
     }
 }

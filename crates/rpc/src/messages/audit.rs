@@ -1,9 +1,9 @@
-//! The call by which a client asks a holder to prove one view of one unit.
+//! The calls by which a client has a view and its generations proved against the table.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::{TableId, UnitId, ViewId};
-use tallyhouse_primitives::{NodeId, Signable, Signed};
+use tallyhouse_ledger::{CompressedPoint, TableId, UnitId, ViewId};
+use tallyhouse_primitives::{Digest, NodeId, Signable, Signed};
 
 use crate::Rpc;
 
@@ -15,9 +15,12 @@ pub struct ViewAuditRequest {
     pub height: u64,
     pub table: TableId,
     pub view: ViewId,
+    /// A unit of the table or a shard. In a call about a whole generation, any of its shards.
     pub unit: UnitId,
     /// The number of leading sort keys whose separators to show and prove.
     pub key_count: u8,
+    /// Requests a hidden fingerprint of the view.
+    pub challenge: Option<Digest>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -33,4 +36,38 @@ impl Rpc for AuditView {
     const MAX_CONCURRENT_REQUESTS: usize = 64;
     /// Encoded evidence, which only the verifier decodes.
     type Response = Bytes;
+}
+
+/// Returns the encoded covers of a generation's whole trees.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DiscloseShards(pub Signed<ViewAuditRequest>);
+
+impl Rpc for DiscloseShards {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/DiscloseShards";
+    const MAX_RESPONSE_BYTES: usize = 32 << 20;
+    const MAX_CONCURRENT_REQUESTS: usize = 8;
+    type Response = Bytes;
+}
+
+/// Asks a merge node to show that a generation's segments and shards have equal fingerprints.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CompareFingerprints {
+    pub request: Signed<ViewAuditRequest>,
+    /// The prover and the commitment for each segment by number, and then for each shard.
+    pub fingerprints: Vec<(NodeId, CompressedPoint)>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum FingerprintComparison {
+    /// The encoded blinder of the difference.
+    Blinder(Bytes),
+    /// The indexes of the fingerprints that their provers did not open.
+    Unopened(Vec<usize>),
+}
+
+impl Rpc for CompareFingerprints {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/CompareFingerprints";
+    const MAX_REQUEST_BYTES: usize = 2 << 20;
+    const MAX_CONCURRENT_REQUESTS: usize = 8;
+    type Response = FingerprintComparison;
 }

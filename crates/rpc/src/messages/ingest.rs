@@ -73,6 +73,7 @@ pub fn build_session_id(lane: LaneId, expires_at_ms: u64, mut nonce: [u8; 16]) -
         LaneId::Stream(index) => (0, index.into()),
         LaneId::Late => (1, 0),
         LaneId::Bulk(index) => (2, index),
+        LaneId::Generation(_) => (3, 0),
     };
     nonce[0] = kind;
     nonce[1..3].copy_from_slice(&index.to_le_bytes());

@@ -15,7 +15,7 @@ use tokio::{
 };
 
 const TIMEOUT: Duration = Duration::from_secs(120);
-/// One method gets 25 MiB of it for users, and as much for nodes.
+/// One method gets 25.5 MiB of it for users, and as much for nodes.
 const MEMORY_BUDGET_BYTES: u64 = 200 << 20;
 const SERVER: NodeId = NodeId {
     cluster: ClusterId(0),
@@ -139,10 +139,14 @@ async fn requests_in_progress_are_limited_by_encoded_and_decoded_size() {
         let pool = pool.clone();
         tokio::spawn(async move { pool.call(SERVER, &request, TIMEOUT).await })
     };
+    // Two requests of 16 MiB fit the callers' limit, so it is the method's that refuses the second.
+    let callers_limit = MemoryPool::new(MEMORY_BUDGET_BYTES).get_limit(Consumer::UserMessages);
+    assert_eq!(callers_limit, 34 << 20);
     let first_call = spawn_call(&user, 16 << 20, 0);
     let first_guard = started.recv().await;
     for (byte_count, element_count, expected) in [
         (16 << 20, 0, ErrorKind::Overloaded),
+        (10 << 20, 0, ErrorKind::Overloaded),
         (0, 1 << 16, ErrorKind::Overloaded),
         (0, 1 << 19, ErrorKind::Invalid),
     ] {
@@ -166,7 +170,8 @@ async fn requests_in_progress_are_limited_by_encoded_and_decoded_size() {
 #[tokio::test]
 async fn users_at_their_connection_limit_do_not_exclude_nodes() {
     let memory = MemoryPool::new(100 << 20);
-    let connection_count = memory.get_limit(Consumer::UserConnections) / (32 << 10);
+    // 13% of the budget, at 32 KiB each.
+    let connection_count = 416;
     let (genesis, _) = start_server_with(testing::derive_node_key(SERVER), memory).await;
     let connect = async |key: Option<&SigningKey>| {
         let pool = Pool::new(genesis.clone(), key);

@@ -298,6 +298,7 @@ impl RequestBuilder<'_> {
         let omits_zeros = branches.iter().any(|(_, result)| is_zero(result))
             && (filter == Expr::TRUE && self.lowerer.lower_validity(core)? == Expr::TRUE
                 || self.lowerer.get_policy().is_some()
+                    && !self.has_hidden_groups
                     && !branches.iter().all(|(_, result)| is_zero(result)));
         let mut parts = Vec::from_iter(omits_zeros.then(|| self.add_zero(sql_type)));
         for (condition, result) in branches

@@ -176,10 +176,9 @@ impl Request {
             .iter()
             .map(|text| (encode_text(text), text.as_str()))
             .collect();
+        let (keys, aggregates) = self.plan.get_result_columns();
         let decode_row = |row: &ResultRow| {
-            if (row.keys.len(), row.cells.len())
-                != (self.plan.group_keys.len(), self.plan.aggregates.len())
-            {
+            if (row.keys.len(), row.cells.len()) != (keys.len(), aggregates.len()) {
                 bail!(
                     Internal,
                     "a result row has {} keys and {} cells, which does not match its plan",
@@ -227,7 +226,9 @@ impl Request {
             return MissingRows::default();
         };
         let counts = self.columns.iter().filter(|column| match column.origin {
-            Origin::Count(index) => self.plan.aggregates[index] == Aggregate::COUNT_ROWS,
+            Origin::Count(index) => {
+                self.plan.get_result_columns().1[index] == Aggregate::COUNT_ROWS
+            }
             _ => false,
         });
         MissingRows {

@@ -13,7 +13,14 @@ use super::{
         build_disjunction, compare_values, divide_floor, select_by_sign, select_predicate,
         select_value,
     },
+<<<<<<< HEAD
     calendar::Calendar,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    calendar::{extract_from_day, truncate_day},
+=======
+    calendar::{convert_to_date_bin, extract_from_day, truncate_day},
+    key::zero_if_null,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 use crate::{
     Datum, SqlState, SqlType,
@@ -96,6 +103,17 @@ impl Lowerer<'_> {
             _ if matches!(scalar.sql_type, SqlType::Text | SqlType::Double) => {
                 Err(self.refuse(scalar))
             }
+            (Operator::Column(id), _) if let Some(number) = self.group_columns.get(id) => {
+                Ok(number.clone())
+            }
+            (Operator::AddParts, parts) => parts.iter().try_fold(Number::NULL, |sum, part| {
+                let (sum, part) = sum.align(lower(part)?)?;
+                Ok(Number {
+                    value: sum.value + zero_if_null(part.value, &part.validity),
+                    validity: build_disjunction([sum.validity, part.validity]),
+                    scale: sum.scale,
+                })
+            }),
             (Operator::Column(_), _) => match self.match_column(scalar) {
                 Some((index, column)) if !column.has_dictionary() => Ok(Number {
                     value: Expr::Value(index),
@@ -171,10 +189,17 @@ impl Lowerer<'_> {
             },
             (Function::Add, [start, offset])
                 if self.get_policy().is_some()
+<<<<<<< HEAD
                     && self.table.has_format_3_plans()
                     && let Some((time, stride)) = match_time_bucket(start, offset) =>
             {
                 lower(time)?.map_value(|time| divide_floor(time, stride) * Expr::Constant(stride))
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+                    && let Some(bin) = convert_to_date_bin(start, offset) =>
+            {
+                self.lower_number(&bin)?
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             }
             (Function::Add | Function::Subtract, [left, right]) => {
                 let (left, right) = lower(left)?.align(lower(right)?)?;

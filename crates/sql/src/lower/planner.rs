@@ -9,7 +9,12 @@ use tallyhouse_schema::{Encoding, Layout};
 use super::{
     Request,
     grouping::SourcePlanner,
+<<<<<<< HEAD
     having::{awaits_subqueries, push_group_conditions},
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    nested::{OuterQuery, is_nested_aggregation},
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     outer_join::aggregate_nullable_side,
     source::{Source, find_main_input, is_source},
     weights::group_by_weights,
@@ -38,6 +43,8 @@ pub struct Planner<'a> {
     has_withheld_data: bool,
     allocator: &'a mut ColumnId,
     is_view: bool,
+    /// Whether an aggregation of an aggregate grant's groups becomes one plan, which hides them.
+    pub hides_inner_groups: bool,
     requests: Vec<Request>,
 }
 
@@ -55,6 +62,7 @@ impl<'a> Planner<'a> {
             result_count: results.len(),
             allocator,
             is_view,
+            hides_inner_groups: false,
             requests: Vec::new(),
         }
     }
@@ -74,6 +82,8 @@ impl<'a> Planner<'a> {
         relation: &mut Relation,
         consumer: &'static str,
     ) -> Result<bool> {
+        let hides_groups = self.hides_inner_groups;
+        let is_nested = |relation: &Relation| hides_groups && is_nested_aggregation(relation);
         match &relation.node {
             Node::Filter(_) if !self.is_view => {
                 if awaits_subqueries(relation) && !self.resolve_scalars(relation)? {
@@ -85,7 +95,8 @@ impl<'a> Planner<'a> {
                 aggregate_nullable_side(relation, self.allocator)
             }
             Node::Aggregate(grouping)
-                if grouping.sets.len() > 1 && is_source(&relation.inputs[0]) =>
+                if grouping.sets.len() > 1
+                    && (is_source(&relation.inputs[0]) || is_nested(relation)) =>
             {
                 *relation =
                     expand_grouping_sets(grouping, &relation.inputs[0], self.allocator.allocate());
@@ -98,6 +109,12 @@ impl<'a> Planner<'a> {
             Node::Aggregate(_) | Node::Project(_) if is_source(&relation.inputs[0]) => {
                 if self.resolve_source(&mut relation.inputs[0])? && is_ready {
                     *relation = self.request_with_fallback(relation.take(), consumer)?;
+                }
+                Ok(false)
+            }
+            _ if is_nested(relation) => {
+                if self.resolve_source(&mut relation.inputs[0])? && is_ready {
+                    *relation = self.request_source(relation.take(), consumer, None)?;
                 }
                 Ok(false)
             }
@@ -264,6 +281,7 @@ impl<'a> Planner<'a> {
         if self.has_withheld_data && self.reads_withheld_data(planned)? {
             return refuse_withheld_input("a filter, join or aggregate over a table's rows");
         }
+        let outer = OuterQuery::split_off(&mut relation, &self.evaluator)?;
         let source = Source::flatten(relation.inputs.remove(0), &self.evaluator)?;
         source.inline_projections(&mut relation.node, &self.evaluator)?;
         let mut planner = SourcePlanner {
@@ -273,8 +291,13 @@ impl<'a> Planner<'a> {
             is_view: self.is_view,
             consumer,
             sample_size,
+<<<<<<< HEAD
             uses_interval_rounding: true,
             part_aggregate_count: None,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+            outer,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         let (request, remainder) = planner.plan_node(source, &relation.node)?;
         self.requests.push(request);

@@ -65,6 +65,9 @@ impl Lowerer<'_> {
                 .collect::<Result<Vec<_>>>()
         };
         match &scalar.operator {
+            Operator::Column(id) if let Some(number) = self.group_columns.get(id) => {
+                Ok(number.validity.clone())
+            }
             Operator::IsNull | Operator::IsTrue => Ok(Expr::TRUE),
             // The divisor must be evaluated, because a zero is an error.
             Operator::Call(Function::Divide | Function::Modulo)
@@ -83,7 +86,9 @@ impl Lowerer<'_> {
                 Err(self.refuse(scalar))
             }
             Operator::Call(_) => Ok(Expr::all(lower_operands()?)),
-            Operator::Coalesce | Operator::Extreme(_) => Ok(build_disjunction(lower_operands()?)),
+            Operator::Coalesce | Operator::Extreme(_) | Operator::AddParts => {
+                Ok(build_disjunction(lower_operands()?))
+            }
             Operator::Case => {
                 self.lower_branches(&scalar.operands, |result| self.lower_validity(result))
             }
@@ -201,6 +206,12 @@ impl Lowerer<'_> {
         }
         let match_expected = |is_true: Expr| if expected { is_true } else { !is_true };
         Ok(match (&scalar.operator, scalar.operands.as_slice()) {
+            (Operator::Column(id), _) if let Some(number) = self.group_columns.get(id) => {
+                Expr::all([
+                    number.validity.clone(),
+                    match_expected(number.value.clone()),
+                ])
+            }
             (Operator::Column(_), _) => match self.match_column(scalar) {
                 Some((index, _)) if expected => Expr::Value(index),
                 Some((index, _)) => Expr::all([self.get_validity(index), !Expr::Value(index)]),

@@ -22,6 +22,8 @@ pub struct RequestBuilder<'a> {
     known_validities: Vec<Expr>,
     /// The validity tests of both arguments of the covariance that is being added.
     pub(super) pair_validities: Vec<Expr>,
+    /// Set for the inner groups of an outer aggregation, none of whose values is withheld.
+    pub(super) has_hidden_groups: bool,
 }
 
 impl<'a> RequestBuilder<'a> {
@@ -37,6 +39,7 @@ impl<'a> RequestBuilder<'a> {
             filter: simplify(filter, &lowerer.table.schema),
             group_keys: Vec::new(),
             aggregates: Vec::new(),
+            outer: None,
             suppression: lowerer.get_policy().map(|policy| policy.suppression),
         };
         Self {
@@ -44,6 +47,7 @@ impl<'a> RequestBuilder<'a> {
             allocator,
             known_validities,
             pair_validities: Vec::new(),
+            has_hidden_groups: false,
             request: Request {
                 table: table.clone(),
                 plan,
@@ -129,7 +133,7 @@ impl<'a> RequestBuilder<'a> {
         })
     }
 
-    fn add_slot(&mut self, expression: &Expr) -> Slot {
+    pub(super) fn add_slot(&mut self, expression: &Expr) -> Slot {
         match simplify(
             &assume_true(expression, &self.known_validities),
             &self.lowerer.table.schema,
@@ -234,7 +238,7 @@ impl<'a> RequestBuilder<'a> {
         Scalar::call(conversion, [value], sql_type)
     }
 
-    fn add_column(
+    pub(super) fn add_column(
         &mut self,
         id: Option<ColumnId>,
         sql_type: SqlType,

@@ -9,7 +9,7 @@ use sqlparser::{
 use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 
 use super::{
-    normalize_identifier,
+    ReplicationOptions, normalize_identifier,
     options::{Options, resolve_columns},
 };
 use crate::{
@@ -28,12 +28,30 @@ const ROLE_OPTIONS: [(&str, Role); 5] = [
     (WRITER_OPTION, Role::Dimension),
 ];
 
+<<<<<<< HEAD
 /// Parses `(columns) [WITH (roles)]`.
 pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
     let start = parser.index();
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+/// Parses `(columns) [WITH (roles)]`.
+pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
+=======
+/// Parses `(columns) [WITH (options)]`.
+pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, ReplicationOptions)> {
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let (definitions, constraints) = parser.parse_columns()?;
+<<<<<<< HEAD
     check_no_dropped_option(parser, start)?;
     let options = Options::parse(parser, &ROLE_OPTIONS.map(|(name, _)| name))?;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    let options = Options::parse(parser, &ROLE_OPTIONS.map(|(name, _)| name))?;
+=======
+    let role_names = ROLE_OPTIONS.map(|(name, _)| name);
+    let options = Options::parse(
+        parser,
+        &[&role_names[..], &ReplicationOptions::NAMES].concat(),
+    )?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let mut checks = Vec::new();
     let mut columns = definitions
         .iter()
@@ -69,8 +87,9 @@ pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
             }
         }
     }
-    TableSchema::new(columns)
-        .map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))
+    let schema = TableSchema::new(columns)
+        .map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))?;
+    Ok((schema, ReplicationOptions::from_options(&options)?))
 }
 
 /// `sqlparser` consumes these options of other dialects at the end of a column, and returns nothing.

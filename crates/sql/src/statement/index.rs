@@ -1,12 +1,27 @@
-//! `CREATE INDEX [IF NOT EXISTS] [name] ON table (key, ...)`.
+//! `CREATE INDEX [IF NOT EXISTS] [name] ON table (key, ...) [INCLUDE (column, ...)] [WITH (...)]`.
 
 use std::fmt;
 
+<<<<<<< HEAD
 use sqlparser::{ast::Ident, keywords::Keyword, parser::Parser, tokenizer::Token};
 use tallyhouse_plan::Expr;
 use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, TableSchema};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use sqlparser::{ast::Ident, keywords::Keyword, parser::Parser, tokenizer::Token};
+use tallyhouse_plan::Expr;
+use tallyhouse_schema::{MICROSECONDS_PER_DAY, TableSchema};
+=======
+use sqlparser::{
+    ast::Ident,
+    keywords::Keyword,
+    parser::{IsOptional, Parser},
+    tokenizer::Token,
+};
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, ViewDefinition};
+use tallyhouse_schema::{ColumnIndex, MICROSECONDS_PER_DAY, TableSchema};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
-use super::{Statement, normalize_identifier, parser::parse_name};
+use super::{Statement, normalize_identifier, options::Options, parser::parse_name};
 use crate::{
     SqlState, TableName,
     error::{Result, bail},
@@ -19,15 +34,63 @@ const TIME_UNITS: [(&str, i64); 2] = [
 ];
 const EXPECTED_KEY: &str = "a key of an index must be a column, column::date, date_trunc('day', column) or date_trunc('hour', column), without options";
 
+/// What follows the table's name in `CREATE INDEX`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct IndexDefinition {
+    keys: Vec<IndexKey>,
+    /// Empty if the index holds every column.
+    included_columns: Vec<String>,
+    is_merged: bool,
+}
+
 /// A column, or its day or hour.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct IndexKey {
+struct IndexKey {
     column: String,
     /// The name of the unit, and its microseconds.
     unit: Option<(&'static str, i64)>,
 }
 
+fn find_column(schema: &TableSchema, name: &str) -> Result<ColumnIndex> {
+    let Some(index) = schema.find_column(name) else {
+        bail!(UndefinedColumn, "column {name:?} does not exist");
+    };
+    Ok(index)
+}
+
+impl IndexDefinition {
+    /// `sql` is the statement that the definition displays.
+    pub fn define_view(&self, schema: &TableSchema, sql: String) -> Result<ViewDefinition> {
+        let keys = self.keys.iter().map(|key| key.to_expression(schema));
+        let mut definition = ViewDefinition::for_index(sql, keys.collect::<Result<_>>()?);
+        definition.is_merged = self.is_merged;
+        for name in &self.included_columns {
+            let count =
+                Aggregate::from_column(AggregateFunction::Count, find_column(schema, name)?);
+            definition.plan.aggregates.push(count);
+        }
+        Ok(definition)
+    }
+}
+
+impl fmt::Display for IndexDefinition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let keys = Vec::from_iter(self.keys.iter().map(IndexKey::to_string));
+        write!(formatter, "({})", keys.join(", "))?;
+        if !self.included_columns.is_empty() {
+            let names =
+                (self.included_columns.iter()).map(|x| Ident::with_quote('"', x).to_string());
+            write!(formatter, " INCLUDE ({})", Vec::from_iter(names).join(", "))?;
+        }
+        if self.is_merged {
+            formatter.write_str(" WITH (merged = true)")?;
+        }
+        Ok(())
+    }
+}
+
 impl IndexKey {
+<<<<<<< HEAD
     /// Returns whether the key is the day or hour of a `timestamptz`, which depends on the zone.
     pub fn uses_time_zone(&self, schema: &TableSchema) -> bool {
         let has_zone =
@@ -39,6 +102,15 @@ impl IndexKey {
         let Some(index) = schema.find_column(&self.column) else {
             bail!(UndefinedColumn, "column {:?} does not exist", self.column);
         };
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pub fn to_expression(&self, schema: &TableSchema) -> Result<Expr> {
+        let Some(index) = schema.find_column(&self.column) else {
+            bail!(UndefinedColumn, "column {:?} does not exist", self.column);
+        };
+=======
+    fn to_expression(&self, schema: &TableSchema) -> Result<Expr> {
+        let index = find_column(schema, &self.column)?;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let ticks_per_day = schema.columns()[usize::from(index)]
             .data_type
             .ticks_per_day();
@@ -66,6 +138,7 @@ impl fmt::Display for IndexKey {
     }
 }
 
+<<<<<<< HEAD
 /// Returns the name of an unnamed index after `collision_count` names that other indexes have.
 pub fn generate_index_name(table: &str, keys: &[IndexKey], collision_count: usize) -> String {
     let columns = keys.iter().map(|key| key.column.as_str());
@@ -76,6 +149,12 @@ pub fn generate_index_name(table: &str, keys: &[IndexKey], collision_count: usiz
     };
     name.truncate(name.floor_char_boundary(MAX_NAME_BYTES - suffix.len()));
     name + &suffix
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+/// Parses an optional `WITH (merged = ...)`.
+fn parse_merged_option(parser: &mut Parser) -> Result<Option<bool>> {
+    Options::parse(parser, &["merged"])?.get_value("merged")
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 pub(super) fn parse_create_index(parser: &mut Parser) -> Result<Statement> {
@@ -90,16 +169,55 @@ pub(super) fn parse_create_index(parser: &mut Parser) -> Result<Statement> {
         keys.push(parse_key(parser)?);
     }
     expect_key_token(parser, &Token::RParen)?;
+<<<<<<< HEAD
     let index = TableName {
         // As in PostgreSQL, an index is in the namespace of its table.
         namespace: (index.as_ref().and_then(|x| x.namespace)).or(table.namespace),
         name: index.map_or_else(|| generate_index_name(&table.name, &keys, 0), |x| x.name),
     };
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    let index = index.unwrap_or_else(|| {
+        let words = [&table.name]
+            .into_iter()
+            .chain(keys.iter().map(|key| &key.column));
+        let stem = Vec::from_iter(words.map(String::as_str)).join("_");
+        TableName {
+            namespace: table.namespace,
+            name: format!(
+                "{}_idx",
+                &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - 4)]
+            ),
+        }
+    });
+=======
+    let mut included_columns = Vec::new();
+    if parser.parse_keyword(Keyword::INCLUDE) {
+        let names = parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)?;
+        included_columns.extend(names.iter().map(normalize_identifier));
+    }
+    let index = index.unwrap_or_else(|| {
+        let words = [&table.name]
+            .into_iter()
+            .chain(keys.iter().map(|key| &key.column));
+        let stem = Vec::from_iter(words.map(String::as_str)).join("_");
+        TableName {
+            namespace: table.namespace,
+            name: format!(
+                "{}_idx",
+                &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - 4)]
+            ),
+        }
+    });
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     Ok(Statement::CreateIndex {
         index,
         has_name,
         table,
-        keys,
+        definition: IndexDefinition {
+            keys,
+            included_columns,
+            is_merged: parse_merged_option(parser)?.unwrap_or(false),
+        },
         if_not_exists,
     })
 }
@@ -138,13 +256,34 @@ mod tests {
     /// Returns the index's name and its keys.
     fn parse_keys(keys: &str) -> Option<(String, String)> {
         let statement = parse_statement(&format!("CREATE INDEX ON t ({keys})"));
-        let Statement::CreateIndex { index, keys, .. } = statement.ok()? else {
+        let Statement::CreateIndex {
+            index, definition, ..
+        } = statement.ok()?
+        else {
             return None;
         };
         Some((
             index.name,
-            Vec::from_iter(keys.iter().map(ToString::to_string)).join(", "),
+            Vec::from_iter(definition.keys.iter().map(ToString::to_string)).join(", "),
         ))
+    }
+
+    #[test]
+    fn included_columns_and_options_are_displayed_as_they_are_parsed() {
+        let parse_definition =
+            |text: &str| match parse_statement(&format!("CREATE INDEX ON t {text}")) {
+                Ok(Statement::CreateIndex { definition, .. }) => Some(definition.to_string()),
+                _ => None,
+            };
+        let text = r#"("a") INCLUDE ("b", "C") WITH (merged = true)"#;
+        assert_eq!(parse_definition(text).unwrap(), text);
+        for text in [
+            "(a) INCLUDE ()",
+            "(a) WITH (merged = 2)",
+            "(a) WITH (other = true)",
+        ] {
+            assert_eq!(parse_definition(text), None, "{text}");
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod index;
 mod insert;
 mod options;
 mod parser;
+mod replication;
 
 use sqlparser::ast;
 use tallyhouse_ledger::{Grantee, Privilege};
@@ -14,13 +15,24 @@ use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::TableSchema;
 
 pub use grant::{GrantStatement, describe_options};
+<<<<<<< HEAD
 pub use index::{IndexKey, generate_index_name};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+pub use index::IndexKey;
+=======
+pub use index::IndexDefinition;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 pub use insert::Insert;
 pub use parser::{
     MAX_STATEMENT_BYTES, normalize_identifier, parse_query_syntax, parse_statement,
     split_statements, tokenize,
 };
+<<<<<<< HEAD
 pub(crate) use parser::{TextCursor, parse_table_name};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+pub use replication::ReplicationOptions;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use crate::TableName;
 
@@ -31,6 +43,7 @@ pub enum Statement {
     CreateTable {
         table: TableName,
         schema: TableSchema,
+        replication: ReplicationOptions,
         if_not_exists: bool,
     },
     DropTable {
@@ -40,8 +53,7 @@ pub enum Statement {
     /// `ALTER TABLE table SET (option = value, ...)`.
     AlterTable {
         table: TableName,
-        max_read_replicas: Option<u16>,
-        replicated_segments: Option<u8>,
+        replication: ReplicationOptions,
     },
     Insert(Insert),
     Grant(GrantStatement),
@@ -54,6 +66,7 @@ pub enum Statement {
     CreateView {
         view: TableName,
         query: Query,
+        options: ViewOptions,
         if_not_exists: bool,
     },
     /// `CREATE INDEX [IF NOT EXISTS] [name] ON table (key, ...)`.
@@ -62,7 +75,7 @@ pub enum Statement {
         /// Unset if the name of `index` is generated.
         has_name: bool,
         table: TableName,
-        keys: Vec<IndexKey>,
+        definition: IndexDefinition,
         if_not_exists: bool,
     },
     /// `DROP MATERIALIZED VIEW` or `DROP INDEX`. An index is a kind of view.
@@ -79,8 +92,18 @@ pub enum Statement {
     ShowViews(TableName),
     /// `SHOW USAGE ON table`.
     ShowUsage(TableName),
+    /// `SHOW REPLICATION ON table`.
+    ShowReplication(TableName),
     /// `AUDIT [MATERIALIZED] VIEW name` or `AUDIT INDEX name`.
     AuditView(TableName),
+}
+
+/// The `WITH` clause of `CREATE MATERIALIZED VIEW`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ViewOptions {
+    pub is_merged: bool,
+    /// `inclusive_ranges`: see [`tallyhouse_plan::QueryPlan::add_edge_aggregates`].
+    pub has_edge_sums: bool,
 }
 
 /// A parsed `SELECT`, `VALUES` or set operation. It can be executed any number of times.

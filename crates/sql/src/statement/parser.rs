@@ -10,7 +10,7 @@ use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::validate_name;
 
 use super::{
-    Insert, Query, Statement, create_table,
+    Insert, Query, ReplicationOptions, Statement, ViewOptions, create_table,
     dialect::{StrictDialect, correct_tokens},
     grant,
     options::Options,
@@ -225,9 +225,11 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
     } else if parser.parse_keywords(&[CREATE, TABLE]) {
         let if_not_exists = parser.parse_keywords(&[IF, NOT, EXISTS]);
         let table = parse_name(parser)?;
+        let (schema, replication) = create_table::parse_definition(parser)?;
         Statement::CreateTable {
             table,
-            schema: create_table::parse_schema(parser)?,
+            schema,
+            replication,
             if_not_exists,
         }
     } else if parser.parse_keywords(&[ALTER, TABLE]) {
@@ -241,9 +243,15 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
     } else if parser.parse_keywords(&[CREATE, MATERIALIZED, VIEW]) {
         let if_not_exists = parser.parse_keywords(&[IF, NOT, EXISTS]);
         let view = parse_name(parser)?;
+        let options = Options::parse(parser, &["merged", "inclusive_ranges"])?;
+        let options = ViewOptions {
+            is_merged: options.get_value("merged")?.unwrap_or(true),
+            has_edge_sums: options.get_value("inclusive_ranges")?.unwrap_or(false),
+        };
         parser.expect_keyword(AS)?;
         Statement::CreateView {
             view,
+            options,
             query: parse_query(parser)?,
             if_not_exists,
         }
@@ -277,6 +285,8 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
         Statement::ShowViews(parse_name(parser)?)
     } else if parser.parse_keywords(&[SHOW, USAGE, ON]) {
         Statement::ShowUsage(parse_name(parser)?)
+    } else if parser.parse_keywords(&[SHOW, REPLICATION, ON]) {
+        Statement::ShowReplication(parse_name(parser)?)
     } else if matches!(parser.peek_token().token, Token::Word(x) if x.quote_style.is_none() && x.value.eq_ignore_ascii_case("audit"))
     {
         parser.next_token();
@@ -315,12 +325,10 @@ fn parse_alter_table(parser: &mut Parser) -> Result<Statement> {
             "ALTER TABLE supports only SET (option = value, ...)"
         );
     }
-    let names @ [replicas, segments] = ["max_read_replicas", "replicated_segments"];
-    let options = Options::parse_after(parser, Keyword::SET, &names)?;
+    let options = Options::parse_after(parser, Keyword::SET, &ReplicationOptions::NAMES)?;
     Ok(Statement::AlterTable {
         table,
-        max_read_replicas: options.get_value(replicas)?,
-        replicated_segments: options.get_value(segments)?,
+        replication: ReplicationOptions::from_options(&options)?,
     })
 }
 

@@ -97,7 +97,21 @@ SELECT rate, count(*) FROM t JOIN rates ON code = currency AND month = date_trun
 SELECT port, count(DISTINCT invoice), count(DISTINCT booking), count(booking) FROM t GROUP BY 1 ORDER BY 1
 SELECT avg(total), count(*), avg(line_count), max(largest), avg(fees) FROM (SELECT sum(amount) total, count(*) line_count, max(amount) largest, sum(fee) fees FROM t GROUP BY invoice) i
 SELECT port, avg(total) FROM (SELECT port, booking, sum(amount) total FROM t GROUP BY 1, 2) b GROUP BY 1 ORDER BY 1
-SELECT count(*) FROM (SELECT DISTINCT booking FROM t) b";
+SELECT count(*) FROM (SELECT DISTINCT booking FROM t) b
+SELECT date_trunc('hour', paid) + INTERVAL '15 minutes' * floor(extract(minute FROM paid) / 15), date_trunc('minute', at) + INTERVAL '30 seconds' * floor(extract(second FROM at) / 30), count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 2
+SELECT date_trunc('day', paid) + floor(extract(hour FROM paid) / 6) * INTERVAL '6 hours', count(*) FROM t GROUP BY 1 ORDER BY 1
+SELECT count(*), sum(total), min(total), max(total), var_samp(total), percentile_cont(0.3) WITHIN GROUP (ORDER BY total), percentile_disc(0.5) WITHIN GROUP (ORDER BY fees), count(fees) FROM (SELECT sum(amount) total, sum(fee) fees FROM t GROUP BY invoice) i
+SELECT port, count(*), avg(total), stddev(total) FROM (SELECT port, booking, sum(amount) total FROM t WHERE at >= '2024-01-01' GROUP BY 1, 2 HAVING sum(amount) > 100 AND min(quantity) < 9) b GROUP BY 1 ORDER BY 1
+SELECT lower(currency), max(total) FROM (SELECT currency, invoice, sum(amount * quantity) total FROM t GROUP BY 1, 2) i WHERE currency <> 'C1' AND total < 4000 GROUP BY ROLLUP (1) ORDER BY 1
+SELECT line_count, floor(total / 500), count(*) FROM (SELECT count(*) line_count, sum(amount) total FROM t GROUP BY booking) b GROUP BY 1, 2 ORDER BY 1, 2
+SELECT round(avg(mean), 9), round(max(mean), 9), round(stddev(mean), 9), avg(ports), max(median), sum(least) FROM (SELECT avg(fee) mean, count(DISTINCT port) ports, percentile_disc(0.5) WITHIN GROUP (ORDER BY amount) median, min(quantity) AS least FROM t GROUP BY invoice HAVING avg(quantity) >= 4.5) i
+SELECT first::date, avg(last - first), max(first) FROM (SELECT min(at) AS first, max(paid) AS last FROM t GROUP BY invoice) i WHERE last IS NOT NULL GROUP BY 1 ORDER BY 1
+SELECT date_trunc('month', first), count(*), count(DISTINCT line_count) FROM (SELECT min(at) AS first, count(*) line_count FROM t GROUP BY booking) b GROUP BY 1 ORDER BY 1
+SELECT avg(total), max(part), sum(total) FILTER (WHERE currency = 'C1') FROM (SELECT currency, sum(amount) total, sum(fee) FILTER (WHERE port = 'P1') part FROM t GROUP BY invoice, currency HAVING bool_or(port = 'P1') OR sum(CASE WHEN port = 'P2' THEN quantity ELSE 0 END) FILTER (WHERE fee > 50) < 5) i
+SELECT avg(total + coalesce(fees, 0)), min(total - fees) FROM (SELECT sum(amount) total, sum(fee) fees FROM t GROUP BY booking, port) b
+SELECT region, max(total), count(rate) FROM (VALUES ('P0', 'east'), ('P1', 'east'), ('P2', 'west')) v (code, region) JOIN (SELECT port, currency, sum(amount) total FROM t GROUP BY 1, 2, invoice) i ON port = v.code AND total > 9 LEFT JOIN rates r ON r.code = currency AND month = '2024-03-01' GROUP BY 1 ORDER BY 1
+SELECT count(*) FROM (SELECT invoice FROM t GROUP BY 1 HAVING count(*) > 3) i
+SELECT count(*), max(total) FROM (SELECT sum(amount) total FROM t GROUP BY invoice HAVING count(*) > 99) i";
 
 #[test]
 fn queries_are_allowed_by_all_options_and_by_the_statement_in_their_denial() {

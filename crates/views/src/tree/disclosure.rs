@@ -7,11 +7,8 @@ use tallyhouse_ledger_types::CompressedPoint;
 use tallyhouse_primitives::{Digest, Geometry};
 use tallyhouse_schema::VectorIndex;
 
-use super::{PartId, PartTree};
-use crate::{
-    CoverError, KeyRange, OpenedVectors, Separator, ViewLayout,
-    cover::{hash_page, hash_tree},
-};
+use super::TreeDigests;
+use crate::{CoverError, KeyRange, OpenedVectors, Separator, ViewLayout, cover::hash_page};
 
 /// The trees of one view of one unit, up to some number of keys. Covers with that many keys can show
 /// all of it but commitments, which are hiding.
@@ -21,6 +18,7 @@ pub struct TreeDisclosure {
     pub blocks: Vec<usize>,
     /// Those of each vector, for each page and then for each block.
     pub commitments: Vec<Vec<CompressedPoint>>,
+<<<<<<< HEAD
     separators: Vec<Separator>,
     pub(crate) content_digest: Digest,
     pub(crate) salts: Vec<[u8; 16]>,
@@ -52,6 +50,44 @@ impl PartTree {
             finer_roots: self.roots.iter().skip(key_count + 1).copied().collect(),
         }
     }
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    separators: Vec<Separator>,
+    content_digest: Digest,
+    salts: Vec<[u8; 16]>,
+    finer_roots: Vec<Digest>,
+}
+
+impl PartTree {
+    /// Returns every page, and then every block.
+    pub fn list_parts(&self) -> Vec<PartId> {
+        let blocks = self.blocks.keys().copied().map(PartId::from_block);
+        (0..self.pages.len())
+            .map(PartId::from_page)
+            .chain(blocks)
+            .collect()
+    }
+
+    /// `commitments` follows [`Self::list_parts`].
+    pub fn disclose_trees(
+        &self,
+        key_count: usize,
+        commitments: Vec<Vec<CompressedPoint>>,
+    ) -> TreeDisclosure {
+        TreeDisclosure {
+            blocks: self.blocks.keys().copied().collect(),
+            commitments,
+            separators: Vec::from_iter(self.separators.iter().map(|x| x.truncate(key_count))),
+            content_digest: self.content_digest,
+            salts: self.salts.iter().take(key_count + 1).copied().collect(),
+            finer_roots: self.roots.iter().skip(key_count + 1).copied().collect(),
+        }
+    }
+=======
+    pub separators: Vec<Separator>,
+    pub content_digest: Digest,
+    pub salts: Vec<[u8; 16]>,
+    pub finer_roots: Vec<Digest>,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl TreeDisclosure {
@@ -80,18 +116,17 @@ impl TreeDisclosure {
                 .unwrap_or_default()
         });
         let pages = roots.by_ref().take(page_count).map(hash_page).collect();
-        let mut tree = PartTree {
+        let mut tree = TreeDigests {
             pages,
             blocks: BTreeMap::from_iter(self.blocks.iter().copied().zip(roots)),
             block_page_count: geometry.fanout(),
             separators: self.separators.clone(),
             content_digest: self.content_digest,
-            ..PartTree::default()
+            ..TreeDigests::default()
         };
         let mut ranges = vec![KeyRange::FULL; page_count];
         for (key_count, salt) in self.salts.iter().enumerate() {
-            let top = tree.hash_subtree(&(0..page_count), tree.get_branches(key_count));
-            tree.roots.push(hash_tree(key_count as u8, *salt, top));
+            tree.roots.push(tree.hash_whole_tree(key_count, *salt));
             let mut pending = vec![(0..page_count, KeyRange::FULL)];
             while let Some(subtree) = pending.pop() {
                 if let Some((_, children)) = tree.split_subtree(&subtree, key_count) {

@@ -2,8 +2,16 @@
 
 use std::collections::BTreeMap;
 
+<<<<<<< HEAD
 use tallyhouse_commit::Commitment;
 use tallyhouse_plan::{CodeLimits, Expr, RowFacts, RowSet};
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_commit::Commitment;
+use tallyhouse_plan::{Expr, RowFacts, RowSet};
+=======
+use tallyhouse_opening::Commitment;
+use tallyhouse_plan::{Expr, RowFacts, RowSet};
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
 
@@ -87,12 +95,12 @@ impl QueryCircuit {
             let is_undecided = term.variables().iter().any(|x| Some(x.vector) != validity);
             (term.get_constant() != Some(I256::ZERO)).then_some(is_undecided)
         };
-        let mut indexes = Vec::from_iter((0..units.len()).filter(|x| units[*x].row_count > 0));
-        let get_days = |index: &usize| units[*index].days;
-        indexes.sort_by_key(|x| (get_days(x).is_empty(), get_days(x).first, get_days(x).last));
+        let mut units = Vec::from_iter(units.iter().enumerate().filter(|x| x.1.row_count > 0));
+        let get_days = |(_, unit): &(usize, &UnitInfo)| unit.days;
+        units.sort_by_key(|x| (get_days(x).is_empty(), get_days(x).first, get_days(x).last));
         // Lowering is slow, and what holds for a range of days holds for all units within it.
         let mut pending = Vec::from_iter(
-            indexes.chunk_by(|left, right| get_days(left).is_empty() == get_days(right).is_empty()),
+            units.chunk_by(|left, right| get_days(left).is_empty() == get_days(right).is_empty()),
         );
         let mut classes = BTreeMap::<bool, Vec<usize>>::new();
         while let Some(group) = pending.pop() {
@@ -104,7 +112,10 @@ impl QueryCircuit {
                 Some(true) if group.len() > 1 && group.iter().any(|x| get_days(x) != days) => {
                     pending.extend(group.chunks(group.len().div_ceil(2)));
                 }
-                Some(is_undecided) => classes.entry(is_undecided).or_default().extend(group),
+                Some(is_undecided) => classes
+                    .entry(is_undecided)
+                    .or_default()
+                    .extend(group.iter().map(|(index, _)| index)),
                 None => {}
             }
         }

@@ -29,6 +29,7 @@ macro_rules! define_operation {
     ($(#[$documentation:meta])* $name:ident($this:ident $(, $argument:ident)*) = $call:expr) => {
         $(#[$documentation])*
         #[inline(always)]
+        #[expect(clippy::indexing_slicing, reason = "arrays of N items")]
         pub fn $name(mut self $(, $argument: Self)*) -> Self {
             for index in 0..N {
                 let $this = self.0[index];
@@ -85,6 +86,7 @@ impl Limb<1> {
 
 /// Interleaves `N` numbers of `L` limbs.
 #[inline(always)]
+#[expect(clippy::indexing_slicing, reason = "arrays of N items")]
 pub fn interleave<const N: usize, const L: usize>(numbers: [&[Limb<1>; L]; N]) -> [Limb<N>; L] {
     let mut result = [Limb::splat(0); L];
     for (index, limb) in result.iter_mut().enumerate() {
@@ -96,6 +98,7 @@ pub fn interleave<const N: usize, const L: usize>(numbers: [&[Limb<1>; L]; N]) -
 }
 
 #[inline(always)]
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 pub fn splat_limbs<const N: usize>(limbs: [u64; 5]) -> [Limb<N>; 5] {
     let mut result = [Limb::splat(0); 5];
     unroll!(index in [0, 1, 2, 3, 4] { result[index] = Limb::splat(limbs[index]); });
@@ -104,6 +107,7 @@ pub fn splat_limbs<const N: usize>(limbs: [u64; 5]) -> [Limb<N>; 5] {
 
 /// Adds `digit * factor` to the six limbs of `sum` from `offset`.
 #[inline(always)]
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 pub fn add_row<const N: usize, const L: usize>(
     sum: &mut [Limb<N>; L],
     offset: usize,
@@ -119,6 +123,7 @@ pub fn add_row<const N: usize, const L: usize>(
 }
 
 #[inline(always)]
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 pub fn add_product<const N: usize>(
     sum: &mut [Limb<N>; 10],
     left: &[Limb<N>; 5],
@@ -129,6 +134,7 @@ pub fn add_product<const N: usize>(
 
 /// Adds the multiple of p that clears limb `offset` of `sum`, which must not be negative.
 #[inline(always)]
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 pub fn clear_limb<const N: usize, const L: usize>(sum: &mut [Limb<N>; L], offset: usize) {
     let modulus = splat_limbs(MODULUS);
     let digit = Limb::splat(0).add_low(sum[offset], Limb::splat(NEGATED_INVERSE));
@@ -152,6 +158,7 @@ pub fn divide_by_radix<const N: usize>(mut sum: [Limb<N>; 10]) -> [Limb<N>; 5] {
 
 /// Returns `left - right + 3p` with unnormalized limbs.
 #[inline(always)]
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 pub fn subtract<const N: usize>(mut left: [Limb<N>; 5], right: &[Limb<N>; 5]) -> [Limb<N>; 5] {
     unroll!(index in [0, 1, 2, 3, 4] {
         left[index] = left[index].add(Limb::splat(3 * MODULUS[index])).sub(right[index]);
@@ -162,6 +169,7 @@ pub fn subtract<const N: usize>(mut left: [Limb<N>; 5], right: &[Limb<N>; 5]) ->
 /// Subtracts `multiple * p` from every lane that exceeds it by more than 2^222, and from no lane
 /// below it.
 #[inline(always)]
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 pub fn subtract_if_above<const N: usize>(mut limbs: [Limb<N>; 5], multiple: u64) -> [Limb<N>; 5] {
     let threshold = Limb::splat((MODULUS[4] + 1) * multiple + CARRY_MARGIN);
     unroll!(index in [0, 1, 2, 3, 4] {
@@ -173,6 +181,7 @@ pub fn subtract_if_above<const N: usize>(mut limbs: [Limb<N>; 5], multiple: u64)
 
 /// Brings all limbs but the last below 2^52.
 #[inline(always)]
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 pub fn propagate_carries<const N: usize>(mut limbs: [Limb<N>; 5]) -> [Limb<N>; 5] {
     unroll!(index in [0, 1, 2, 3] {
         limbs[index + 1] = limbs[index + 1].add(limbs[index].get_carry());

@@ -73,6 +73,7 @@ fn load<const N: usize>(values: [&Ifma; N]) -> [Limb<N>; 5] {
 
 /// Propagates the carries of `limbs`, and separates the interleaved values.
 #[inline(always)]
+#[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
 fn normalize<const N: usize>(limbs: [Limb<N>; 5]) -> [Ifma; N] {
     let limbs = propagate_carries(limbs);
     let mut values = [Ifma::zero(); N];
@@ -136,14 +137,16 @@ impl Packed for Ifma {
     }
 
     #[inline(always)]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     fn broadcast_lane(&self, lane: usize) -> Self {
         let mut limbs = self.0;
         unroll!(index in [0, 1, 2, 3, 4] {
-            limbs[index] = Limb::splat(self.0[index].as_lanes()[lane]);
+            limbs[index] = Limb::splat(self.0[index].as_lanes()[lane % LANE_COUNT]);
         });
         Self(limbs)
     }
 
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     fn from_scalars(values: &[Scalar; LANE_COUNT]) -> Self {
         Self::vectorize(
             #[inline(always)]
@@ -160,6 +163,7 @@ impl Packed for Ifma {
         )
     }
 
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     fn to_scalars(&self) -> [Scalar; LANE_COUNT] {
         Self::vectorize(
             #[inline(always)]
@@ -198,6 +202,7 @@ impl Packed for Ifma {
     }
 
     #[inline(always)]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     fn add(&self, other: &Self) -> Self {
         let mut limbs = self.0;
         unroll!(index in [0, 1, 2, 3, 4] { limbs[index] = limbs[index].add(other.0[index]); });
@@ -232,6 +237,7 @@ impl Packed for Ifma {
     }
 
     #[inline(always)]
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
     fn add_scaled_each<const N: usize>(
         addends: [&Self; N],
         challenge: &Challenge,

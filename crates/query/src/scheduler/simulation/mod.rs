@@ -1,6 +1,9 @@
 //! The scheduler's targets, under seeded open-loop traffic in simulated time.
 
+mod kernel;
 mod network;
+mod sixty_machines;
+mod topology;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -9,11 +12,14 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_rpc::ErrorKind;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::network::{CORE_COUNT, Client, Fault, MACHINE_COUNT, Network, Query};
+use self::{
+    network::{Client, Fault, Network, Query},
+    topology::Topology,
+};
 
 const LOCAL_ROUND_TRIP: Duration = Duration::from_millis(2);
 const KEY_COUNT: u8 = 200;
-const GREEDY_KEY: u8 = 0;
+const OVERLOADING_KEY: u8 = 0;
 /// 2,000 queries a minute.
 const MEAN_RATE: f64 = 100.0 / 3.0;
 
@@ -66,9 +72,12 @@ impl Traffic {
                 id: self.queries.len() as u32,
                 key: f64::from(KEY_COUNT).powf(rng.random()) as u8,
                 table: 0,
+                plan: self.queries.len() as u32,
                 runs: 0..run_count as u16,
                 scan_seconds,
                 estimate_ratio: 0.6 * 2f64.powf(rng.random_range(-0.5..0.5)),
+                can_be_overtaken: false,
+                claims_continuation: false,
             };
             self.queries.push((rng.random_range(period.clone()), query));
         }
@@ -136,7 +145,7 @@ async fn a_lone_scan_uses_all_cores() {
         .await;
     let latency = compute_latency(&outcomes, 1.0, |_| true);
     println!("latency {latency:.2}");
-    assert!(latency < 1.5 * 30.0 / CORE_COUNT);
+    assert!(latency < 1.5 * 30.0 / Topology::TEN_MACHINES.count_cores());
 }
 
 #[tokio::test(start_paused = true)]
@@ -158,8 +167,8 @@ async fn a_burst_with_a_faulty_node_refuses_nothing_and_spares_cheap_queries() {
         let (outcomes, ()) = tokio::join!(traffic.replay_queries(&network), inject_fault);
         let [p99, slowest] = [0.99, 1.0].map(|x| compute_latency(&outcomes, x, |_| true));
         let cheap_p99 = compute_latency(&outcomes, 0.99, is_cheap);
-        let cpu_seconds = *network.cpu_seconds.lock();
-        let mean_seconds = cpu_seconds.iter().sum::<f64>() / f64::from(MACHINE_COUNT);
+        let cpu_seconds = network.cpu_seconds.lock().clone();
+        let mean_seconds = cpu_seconds.iter().sum::<f64>() / cpu_seconds.len() as f64;
         let imbalance = compute_quantile(cpu_seconds.into_iter(), 1.0) / mean_seconds;
         println!(
             "p99 {p99:.2}, cheap {cheap_p99:.2}, slowest {slowest:.2}, imbalance {imbalance:.2}"
@@ -214,7 +223,7 @@ async fn an_overload_keeps_the_throughput_and_refuses_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_greedy_key_or_table_at_most_doubles_the_latency_of_others() {
+async fn an_overloading_key_or_table_at_most_doubles_the_latency_of_others() {
     let mut p99s = Vec::new();
     for (rate, mix, has_many_keys) in [
         (0.0, DASHBOARDS, false),
@@ -223,20 +232,20 @@ async fn a_greedy_key_or_table_at_most_doubles_the_latency_of_others() {
         (500.0, SELECTIVE, true),
     ] {
         let mut traffic = Traffic::new(5);
-        let polite_count = traffic.add_queries(10.0..40.0, 15.0, DASHBOARDS).len();
+        let baseline_count = traffic.add_queries(10.0..40.0, 15.0, DASHBOARDS).len();
         for (_, query) in traffic.add_queries(0.0..40.0, rate, mix) {
             match has_many_keys {
                 true => (query.table, query.key) = (1, 100 + (query.id % 100) as u8),
-                false => query.key = GREEDY_KEY,
+                false => query.key = OVERLOADING_KEY,
             }
         }
-        for (_, query) in &mut traffic.queries[..polite_count] {
+        for (_, query) in &mut traffic.queries[..baseline_count] {
             query.key = 1 + query.key / 4;
         }
         let outcomes = traffic
             .replay_queries(&Network::start(LOCAL_ROUND_TRIP))
             .await;
-        p99s.push(compute_latency(&outcomes[..polite_count], 0.99, |_| true));
+        p99s.push(compute_latency(&outcomes[..baseline_count], 0.99, |_| true));
     }
     println!("{p99s:.2?}");
     assert!(p99s.iter().all(|p99| *p99 <= 2.0 * p99s[0]));
@@ -256,6 +265,7 @@ async fn a_coordinator_with_slow_checks_does_not_repeat_its_jobs() {
 }
 
 #[tokio::test(start_paused = true)]
+<<<<<<< HEAD
 async fn a_scan_that_is_admitted_just_before_an_overload_finishes_during_it() {
     let mut traffic = Traffic::new(7);
     let (_, query) = &mut traffic.add_queries(0.0..0.1, 10.0, DASHBOARDS)[0];
@@ -313,4 +323,58 @@ async fn a_job_whose_hedges_have_expired_fails_and_then_avoids_its_stalled_worke
         );
     }
     assert!(start.elapsed() < Duration::from_secs(300));
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+async fn the_onset_of_an_overload_neither_starves_nor_refuses_an_admitted_statement() {
+    for rate in [300.0, 1_000.0] {
+        let mut traffic = Traffic::new(7);
+        for (_, query) in traffic.add_queries(0.0..20.0, rate, SELECTIVE) {
+            (query.key, query.can_be_overtaken) = (query.key % 32, true);
+        }
+        let outcomes = (traffic.replay_queries(&Network::start(LOCAL_ROUND_TRIP))).await;
+        let list_latencies = |is_answered| {
+            let selected = outcomes
+                .iter()
+                .filter(move |x| x.is_answered == is_answered);
+            selected.map(|x| x.latency_seconds)
+        };
+        let [p99, slowest] = [0.99, 1.0].map(|x| compute_quantile(list_latencies(true), x));
+        let late_refusal_count = list_latencies(false).filter(|x| *x > 1.0).count();
+        let timely_rate = list_latencies(true).filter(|x| *x < 2.0).count() / 20;
+        println!(
+            "onset: {timely_rate} timely/s, p99 {p99:.1}, slowest {slowest:.1}, {late_refusal_count} late refusals"
+        );
+        assert!(compute_quantile(list_latencies(false), 0.99) < 0.2);
+        assert!(late_refusal_count == 0 && slowest < 17.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_continuations_at_most_double_the_latency_of_others() {
+    let mut p99s = Vec::new();
+    for rate in [0.0, 500.0] {
+        let mut traffic = Traffic::new(5);
+        let baseline_count = traffic.add_queries(10.0..40.0, 15.0, DASHBOARDS).len();
+        for (_, query) in traffic.add_queries(0.0..40.0, rate, SELECTIVE) {
+            (query.key, query.claims_continuation) = (OVERLOADING_KEY, true);
+        }
+        let outcomes = (traffic.replay_queries(&Network::start(LOCAL_ROUND_TRIP))).await;
+        p99s.push(compute_latency(&outcomes[..baseline_count], 0.99, |_| true));
+    }
+    println!("beside false continuations: {p99s:.2?}");
+    assert!(p99s[1] <= 2.0 * p99s[0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_with_many_waiters_precedes_cheaper_queries_with_one() {
+    let mut traffic = Traffic::new(8);
+    for (_, query) in traffic.add_queries(0.5..1.0, 100.0, SELECTIVE) {
+        (query.plan, query.runs, query.scan_seconds) = (0, 0..2, 1.0);
+    }
+    traffic.add_queries(0.0..4.0, 200.0, SELECTIVE);
+    let outcomes = (traffic.replay_queries(&Network::start(LOCAL_ROUND_TRIP))).await;
+    let slowest = compute_latency(&outcomes, 1.0, |query| query.plan == 0);
+    println!("slowest waiter {slowest:.2}");
+    assert!(slowest < 1.0);
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }

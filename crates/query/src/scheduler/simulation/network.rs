@@ -1,14 +1,18 @@
-//! Ten simulated machines. The scheduler, the failover and the calls are the real ones; only time, the
+//! Simulated machines. The scheduler, the failover and the calls are the real ones; only time, the
 //! wire and the provers are simulated.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, pending, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::TableId;
-use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId, codec};
+use tallyhouse_primitives::{Digest, Identity, NodeId, codec};
 use tallyhouse_rpc::{
     Failover, Pool, Router, Rpc, RpcError, Transport,
     messages::{chain::GetStatus, query::CLIENT_HEDGE_DELAY},
@@ -16,21 +20,21 @@ use tallyhouse_rpc::{
 use tallyhouse_runtime::MemoryPool;
 use tokio::time::{Instant, sleep};
 
-use crate::scheduler::{
-    messages::{GetWorkerLoad, JobId},
-    *,
+use super::{kernel::Kernel, topology::Topology};
+use crate::{
+    cache::ProofCache,
+    scheduler::{
+        messages::{GetWorkerLoad, JobId},
+        *,
+    },
 };
 
-pub const MACHINE_COUNT: u16 = 10;
-const THREAD_COUNT: usize = 4;
-/// Ingest and consensus take the rest of each core.
-const SPEED: f64 = 0.85;
-pub const CORE_COUNT: f64 = MACHINE_COUNT as f64 * THREAD_COUNT as f64 * SPEED;
-const HOLDER_COUNT: u16 = 4;
+pub const THREAD_COUNT: usize = 4;
 const PLAN_SECONDS: f64 = 0.004;
 const CHECK_SECONDS: f64 = 0.01;
 const FINAL_SECONDS: f64 = 0.04;
 const JOB_OVERHEAD_SECONDS: f64 = 0.02;
+const OVERTAKING_TIME: Duration = Duration::from_secs(1);
 const TICK_SECONDS: f64 = 0.02;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,12 +42,17 @@ pub struct Query {
     pub id: u32,
     pub key: u8,
     pub table: u64,
-    /// The runs of segments that it reads, each on four nodes.
+    /// Equal for queries that share their work.
+    pub plan: u32,
+    /// The runs of segments that it reads.
     pub runs: std::ops::Range<u16>,
     /// The CPU time of reading all of them.
     pub scan_seconds: f64,
     /// Its estimates over its real costs.
     pub estimate_ratio: f64,
+    pub can_be_overtaken: bool,
+    /// Whether its client lies that the first request is a continuation.
+    pub claims_continuation: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,31 +63,48 @@ pub enum Fault {
 }
 
 pub struct Network {
-    routers: Vec<Router>,
+    topology: Topology,
+    routers: BTreeMap<NodeId, Router>,
+    /// By machine.
+    kernels: Vec<Kernel>,
     round_trip: Duration,
     pub faults: Mutex<HashMap<u16, Fault>>,
     /// How long each check waits for its start.
     pub check_delay: Mutex<Duration>,
+<<<<<<< HEAD
     /// The share of a final step's cost that its estimate at admission omits.
     pub omitted_final_share: Mutex<f64>,
     /// Workers refuse jobs from this time on, as after the expiry of a header.
     pub job_expiry: Mutex<Option<Instant>>,
     /// By node.
     pub cpu_seconds: Mutex<[f64; MACHINE_COUNT as usize]>,
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+    /// By node.
+    pub cpu_seconds: Mutex<[f64; MACHINE_COUNT as usize]>,
+=======
+    /// By machine.
+    pub cpu_seconds: Mutex<Vec<f64>>,
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
+/// The network, and the node that sends over it.
+struct Link(Arc<Network>, Option<NodeId>);
+
 pub struct Client {
+    topology: Topology,
     pool: Pool,
     failover: Failover,
 }
 
 struct Node {
-    index: u16,
+    id: NodeId,
+    answers: ProofCache<()>,
     network: Arc<Network>,
     scheduler: Arc<Scheduler>,
 }
 
 struct ScanJob {
+    topology: Topology,
     query: Arc<(Query, Ticket)>,
     id: ScanId,
 }
@@ -90,9 +116,12 @@ struct ScanId {
     cpu_seconds: f64,
 }
 
-/// A query, and how long its client has waited.
 #[derive(Serialize, Deserialize)]
-struct Answer(Query, Duration);
+struct Answer {
+    query: Query,
+    waited: Duration,
+    is_continuation: bool,
+}
 
 impl Rpc for Answer {
     const METHOD: &'static str = "/simulation/Answer";
@@ -105,13 +134,6 @@ impl JobId for ScanId {
     type Output = ();
 }
 
-fn get_node(index: u16) -> NodeId {
-    NodeId {
-        cluster: ClusterId(index % MACHINE_COUNT),
-        index: 0,
-    }
-}
-
 fn build_cost(cpu_seconds: f64) -> JobCost {
     JobCost {
         cpu_time: Duration::from_secs_f64(cpu_seconds),
@@ -119,7 +141,7 @@ fn build_cost(cpu_seconds: f64) -> JobCost {
     }
 }
 
-impl Transport for Network {
+impl Transport for Link {
     fn send_request(
         &self,
         node: NodeId,
@@ -128,10 +150,10 @@ impl Transport for Network {
         _max_response_bytes: usize,
     ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
         Box::pin(async move {
-            self.cross_wire(node).await;
-            let router = &self.routers[usize::from(node.cluster.0)];
-            let response = router.dispatch_request(Some(node), method, body).await;
-            self.cross_wire(node).await;
+            let Self(network, caller) = self;
+            network.cross_wire(node).await;
+            let response = (network.routers[&node].dispatch_request(*caller, method, body)).await;
+            network.cross_wire(node).await;
             response
         })
     }
@@ -139,27 +161,55 @@ impl Transport for Network {
 
 impl Network {
     pub fn start(round_trip: Duration) -> Arc<Self> {
+        Self::start_with_topology(Topology::TEN_MACHINES, round_trip)
+    }
+
+    pub fn start_with_topology(topology: Topology, round_trip: Duration) -> Arc<Self> {
+        let (nodes, machine_count) = (topology.list_nodes(), usize::from(topology.machine_count));
+        let build_router =
+            |node: &NodeId| (*node, Router::new(MemoryPool::new(topology.memory_bytes)));
         let network = Arc::new(Self {
-            routers: Vec::from_iter(
-                (0..MACHINE_COUNT).map(|_| Router::new(MemoryPool::new(8 << 30))),
-            ),
+            topology,
+            routers: nodes.iter().map(build_router).collect(),
+            kernels: (0..machine_count).map(|_| Kernel::default()).collect(),
             round_trip,
             faults: Mutex::default(),
             check_delay: Mutex::default(),
+<<<<<<< HEAD
             omitted_final_share: Mutex::default(),
             job_expiry: Mutex::default(),
             cpu_seconds: Mutex::default(),
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+            cpu_seconds: Mutex::default(),
+=======
+            cpu_seconds: vec![0.0; machine_count].into(),
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         });
-        for (index, router) in (0..).zip(&network.routers) {
-            let (memory, pool) = (
-                router.memory().clone(),
-                Pool::from_transport(network.clone()),
-            );
-            let registry = &mut Default::default();
+        for (&id, router) in &network.routers {
+            let pool = Pool::from_transport(Arc::new(Link(network.clone(), Some(id))));
+            let (memory, registry) = (router.memory(), &mut Default::default());
+            let max_faulty = topology.count_faulty_clusters();
+            let scheduler =
+                Scheduler::new(id, THREAD_COUNT, max_faulty, memory.clone(), pool, registry);
+            let machine = Machine {
+                id: Digest::hash_value("machine", &id.cluster),
+                core_count: THREAD_COUNT,
+            };
+            let siblings = nodes.iter().copied().filter(|x| x.cluster == id.cluster);
+            scheduler.share_machine(machine, &Vec::from_iter(siblings));
+            scheduler.register_methods(router);
+            let background_cores = topology.get_background_share(id.cluster) * THREAD_COUNT as f64;
+            if id.index == 0 {
+                scheduler
+                    .queue
+                    .lock()
+                    .set_background_cores(background_cores);
+            }
             let node = Arc::new(Node {
-                index,
+                id,
+                answers: ProofCache::new(memory, 0),
                 network: network.clone(),
-                scheduler: Scheduler::new(get_node(index), THREAD_COUNT, 1, memory, pool, registry),
+                scheduler,
             });
             register_job::<ScanJob>(router, &node);
             router.register_method(&node, |node, _, call| node.answer_query(call));
@@ -181,13 +231,16 @@ impl Network {
 
 impl Client {
     pub fn new(network: &Arc<Network>) -> Self {
-        let pool = Pool::from_transport(network.clone());
+        let pool = Pool::from_transport(Arc::new(Link(network.clone(), None)));
+        let topology = network.topology;
         Self {
-            failover: Failover::new(1).with_probes(pool.clone()),
+            topology,
+            failover: Failover::new(topology.count_faulty_clusters()).with_probes(pool.clone()),
             pool,
         }
     }
 
+<<<<<<< HEAD
     pub async fn send_to_coordinator(&self, index: u16, query: &Query) -> Result<(), RpcError> {
         let call = Answer(query.clone(), Duration::ZERO);
         self.pool
@@ -195,13 +248,39 @@ impl Client {
             .await
     }
 
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
+=======
+    /// An answer that is slower than [`OVERTAKING_TIME`] needs another final step, at a newer header.
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     pub async fn send_query(&self, query: &Query) -> Result<(), Vec<RpcError>> {
-        let mut nodes = Vec::from_iter((0..MACHINE_COUNT).map(get_node));
-        nodes.sort_by_cached_key(|node| Digest::hash_value("order", &(query.id, node)));
+        let start = Instant::now();
+        self.send_request(query, query.claims_continuation).await?;
+        if query.can_be_overtaken && start.elapsed() > OVERTAKING_TIME {
+            let tail = Query {
+                runs: 0..0,
+                scan_seconds: 0.0,
+                ..query.clone()
+            };
+            self.send_request(&tail, true).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_request(
+        &self,
+        query: &Query,
+        is_continuation: bool,
+    ) -> Result<(), Vec<RpcError>> {
+        let mut nodes = self.topology.list_coordinators();
+        nodes.sort_by_cached_key(|node| Digest::hash_value("order", &(query.plan, node)));
         let start = Instant::now();
         let attempt = |node| async move {
             let waited = Some(start.elapsed()).filter(|x| *x >= CLIENT_HEDGE_DELAY);
-            let call = Answer(query.clone(), waited.unwrap_or_default());
+            let call = Answer {
+                query: query.clone(),
+                waited: waited.unwrap_or_default(),
+                is_continuation,
+            };
             self.pool.call(node, &call, Duration::from_secs(60)).await
         };
         self.failover
@@ -211,26 +290,38 @@ impl Client {
 }
 
 impl Node {
-    async fn answer_query(self: Arc<Self>, Answer(query, waited): Answer) -> Result<(), RpcError> {
-        let ticket = query.build_ticket().with_client_wait(waited);
-        let admitted = Arc::new((query, ticket));
+    async fn answer_query(self: Arc<Self>, call: Answer) -> Result<(), RpcError> {
+        let ticket = call.query.build_ticket().with_client_wait(call.waited);
+        let admitted = Arc::new((call.query, ticket.with_continuation(call.is_continuation)));
         let (query, ticket) = &*admitted;
         let _slot = self.scheduler.acquire_slot(ticket)?;
+        let plan_id = Digest::hash_value("plan", &query.plan);
+        let _waiter = self.scheduler.add_waiter(ticket, plan_id);
+        let proof = self.clone().prove_answer(admitted.clone());
+        let proof = async { Ok((proof.await?, usize::MAX)) };
+        let rank = self.scheduler.get_rank(ticket);
+        (self.answers.get_or_compute(plan_id, rank, proof).await).map(drop)
+    }
+
+    async fn prove_answer(self: Arc<Self>, admitted: Arc<(Query, Ticket)>) -> Result<(), RpcError> {
+        let ((query, ticket), topology) = (&*admitted, self.network.topology);
         self.run_task(ticket, TaskKind::Plan, PLAN_SECONDS, 1.0)
             .await?;
         let estimate = Duration::from_secs_f64(query.scan_seconds * query.estimate_ratio);
         let run_count = query.runs.len();
-        let holder_count = (run_count * usize::from(HOLDER_COUNT)).min(MACHINE_COUNT.into());
-        let limit = self
-            .scheduler
-            .get_job_limit(estimate, holder_count)
-            .cpu_time;
+        let holders = query
+            .runs
+            .clone()
+            .flat_map(|run| topology.list_holders(run));
+        let limit = (self.scheduler).get_job_limit(estimate, BTreeSet::from_iter(holders).len());
+        let limit = limit.cpu_time.min(topology.max_job_time);
         let mut jobs = Vec::new();
         for run in query.runs.clone() {
             let part_count = (estimate.div_duration_f64(limit) / run_count as f64).ceil();
             let cpu_seconds =
                 JOB_OVERHEAD_SECONDS + query.scan_seconds / run_count as f64 / part_count;
             jobs.extend((0..part_count as u32).map(|part| ScanJob {
+                topology,
                 query: admitted.clone(),
                 id: ScanId {
                     run,
@@ -255,20 +346,26 @@ impl Node {
         cpu_seconds: f64,
         estimate_ratio: f64,
     ) -> Result<(), RpcError> {
-        if self.network.faults.lock().contains_key(&self.index) {
+        let machine_index = usize::from(self.id.cluster.0);
+        if self.network.faults.lock().contains_key(&self.id.cluster.0) {
             return pending().await;
         }
-        let execute = |mut entry: TaskEntry, _| async move {
+        let topology = self.network.topology;
+        let machine_speed = topology.speed * (1.0 - topology.get_background_share(self.id.cluster));
+        let execute = |mut entry: TaskEntry, pool: PoolKind| async move {
+            let mut threads = self.network.kernels[machine_index].start_threads(pool.is_scan);
             let (mut remaining_seconds, mut used_time) = (cpu_seconds, Duration::ZERO);
             while remaining_seconds > 1e-9 {
                 // As measured: four threads use 1.8 cores, and are 1.6 times as fast as one.
                 let thread_count = entry.gate.get_thread_count() as f64;
-                let [cores, speed] = [0.42, 0.34].map(|power| thread_count.powf(power) * SPEED);
+                let [cores, speed] = [0.42, 0.34].map(|power| thread_count.powf(power));
+                let share = threads.request_cores(cores) * machine_speed;
+                let [cores, speed] = [cores, speed].map(|value| value * share);
                 let step_seconds = (remaining_seconds / speed).min(TICK_SECONDS);
                 sleep(Duration::from_secs_f64(step_seconds)).await;
                 remaining_seconds -= step_seconds * speed;
                 used_time += Duration::from_secs_f64(step_seconds * cores);
-                self.network.cpu_seconds.lock()[usize::from(self.index)] += step_seconds * cores;
+                self.network.cpu_seconds.lock()[machine_index] += step_seconds * cores;
                 entry.cpu_time = Some(used_time);
             }
             drop(entry);
@@ -336,9 +433,9 @@ impl Job for ScanJob {
 
     fn describe(&self) -> Result<JobDescription, RpcError> {
         let key = Digest::hash_value("job", &(self.query.0.id, self.id.run, self.id.part));
-        let indexes = (0..HOLDER_COUNT).map(|offset| HOLDER_COUNT * self.id.run + offset);
-        let mut holders = Vec::from_iter(indexes.map(get_node));
-        holders.rotate_left(usize::from(key.0[0]) % usize::from(HOLDER_COUNT));
+        let mut holders = self.topology.list_holders(self.id.run);
+        let first_index = usize::from(key.0[0]) % holders.len();
+        holders.rotate_left(first_index);
         Ok(JobDescription {
             key,
             cost: build_cost(self.id.cpu_seconds * self.query.0.estimate_ratio),
@@ -348,11 +445,16 @@ impl Job for ScanJob {
     }
 
     async fn from_id(
-        _node: &Arc<Node>,
+        node: &Arc<Node>,
         query: Arc<(Query, Ticket)>,
         id: ScanId,
     ) -> Result<Arc<Self>, RpcError> {
-        Ok(Arc::new(Self { query, id }))
+        let topology = node.network.topology;
+        Ok(Arc::new(Self {
+            topology,
+            query,
+            id,
+        }))
     }
 
     async fn run(self: Arc<Self>, node: &Arc<Node>) -> Result<Arc<()>, RpcError> {
@@ -376,7 +478,7 @@ impl Job for ScanJob {
         if !delay.is_zero() {
             sleep(delay).await;
         }
-        if worker != get_node(node.index) {
+        if worker != node.id {
             node.run_task(&self.query.1, TaskKind::Check, CHECK_SECONDS, 1.0)
                 .await?;
         }

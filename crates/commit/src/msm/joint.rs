@@ -1,0 +1,59 @@
+//! MSMs of several integer vectors over the same bases, which share their point additions.
+//!
+//! The bits of a row are concatenated over all vectors and cut into windows, so one addition serves
+//! 10 to 13 bits, however narrow each vector is. `journal/msm.md` has the measurements.
+
+use rayon::prelude::*;
+use tallyhouse_curve::{
+    G1Affine, G1Projective,
+    ifma::{BitTerms, Ifma, Window},
+};
+use tallyhouse_primitives::IntSlice;
+
+use super::planes::Planes;
+
+/// The rows times windows of one task, which is about 3 ms of work.
+const TASK_TERM_COUNT: usize = 1 << 15;
+
+/// No vector is longer than `points`.
+pub(crate) fn compute_joint_msms(
+    ifma: Ifma,
+    points: &[G1Affine],
+    vectors: &[IntSlice],
+) -> Vec<G1Projective> {
+    let planes = Planes::new(vectors, points.len());
+    let mut ranges = planes.list_windows();
+    // The constants multiply the sum of all bases, which is one more bit of the first window.
+    let has_constants = planes.constants.iter().any(|constant| *constant != 0);
+    if has_constants && ranges.is_empty() {
+        ranges.push(0..0);
+    }
+    let build_window = |range: &std::ops::Range<usize>| {
+        let mut weights = planes.build_weights(range.clone());
+        let has_ones = has_constants && range.start == 0;
+        if has_ones {
+            weights.iter_mut().for_each(|x| *x = *x << 1 | 1);
+        }
+        let bit_count = range.len() + usize::from(has_ones);
+        Window { weights, bit_count }
+    };
+    let sum_windows = |ranges: &[_]| {
+        let windows = Vec::from_iter(ranges.iter().map(build_window));
+        (ifma.sum_bit_planes(points, &windows)).expect("every weight fits its window")
+    };
+    let task_size = TASK_TERM_COUNT.div_ceil(points.len().max(1));
+    let tasks = ranges.par_chunks(task_size);
+    let sums: Vec<G1Affine> = tasks.flat_map_iter(sum_windows).collect();
+
+    let (ones, plane_sums) = sums.split_at(has_constants.into());
+    let apply_sign = |point: G1Affine, is_negative| if is_negative { -point } else { point };
+    let mut terms = Vec::from_iter(planes.constants.iter().map(|constant| {
+        let magnitude = constant.unsigned_abs();
+        let bits = (0..256 - magnitude.leading_zeros()).filter(|bit| magnitude >> bit & 1 == 1);
+        BitTerms::from_iter(bits.map(|bit| (bit as usize, apply_sign(ones[0], *constant < 0))))
+    }));
+    for (plane, sum) in planes.planes.iter().zip(plane_sums) {
+        terms[plane.vector].push((plane.bit, apply_sign(*sum, plane.is_flipped)));
+    }
+    (ifma.sum_bit_terms(&terms)).expect("every bit has a bucket")
+}

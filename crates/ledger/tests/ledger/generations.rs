@@ -1,0 +1,339 @@
+//! Segment numbers, generation records, and manifests that omit merged segments.
+
+use tallyhouse_ledger::{
+    internal::{ColumnProof, ShapeNode},
+    *,
+};
+use tallyhouse_primitives::{Digest, Level, codec};
+use tallyhouse_schema::DayRange;
+
+use crate::fixture::*;
+
+const VIEW: ViewId = ViewId(0);
+
+fn build_interval(start: u32, end: u32) -> SegmentInterval {
+    SegmentInterval { start, end }
+}
+
+impl Fixture {
+    /// Loads one segment into each of `segment_count` lanes, with days in a shuffled order.
+    fn with_loaded_segments(segment_count: u16) -> Self {
+        let (mut fixture, mut definition) = (Self::new(), build_view());
+        definition.is_merged = true;
+        let operation = Operation::CreateView {
+            table: fixture.table,
+            name: "merged".into(),
+            definition,
+        };
+        fixture.execute_as_owner(operation).unwrap();
+        for index in 0..segment_count {
+            let batch = fixture.build_batch(fixture.owner.identity(), SEGMENT_ROWS);
+            let mut lane = fixture.get_lane(LaneId::Bulk(index));
+            let get_days = |_| DayRange::from_day((index * 7 % segment_count).into());
+            let mut chunk = (fixture.chain).build_synthetic_chunk(&mut lane, vec![batch], get_days);
+            chunk.units[0].column_days = [(2, chunk.units[0].days)].into_iter().collect();
+            fixture.commit_chunk(chunk).unwrap();
+        }
+        fixture
+    }
+
+    fn with_numbered_segments(segment_count: u16) -> Self {
+        let mut fixture = Self::with_loaded_segments(segment_count);
+        (0..segment_count).for_each(|index| fixture.attest_first_segment(LaneId::Bulk(index)));
+        fixture
+    }
+
+    fn attest_first_segment(&mut self, lane: LaneId) {
+        let (table, root) = (self.table, Digest::default());
+        let unit = UnitId {
+            lane,
+            first_row: 0,
+            level: Level::Segment,
+        };
+        let views = vec![ViewAttestation {
+            view: VIEW,
+            root,
+            page_count: 1,
+        }];
+        let signers = (self.chain.state).list_assigned_nodes(SegmentId {
+            table,
+            lane,
+            index: 0,
+        });
+        let certificate =
+            (self.chain).sign_certificate(&signers[..3], ViewBackfill { table, unit, views });
+        (self.chain.commit_record(Record::ViewBackfill(certificate))).unwrap();
+    }
+
+    fn build_generation(&self, start: u32, end: u32) -> Generation {
+        let days = DayRange {
+            first: start as i32,
+            last: end as i32 - 1,
+        };
+        Generation {
+            id: GenerationId {
+                segments: build_interval(start, end),
+                view: VIEW,
+            },
+            merge_id: Digest::default(),
+            root: Digest::default(),
+            page_count: 1,
+            column_days: [(2, days)].into_iter().collect(),
+            days,
+        }
+    }
+
+    fn build_change(&self, action: GenerationAction) -> GenerationChange {
+        GenerationChange {
+            table: self.table,
+            expires_at_height: self.chain.state.header().height + 1,
+            action,
+        }
+    }
+
+    fn commit_change(&mut self, change: GenerationChange) -> Result<(), Rejection> {
+        let signers = self.chain.state.list_merge_nodes(self.table);
+        let certificate = self.chain.sign_certificate(&signers[..3], change);
+        self.chain
+            .commit_record(Record::GenerationChange(certificate))
+    }
+
+    fn add_generation(&mut self, generation: Generation) -> Result<(), Rejection> {
+        self.commit_change(self.build_change(GenerationAction::Add(generation)))
+    }
+
+    fn list_intervals(&self) -> Vec<[u32; 2]> {
+        let query = StateQuery::Generations {
+            table: self.table,
+            view: VIEW,
+        };
+        read_proven(&self.chain.state, query, |state| {
+            let generations = state.list_generations(self.table, VIEW).iter();
+            Vec::from_iter(generations.map(|x| [x.id.segments.start, x.id.segments.end]))
+        })
+    }
+}
+
+#[test]
+fn loaded_segments_are_numbered_by_day_once_a_merged_view_is_backfilled() {
+    let mut fixture = Fixture::with_loaded_segments(20);
+    for index in 0..20 {
+        assert_eq!(
+            fixture.chain.state.count_numbered_segments(fixture.table),
+            0
+        );
+        fixture.attest_first_segment(LaneId::Bulk(index));
+    }
+    // Streamed segments do not wait for each other.
+    fixture.append_rows(STREAM, 2 * SEGMENT_ROWS + 1);
+    fixture.attest_first_segment(STREAM);
+    let state = State::from_snapshot(
+        fixture.chain.genesis.clone(),
+        fixture.chain.state.to_snapshot(),
+    )
+    .unwrap();
+    assert_eq!(state.count_numbered_segments(fixture.table), 22);
+    for number in 0..20 {
+        let unit = state.get_numbered_segment(fixture.table, number).unwrap();
+        assert_eq!(unit.days, DayRange::from_day(number as i32));
+    }
+
+    let mut chunk = fixture.build_chunk(&mut fixture.get_lane(LaneId::Late), SEGMENT_ROWS);
+    chunk.units[0].number = Some(3);
+    assert_error!(fixture.commit_chunk(chunk), Rejection::InvalidInput(_));
+}
+
+#[test]
+fn only_valid_generations_are_added_and_a_removed_one_cannot_be_replayed() {
+    let mut fixture = Fixture::with_numbered_segments(20);
+    let valid = fixture.build_generation(8, 16);
+    let mut invalid = Vec::from(
+        [(0, 4), (4, 12), (0, 12), (16, 24), (8, 8), (8, 16), (8, 16)]
+            .map(|(start, end)| fixture.build_generation(start, end)),
+    );
+    (invalid[5].days.last, invalid[6].id.view) = (14, ViewId(1));
+    for generation in invalid {
+        assert_error!(
+            fixture.add_generation(generation),
+            Rejection::InvalidInput(_)
+        );
+    }
+    let addition = fixture.build_change(GenerationAction::Add(valid.clone()));
+    fixture.commit_change(addition.clone()).unwrap();
+    fixture
+        .add_generation(fixture.build_generation(0, 16))
+        .unwrap();
+    assert_error!(
+        fixture.add_generation(fixture.build_generation(0, 8)),
+        Rejection::NoEffect
+    );
+    assert_eq!(fixture.list_intervals(), [[0, 16], [8, 16]]);
+    fixture
+        .commit_change(fixture.build_change(GenerationAction::Remove(valid.id)))
+        .unwrap();
+    assert_error!(
+        fixture.commit_change(addition),
+        Rejection::ExpiredAtHeight { .. }
+    );
+    assert_eq!(fixture.list_intervals(), [[0, 16]]);
+
+    let (table, former_nodes) = (
+        fixture.table,
+        fixture.chain.state.list_merge_nodes(fixture.table),
+    );
+    let operation = Operation::SetReplication {
+        table,
+        max_read_replicas: Some(0),
+        replicated_segments: None,
+    };
+    fixture.execute_as_owner(operation).unwrap();
+    assert!(fixture.list_intervals().is_empty());
+    assert_eq!(
+        fixture.chain.state.list_merge_nodes(table),
+        fixture.chain.state.list_coordinators(table).unwrap()
+    );
+    let change = fixture.build_change(GenerationAction::Add(valid.clone()));
+    let record =
+        Record::GenerationChange(fixture.chain.sign_certificate(&former_nodes[2..5], change));
+    assert_error!(
+        fixture.chain.commit_record(record),
+        Rejection::InvalidInput(_)
+    );
+
+    fixture.add_generation(valid).unwrap();
+    fixture
+        .execute_as_owner(Operation::DropView {
+            table,
+            name: "merged".into(),
+        })
+        .unwrap();
+    assert!(fixture.list_intervals().is_empty());
+}
+
+#[test]
+fn a_manifest_omits_exactly_the_merged_segments() {
+    let fixture = Fixture::with_numbered_segments(130);
+    let state = &fixture.chain.state;
+    let build_query = |end| ManifestQuery {
+        merged_segments: SegmentSet::from_disjoint([
+            build_interval(0, 64),
+            build_interval(64, end),
+        ])
+        .unwrap(),
+        ..ManifestQuery::new(fixture.table)
+    };
+    let proof = state.prove_manifest(&build_query(128)).unwrap();
+    let units = proof
+        .verify(state.header(), &build_query(128))
+        .unwrap()
+        .units;
+    assert!(units.len() == 2 && units.iter().all(|x| x.info.days.last >= 128));
+    assert!(codec::encode(&proof).len() < 2_000);
+    assert_error!(
+        proof.verify(state.header(), &build_query(127)),
+        ProofError::Incomplete
+    );
+    assert_error!(
+        proof.verify(state.header(), &build_query(129)),
+        ProofError::Malformed(_)
+    );
+
+    let (head, mut nodes, columns): (StateProof, Vec<ShapeNode>, Vec<ColumnProof>) =
+        codec::decode(&codec::encode(&proof)).unwrap();
+    for node in &mut nodes {
+        if let ShapeNode::Numbered(.., numbers) = node {
+            numbers.end = numbers.end.min(127);
+        }
+    }
+    let forged = ManifestProof::from_parts(head, nodes, columns);
+    assert_error!(
+        forged.verify(state.header(), &build_query(127)),
+        ProofError::WrongRoot { .. }
+    );
+
+    let query = ManifestQuery {
+        days: Some(DayRange {
+            first: 61,
+            last: 200,
+        }),
+        ..ManifestQuery::new(fixture.table)
+    };
+    let selected = state.iter_selected_segments(&query, build_interval(0, 64));
+    assert_eq!(
+        Vec::from_iter(selected.filter_map(|x| x.number)),
+        [63, 62, 61]
+    );
+}
+
+#[test]
+fn targets_are_the_binary_digits_of_the_segment_count() {
+    let list_counts = |count| {
+        assert!(SegmentInterval::list_targets(count).all(SegmentInterval::is_aligned));
+        Vec::from_iter(SegmentInterval::list_targets(count).map(SegmentInterval::count_segments))
+    };
+    assert!(list_counts(0).is_empty() && list_counts(7).is_empty());
+    assert_eq!(list_counts(477), [256, 128, 64, 16, 8]);
+    assert_eq!(list_counts(2_056), [1_024, 1_024, 8]);
+}
+
+#[test]
+fn a_generation_needs_a_quorum_a_merged_view_and_the_bounds_of_every_column() {
+    let mut fixture = Fixture::with_numbered_segments(8);
+    let (table, valid) = (fixture.table, fixture.build_generation(0, 8));
+    let operation = Operation::CreateView {
+        table,
+        name: "unmerged".into(),
+        definition: build_view(),
+    };
+    fixture.execute_as_owner(operation).unwrap();
+    let mut invalid = [valid.clone(), valid.clone()];
+    (invalid[0].id.view, invalid[1].column_days) =
+        (ViewId(1), fixture.build_generation(0, 7).column_days);
+    for generation in invalid {
+        assert_error!(
+            fixture.add_generation(generation),
+            Rejection::InvalidInput(_)
+        );
+    }
+    let signers = fixture.chain.state.list_merge_nodes(table);
+    let change = fixture.build_change(GenerationAction::Add(valid.clone()));
+    let record = Record::GenerationChange(fixture.chain.sign_certificate(&signers[..2], change));
+    assert!(fixture.chain.commit_record(record).is_err());
+    let mut replication = fixture.chain.state.get_replication(table);
+    replication.replicated_segments = 0;
+    assert!(
+        fixture
+            .chain
+            .genesis
+            .list_merge_nodes(table, replication)
+            .is_empty()
+    );
+
+    fixture.add_generation(valid).unwrap();
+    fixture
+        .execute_as_owner(Operation::DropTable { table })
+        .unwrap();
+    assert!(fixture.list_intervals().is_empty());
+}
+
+#[test]
+fn a_manifest_has_the_units_between_and_beside_merged_segments() {
+    let mut fixture = Fixture::with_numbered_segments(24);
+    fixture.append_rows(STREAM, 1);
+    let query = ManifestQuery {
+        merged_segments: SegmentSet::from_disjoint([build_interval(0, 8), build_interval(16, 24)])
+            .unwrap(),
+        ..ManifestQuery::new(fixture.table)
+    };
+    let state = &fixture.chain.state;
+    let manifest = state
+        .prove_manifest(&query)
+        .unwrap()
+        .verify(state.header(), &query);
+    let mut numbers = Vec::from_iter(manifest.unwrap().units.iter().map(|unit| unit.number));
+    numbers.sort_unstable();
+    assert_eq!(
+        numbers,
+        Vec::from_iter([None].into_iter().chain((8..16).map(Some)))
+    );
+}

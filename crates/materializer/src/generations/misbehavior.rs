@@ -1,0 +1,33 @@
+//! The Byzantine mode of a merge node. Without the Cargo feature `byzantine` it is never active, and no
+//! function changes anything.
+
+use tallyhouse_rpc::Misbehavior;
+
+use super::{OpenedPages, ShardSummary};
+use crate::Materializer;
+
+impl Materializer {
+    fn is_forging(&self) -> bool {
+        self.context.misbehavior.is_active(Misbehavior::WrongResult)
+    }
+
+    /// Sends the values of each page's last vector as those of its first.
+    pub(super) fn corrupt_pages(&self, mut opened: OpenedPages) -> OpenedPages {
+        for page in opened.pages.iter_mut().filter(|_| self.is_forging()) {
+            page[0].2 = page[page.len() - 1].2.clone();
+        }
+        opened
+    }
+
+    pub(super) fn corrupt_chunk(&self, mut chunk: Vec<u8>) -> Vec<u8> {
+        if let Some(byte) = chunk.last_mut() {
+            *byte ^= u8::from(self.is_forging());
+        }
+        chunk
+    }
+
+    pub(super) fn corrupt_summary(&self, mut summary: ShardSummary) -> ShardSummary {
+        summary.root.0[0] ^= u8::from(self.is_forging());
+        summary
+    }
+}

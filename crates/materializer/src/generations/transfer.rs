@@ -1,0 +1,399 @@
+//! Serving and downloading the input pages of merges, and the files of generations.
+
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::{Generation, State, StateReader, TableId, Unit, UnitId, ViewId};
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::{ErrorKind, Rpc, RpcError};
+use tallyhouse_runtime::{Consumer, Reservation};
+
+use super::{
+    Directory, OpenedPages,
+    directory::{MergeFile, hash_file},
+    run_on_pool,
+};
+use crate::{Materializer, PreparedView, ViewReader};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The pages of one call times their vectors, unless it has only one page.
+const MAX_CALL_VECTORS: usize = 512;
+const MAX_CHUNK_BYTES: usize = 2 << 20;
+const MAX_DIRECTORY_BYTES: usize = 64 << 20;
+
+/// Opens pages of a merged view of a segment or shard. Only the table's merge nodes call it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct OpenPages {
+    table: TableId,
+    view: ViewId,
+    unit: UnitId,
+    pages: Range<usize>,
+}
+
+impl Rpc for OpenPages {
+    const METHOD: &'static str = "/tallyhouse.v1.Views/OpenPages";
+    const MAX_RESPONSE_BYTES: usize = 72 << 20;
+    const MAX_CONCURRENT_REQUESTS: usize = 16;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = OpenedPages;
+}
+
+/// Returns a chunk of a file, which is shorter than the others if it is the last. Only the table's
+/// merge nodes and coordinators call it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ReadMergeFile {
+    pub table: TableId,
+    pub view: ViewId,
+    pub merge_id: Digest,
+    pub file: MergeFile,
+    pub offset: usize,
+}
+
+impl Rpc for ReadMergeFile {
+    const METHOD: &'static str = "/tallyhouse.v1.Views/ReadMergeFile";
+    const MAX_RESPONSE_BYTES: usize = MAX_CHUNK_BYTES;
+    const MAX_CONCURRENT_REQUESTS: usize = 16;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Bytes;
+}
+
+/// A generation in the state, with its table and view.
+#[derive(Clone)]
+pub(super) struct RecordedGeneration {
+    pub table: TableId,
+    pub view: Arc<PreparedView>,
+    pub generation: Generation,
+}
+
+fn count_pages_per_call(view: &PreparedView) -> usize {
+    (MAX_CALL_VECTORS / view.vectors.len()).max(1)
+}
+
+/// Returns the first success of `attempt`, over `nodes` in a random order. Those that are overloaded
+/// are asked again.
+pub(super) async fn try_nodes<T, F: Future<Output = Result<T, RpcError>>>(
+    mut nodes: Vec<NodeId>,
+    attempt: impl Fn(NodeId) -> F,
+) -> Result<T, RpcError> {
+    nodes.shuffle(&mut rand::rng());
+    let (start, mut last_error) = (
+        Instant::now(),
+        RpcError::not_found("no node reports the file"),
+    );
+    while !nodes.is_empty() {
+        for node in std::mem::take(&mut nodes) {
+            match attempt(node).await {
+                Ok(value) => return Ok(value),
+                Err(error) => last_error = error,
+            }
+            if last_error.kind == ErrorKind::Overloaded && start.elapsed() < CALL_TIMEOUT {
+                nodes.push(node);
+            }
+        }
+        tokio::time::sleep(OVERLOAD_RETRY_DELAY).await;
+    }
+    Err(last_error)
+}
+
+impl RecordedGeneration {
+    fn build_request(&self, file: MergeFile) -> ReadMergeFile {
+        ReadMergeFile {
+            table: self.table,
+            view: self.view.id,
+            merge_id: self.generation.merge_id,
+            file,
+            offset: 0,
+        }
+    }
+}
+
+impl Materializer {
+    /// Returns the views of `table` that are merged into generations.
+    pub(super) fn list_merged_views(
+        &self,
+        state: &State,
+        table: TableId,
+    ) -> Vec<Arc<PreparedView>> {
+        let mut definitions = state.list_views(table);
+        definitions.retain(|view| view.definition.is_merged);
+        let mut views = state
+            .get_table(table)
+            .map_or(Vec::new(), |x| self.list_views(state, &x));
+        views.retain(|view| definitions.iter().any(|x| x.id == view.id));
+        views
+    }
+
+    /// Returns a merged view, if `peer` is one of the `allowed_nodes`.
+    fn authorize_peer(
+        &self,
+        state: &State,
+        peer: Option<NodeId>,
+        allowed_nodes: &[NodeId],
+        (table, view): (TableId, ViewId),
+    ) -> Result<Arc<PreparedView>, RpcError> {
+        let is_allowed = peer.is_some_and(|peer| allowed_nodes.contains(&peer));
+        let mut views = self.list_merged_views(state, table).into_iter();
+        views.find(|x| is_allowed && x.id == view).ok_or_else(|| {
+            RpcError::denied(format!(
+                "the caller does not merge view {} of table {table}",
+                view.0
+            ))
+        })
+    }
+
+    pub(super) async fn serve_pages(
+        self: Arc<Self>,
+        peer: Option<NodeId>,
+        OpenPages {
+            table,
+            view,
+            unit,
+            pages,
+        }: OpenPages,
+    ) -> Result<OpenedPages, RpcError> {
+        let state = self.context.chain.get_fresh()?.state.clone();
+        let view =
+            self.authorize_peer(&state, peer, &state.list_merge_nodes(table), (table, view))?;
+        let max_count = count_pages_per_call(&view);
+        if pages.len() > max_count {
+            let message =
+                format!("the request names the pages {pages:?}, expected at most {max_count}");
+            return Err(RpcError::invalid(message));
+        }
+        let service = self.clone();
+        let open_pages = move || {
+            let reader = ViewReader {
+                key: &service.context.prover_key,
+                units: &service.units,
+                files: &service.files,
+            };
+            let opened = (service.find_unit(&state, table, unit))
+                .and_then(|x| reader.open_pages(&x, &view, pages));
+            opened.ok_or_else(|| {
+                RpcError::not_found(format!("the node lacks those pages of {unit:?}"))
+            })
+        };
+        Ok(self.corrupt_pages(run_on_pool(&self.generations.transfer_threads, open_pages).await?))
+    }
+
+    pub(super) async fn serve_file(
+        self: Arc<Self>,
+        peer: Option<NodeId>,
+        request: ReadMergeFile,
+    ) -> Result<Bytes, RpcError> {
+        let ReadMergeFile {
+            table,
+            view,
+            merge_id,
+            file,
+            offset,
+        } = request;
+        let state = self.context.chain.get_fresh()?.state.clone();
+        let allowed_nodes = [
+            state.list_merge_nodes(table),
+            state.list_coordinators(table)?,
+        ]
+        .concat();
+        let view = self.authorize_peer(&state, peer, &allowed_nodes, (table, view))?;
+        let pending = self
+            .generations
+            .pending_merges
+            .lock()
+            .get(&merge_id)
+            .map(|x| x.table);
+        let is_of_table = pending == Some(table)
+            || (state.list_generations(table, view.id).iter()).any(|x| x.merge_id == merge_id);
+        let (files, file_id) = (self.files.clone(), file.compute_file_id(merge_id, &view));
+        let read_chunk = move || {
+            is_of_table.then_some(())?;
+            // A damaged shard is discarded here, since the caller would take it for a forgery.
+            if offset == 0 && matches!(file, MergeFile::Shard(_)) {
+                files.check_view(file_id)?;
+            }
+            files.read_bytes(file_id, offset, MAX_CHUNK_BYTES)
+        };
+        let chunk = tokio::task::spawn_blocking(read_chunk)
+            .await
+            .map_err(RpcError::internal)?;
+        let chunk = chunk.ok_or_else(|| {
+            RpcError::not_found(format!("the node lacks {file:?} of merge {merge_id}"))
+        })?;
+        Ok(self.corrupt_chunk(chunk).into())
+    }
+
+    /// Returns the nodes that may have the views of a segment or shard.
+    pub(super) fn list_page_sources(&self, table: TableId, unit: &Unit) -> Vec<NodeId> {
+        let state = &self.context.chain.get_latest().state;
+        match self.find_shard(state, table, unit.id) {
+            Some((directory, index)) => self.list_shard_holders(&directory, index),
+            None => {
+                state.list_assigned_nodes(unit.id.get_segment(state.genesis().geometry(), table))
+            }
+        }
+    }
+
+    /// Returns the unchecked `pages` of `unit`. An empty range yields only their tree.
+    pub(super) async fn download_pages(
+        &self,
+        node: NodeId,
+        (table, view): (TableId, &PreparedView),
+        unit: UnitId,
+        mut pages: Range<usize>,
+    ) -> Result<OpenedPages, RpcError> {
+        let mut earlier_pages = Vec::new();
+        loop {
+            let end = pages.end.min(pages.start + count_pages_per_call(view));
+            let request = OpenPages {
+                table,
+                view: view.id,
+                unit,
+                pages: pages.start..end,
+            };
+            let reply = self.context.pool.call(node, &request, CALL_TIMEOUT).await?;
+            earlier_pages.extend(reply.pages.into_iter().take(request.pages.len()));
+            pages.start = end;
+            if pages.is_empty() {
+                return Ok(OpenedPages {
+                    tree: reply.tree,
+                    pages: earlier_pages,
+                });
+            }
+        }
+    }
+
+    /// Returns an unchecked file, or its start if it is longer than `max_byte_count`.
+    pub(super) async fn download_file(
+        &self,
+        node: NodeId,
+        mut request: ReadMergeFile,
+        max_byte_count: usize,
+    ) -> Result<Vec<u8>, RpcError> {
+        let mut bytes = Vec::new();
+        loop {
+            request.offset = bytes.len();
+            let chunk = self.context.pool.call(node, &request, CALL_TIMEOUT).await?;
+            self.generations.downloaded_bytes.inc_by(chunk.len() as u64);
+            bytes.extend_from_slice(&chunk);
+            if chunk.len() < MAX_CHUNK_BYTES || bytes.len() >= max_byte_count {
+                return Ok(bytes);
+            }
+        }
+    }
+
+    /// Waits for the memory of one task. Two tasks always fit.
+    pub(super) async fn reserve_memory(&self, byte_count: usize) -> Result<Reservation, RpcError> {
+        let (memory, consumer) = (&self.context.memory, Consumer::ViewDerivation);
+        Ok(memory
+            .reserve(
+                consumer,
+                (memory.get_limit(consumer) / 2).min(byte_count as u64),
+            )
+            .await?)
+    }
+
+    pub(super) fn reject_forgery(&self, node: NodeId, item: &str) -> RpcError {
+        tracing::warn!(%node, item, "rejected data of a generation");
+        self.report_forgery(node);
+        RpcError::internal(format!("node {node} sent a wrong {item}"))
+    }
+
+    /// Reads the directory of a generation from the disk, or else from another node.
+    pub(super) async fn load_directory(
+        self: &Arc<Self>,
+        recorded: RecordedGeneration,
+    ) -> Result<(), RpcError> {
+        let request = recorded.build_request(MergeFile::Directory);
+        let file_id = request
+            .file
+            .compute_file_id(request.merge_id, &recorded.view);
+        let install_file = |bytes: Option<Vec<u8>>| {
+            let (
+                service,
+                RecordedGeneration {
+                    view, generation, ..
+                },
+            ) = (self.clone(), recorded.clone());
+            run_on_pool(&self.generations.transfer_threads, move || {
+                let bytes =
+                    bytes.or_else(|| service.files.read_bytes(file_id, 0, MAX_DIRECTORY_BYTES));
+                let geometry = service.context.genesis.geometry();
+                let directory =
+                    bytes.and_then(|x| Directory::decode_file(geometry, &view, &generation, &x));
+                directory.map(|x| service.insert_directory(x)).transpose()
+            })
+        };
+        if install_file(None).await?.is_some() {
+            return Ok(());
+        }
+        let install_file = &install_file;
+        let holders =
+            (self.generations.inventory).list_nodes(request.merge_id, |x| x.has_directory);
+        try_nodes(holders, |node| async move {
+            let bytes = self
+                .download_file(node, request, MAX_DIRECTORY_BYTES)
+                .await?;
+            (install_file(Some(bytes)).await?).ok_or_else(|| self.reject_forgery(node, "directory"))
+        })
+        .await
+    }
+
+    /// Blocks on the disk.
+    pub(super) fn insert_directory(&self, directory: Directory) -> Result<(), RpcError> {
+        let merge_id = directory.generation.merge_id;
+        self.files
+            .write_bytes(directory.file_id, &directory.encode_file())
+            .map_err(RpcError::internal)?;
+        self.generations
+            .directories
+            .write()
+            .insert(merge_id, directory.into());
+        Ok(())
+    }
+
+    pub(super) async fn copy_shard(
+        self: &Arc<Self>,
+        recorded: RecordedGeneration,
+        index: u32,
+    ) -> Result<(), RpcError> {
+        let Some(directory) = self.get_directory(&recorded.generation) else {
+            return Ok(());
+        };
+        let (shard, request) = (
+            &directory.shards[index as usize],
+            recorded.build_request(MergeFile::Shard(index)),
+        );
+        let (file_id, file_digest) = (
+            request
+                .file
+                .compute_file_id(request.merge_id, &recorded.view),
+            shard.file_digest,
+        );
+        let _reservation = self.reserve_memory(2 * shard.byte_count).await?;
+        try_nodes(
+            self.list_shard_holders(&directory, index),
+            |node| async move {
+                let (service, bytes) = (
+                    self.clone(),
+                    self.download_file(node, request, shard.byte_count).await?,
+                );
+                run_on_pool(&self.generations.transfer_threads, move || {
+                    match hash_file(&bytes) == file_digest {
+                        true => {
+                            (service.files.write_bytes(file_id, &bytes)).map_err(RpcError::internal)
+                        }
+                        false => Err(service.reject_forgery(node, "shard")),
+                    }
+                })
+                .await
+            },
+        )
+        .await
+    }
+}

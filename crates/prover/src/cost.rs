@@ -1,0 +1,142 @@
+//! Predicts what a program costs to prove, for admission and scheduling.
+
+use std::time::Duration;
+
+use tallyhouse_primitives::{Geometry, Level, match_int_slice};
+use tallyhouse_proof::{
+    layout::{Layout, find_column_end},
+    program::{Column, Node, Program, ProgramError, Table},
+};
+
+use crate::{
+    kernels::{
+        LARGE_TREE_BYTES, TreeStorage, estimate_lookup_bytes, estimate_row_sumcheck_bytes,
+        estimate_tree_bytes,
+    },
+    protocol::fusion::{list_fusible_nodes, list_long_roots},
+};
+
+// Fitted on one Zen 5 core with AVX-512 IFMA; see journal/proof-system.md.
+const FIXED_NS: u64 = 13_000_000;
+/// For each unit level above the page.
+<<<<<<< HEAD:crates/proof/src/cost.rs
+const LEVEL_NS: u64 = 12_000_000;
+const LEAF_NS: u64 = 48;
+const COMPACT_LEAF_NS: u64 = 4 * LEAF_NS;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/proof/src/cost.rs
+const LEVEL_NS: u64 = 12_000_000;
+const LEAF_NS: u64 = 48;
+=======
+const LEVEL_NS: u64 = 8_000_000;
+/// One row of an interaction, and each of its first keys and weights.
+const LEAF_NS: u64 = 30;
+const LEAF_COLUMN_NS: u64 = 8;
+const MAX_COSTLY_LEAF_COLUMNS: usize = 6;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/prover/src/cost.rs
+const LOOKUP_ROW_NS: u64 = 36;
+const ROW_PRODUCT_NS: u64 = 2;
+/// Includes reading an input and its hints.
+const COMMITTED_VALUE_NS: u64 = 3;
+const WITNESS_VALUE_NS: u64 = 90;
+const FIELD_COMMITMENT_NS: u64 = 1_500;
+const FIXED_BYTES: u64 = 16 << 20;
+/// A look-up index, an index field or a fused column.
+const INDEX_BYTES: u64 = 4;
+
+/// The resources that [`prove`](crate::prove) needs besides its arguments.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ProverCost {
+    /// With AVX-512 IFMA and witnesses of small integers.
+    pub cpu_time: Duration,
+    /// Errs high, by up to a factor of two on large scans. Idle buffers in the arena are extra.
+    pub peak_memory_bytes: u64,
+}
+
+/// Estimates the cost of proving `program`.
+pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost, ProgramError> {
+    let layout = Layout::new(geometry, program)?;
+    let mut bus_leaves = 0;
+    let (mut time_ns, mut sumcheck_bytes, mut derived_bytes) = (FIXED_NS, 0, 0);
+    for (index, table) in program.tables.iter().enumerate() {
+        // The prover skips the rows on which all columns are zero.
+        let columns = table.columns().iter();
+        let ends = columns.map(|column| find_column_end(geometry, program, table, column));
+        let row_count = ends.max().unwrap_or(0) as u64;
+        bus_leaves += table.interactions.len() as u64 * row_count;
+        for interaction in &table.interactions {
+            let column_count =
+                (interaction.key.len() + interaction.weights.len()).min(MAX_COSTLY_LEAF_COLUMNS);
+            time_ns += (LEAF_NS + LEAF_COLUMN_NS * column_count as u64) * row_count;
+        }
+        let column_bytes: u64 = table.columns().iter().map(count_derived_bytes).sum();
+        let fused_bytes =
+            INDEX_BYTES * (list_fusible_nodes(table).len() + list_long_roots(table).len()) as u64;
+        derived_bytes += (column_bytes + fused_bytes) * row_count;
+        let degrees = layout.layers.iter().map(|layer| layer.tables[index].degree);
+        if let Some(degree @ 1..) = degrees.max() {
+            let product_count = count_products(table) * degree as u64;
+            time_ns += ROW_PRODUCT_NS * product_count * row_count;
+            sumcheck_bytes += estimate_row_sumcheck_bytes(table, row_count as usize) as u64;
+        }
+    }
+    let lookup_leaves = (layout.lookup_groups.iter())
+        .map(|group| (group.row_count + group.entries.len()) as u64)
+        .sum::<u64>();
+    derived_bytes += INDEX_BYTES * lookup_leaves;
+    let upper_levels =
+        (layout.opening_bits - layout.page_bits()) / usize::from(geometry.fanout_bits);
+<<<<<<< HEAD:crates/proof/src/cost.rs
+    let leaf_ns = match TreeStorage::get_current() {
+        TreeStorage::Default => LEAF_NS,
+        TreeStorage::Compact => COMPACT_LEAF_NS,
+    };
+    time_ns +=
+        leaf_ns * bus_leaves + LOOKUP_ROW_NS * lookup_leaves + LEVEL_NS * upper_levels as u64;
+||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/proof/src/cost.rs
+    time_ns +=
+        LEAF_NS * bus_leaves + LOOKUP_ROW_NS * lookup_leaves + LEVEL_NS * upper_levels as u64;
+=======
+    time_ns += LOOKUP_ROW_NS * lookup_leaves + LEVEL_NS * upper_levels as u64;
+>>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/prover/src/cost.rs
+    let committed_values: usize = layout.units.iter().map(|unit| unit.row_count).sum();
+    let witness_values: usize = program.witnesses.iter().map(|x| x.row_count).sum();
+    time_ns += COMMITTED_VALUE_NS * committed_values as u64
+        + WITNESS_VALUE_NS * witness_values as u64
+        + FIELD_COMMITMENT_NS * layout.count_pushforward_entries() as u64;
+    // The closing sumcheck holds four pages for each distinct witness length.
+    let page_capacity = geometry.row_capacity(Level::Page);
+    let closing_bytes = 4 * 32 * page_capacity * program.witnesses.len().min(page_capacity);
+    // The two trees and the sumchecks run one after the other.
+    let lookup_bytes = (layout.lookup_groups.iter())
+        .map(|group| estimate_lookup_bytes(group.row_count, group.entries.len()))
+        .sum::<usize>();
+    let lookup_bytes = lookup_bytes + lookup_bytes.min(LARGE_TREE_BYTES);
+    let tree_bytes = estimate_tree_bytes(bus_leaves as usize).max(lookup_bytes) as u64;
+    let phase_bytes = tree_bytes.max(sumcheck_bytes).max(closing_bytes as u64);
+    Ok(ProverCost {
+        cpu_time: Duration::from_nanos(time_ns),
+        peak_memory_bytes: FIXED_BYTES + derived_bytes + phase_bytes,
+    })
+}
+
+/// Returns the bytes a row that the prover allocates for `column`.
+fn count_derived_bytes(column: &Column) -> u64 {
+    match column {
+        Column::Committed(_) | Column::Explicit(_) => 0,
+        Column::Indicator(_) | Column::Derived(_) => 1,
+        Column::IndexBits { .. } => INDEX_BYTES,
+        Column::Next(_) => 8,
+        Column::Lookup { values, .. } => {
+            match_int_slice!(values.as_slice(), values => values.first().map_or(0, size_of_val) as u64)
+        }
+    }
+}
+
+/// Counts the products of two non-constant expressions.
+fn count_products(table: &Table) -> u64 {
+    let is_product = |node: &&Node| match **node {
+        Node::Mul(x, y) => table.get_degree(x) > 0 && table.get_degree(y) > 0,
+        _ => false,
+    };
+    table.nodes().iter().filter(is_product).count() as u64
+}

@@ -1,0 +1,19 @@
+//! The prover of the protocol that the crate `tallyhouse-proof` defines and verifies.
+
+pub mod arena;
+mod assignment;
+mod check;
+mod checkpoint;
+pub mod columns;
+mod cost;
+pub mod kernels;
+mod protocol;
+#[cfg(test)]
+mod tests;
+
+pub use assignment::Assignment;
+pub use check::{CheckError, check_program};
+pub use checkpoint::{pass_checkpoint, set_checkpoint_hook};
+pub use columns::{ValueVector, Values};
+pub use cost::{ProverCost, estimate_cost};
+pub use protocol::{CommittedPage, InputUnit, ProveError, ProverOutput, prove};

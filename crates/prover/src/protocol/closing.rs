@@ -1,0 +1,109 @@
+//! The messages that prove the products and the linear relation.
+
+use tallyhouse_commit::{OpeningProof, UnitHint};
+use tallyhouse_field::{Field, Scalar, compute_dot_product, scale_integers};
+use tallyhouse_proof::{
+    closing::{ClosingClaim, count_masks},
+    layout::Layout,
+    multilinear::iterate_powers,
+    relation::{Claim, Relation},
+    tape::{Form, Tape, Weights},
+};
+
+use super::{
+    factors::evaluate_factors,
+    folding::{Folder, UnitValues},
+    sender::{MessageKind, Sender},
+};
+use crate::{Values, kernels::build_eq_table};
+
+/// Sends the messages that `verifier::check_products` reads.
+pub(crate) fn prove_products(
+    sender: &mut Sender,
+    tape: &Tape,
+    evaluate_claim: &dyn Fn(&Claim) -> Scalar,
+) {
+    let factors = evaluate_factors(tape, |form| match form {
+        Form::Slot(slot) => sender.auxiliary[*slot],
+        Form::Auxiliary { start, weights } => {
+            let entries = &sender.auxiliary[*start..];
+            match weights {
+                Weights::Int(weights) => {
+                    compute_dot_product(&scale_integers(weights.as_slice(), Scalar::ONE), entries)
+                }
+                Weights::Field(weights) => compute_dot_product(weights, entries),
+            }
+        }
+        Form::Vector(claim) => evaluate_claim(claim),
+    });
+    let masks = sender.draw_secrets(factors.len());
+    let results = factors.iter().map(|[left, right]| left * right);
+    let mut entries: Vec<Scalar> = results.chain(masks.iter().copied()).collect();
+    sender.send_auxiliary(MessageKind::Products, &mut entries);
+    let powers = iterate_powers(sender.transcript.draw_scalar());
+    let terms = (factors.iter().zip(&masks).zip(powers))
+        .map(|(([_, right], mask), power)| right * mask * power);
+    sender.send_masked(MessageKind::CrossTerm, &mut [terms.sum()]);
+    let e = sender.transcript.draw_scalar();
+    for ([left, _], mask) in factors.iter().zip(&masks) {
+        sender.send_scalar(left * e + mask);
+    }
+}
+
+/// Proves `relation`. `units` and `hints` list the inputs, witness pages and auxiliary pages.
+pub(super) fn prove_relation(
+    sender: &mut Sender,
+    layout: &Layout,
+    relation: Relation,
+    units: &[UnitValues],
+    mut hints: Vec<UnitHint>,
+) -> OpeningProof {
+    let (masks, mask_blinder) = sender.send_masks(count_masks(layout.opening_bits), None);
+    let folder = Folder {
+        backend: sender.backend,
+        layout,
+        units,
+    };
+    let relation = &folder.share_padding_weights(relation);
+    let mut claim = ClosingClaim::new(-relation.constant);
+    let (point, pages) = folder.fold_groups(relation, &mut |coefficients| {
+        let masked = [0, 1].map(|index| coefficients[index] + masks[claim.weights.len() + index]);
+        masked.iter().for_each(|scalar| sender.send_scalar(*scalar));
+        let challenge = sender.transcript.draw_challenge();
+        claim.apply_round(masked, challenge.value());
+        challenge
+    });
+    let page_table = build_eq_table(sender.backend, &point[..layout.page_bits()]);
+    claim.add_masks(&page_table);
+
+    let weights = relation
+        .evaluate_weights(&point, &page_table)
+        .expect("the layout is valid");
+    let terms = (weights.iter().copied().zip(&pages)).chain([(Scalar::ONE, &masks)]);
+    let page = folder.combine_pages(terms.map(|(x, page)| (x, Values::Field(page))).collect());
+    sender.send_scalar(compute_dot_product(&page, &page_table));
+    prove_masks(sender, &claim, &masks, mask_blinder);
+
+    let coefficients = relation
+        .list_opening_coefficients(&weights, hints.len())
+        .expect("the layout is valid");
+    hints.push(UnitHint::for_page(mask_blinder));
+    let terms: Vec<_> = coefficients.into_iter().zip(&hints).collect();
+    sender.key.open(&terms, &page, &point, &mut sender.rng)
+}
+
+/// Sends the messages that `verifier::check_masks` reads.
+pub(crate) fn prove_masks(
+    sender: &mut Sender,
+    claim: &ClosingClaim,
+    masks: &[Scalar],
+    mask_blinder: Scalar,
+) {
+    let (nonces, nonce_blinder) = sender.send_masks(masks.len(), None);
+    sender.send_scalar(compute_dot_product(&claim.weights, &nonces));
+    let challenge = sender.transcript.draw_scalar();
+    for (nonce, mask) in nonces.iter().zip(masks) {
+        sender.send_scalar(nonce + challenge * mask);
+    }
+    sender.send_scalar(nonce_blinder + challenge * mask_blinder);
+}

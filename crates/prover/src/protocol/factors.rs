@@ -1,0 +1,40 @@
+//! The prover's evaluation of the tape.
+
+use tallyhouse_field::{Field, Scalar};
+use tallyhouse_proof::tape::{Form, Node, Product, Tape, Term, Value};
+
+/// Returns the two factors of every product. Calls `evaluate_form` only for the forms that a
+/// factor depends on.
+pub fn evaluate_factors(
+    tape: &Tape,
+    mut evaluate_form: impl FnMut(&Form) -> Scalar,
+) -> Vec<[Scalar; 2]> {
+    let mut is_used = vec![false; tape.nodes().len()];
+    let factors = || tape.products().iter().map(|p| [p.left, p.right]);
+    for term in factors().flatten().filter_map(|factor| factor.term) {
+        is_used[term.node] = true;
+    }
+    for (index, node) in tape.nodes().iter().enumerate().rev() {
+        if let (true, Node::Sum(x, y)) = (is_used[index], node) {
+            is_used[x.node] = true;
+            is_used[y.node] = true;
+        }
+    }
+    let mut values: Vec<Scalar> = Vec::with_capacity(tape.nodes().len());
+    let evaluate_term = |values: &[Scalar], term: Term| values[term.node] * term.coefficient;
+    let evaluate_value = |values: &[Scalar], value: Value| {
+        value.constant + (value.term).map_or(Scalar::ZERO, |term| evaluate_term(values, term))
+    };
+    for (node, is_used) in tape.nodes().iter().zip(is_used) {
+        values.push(match node {
+            _ if !is_used => Scalar::ZERO,
+            Node::Form(form) => evaluate_form(form),
+            Node::Sum(x, y) => evaluate_term(&values, *x) + evaluate_term(&values, *y),
+            Node::Product(index) => {
+                let Product { left, right, .. } = tape.products()[*index];
+                evaluate_value(&values, left) * evaluate_value(&values, right)
+            }
+        });
+    }
+    (factors().map(|pair| pair.map(|factor| evaluate_value(&values, factor)))).collect()
+}

@@ -1,0 +1,268 @@
+//! The choice of the generations that a query reads in place of their segments.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+
+use tallyhouse_ledger::{
+    Generation, ManifestQuery, SegmentInterval, SegmentSet, StateQuery, StateReader, Unit,
+};
+use tallyhouse_materializer::{UsableView, generations::Directory};
+use tallyhouse_plan::DaysByColumn;
+use tallyhouse_primitives::NodeId;
+use tallyhouse_rpc::RpcError;
+use tallyhouse_verifier::{GenerationProof, TimeExtremes};
+use tallyhouse_views::GenerationCover;
+
+use super::tail::PAGES_PER_PROOF;
+use crate::{admission::AdmittedQuery, service::QueryService, units::PieceUnits};
+
+/// The pages that a filter selects are counted in this many shards, and extrapolated to the others.
+const MAX_SAMPLED_SHARDS: usize = 4;
+/// A query for extremes of times reads about one in this many segments, but all of a generation.
+const SEGMENTS_PER_EXTREME_READ: usize = 8;
+
+/// What an answer covers the table's rows with.
+#[derive(Default)]
+pub struct Coverage {
+    /// Sorted by id, so the shards are last.
+    pub units: Vec<Arc<Unit>>,
+    pub merged_segments: SegmentSet,
+    /// In ascending order of their segments.
+    pub covers: Vec<GenerationCover>,
+}
+
+/// A generation that can stand in for its segments.
+struct Candidate<'a> {
+    usable: &'a UsableView,
+    directory: Arc<Directory>,
+    days: DaysByColumn,
+    shards: Vec<Arc<Unit>>,
+    /// Whether another node must prove one of the shards.
+    is_remote: bool,
+    /// In pages.
+    cost: usize,
+}
+
+impl Coverage {
+    /// Covers the rows with the table's own units.
+    pub fn from_units(query: &AdmittedQuery) -> Result<Self, RpcError> {
+        let units = query.list_units(query.compiled.manifest_query())?;
+        Ok(Self {
+            units,
+            ..Self::default()
+        })
+    }
+
+    pub fn prove_generations(
+        &self,
+        query: &AdmittedQuery,
+    ) -> Result<Option<GenerationProof>, RpcError> {
+        if self.covers.is_empty() {
+            return Ok(None);
+        }
+        let table = query.compiled.table().id;
+        let reads = self.covers.iter().map(|x| StateQuery::Generations {
+            table,
+            view: x.id.view,
+        });
+        let state = query.block.state.prove(&Vec::from_iter(reads))?;
+        Ok(Some(GenerationProof {
+            state,
+            covers: self.covers.clone(),
+        }))
+    }
+}
+
+impl AdmittedQuery {
+    /// Returns the generations of the views that the query may read.
+    pub fn iter_generations(&self) -> impl Iterator<Item = (&UsableView, &Generation)> {
+        let views = self
+            .views
+            .iter_views()
+            .filter(|_| self.compiled.can_read_generations());
+        views.flat_map(|usable| {
+            let generations = self
+                .block
+                .state
+                .list_generations(self.compiled.table().id, usable.view.id);
+            generations
+                .iter()
+                .map(move |generation| (usable, generation))
+        })
+    }
+}
+
+impl QueryService {
+    /// Reads each generation that costs less than its segments. It may block on the disk.
+    pub(super) fn choose_coverage(&self, query: &AdmittedQuery) -> Result<Coverage, RpcError> {
+        let mut options = BTreeMap::<_, Vec<_>>::new();
+        for (usable, generation) in query.iter_generations() {
+            let segments = generation.id.segments;
+            let key = (Reverse(segments.count_segments()), segments);
+            options.entry(key).or_default().push((usable, generation));
+        }
+        let (compiled, schema) = (&query.compiled, &query.compiled.table().definition.schema);
+        let cost_factor = TimeExtremes::new(schema, compiled.circuit().plan())
+            .map_or(1, |_| SEGMENTS_PER_EXTREME_READ);
+        let mut chosen = BTreeMap::<SegmentInterval, Candidate>::new();
+        for ((_, segments), options) in options {
+            let mut selected = (query.block.state)
+                .iter_selected_segments(query.compiled.manifest_query(), segments);
+            if chosen.keys().any(|x| x.overlaps(segments)) || selected.next().is_none() {
+                continue;
+            }
+            // The remote shards of all generations tend to share one piece.
+            let proof_cost =
+                PAGES_PER_PROOF as usize * usize::from(!chosen.values().any(|x| x.is_remote));
+            let mut best = None::<Candidate>;
+            for (usable, generation) in options {
+                let max_cost = best
+                    .as_ref()
+                    .map_or(usize::MAX, |x| x.cost.saturating_sub(1));
+                best = self
+                    .find_candidate(query, usable, generation, proof_cost, max_cost)
+                    .or(best);
+            }
+            let best = best.filter(|best| {
+                // A shard has fewer holders than a segment, so it must save a fifth.
+                let margin = usize::from(best.is_remote) * best.cost / 4;
+                self.segments_exceed_cost(query, segments, (best.cost + margin) * cost_factor)
+            });
+            chosen.extend(best.map(|candidate| (segments, candidate)));
+        }
+        let manifest_query = ManifestQuery {
+            merged_segments: SegmentSet::from_disjoint(chosen.keys().copied())
+                .expect("no chosen intervals overlap"),
+            ..query.compiled.manifest_query().clone()
+        };
+        let mut coverage = Coverage {
+            units: query.list_units(&manifest_query)?,
+            merged_segments: manifest_query.merged_segments,
+            covers: Vec::new(),
+        };
+        for Candidate {
+            usable,
+            directory,
+            days,
+            shards,
+            ..
+        } in chosen.into_values()
+        {
+            let filter = (query.compiled.filter()).for_view(usable.view.layout.get_keys(), &days);
+            coverage
+                .covers
+                .push(directory.prove_cover(&filter, usable.key_count));
+            coverage.units.extend(shards);
+        }
+        Ok(coverage)
+    }
+
+    /// Returns `None` if the query cannot read `generation`, or only at more than `max_cost` pages.
+    fn find_candidate<'a>(
+        &self,
+        query: &AdmittedQuery,
+        usable: &'a UsableView,
+        generation: &Generation,
+        proof_cost: usize,
+        max_cost: usize,
+    ) -> Option<Candidate<'a>> {
+        let (compiled, directory) = (
+            &query.compiled,
+            self.materializer.get_directory(generation)?,
+        );
+        let days = compiled.list_column_days(generation.days, &generation.column_days);
+        if !compiled.filter().selects_unit(&days)
+            || !usable.serves_unit(&compiled.filter().describe_unit(&days))
+        {
+            return None;
+        }
+        let filter = compiled
+            .filter()
+            .for_view(usable.view.layout.get_keys(), &days);
+        let shards = directory.select_shards(&filter, usable.key_count);
+        let mut cost = 0;
+        for run in shards.chunks(shards.len().div_ceil(MAX_SAMPLED_SHARDS).max(1)) {
+            let (index, max_count) = (run[run.len() / 2].0, (max_cost - cost) / run.len());
+            cost +=
+                run.len() * directory.count_pages(index, &filter, usable.key_count, max_count)?;
+        }
+        let mut is_remote = false;
+        for (index, _) in shards
+            .iter()
+            .filter(|(_, unit)| !self.can_read_unit(query, unit))
+        {
+            self.list_responsive_holders(&directory, *index).first()?;
+            is_remote = true;
+        }
+        cost += proof_cost * usize::from(is_remote);
+        let shards = shards.into_iter().map(|(_, unit)| unit.clone()).collect();
+        (cost <= max_cost).then_some(Candidate {
+            usable,
+            directory,
+            days,
+            shards,
+            is_remote,
+            cost,
+        })
+    }
+
+    /// Returns whether reading `segments` one by one costs more than `cost` pages. It stops there, and
+    /// estimates only a logarithmic number of them.
+    fn segments_exceed_cost(
+        &self,
+        query: &AdmittedQuery,
+        segments: SegmentInterval,
+        cost: usize,
+    ) -> bool {
+        let (geometry, state) = (query.get_geometry(), &query.block.state);
+        let run_length = f64::from(state.genesis().parameters().run_length);
+        let (mut total_cost, mut segment_cost) = (0.0, 0.0);
+        let units = state.iter_selected_segments(query.compiled.manifest_query(), segments);
+        (1usize..).zip(units).any(|(count, unit)| {
+            if count.is_power_of_two() {
+                let row_count = query
+                    .views
+                    .estimate_row_count(geometry, std::slice::from_ref(unit));
+                // Its entry in the manifest and its cover count as one more page, and the segments of
+                // one run that this node lacks as a proof.
+                segment_cost = row_count / f64::from(1 << geometry.page_bits)
+                    + 1.0
+                    + f64::from(!self.can_read_unit(query, unit)) * PAGES_PER_PROOF as f64
+                        / run_length;
+            }
+            total_cost += segment_cost;
+            total_cost > cost as f64
+        })
+    }
+
+    fn list_responsive_holders(&self, directory: &Directory, index: u32) -> Vec<NodeId> {
+        let mut holders = self.materializer.list_shard_holders(directory, index);
+        holders.retain(|node| !self.scheduler.failover.is_penalized(*node));
+        holders
+    }
+
+    /// Returns `unit` with its holders and its estimated rows, if it is a shard.
+    pub(crate) fn describe_shard(
+        &self,
+        query: &AdmittedQuery,
+        unit: &Arc<Unit>,
+    ) -> Option<PieceUnits> {
+        let (compiled, state) = (&query.compiled, &query.block.state);
+        let (directory, index) =
+            self.materializer
+                .find_shard(state, compiled.table().id, unit.id)?;
+        let usable = query
+            .views
+            .iter_views()
+            .find(|x| x.view.id == directory.generation.id.view)?;
+        let days = compiled.list_column_days(unit.days, &unit.column_days);
+        let filter = compiled
+            .filter()
+            .for_view(usable.view.layout.get_keys(), &days);
+        let page_count = directory.count_pages(index, &filter, usable.key_count, usize::MAX)?;
+        Some(PieceUnits {
+            units: vec![unit.clone()],
+            holders: self.materializer.list_shard_holders(&directory, index),
+            row_count: (page_count as u64) << query.get_geometry().page_bits,
+        })
+    }
+}

@@ -1,0 +1,106 @@
+//! The choice and the proof of the reductions before a final step.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::TryStreamExt;
+use tallyhouse_circuit::{MergeStatement, Reduction};
+use tallyhouse_primitives::Level;
+use tallyhouse_rpc::RpcError;
+use tallyhouse_verifier::ReductionProofs;
+use tallyhouse_witness::{KeyRanges, MergeStatementExt};
+
+use super::{
+    final_step::list_range_counts,
+    history::Subtree,
+    tree::{TreeProver, split_outputs},
+};
+use crate::{messages::ProvedPiece, scheduler::JobCost, worker::CheckedPiece};
+
+/// The final step reads a histogram of at most this many pages of values itself.
+const MAX_UNREDUCED_PAGES: usize = 32;
+
+/// A reduction, with the cost of each of its ranges.
+pub type PlannedReduction = (Reduction, KeyRanges, Vec<JobCost>);
+
+/// The inputs of a whole final step: the roots, and then the outputs of their reductions.
+pub struct FinalInputs {
+    pub statement: MergeStatement,
+    pub outputs: Vec<Arc<CheckedPiece>>,
+    pub reductions: ReductionProofs,
+}
+
+impl FinalInputs {
+    pub fn new(roots: &[Subtree]) -> Self {
+        Self {
+            statement: MergeStatement::new(split_outputs(roots).0),
+            outputs: roots.iter().map(|root| root.checked.clone()).collect(),
+            reductions: BTreeMap::new(),
+        }
+    }
+}
+
+impl TreeProver {
+    /// Returns the reductions that are worth a proof, and the share of the values that they read.
+    pub(super) fn list_large_reductions(&self, roots: &[Subtree]) -> (Vec<Reduction>, f64) {
+        let count_cells = |reduction: &Reduction| -> usize {
+            let tables = (roots.iter()).flat_map(|x| x.checked.verified.iter_tables().enumerate());
+            (tables.filter(|(partial, _)| reduction.reads_table(*partial)))
+                .map(|(_, (table, columns))| table.count_rows() * columns.len())
+                .sum()
+        };
+        let circuit = self.query.compiled.circuit();
+        let min_count = MAX_UNREDUCED_PAGES * circuit.geometry.row_capacity(Level::Page);
+        let mut reductions = circuit.list_reductions();
+        reductions.retain(|reduction| count_cells(reduction) > min_count);
+        let read_count: usize = reductions.iter().map(count_cells).sum();
+        let total_count = count_cells(&Reduction::InnerGroups).max(1);
+        (reductions, read_count as f64 / total_count as f64)
+    }
+
+    /// Divides each of `reductions` into ranges that fit a job, for a step of `job_count` jobs.
+    pub(super) fn plan_reductions(
+        &self,
+        roots: &[Subtree],
+        reductions: &[Reduction],
+        job_count: u64,
+    ) -> Result<Option<Vec<PlannedReduction>>, RpcError> {
+        let (key, circuit) = (&self.service.prover_key, self.query.compiled.circuit());
+        let ((pieces, secrets), mut planned) = (split_outputs(roots), Vec::new());
+        let estimate_cost = |statement: &MergeStatement| {
+            let cost = statement.estimate_cost(circuit).ok()?;
+            (cost.memory_bytes <= self.get_max_job_bytes()).then_some(JobCost::from(cost))
+        };
+        for &reduction in reductions {
+            for count in list_range_counts(job_count.div_ceil(reductions.len() as u64)) {
+                let ranges =
+                    KeyRanges::for_reduction(key, circuit, reduction, &pieces, &secrets, count);
+                let ranges = ranges.map_err(RpcError::internal)?;
+                if let Some(costs) = ranges.statements.iter().map(estimate_cost).collect() {
+                    planned.push((reduction, ranges, costs));
+                    break;
+                }
+            }
+        }
+        Ok((!planned.is_empty() && planned.len() == reductions.len()).then_some(planned))
+    }
+
+    pub(super) async fn prove_reductions(
+        self: &Arc<Self>,
+        roots: Arc<[Subtree]>,
+        planned: Vec<PlannedReduction>,
+    ) -> Result<FinalInputs, RpcError> {
+        let mut inputs = FinalInputs::new(&roots);
+        for (reduction, ranges, costs) in planned {
+            let cuts = ranges.cuts.clone();
+            let outputs = self.run_range_jobs::<ProvedPiece>(roots.clone(), ranges, costs)?;
+            for (cut, checked) in cuts.into_iter().zip(outputs.try_collect::<Vec<_>>().await?) {
+                self.reserve_memory(checked.byte_count)?;
+                (inputs.statement).add_reduced_outputs(reduction, checked.verified.clone());
+                let proofs = inputs.reductions.entry(reduction).or_default();
+                proofs.push((cut, checked.proved.proof.clone()));
+                inputs.outputs.push(checked);
+            }
+        }
+        Ok(inputs)
+    }
+}

@@ -1,0 +1,118 @@
+//! What a coordinator asks the holders of its jobs, and concludes about their capacity.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use tallyhouse_primitives::{Digest, NodeId};
+use tokio::time::sleep;
+
+use super::{
+    Scheduler, Ticket,
+    load::{Capacity, LoadReport},
+    messages::{GetWorkerLoad, JobState, WorkerLoad},
+};
+
+/// Holders are asked for their load and caches if a query's jobs cost this much more than four
+/// round trips. Otherwise the reports that came with their last results are used.
+const MIN_PROBED_SECONDS: f64 = 0.25;
+/// The timeout of that question, beyond two round trips.
+const PROBE_MARGIN: Duration = Duration::from_millis(25);
+/// The backlog that is assumed of a machine that misses that timeout and has no recent report.
+const UNKNOWN_BACKLOG_SECONDS: f64 = 1.0;
+const SPARE_CORE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Scheduler {
+    /// Refreshes the load of `node` if that pays for `job_seconds` of work, and returns what it
+    /// reports of `keys`.
+    pub(super) async fn probe_holder(
+        &self,
+        ticket: &Ticket,
+        node: NodeId,
+        keys: Vec<Digest>,
+        job_seconds: f64,
+    ) -> BTreeMap<Digest, JobState> {
+        let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
+        if job_seconds < MIN_PROBED_SECONDS + 4.0 * round_trip.as_secs_f64() {
+            return BTreeMap::new();
+        }
+        self.request_load(node, keys).await.unwrap_or_else(|| {
+            let mut report = LoadReport::for_idle_node(self.thread_count);
+            report.add_job(ticket, 0.0, UNKNOWN_BACKLOG_SECONDS);
+            self.peer_loads.lock().assume_report(node, report);
+            BTreeMap::new()
+        })
+    }
+
+    async fn request_load(
+        &self,
+        node: NodeId,
+        keys: Vec<Digest>,
+    ) -> Option<BTreeMap<Digest, JobState>> {
+        let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
+        let (request, timeout) = (GetWorkerLoad(keys), 2 * round_trip + PROBE_MARGIN);
+        let reply = self.pool.call(node, &request, timeout).await.ok()?;
+        self.peer_loads.lock().insert_report(node, reply.load);
+        Some(request.0.into_iter().zip(reply.job_states).collect())
+    }
+
+    /// Answers [`GetWorkerLoad`].
+    pub fn describe_load(&self, job_states: Vec<JobState>) -> WorkerLoad {
+        let load = self.report_load();
+        WorkerLoad { job_states, load }
+    }
+
+    /// Returns once `node` could repeat a job of `job_seconds` on a core that would otherwise be idle.
+    pub async fn wait_for_spare_core(&self, ticket: &Ticket, node: NodeId, job_seconds: f64) {
+        loop {
+            let has_report = self.request_load(node, Vec::new()).await.is_some();
+            let capacity = self.estimate_capacity(node, ticket, job_seconds);
+            let backlog_seconds = capacity.ahead_seconds + capacity.behind_seconds;
+            if has_report && !capacity.is_saturated && backlog_seconds < job_seconds {
+                return;
+            }
+            sleep(SPARE_CORE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the nodes on which no job should depend, because other services take their cores.
+    pub fn list_slow_nodes(&self) -> BTreeSet<NodeId> {
+        self.peer_loads.lock().list_slow_nodes()
+    }
+
+    pub(super) fn estimate_capacity(
+        &self,
+        node: NodeId,
+        ticket: &Ticket,
+        query_seconds: f64,
+    ) -> Capacity {
+        let own_machine = self.get_own_machine();
+        let estimate_own = || {
+            (self.report_load()).estimate_capacity(
+                own_machine,
+                ticket,
+                query_seconds,
+                Duration::ZERO,
+            )
+        };
+        if node == self.node {
+            return estimate_own();
+        }
+        let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
+        let mut loads = self.peer_loads.lock();
+        let capacity = match loads.get_machine(node) {
+            machine if machine == own_machine => estimate_own(),
+            machine => (loads.extrapolate_report(node)).estimate_capacity(
+                machine,
+                ticket,
+                query_seconds,
+                round_trip,
+            ),
+        };
+        Capacity {
+            memory_seconds: loads.get_memory_seconds(node),
+            ..capacity
+        }
+    }
+}

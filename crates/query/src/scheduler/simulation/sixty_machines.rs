@@ -1,0 +1,58 @@
+//! Machines on which five nodes compete for four cores.
+
+use super::*;
+
+const SCAN_SECONDS: f64 = 200.0;
+
+fn start_network() -> Arc<Network> {
+    Network::start_with_topology(Topology::SIXTY_MACHINES, LOCAL_ROUND_TRIP)
+}
+
+async fn measure_lone_scan(network: &Arc<Network>) -> f64 {
+    let mut traffic = Traffic::new(9);
+    let (_, query) = &mut traffic.add_queries(1.0..2.0, 1.0, DASHBOARDS)[0];
+    (query.runs, query.scan_seconds) = (0..60, SCAN_SECONDS);
+    let latency = compute_latency(&traffic.replay_queries(network).await, 1.0, |_| true);
+    println!("lone scan {latency:.2}");
+    latency
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_scan_is_spread_over_the_machines_that_other_services_leave_free() {
+    for busy_machine_count in [0, 3] {
+        let mut topology = Topology::SIXTY_MACHINES;
+        topology.busy_machine_count = busy_machine_count;
+        let network = Network::start_with_topology(topology, LOCAL_ROUND_TRIP);
+        assert!(measure_lone_scan(&network).await < 2.5 * SCAN_SECONDS / topology.count_cores());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_cores_repeat_all_the_jobs_of_stalled_machines_after_one_delay() {
+    let network = start_network();
+    let faults = [30, 36, 42, 48, 54, 59].map(|index| (index, Fault::Stalled));
+    network.faults.lock().extend(faults);
+    assert!(measure_lone_scan(&network).await < 6.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scans_of_one_node_do_not_delay_the_cheaper_queries_of_its_siblings() {
+    let (mut traffic, mut rng) = (Traffic::new(10), StdRng::seed_from_u64(10));
+    for (period, factor) in [(1.0..31.0, 0.8), (11.0..21.0, 1.2)] {
+        traffic.add_queries(period.clone(), 0.9 * factor * MEAN_RATE, Mix(0.4, 0.0));
+        for (_, query) in traffic.add_queries(period, 0.1 * factor * MEAN_RATE, SELECTIVE) {
+            let run_count = [1, 1, 1, 3, 3, 3, 8, 8, 30, 60][query.id as usize % 10];
+            query.runs = 0..run_count;
+            query.scan_seconds = f64::from(run_count) * 4f64.powf(rng.random());
+        }
+    }
+    let network = start_network();
+    let outcomes = traffic.replay_queries(&network).await;
+    let [cheap, medium, large] = [0.0..1.0, 1.0..30.0, 30.0..1e3]
+        .map(|costs| compute_latency(&outcomes, 0.99, |x| costs.contains(&x.scan_seconds)));
+    let cpu_seconds: f64 = network.cpu_seconds.lock().iter().sum();
+    println!(
+        "p99: cheap {cheap:.2}, medium {medium:.2}, large {large:.2}; CPU time {cpu_seconds:.0}"
+    );
+    assert!(cheap < 0.3 && medium < 4.0 && large < 11.0);
+}

@@ -1,0 +1,23 @@
+//! The limits on a table's read replicas, in `CREATE TABLE` and `ALTER TABLE`.
+
+use super::options::Options;
+use crate::error::Result;
+
+/// An omitted option is `None`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ReplicationOptions {
+    pub max_read_replicas: Option<u16>,
+    pub replicated_segments: Option<u8>,
+}
+
+impl ReplicationOptions {
+    pub(super) const NAMES: [&str; 2] = ["max_read_replicas", "replicated_segments"];
+
+    pub(super) fn from_options(options: &Options) -> Result<Self> {
+        let [replicas, segments] = Self::NAMES;
+        Ok(Self {
+            max_read_replicas: options.get_value(replicas)?,
+            replicated_segments: options.get_value(segments)?,
+        })
+    }
+}

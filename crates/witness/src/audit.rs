@@ -1,0 +1,227 @@
+//! The prover of audits of views.
+
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, RandomState},
+};
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_circuit::{
+    AuditProof, AuditStatement,
+    builder::{Circuit, Wire},
+    piece::audit::{CONTEXT, InputTable},
+    solver::Tuples,
+};
+use tallyhouse_commit::{Commitment, ProverKey};
+use tallyhouse_field::{Field, Scalar, ScalarExt, invert_batch};
+use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_proof::check_length;
+use tallyhouse_prover::InputUnit;
+
+use crate::{
+    Cost, InputData, WitnessError, WitnessGenerator, cost::estimate_cost, generator::Witness,
+    wires::WireExt,
+};
+
+/// The prover's hashes and hash tables for each row of the unit.
+const MATCHING_BYTES_PER_ROW: u64 = 192;
+
+/// What opens the commitment to a view's fingerprint. It can test a guess about the rows.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FingerprintOpening {
+    value: Scalar,
+    pub blinder: Scalar,
+}
+
+impl FingerprintOpening {
+    pub fn compute_commitment(&self, key: &ProverKey) -> Commitment {
+        key.commit_page(&[self.value][..], self.blinder)
+    }
+
+    /// Returns the opening of the difference of the two totals.
+    pub fn subtract_totals(segments: &[Self], shards: &[Self]) -> Self {
+        let subtract_field = |get_field: fn(&Self) -> Scalar| {
+            segments.iter().map(get_field).sum::<Scalar>()
+                - shards.iter().map(get_field).sum::<Scalar>()
+        };
+        Self {
+            value: subtract_field(|x| x.value),
+            blinder: subtract_field(|x| x.blinder),
+        }
+    }
+
+    /// Returns the blinder if the value is zero, and else zero. A requester that mixes the shards of two
+    /// merges of one generation would otherwise get the fingerprint of the rows between their cuts.
+    pub fn disclose_blinder(self) -> Scalar {
+        match self.value == Scalar::from(0) {
+            true => self.blinder,
+            false => Scalar::from(0),
+        }
+    }
+}
+
+/// The proving of an audit.
+pub trait AuditStatementExt {
+    /// Unlike other estimates, it includes the memory of the inputs.
+    fn estimate_cost(&self) -> Result<Cost, WitnessError>;
+
+    /// `inputs` follows [`Self::commitments`]. A false statement yields a proof that does not verify.
+    fn prove_audit(
+        &self,
+        key: &ProverKey,
+        inputs: &[InputData],
+    ) -> Result<(AuditProof, Option<FingerprintOpening>), WitnessError>;
+}
+
+impl AuditStatementExt for AuditStatement {
+    fn estimate_cost(&self) -> Result<Cost, WitnessError> {
+        let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder))?;
+        let cell_count: usize = self.list_input_lengths().iter().sum();
+        cost.memory_bytes += (cell_count * size_of::<i64>()) as u64
+            + MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
+        Ok(cost)
+    }
+
+    fn prove_audit(
+        &self,
+        key: &ProverKey,
+        inputs: &[InputData],
+    ) -> Result<(AuditProof, Option<FingerprintOpening>), WitnessError> {
+        let lengths = self.list_input_lengths();
+        check_length("inputs", lengths.len(), inputs.len())?;
+        let vectors = (inputs.iter().zip(lengths))
+            .map(|(input, length)| input.join_runs(length))
+            .collect::<Result<Vec<_>, _>>()?;
+        let parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
+        let units = Vec::from_iter(inputs.iter().zip(&self.commitments).map(
+            |(input, commitment)| InputUnit {
+                commitment: *commitment,
+                hint: input.hint.clone(),
+            },
+        ));
+        let generator = WitnessGenerator::new(&parts);
+        let builder = generator.create_builder(self.geometry);
+        self.build_program(&builder)?;
+        let circuit = builder.finish()?;
+        let (proof, outputs) = generator.prove_circuit(&circuit, key, CONTEXT, &units)?;
+        let fingerprint = outputs
+            .iter()
+            .flatten()
+            .next()
+            .zip(generator.find_field_output(&circuit));
+        let opening = fingerprint.map(|(page, value)| FingerprintOpening {
+            value,
+            blinder: page.blinder,
+        });
+        Ok((AuditProof(proof), opening))
+    }
+}
+
+impl WitnessGenerator<'_> {
+    /// Returns the first value of the first output of `circuit`, if that holds field elements.
+    fn find_field_output(&self, circuit: &Circuit) -> Option<Scalar> {
+        let index = circuit.program.witnesses.iter().position(|x| x.is_output)?;
+        match &self.witnesses.borrow()[index] {
+            Witness::Field(values) => values.first().copied(),
+            Witness::Int(_) => None,
+        }
+    }
+}
+
+pub(crate) fn compute_fraction_sums(
+    numerator: &[(Wire, I256)],
+    denominator: &[(Wire, I256)],
+    row_count: usize,
+) -> Vec<Scalar> {
+    let combine_terms = |terms: &[(Wire, I256)]| {
+        let mut sums = vec![Scalar::ZERO; row_count];
+        for (wire, coefficient) in terms {
+            let coefficient = Scalar::from_i256(*coefficient);
+            for (sum, value) in sums.iter_mut().zip(wire.evaluate().as_slice().iter()) {
+                *sum += coefficient * Scalar::from_i256(value);
+            }
+        }
+        sums
+    };
+    let (mut sums, mut inverses) = (combine_terms(numerator), combine_terms(denominator));
+    invert_batch(&mut inverses);
+    let mut total = Scalar::ZERO;
+    for (sum, inverse) in sums.iter_mut().zip(inverses).rev() {
+        total += *sum * inverse;
+        *sum = total;
+    }
+    sums
+}
+
+/// Lets the prover match rows by a random 128-bit hash. A collision only makes its proof invalid.
+#[derive(Default)]
+struct RowHasher(RandomState);
+
+impl RowHasher {
+    fn hash_rows(&self, side: &InputTable, wires: &[Wire]) -> Vec<[u64; 2]> {
+        let mut hashes = vec![[0, 1]; side.row_count];
+        for wire in wires {
+            for (hash, value) in hashes.iter_mut().zip(wire.evaluate().as_slice().iter()) {
+                *hash = hash.map(|half| self.0.hash_one((half, value)));
+            }
+        }
+        hashes
+    }
+
+    /// Returns for each row of `source` the first row of `target` with equal values, or else 0.
+    fn match_rows(&self, source: Tuples, target: Tuples) -> Vec<usize> {
+        let rows = self
+            .hash_rows(target.0, target.1)
+            .into_iter()
+            .enumerate()
+            .rev();
+        let rows: HashMap<_, _> = rows.map(|(row, hash)| (hash, row)).collect();
+        let hashes = self.hash_rows(source.0, source.1);
+        Vec::from_iter(hashes.iter().map(|x| rows.get(x).copied().unwrap_or(0)))
+    }
+}
+
+pub(crate) fn count_matches(source: Tuples, target: Tuples) -> Vec<i64> {
+    let mut counts = vec![0; target.0.row_count];
+    for row in RowHasher::default().match_rows(source, target) {
+        counts[row] += 1;
+    }
+    counts
+}
+
+pub(crate) fn assign_view_rows(
+    (unit, unit_keys): Tuples,
+    (view, view_keys): Tuples,
+    samples: Option<&[Vec<Wire>; 2]>,
+) -> IntVector {
+    let hasher = RowHasher::default();
+    let mut targets = hasher.match_rows((unit, unit_keys), (view, view_keys));
+    if let Some([unit_samples, view_samples]) = samples {
+        // Each row of a group but its first stands for a single row of the unit.
+        let first_rows = hasher.match_rows((view, view_keys), (view, view_keys));
+        let hashes = hasher.hash_rows(view, view_samples);
+        let mut samples = HashMap::<_, Vec<usize>>::new();
+        for row in (0..view.row_count).filter(|row| first_rows[*row] != *row) {
+            samples.entry(hashes[row]).or_default().push(row);
+        }
+        let hashes = hasher.hash_rows(unit, unit_samples);
+        for (target, hash) in targets.iter_mut().zip(hashes) {
+            *target = samples.get_mut(&hash).and_then(Vec::pop).unwrap_or(*target);
+        }
+    }
+    IntVector::I32(targets.into_iter().map(|row| row as i32).collect())
+}
+
+pub(crate) fn compute_group_extremes(
+    unit: Tuples,
+    view: Tuples,
+    value: Wire,
+    sign: I256,
+) -> IntVector {
+    let groups = RowHasher::default().match_rows(unit, view);
+    let mut minima = vec![I256::MAX; view.0.row_count];
+    for (group, value) in groups.iter().zip(value.evaluate().as_slice().iter()) {
+        minima[*group] = minima[*group].min(value * sign);
+    }
+    IntVector::from_values(&Vec::from_iter(groups.iter().map(|x| minima[*x] * sign)))
+}

@@ -1,0 +1,39 @@
+//! The crate's error type.
+
+use std::ops::Range;
+
+use tallyhouse_circuit::CircuitError;
+use tallyhouse_primitives::InvariantError;
+use tallyhouse_proof::{LengthError, ProgramError};
+use tallyhouse_prover::ProveError;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum WitnessError {
+    #[error(transparent)]
+    Circuit(#[from] CircuitError),
+    #[error(transparent)]
+    Prove(#[from] ProveError),
+    #[error(transparent)]
+    Length(#[from] LengthError),
+    #[error("an input run covers rows {rows:?}, expected rows within {allowed_rows:?}")]
+    InvalidRun {
+        rows: Range<usize>,
+        allowed_rows: Range<usize>,
+    },
+    #[error("the piece's secret is invalid: {0}")]
+    InvalidSecret(&'static str),
+    #[error("the piece has more than {0} groups or distinct values")]
+    TooManyGroups(usize),
+}
+
+impl From<ProgramError> for WitnessError {
+    fn from(error: ProgramError) -> Self {
+        Self::Circuit(error.into())
+    }
+}
+
+impl From<InvariantError> for WitnessError {
+    fn from(error: InvariantError) -> Self {
+        Self::Circuit(error.into())
+    }
+}

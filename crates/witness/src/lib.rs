@@ -1,0 +1,37 @@
+//! The prover's side of the crate `tallyhouse-circuit`: it chooses strategies, computes witnesses,
+//! estimates costs, and proves pieces, merges, final steps and audits.
+
+mod aggregation;
+mod audit;
+mod cost;
+mod error;
+mod evaluation;
+mod extremes;
+mod generator;
+mod input;
+mod key_order;
+mod merge;
+mod merge_secret;
+mod optimizer;
+mod piece;
+mod result_size;
+mod secret;
+mod slots;
+mod solver;
+mod splitting;
+#[cfg(test)]
+mod tests;
+mod wide_column;
+mod wires;
+
+pub use audit::{AuditStatementExt, FingerprintOpening};
+pub use cost::Cost;
+pub use error::WitnessError;
+pub use generator::WitnessGenerator;
+pub use input::InputData;
+pub use merge::{FinalStatementExt, MergeStatementExt, prove_final};
+pub use merge_secret::MergeSecret;
+pub use piece::{PieceStatementExt, prove_bounded_piece, prove_piece};
+pub use result_size::{ResultSize, find_excess_size};
+pub use secret::{PieceSecret, check_secret};
+pub use splitting::KeyRanges;

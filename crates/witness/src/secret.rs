@@ -1,0 +1,248 @@
+//! The hidden outputs of a piece or a merge, which the prover of the next step needs.
+
+use std::{fmt, mem::discriminant, ops::Range, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_circuit::{
+    VerifiedPiece,
+    builder::{Circuit, find_class_capacity},
+    gadgets::GroupLayout,
+    interval::{IntervalExt, find_bounds},
+    packing::Packing,
+    partial::OutputTable,
+    solver::Solver,
+};
+use tallyhouse_commit::{Commitment, CommitmentCheck, ProverKey, Scalars};
+use tallyhouse_field::Scalar;
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, match_int_slice};
+use tallyhouse_proof::check_length;
+use tallyhouse_prover::CommittedPage;
+
+use crate::{WitnessError, WitnessGenerator, evaluation::copy_runs};
+
+/// Above this size, committing again costs more than the 12 ms of a [`CommitmentCheck`].
+const MAX_COMMITTED_BYTES_PER_PAGE_ROW: usize = 96;
+
+/// The values and blinders of a piece's outputs. It shows every group, suppressed ones included.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceSecret {
+    pub(crate) columns: Vec<SecretColumn>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SecretColumn {
+    /// In the narrowest type, and without trailing zeros.
+    #[serde(with = "IntVectorEncoding")]
+    pub values: IntVector,
+    /// One for each page.
+    pub blinders: Vec<Scalar>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "IntVector")]
+enum IntVectorEncoding {
+    U8(Vec<u8>),
+    U16(Vec<u16>),
+    I32(Vec<i32>),
+    I64(Vec<i64>),
+    Wide(#[serde(with = "crate::wide_column")] Vec<I256>),
+}
+
+/// The values of one output table.
+pub(crate) struct SecretTable<'a> {
+    pub table: &'a OutputTable,
+    columns: &'a [SecretColumn],
+    packing: Packing,
+}
+
+impl fmt::Debug for PieceSecret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "PieceSecret({} columns)", self.columns.len())
+    }
+}
+
+impl SecretColumn {
+    pub fn new(values: IntSlice, blinders: Vec<Scalar>) -> Self {
+        let last_row = (0..values.len()).rfind(|row| values.get_padded(*row) != 0);
+        let values = values.slice(0..last_row.map_or(0, |row| row + 1));
+        let Interval { min, max } = find_bounds(values);
+        Self {
+            values: IntVector::collect_in_range(values.iter(), min, max),
+            blinders,
+        }
+    }
+
+    /// Returns the values, extended with zeros to `row_count` rows.
+    pub fn pad_values(&self, row_count: usize) -> IntVector {
+        copy_runs(
+            &[(0, self.values.as_slice().slice(0..row_count))],
+            row_count,
+        )
+    }
+
+    /// A proof admits sums that cancel only modulo the field's order. A prover computes with
+    /// integers, so it accepts only the magnitudes of honest values.
+    pub fn check_bounds(&self, row_count: usize, bounds: Interval) -> Result<(), WitnessError> {
+        let values = self.values.as_slice();
+        let Interval { min, max } = find_bounds(values);
+        let narrowest = IntVector::collect_in_range(std::iter::empty(), min, max);
+        let reason = if values.len() > row_count || !bounds.contains(min) || !bounds.contains(max) {
+            "a column exceeds its bounds"
+        } else if discriminant(&narrowest) != discriminant(&self.values)
+            || (values.len().checked_sub(1)).is_some_and(|last| values.get_padded(last) == 0)
+        {
+            "a column does not have its shortest encoding"
+        } else {
+            return Ok(());
+        };
+        Err(WitnessError::InvalidSecret(reason))
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        match_int_slice!(self.values.as_slice(), values => size_of_val(values))
+            + size_of_val(&self.blinders[..])
+    }
+}
+
+impl PieceSecret {
+    pub(crate) fn new(
+        generator: &WitnessGenerator,
+        circuit: &Circuit,
+        pages: Vec<Vec<CommittedPage>>,
+    ) -> Self {
+        let shapes = circuit.program.witnesses.iter().enumerate();
+        let outputs = shapes
+            .filter(|x| x.1.is_output)
+            .map(|(index, _)| generator.get_witness(index));
+        let to_column = |(values, pages): (Arc<IntVector>, Vec<CommittedPage>)| {
+            SecretColumn::new(values.as_slice(), pages.iter().map(|x| x.blinder).collect())
+        };
+        Self {
+            columns: outputs.zip(pages).map(to_column).collect(),
+        }
+    }
+
+    /// Returns the approximate size in memory.
+    pub fn count_bytes(&self) -> usize {
+        self.columns.iter().map(SecretColumn::count_bytes).sum()
+    }
+
+    /// Returns the output tables of `piece`, after checking the numbers of columns and pages.
+    pub(crate) fn list_tables<'a>(
+        &'a self,
+        piece: &'a VerifiedPiece,
+    ) -> Result<Vec<SecretTable<'a>>, WitnessError> {
+        let column_count = piece.commitments.len();
+        check_length("secret columns", column_count, self.columns.len())?;
+        for (column, pages) in self.columns.iter().zip(&piece.commitments) {
+            check_length("blinders", pages.len(), column.blinders.len())?;
+        }
+        let to_table = |(table, columns): (&'a OutputTable, Range<usize>)| SecretTable {
+            table,
+            columns: &self.columns[columns],
+            packing: table.shape.pack_keys(),
+        };
+        Ok(piece.iter_tables().map(to_table).collect())
+    }
+}
+
+impl SecretTable<'_> {
+    /// Returns the first sum of each row, up to the last group.
+    pub fn get_counts(&self) -> IntSlice<'_> {
+        let column = &self.columns[self.table.count_key_columns()];
+        column.values.as_slice()
+    }
+
+    /// Returns the rows that hold a group.
+    pub fn iter_group_rows(&self) -> impl Iterator<Item = usize> + Clone {
+        let counts = self.get_counts();
+        (0..counts.len()).filter(move |row| counts.get_padded(*row) != 0)
+    }
+
+    pub fn iter_keys(&self, row: usize) -> impl Iterator<Item = I256> {
+        let fields = self.packing.fields.iter().enumerate();
+        fields.map(move |(index, field)| match self.table.layout {
+            GroupLayout::Dense => field.extract_value(I256::from(row as u64)),
+            GroupLayout::Sparse { .. } => self.columns[index].values.as_slice().get_padded(row),
+        })
+    }
+
+    /// Checks that the table has the one form that an honest prover gives it. A valid proof also
+    /// admits split and unsorted groups, absent keys whose rows cancel, and any capacity.
+    fn check_canonical_form(&self, geometry: Geometry) -> Result<(), &'static str> {
+        let (table, group_count) = (self.table, self.iter_group_rows().count());
+        let capacity = find_class_capacity(geometry, group_count);
+        let max_row_count = match table.layout {
+            GroupLayout::Dense => geometry.row_capacity(Level::Page).max(2 * capacity),
+            GroupLayout::Sparse { .. } => capacity,
+        };
+        let has_bounded_keys = |row| {
+            let mut keys = self.iter_keys(row).zip(&table.shape.key_bounds);
+            keys.all(|(key, bounds)| bounds.contains(key))
+        };
+        if !table.has_fixed_layout && table.count_rows() > max_row_count {
+            Err("a table has a higher capacity class than its groups need")
+        } else if table.layout == GroupLayout::Dense {
+            // The proof fixes every sum of a dense table.
+            Ok(())
+        } else if self.columns.iter().any(|x| x.values.len() > group_count) {
+            Err("a row with the count 0 has other values, or precedes a group")
+        } else if !(0..group_count).all(has_bounded_keys) {
+            Err("a group has a key outside the table's key bounds")
+        } else if !(1..group_count).all(|row| self.iter_keys(row - 1).lt(self.iter_keys(row))) {
+            Err("the keys of the groups do not strictly increase")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Checks that `secret` opens the outputs of `piece`, and that they are exactly the tables that an
+/// honest prover commits to. Any later step over them can then be proved.
+pub fn check_secret(
+    key: &ProverKey,
+    piece: &VerifiedPiece,
+    secret: &PieceSecret,
+) -> Result<(), WitnessError> {
+    let page_rows = key.geometry().row_capacity(Level::Page);
+    for table in secret.list_tables(piece)? {
+        for (column, bounds) in table.columns.iter().zip(table.table.list_column_bounds()) {
+            column.check_bounds(table.table.count_rows(), bounds)?;
+        }
+        (table.check_canonical_form(key.geometry())).map_err(WitnessError::InvalidSecret)?;
+    }
+    let is_opened = match secret.count_bytes() > MAX_COMMITTED_BYTES_PER_PAGE_ROW * page_rows {
+        true => check_random_combination(key, piece, secret),
+        false => commit_columns(key, secret) == piece.commitments.concat(),
+    };
+    if !is_opened {
+        return Err(WitnessError::InvalidSecret(
+            "it does not open the commitments",
+        ));
+    }
+    Ok(())
+}
+
+fn commit_columns(key: &ProverKey, secret: &PieceSecret) -> Vec<Commitment> {
+    let (page_rows, mut pages) = (key.geometry().row_capacity(Level::Page), Vec::new());
+    for SecretColumn { values, blinders } in &secret.columns {
+        for (index, blinder) in blinders.iter().enumerate() {
+            let rows = index * page_rows..(index + 1) * page_rows;
+            pages.push((Scalars::from(values.as_slice().slice(rows)), *blinder));
+        }
+    }
+    key.commit_pages(&pages)
+}
+
+fn check_random_combination(key: &ProverKey, piece: &VerifiedPiece, secret: &PieceSecret) -> bool {
+    let mut check = CommitmentCheck::new(key);
+    for (column, pages) in secret.columns.iter().zip(&piece.commitments) {
+        let blinded = Vec::from_iter(pages.iter().copied().zip(column.blinders.iter().copied()));
+        let Some(pages) = key.unblind_commitments(&blinded) else {
+            return false;
+        };
+        check.add_pages(column.values.as_slice(), &pages);
+    }
+    check.verify()
+}

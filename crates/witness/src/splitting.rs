@@ -1,0 +1,179 @@
+//! What a prover computes from the values of checked pieces before it proves: the size of the
+//! result, and the cuts between key ranges. Nothing here adds a constraint.
+
+use std::sync::Arc;
+
+use tallyhouse_circuit::{Cut, MergeStatement, QueryCircuit, Reduction, VerifiedPiece};
+use tallyhouse_commit::{ProverKey, Scalars};
+use tallyhouse_field::{Scalar, ScalarExt};
+use tallyhouse_primitives::{Geometry, I256, IntSlice, Level};
+
+use crate::{
+    MergeSecret, PieceSecret, WitnessError,
+    secret::{SecretColumn, SecretTable},
+};
+
+/// Cuts are chosen among this many keys of each page.
+const SAMPLES_PER_PAGE: usize = 4;
+
+/// A division of the groups of some pieces into ranges of keys.
+pub struct KeyRanges {
+    pub cuts: Vec<Cut>,
+    /// One for each cut.
+    pub statements: Vec<MergeStatement>,
+    /// The pages of each cut's commitments.
+    cut_secrets: Vec<Vec<SecretColumn>>,
+}
+
+/// The hidden content of a [`Cut`].
+#[derive(Clone)]
+pub(crate) struct CutPosition {
+    /// For each table of each piece, the number of rows before the cut.
+    pub row_counts: Vec<usize>,
+    /// The keys of the last group before the cut. `None` for the last cut.
+    pub keys: Option<Vec<I256>>,
+}
+
+impl KeyRanges {
+    /// Divides the groups into at most `range_count` ranges that read about equally many rows. A
+    /// group is never divided. `secrets` must have passed [`check_secret`](crate::check_secret).
+    pub fn new(
+        key: &ProverKey,
+        query: &QueryCircuit,
+        pieces: &[Arc<VerifiedPiece>],
+        secrets: &[&PieceSecret],
+        range_count: usize,
+    ) -> Result<Self, WitnessError> {
+        let positions = choose_cuts(query, pieces, secrets, range_count)?;
+        Self::commit_cuts(key, pieces, &positions)
+    }
+
+    /// As [`Self::new`], for the tables and the keys of `reduction`.
+    pub fn for_reduction(
+        key: &ProverKey,
+        query: &QueryCircuit,
+        reduction: Reduction,
+        pieces: &[Arc<VerifiedPiece>],
+        secrets: &[&PieceSecret],
+        range_count: usize,
+    ) -> Result<Self, WitnessError> {
+        let positions = choose_table_cuts(query, Some(reduction), pieces, secrets, range_count)?;
+        let mut ranges = Self::commit_cuts(key, pieces, &positions)?;
+        ranges.statements = MergeStatement::list_reduction_ranges(pieces, reduction, &ranges.cuts)?;
+        Ok(ranges)
+    }
+
+    pub(crate) fn commit_cuts(
+        key: &ProverKey,
+        pieces: &[Arc<VerifiedPiece>],
+        positions: &[CutPosition],
+    ) -> Result<Self, WitnessError> {
+        let page_rows = key.geometry().row_capacity(Level::Page);
+        let blind_page = |values: IntSlice| {
+            SecretColumn::new(values, vec![Scalar::from_uniform_bytes(&rand::random())])
+        };
+        let commit_cut = |CutPosition { row_counts, keys }: &CutPosition| {
+            let get_page = |row_count: &usize| row_count.saturating_sub(1) / page_rows;
+            let mut secrets = Vec::new();
+            if let Some(keys) = keys {
+                let masks = (row_counts.iter()).map(|x| vec![1; x - get_page(x) * page_rows]);
+                secrets.extend(masks.map(|mask| blind_page(IntSlice::U8(&mask))));
+                secrets.extend(keys.iter().map(|key| blind_page(IntSlice::Wide(&[*key]))));
+            }
+            let pages =
+                (secrets.iter()).map(|x| (Scalars::from(x.values.as_slice()), x.blinders[0]));
+            let cut = Cut {
+                pages: row_counts.iter().map(|x| get_page(x) as u32).collect(),
+                commitments: key.commit_pages(&Vec::from_iter(pages)),
+            };
+            (cut, secrets)
+        };
+        let (cuts, cut_secrets): (Vec<_>, _) = positions.iter().map(commit_cut).unzip();
+        Ok(Self {
+            statements: MergeStatement::list_ranges(pieces, &cuts)?,
+            cuts,
+            cut_secrets,
+        })
+    }
+
+    /// Returns the secret of statement number `index`.
+    pub fn select_secret(
+        &self,
+        geometry: Geometry,
+        secrets: &[&PieceSecret],
+        index: usize,
+    ) -> Result<MergeSecret, WitnessError> {
+        MergeSecret::select_pages(&self.statements[index], geometry, secrets, |side, page| {
+            let cut = (index + side as usize).checked_sub(1)?;
+            self.cut_secrets[cut].get(page)
+        })
+    }
+}
+
+pub(crate) fn choose_cuts(
+    query: &QueryCircuit,
+    pieces: &[Arc<VerifiedPiece>],
+    secrets: &[&PieceSecret],
+    range_count: usize,
+) -> Result<Vec<CutPosition>, WitnessError> {
+    choose_table_cuts(query, None, pieces, secrets, range_count)
+}
+
+/// Cuts the tables that `reduction` reads, or else all.
+pub(crate) fn choose_table_cuts(
+    query: &QueryCircuit,
+    reduction: Option<Reduction>,
+    pieces: &[Arc<VerifiedPiece>],
+    secrets: &[&PieceSecret],
+    range_count: usize,
+) -> Result<Vec<CutPosition>, WitnessError> {
+    let mut tables = Vec::new();
+    for (piece, secret) in pieces.iter().zip(secrets) {
+        for (partial, table) in secret.list_tables(piece)?.into_iter().enumerate() {
+            tables.extend((reduction.is_none_or(|x| x.reads_table(partial))).then_some(table));
+        }
+    }
+    let key_count = reduction.map_or(query.plan.group_keys.len(), |x| x.count_keys(query));
+    let read_keys = |table: &SecretTable, row| Vec::from_iter(table.iter_keys(row).take(key_count));
+    let stride = query.geometry.row_capacity(Level::Page) / SAMPLES_PER_PAGE;
+    // Each sample is the key of a group, with the number of rows since the table's previous sample.
+    let mut samples = Vec::new();
+    for table in &tables {
+        let mut sampled_count = 0;
+        for row in table.iter_group_rows() {
+            if row + 1 >= table.get_counts().len().min(sampled_count + stride) {
+                samples.push((read_keys(table, row), row + 1 - sampled_count));
+                sampled_count = row + 1;
+            }
+        }
+    }
+    samples.sort_unstable();
+    let total_row_count: usize = samples.iter().map(|(_, row_count)| row_count).sum();
+    let mut cursors = Vec::from_iter(tables.iter().map(|x| (0, x.iter_group_rows().peekable())));
+    let (mut positions, mut passed_row_count) = (Vec::new(), 0);
+    for equal_samples in samples.chunk_by(|left, right| left.0 == right.0) {
+        let previous_range = passed_row_count * range_count / total_row_count;
+        passed_row_count += equal_samples.iter().map(|x| x.1).sum::<usize>();
+        let is_last = passed_row_count == total_row_count;
+        if is_last || passed_row_count * range_count / total_row_count == previous_range {
+            continue;
+        }
+        let keys = &equal_samples[0].0;
+        for (table, (row_count, rows)) in tables.iter().zip(&mut cursors) {
+            let is_before_cut =
+                |row: &usize| (table.iter_keys(*row).take(key_count)).le(keys.iter().copied());
+            while let Some(row) = rows.next_if(is_before_cut) {
+                *row_count = row + 1;
+            }
+        }
+        positions.push(CutPosition {
+            row_counts: cursors.iter().map(|(row_count, _)| *row_count).collect(),
+            keys: Some(keys.clone()),
+        });
+    }
+    positions.push(CutPosition {
+        row_counts: tables.iter().map(|x| x.get_counts().len()).collect(),
+        keys: None,
+    });
+    Ok(positions)
+}
