@@ -79,7 +79,6 @@ pub fn build_units(
         store,
         append,
         long_texts: texts.map(|text| (encode_text(text), text)).collect(),
-        previous_days: (append.open_units.last()).map_or(DayRange::EMPTY, |unit| unit.days),
         objects: Vec::new(),
         block_points: Vec::new(),
         claimed_points: claimed_points.map_err(|_| StorageError::WrongCommitments)?,
@@ -131,8 +130,6 @@ struct Builder<'a> {
     store: &'a Store,
     append: &'a Append<'a>,
     long_texts: BTreeMap<I256, &'a String>,
-    /// The bounds of the lane's last unit so far.
-    previous_days: DayRange,
     objects: Vec<Object>,
     /// The hints of every vector of each completed block, in row order.
     block_points: Vec<UnblindedCommitment>,
@@ -159,7 +156,6 @@ impl<'a> Builder<'a> {
             Kind::Segment { info } => info.days,
             _ => object.get_info()?.days,
         };
-        self.previous_days = days;
         let unit = Unit {
             id,
             number: None,
@@ -296,7 +292,6 @@ impl<'a> Builder<'a> {
             row_count as usize - slices.iter().map(|x| x.rows.len()).sum::<usize>();
         let min_task_vectors = MIN_TASK_VALUES.div_ceil(row_count as usize);
         let is_full = row_count as usize == self.key.geometry().row_capacity(id.level);
-<<<<<<< HEAD
         let mut sections = ObjectWriter::new(self.store.create_spool());
         let (mut column_days, mut packings, mut unblinded) = (Vec::new(), Vec::new(), Vec::new());
         for group in group_vectors(self.append.layout, row_count as usize) {
@@ -329,27 +324,13 @@ impl<'a> Builder<'a> {
                 unblinded.push(hints.block.map_or(hints.pages[0], |[block, _]| block));
                 sections.add_section(&bytes)?;
                 sections.add_section(&codec::encode(&hints))?;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let column_days = self.append.bounder.compute_bounds(&vectors, is_full);
-        match self.claimed_points.get(self.block_points.len()..) {
-            Some(claims @ [_, ..]) if id.level == Level::Block => {
-                hints = check_block(self.key, id, &vectors, claims)?;
-=======
-        let column_days = self.append.bounder.compute_bounds(&vectors, is_full);
-        let days = self
-            .append
-            .bounder
-            .bound_time_column(&vectors, self.previous_days);
-        match self.claimed_points.get(self.block_points.len()..) {
-            Some(claims @ [_, ..]) if id.level == Level::Block => {
-                hints = check_block(self.key, id, &vectors, claims)?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             }
         }
 
-        let mut writers = Vec::new();
+        let (mut days, mut writers) = (DayRange::EMPTY, Vec::new());
         let (mut texts, mut children) = (BTreeSet::new(), Vec::new());
         for page in &pages {
+            days = days.union(page.get_info()?.days);
             writers.extend(page.read_writers()?);
             texts.extend(page.read_texts()?);
             children.extend(&page.metadata.children);
@@ -360,6 +341,7 @@ impl<'a> Builder<'a> {
             rows,
         } in slices
         {
+            days = days.union(batch.compute_day_range(self.append.layout, rows.clone()));
             let row_count = rows.len() as u32;
             match writers.last_mut() {
                 Some(run) if run.writer == writer => run.row_count += row_count,

@@ -35,15 +35,9 @@ pub use index::ObjectSummary;
 pub use memory_disk::MemoryDisk;
 pub use object::{Object, ObjectMap, Origin};
 pub use packing::{PackedVector, StoredVector, concatenate_vectors, find_bounds};
-<<<<<<< HEAD
-pub use reader::{UnitReader, UnitVector, WriterRun};
-pub use spool::Spool;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub use reader::{UnitReader, UnitVector, WriterRun};
-=======
 pub use reader::{
     UnitReader, UnitVector, WriterRun,
     gather::{RowSelection, gather_rows},
 };
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+pub use spool::Spool;
 pub use store::Store;

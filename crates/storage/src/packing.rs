@@ -52,7 +52,7 @@ enum Representation {
 pub struct PackedVector {
     packing: Packing,
     /// Unless it is 0, `bytes` hold `value - min` in this many bits each, whatever the format.
-    #[serde(with = "Extension::<2>")]
+    #[serde(with = "Extension::<4>")]
     bit_width: u8,
     bytes: Bytes,
 }

@@ -142,7 +142,7 @@ impl Store {
             }
             index.insert_entry(digest, entry);
         }
-        let digests = names.iter().filter_map(|name| parse_file_name(name));
+        let digests = names.iter().filter_map(|name| Some(parse_file_name(name)?.0));
         let unreadable_files =
             Mutex::new(digests.filter(|x| index.get_entry(*x).is_none()).collect());
         // The previous process may have been killed between a rename and its directory sync.

@@ -85,7 +85,6 @@ fn a_read_error_under_a_mapping_marks_the_object_for_repair() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn damage_after_the_first_read_is_found_by_the_next() {
     let (_guard, directory) = (MAPPING_LOCK.lock(), tempfile::tempdir().unwrap());
     let (store, objects) = (Store::open(directory.path()).unwrap(), [build_object(1)]);
@@ -100,12 +99,7 @@ fn damage_after_the_first_read_is_found_by_the_next() {
 }
 
 #[test]
-fn unsynced_objects_serve_reads_until_a_restart() {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-fn unsynced_objects_serve_reads_until_a_restart() {
-=======
 fn unsynced_objects_serve_reads_and_stay_unsynced_after_a_restart() {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let directory = tempfile::tempdir().unwrap();
     let (store, objects) = (
         Store::open(directory.path()).unwrap(),

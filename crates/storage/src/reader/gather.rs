@@ -40,7 +40,8 @@ impl UnitReader<'_> {
     }
 
     /// Returns the values of `vector` at each of `selections`. It visits each block once, so one call
-    /// for many selections is several times faster than one call for each.
+    /// for many selections is several times faster than one call for each. It does not hash the vector
+    /// again, so the caller must check its result against the commitments.
     pub fn gather_vector(
         &self,
         vector: VectorIndex,
@@ -50,7 +51,7 @@ impl UnitReader<'_> {
         let mut sections = Vec::with_capacity(self.parts.len());
         for part in &self.parts {
             let packing = part.get_packing(vector)?;
-            let section = part.read_section(2 * usize::from(vector));
+            let section = part.read_cached_section(2 * usize::from(vector));
             let bytes = self.store.record_corruption(section)?;
             if bytes.len() != packing.compute_byte_count(self.count_part_rows()) {
                 return Err(part.report_corrupt(format!("vector {vector} has the wrong length")));

@@ -12,8 +12,8 @@ use tallyhouse_fuzz::fuzz_decoder;
 use tallyhouse_ledger::{LaneId, TableId, Unit};
 use tallyhouse_primitives::{Geometry, I256, Identity, IntVector, Level, codec};
 use tallyhouse_schema::{
-    Column, DataType, DayBounder, DayRange, Dictionaries, Dictionary, EncodedRows, Layout, Role,
-    RowBatch, TableSchema, Value,
+    Column, DataType, DayBounder, Dictionaries, Dictionary, EncodedRows, Layout, Role, RowBatch,
+    TableSchema, Value,
 };
 use tallyhouse_storage::{
     Append, BuiltUnits, Disk, MemoryDisk, Object, StorageError, Store, build_units,
@@ -33,20 +33,6 @@ fn build_schema() -> TableSchema {
         Column::new("note", DataType::Varchar { max_length: None }, Role::Plain),
     ])
     .unwrap()
-}
-
-fn build_bounder() -> DayBounder<'static> {
-    static TABLE: LazyLock<(TableSchema, Dictionaries)> =
-        LazyLock::new(|| (build_schema(), build_dictionaries()));
-    DayBounder {
-        schema: &TABLE.0,
-        dictionaries: &TABLE.1,
-        anchor_day: 0,
-        table_days: DayRange {
-            first: 19_000,
-            last: 19_099,
-        },
-    }
 }
 
 fn build_dictionaries() -> Dictionaries {
@@ -104,7 +90,11 @@ fn build_with_hints(
         first_row: units.iter().map(|unit| u64::from(unit.row_count)).sum(),
         open_units: &units[open_start..],
         layout: &Layout::new(&build_schema()),
-        bounder: build_bounder(),
+        bounder: DayBounder {
+            schema: &build_schema(),
+            dictionaries: &Default::default(),
+            anchor_day: 0,
+        },
         seed: [7; 32],
         batches,
         block_hints,
@@ -139,20 +129,10 @@ fn check_unit(store: &Store, unit: &Unit, batches: &[(Identity, EncodedRows)]) {
         expected.vectors.push(values);
     }
     let schema = build_schema();
-    let exact_days = expected.compute_day_range(&Layout::new(&schema), 0..rows.len());
-    assert!(unit.days.contains_range(exact_days));
-    let block_rows = Geometry::SMALLEST.row_capacity(Level::Block);
-    let block_days = (0..rows.len()).step_by(block_rows).map(|start| {
-        let vectors = expected
-            .vectors
-            .iter()
-            .map(|x| x.as_slice().slice(start..start + block_rows));
-        build_bounder().bound_time_column(&Vec::from_iter(vectors), DayRange::EMPTY)
-    });
-    let expected_days = block_days.fold(DayRange::EMPTY, DayRange::union);
-    assert!(expected_days.contains_range(unit.days));
-    // A short page may have the bounds of the unit before it.
-    assert!(unit.days == expected_days || rows.len() < 128);
+    assert_eq!(
+        unit.days,
+        expected.compute_day_range(&Layout::new(&schema), 0..rows.len())
+    );
     reader
         .visit_long_texts(|text| expected.long_texts.extend([text]))
         .unwrap();
@@ -427,16 +407,15 @@ fn malformed_batches_and_objects_are_decoded_in_bounded_memory() {
 }
 
 #[test]
-<<<<<<< HEAD:crates/storage/tests/storage/units.rs
 fn a_temporary_file_that_cannot_be_deleted_does_not_affect_the_store() {
     let directory = tempfile::tempdir().unwrap();
     std::fs::create_dir(directory.path().join("0.tmp")).unwrap();
     Store::open(directory.path()).unwrap().probe_disk().unwrap();
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/storage/tests/units.rs
-=======
+}
+
+#[test]
 fn malformed_block_hints_are_decoded_in_bounded_memory() {
     let points: Vec<UnblindedCommitment> =
         codec::decode(&build_first_chunk(1_100).1.block_hints).unwrap();
     tallyhouse_fuzz::fuzz_type(&[points[..3].to_vec()]);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/storage/tests/units.rs
 }
