@@ -25,12 +25,8 @@ use crate::{
 };
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
-<<<<<<< HEAD
 const PROBE_BYTES: usize = 64 << 10;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
 const UNSYNCED_SUFFIX: &str = ".unsynced";
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 const DEFAULT_MEMORY_BUDGET_BYTES: u64 = 1 << 30;
 
 /// One file per object, named by its digest. A name has no suffix only once its file is complete
@@ -94,7 +90,6 @@ impl Store {
         memory: &MemoryPool,
     ) -> Result<Self, StorageError> {
         let names = disk.list_files()?;
-<<<<<<< HEAD
         let mut temporary_file_count = 0;
         for name in &names {
             if let Some(stem) = name.strip_suffix(TEMPORARY_SUFFIX)
@@ -106,16 +101,6 @@ impl Store {
                 temporary_file_count = temporary_file_count.max(u64::from(number) + 1);
             }
         }
-        let load_entry = |digest| match load_object(&*disk, digest, Durability::Synced) {
-            Ok(object) => Some(Ok((digest, Entry::new(&object, Durability::Synced)))),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
-        temporary_names.try_for_each(|name| disk.remove_file(name))?;
-        let load_entry = |digest| match load_object(&*disk, digest, Durability::Synced) {
-            Ok(object) => Some(Ok((digest, Entry::new(&object, Durability::Synced)))),
-=======
-        let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
-        temporary_names.try_for_each(|name| disk.remove_file(name))?;
         let remove_unsynced_file =
             |digest| _ = disk.remove_file(&build_file_name(digest, Durability::Unsynced));
         let load_entry = |(digest, durability)| match load_object(&*disk, digest, durability) {
@@ -124,7 +109,6 @@ impl Store {
                 remove_unsynced_file(digest);
                 None
             }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             Err(error @ StorageError::Corrupt { .. }) => {
                 tracing::warn!(%error, "ignoring an unreadable object");
                 None
@@ -142,7 +126,9 @@ impl Store {
             }
             index.insert_entry(digest, entry);
         }
-        let digests = names.iter().filter_map(|name| Some(parse_file_name(name)?.0));
+        let digests = names
+            .iter()
+            .filter_map(|name| Some(parse_file_name(name)?.0));
         let unreadable_files =
             Mutex::new(digests.filter(|x| index.get_entry(*x).is_none()).collect());
         // The previous process may have been killed between a rename and its directory sync.
