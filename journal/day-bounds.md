@@ -12,22 +12,9 @@
 
 Two steps instead of one remove the prefix's cliff: the bound is at most four times as far as the outlier. Dense data keeps exact days. The first version rounded the outlier's own day, and a row one day past the others could end its step, and so be the bound. The rounding now starts at least four days from the other rows.
 
+The time column keeps its exact bounds. Owners declare it, it is documented as public, and a table's range enters every query's context, so a bound that widened with each new page would void the caches.
+
 Outliers limit the gain. Where 15% of the rows are up to 150 days late, a segment spans over 150 days in those columns, and only an index on the day narrows it further.
-
-## The time column
-
-Its bounds first stayed exact, so a lone append, or the one late row of a unit, published its day. The rule above could not be applied as it was: a table's range enters every plan's calendar and cache key.
-
-| Option | Why not |
-|---|---|
-| Years for a partial page | Every calendar gains 2,048 days, and no query skips the tail |
-| Round every page by its own rows | A late page of a few dozen scattered rows rounds by up to 256 days, past both ends of the table, and differently at each append |
-| The same, cut to a range that the sequencer sends | A lying sequencer could widen the table's range |
-| **The same, cut to the table's range at the proposal's height** | Chosen. Dense rows keep exact days, and rows inside the range never widen it |
-
-A replica that has just installed a snapshot lacks that height and takes the next. If the range changed in between, its signature does not match, and another candidate signs.
-
-With 32 to 63 rows, one outlier is also the 32nd row from the other end, and the two roundings together can leave one day. So the rule starts at 64. A shorter page first got the table's range, and then no query skipped it. It now inherits the bounds before it, which shows no more than an append to that unit would. What remains: a lone row on the table's first or last day can be recognized as such. Many rows have that day, or it would not be a bound.
 
 ## The late lane
 

@@ -141,8 +141,9 @@ impl AggregatePolicy {
                 AggregateFunction::Sum => self.can_select_rows(&aggregate.argument, column, schema),
                 _ => self.combines_null_tests(&aggregate.is_valid, column, schema),
             };
-            let is_breakdown =
-plan.outer.is_none() &&                 !plan.aggregates.iter().any(is_selective) && is_breakdown(plan, column, &values);
+            let is_breakdown = plan.outer.is_none()
+                && !plan.aggregates.iter().any(is_selective)
+                && is_breakdown(plan, column, &values);
             DimensionUse {
                 column,
                 breakdown_row_count: is_breakdown.then_some(row_count),
@@ -159,7 +160,7 @@ plan.outer.is_none() &&                 !plan.aggregates.iter().any(is_selective
         schema: &TableSchema,
     ) -> bool {
         let mut columns = is_valid.list_columns();
-        columns.retain(|index| schema.columns()[usize::from(*index)].is_nullable);
+        columns.retain(|index| schema.get_column(*index).is_none_or(|x| x.is_nullable));
         if self.extensions.weight_columns.contains(&dimension) {
             columns.remove(&dimension);
         }

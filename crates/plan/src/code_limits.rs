@@ -62,6 +62,7 @@ impl QueryPlan {
             filter: restrict(&self.filter),
             group_keys: self.group_keys.iter().map(restrict).collect(),
             aggregates: self.aggregates.iter().map(restrict_aggregate).collect(),
+            outer: self.outer.clone(),
             suppression: self.suppression,
         };
         Digest::hash_value("tallyhouse/restricted-plan/v3", &(plan, limits))

@@ -1,7 +1,7 @@
 //! The provable part of a query: one filtered GROUP BY over one table.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{I256, codec::Extension};
+use tallyhouse_primitives::{FormatRules, I256, codec::Extension};
 use tallyhouse_schema::{ColumnIndex, DayRange, MAX_COLUMNS, TableSchema};
 
 use crate::{
@@ -28,7 +28,7 @@ pub struct QueryPlan {
     pub group_keys: Vec<Expr>,
     pub aggregates: Vec<Aggregate>,
     /// If set, the result is that of this aggregation of the groups.
-    #[serde(with = "Extension::<2>")]
+    #[serde(with = "Extension::<4>")]
     pub outer: Option<Box<OuterAggregation>>,
     /// Set exactly when the requester holds only an aggregate grant.
     pub suppression: Option<Suppression>,
@@ -96,7 +96,7 @@ pub enum ViewKind {
 pub struct ViewDefinition {
     pub kind: ViewKind,
     /// Whether the views of many segments are merged into generations.
-    #[serde(with = "tallyhouse_primitives::codec::Extension::<4>")]
+    #[serde(with = "Extension::<4>")]
     pub is_merged: bool,
     /// The defining statement. Clients run that of a materialized view that is read by name.
     pub sql: String,
@@ -240,6 +240,18 @@ impl QueryPlan {
             Some(outer) => outer.validate(&bounds.bound_groups(self)?),
             None => Ok(()),
         }
+    }
+
+    /// Checks that a table whose head has `rules` can answer this plan.
+    pub fn check_format(&self, rules: FormatRules) -> Result<(), PlanError> {
+        let has_average =
+            (self.aggregates.iter()).any(|x| x.function == AggregateFunction::Average);
+        if (self.outer.is_some() || has_average) && !rules.has_hidden_inner_groups {
+            return Err(PlanError::Malformed(
+                "the table's format has no hidden inner groups",
+            ));
+        }
+        Ok(())
     }
 
     fn validate_structure(&self) -> Result<(), PlanError> {

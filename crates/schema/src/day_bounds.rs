@@ -1,4 +1,4 @@
-//! The public day bounds of date and timestamp columns.
+//! The public day bounds of date and timestamp columns other than the time column.
 //!
 //! Anyone can read a unit's bounds and compare them across appends, so none is the day of one row.
 
@@ -14,19 +14,10 @@ use crate::{
 
 /// The number of rows that lie close to each bound of a full unit.
 const MIN_SHARING_ROWS: usize = 32;
-/// With fewer rows, one outlier would determine the steps of both bounds of the time column.
-const MIN_ROUNDED_ROWS: usize = 2 * MIN_SHARING_ROWS;
 /// The smallest multiple of days to which a bound is rounded if too few rows have its exact day.
 const MIN_STEP_DAYS: i32 = 4;
-/// The multiple of days to which few rows extend the range of the time column.
-const EXTENSION_STEP_DAYS: i32 = 32;
 /// The distances from the anchor day that bounds over few rows can have.
 const WINDOW_DISTANCES: [i32; 5] = [1 << 10, 1 << 12, 1 << 14, 1 << 16, 1 << 23];
-
-const VALID_DAYS: DayRange = DayRange {
-    first: *DAY_LIMITS.start() as i32,
-    last: *DAY_LIMITS.end() as i32,
-};
 
 /// A day range for each of some columns. The days of any other column are unknown or unrestricted.
 ///
@@ -86,7 +77,7 @@ impl TableSchema {
     }
 }
 
-/// Computes the day bounds of a table's units. All replicas get the same result.
+/// Computes the [`ColumnDays`] of a table's units. All replicas get the same result.
 #[derive(Clone, Copy)]
 pub struct DayBounder<'a> {
     pub schema: &'a TableSchema,
@@ -94,8 +85,6 @@ pub struct DayBounder<'a> {
     pub dictionaries: &'a Dictionaries,
     /// A day that does not depend on any row: that of the table's creation.
     pub anchor_day: i32,
-    /// The public range of the time column in the whole table, before the append.
-    pub table_days: DayRange,
 }
 
 impl DayBounder<'_> {
@@ -120,67 +109,13 @@ impl DayBounder<'_> {
                 MIN_SHARING_ROWS.. if is_full => bound_many_days(days),
                 _ => self.bound_few_days(&days),
             };
-            Some((index, clamp_to_valid_days(range)))
+            let first = range.first.max(*DAY_LIMITS.start() as i32);
+            let last = range.last.min(*DAY_LIMITS.end() as i32);
+            Some((index, DayRange { first, last }))
         };
         (self.schema.iter_bounded_columns())
             .filter_map(bound_column)
             .collect()
-    }
-
-    /// Bounds the non-NULL values of a unit's time column. `previous_days` are the public bounds of
-    /// the rows before the new ones in their lane, or empty.
-    ///
-    /// The table's range sizes the calendars of its plans, so rounding widens it only on a side
-    /// where a row lies beyond it.
-    pub fn bound_time_column(&self, vectors: &[IntSlice<'_>], previous_days: DayRange) -> DayRange {
-        let Some((index, column)) = self.schema.find_time_column() else {
-            return DayRange::EMPTY;
-        };
-        let Some(mut days) = self.read_days(&Layout::new(self.schema), index, column, vectors)
-        else {
-            return VALID_DAYS;
-        };
-        let table = self.table_days.union(previous_days);
-        let exact =
-            (days.iter().copied().map(DayRange::from_day)).fold(DayRange::EMPTY, DayRange::union);
-        // A step that ends just beyond the table's range must not single out the days in between.
-        let first = exact.first.min(table.first.saturating_sub(MIN_STEP_DAYS));
-        let last = exact.last.max(table.last.saturating_add(MIN_STEP_DAYS));
-        let rounded = match days.len() {
-            0 if vectors.first().is_some_and(|x| x.len() < MIN_ROUNDED_ROWS) => return table,
-            0 => return DayRange::EMPTY,
-            MIN_ROUNDED_ROWS.. => {
-                for (edge, moved_edge, is_beyond) in [
-                    (exact.first, first, exact.first < table.first),
-                    (exact.last, last, exact.last > table.last),
-                ] {
-                    let rows = Vec::from_iter(
-                        days.iter_mut()
-                            .filter(|day| **day == edge)
-                            .take(MIN_SHARING_ROWS),
-                    );
-                    if rows.len() < MIN_SHARING_ROWS && is_beyond {
-                        rows.into_iter().for_each(|day| *day = moved_edge);
-                    }
-                }
-                bound_many_days(days)
-            }
-            _ if previous_days.contains_range(exact) => previous_days,
-            _ => DayRange {
-                first: first & -EXTENSION_STEP_DAYS,
-                last: last | (EXTENSION_STEP_DAYS - 1),
-            },
-        };
-        clamp_to_valid_days(DayRange {
-            first: match exact.first < table.first {
-                true => rounded.first,
-                false => rounded.first.max(table.first),
-            },
-            last: match exact.last > table.last {
-                true => rounded.last,
-                false => rounded.last.min(table.last),
-            },
-        })
     }
 
     /// Returns the day of each non-NULL value of `column`, or `None` if a code is unknown.
@@ -241,13 +176,6 @@ impl DayBounder<'_> {
             first: self.anchor_day - find_distance(-1),
             last: self.anchor_day + find_distance(1),
         }
-    }
-}
-
-fn clamp_to_valid_days(range: DayRange) -> DayRange {
-    DayRange {
-        first: range.first.max(VALID_DAYS.first),
-        last: range.last.min(VALID_DAYS.last),
     }
 }
 
@@ -316,7 +244,6 @@ mod tests {
             schema: &schema,
             dictionaries: &dictionaries,
             anchor_day: ANCHOR_DAY,
-            table_days: DayRange::EMPTY,
         };
         let vectors = Vec::from_iter(rows.vectors.iter().map(|vector| vector.as_slice()));
         let bounds = bounder.compute_bounds(&vectors, is_full);
@@ -324,90 +251,6 @@ mod tests {
         assert_eq!(bounds, (0..4).map(|index| (index, range)).collect());
         assert!((days.iter().flatten()).all(|day| (range.first..=range.last).contains(day)));
         range
-    }
-
-    fn bound_time_column(days: &[i32], table_days: DayRange) -> DayRange {
-        bound_next_unit(days, table_days, DayRange::EMPTY)
-    }
-
-    fn bound_next_unit(days: &[i32], table_days: DayRange, previous_days: DayRange) -> DayRange {
-        let schema =
-            TableSchema::new(vec![Column::new("day", DataType::Date, Role::Time)]).unwrap();
-        let values = days.iter().map(|day| Value::Integer((*day).into()));
-        let batch = RowBatch {
-            columns: vec![values.collect()],
-        };
-        let bounder = DayBounder {
-            schema: &schema,
-            dictionaries: &Dictionaries::new(),
-            anchor_day: ANCHOR_DAY,
-            table_days,
-        };
-        let rows = batch.encode(&schema, bounder.dictionaries).unwrap();
-        let vectors = Vec::from_iter(rows.vectors.iter().map(|vector| vector.as_slice()));
-        let range = bounder.bound_time_column(&vectors, previous_days);
-        assert!((days.iter()).all(|day| (range.first..=range.last).contains(day)));
-        range
-    }
-
-    const TABLE_DAYS: DayRange = DayRange {
-        first: 20_001,
-        last: 20_094,
-    };
-
-    #[test]
-    fn no_bound_of_the_time_column_determines_the_day_of_one_row() {
-        for (row_count, shared_day) in [0, 31, 63].into_iter().flat_map(|count| {
-            [20_001, 20_002, 20_005, 20_050, 20_089, 20_093, 20_094].map(|day| (count, day))
-        }) {
-            for table_days in [DayRange::EMPTY, TABLE_DAYS] {
-                let mut candidates = BTreeMap::<_, Vec<i32>>::new();
-                for day in 19_456..20_480 {
-                    let days = [vec![shared_day; row_count], vec![day]].concat();
-                    let range = bound_time_column(&days, table_days);
-                    (candidates.entry((range.first, range.last)).or_default()).push(day);
-                }
-                // A day may show if many rows of the unit or the table have it.
-                let shared_days = [shared_day, table_days.first, table_days.last];
-                candidates.retain(|_, days| row_count < 63 || !shared_days.contains(&days[0]));
-                for days in candidates.values() {
-                    assert!(
-                        days.len() > 1,
-                        "{row_count} rows on day {shared_day}: {days:?}"
-                    );
-                }
-            }
-        }
-    }
-
-    #[test]
-    fn rows_within_the_range_of_the_time_column_do_not_widen_it() {
-        assert_eq!(bound_time_column(&[20_050], TABLE_DAYS), TABLE_DAYS);
-        assert_eq!(
-            bound_time_column(&[20_050; 64], TABLE_DAYS),
-            DayRange::from_day(20_050)
-        );
-        let previous_days = DayRange {
-            first: 20_049,
-            last: 20_050,
-        };
-        for (day, expected) in [(20_050, previous_days), (20_051, TABLE_DAYS)] {
-            assert_eq!(bound_next_unit(&[day], TABLE_DAYS, previous_days), expected);
-        }
-        for row_count in 1..200 {
-            let days = Vec::from_iter((0..row_count).map(|row| TABLE_DAYS.first + row * 7 % 94));
-            assert!(TABLE_DAYS.contains_range(bound_time_column(&days, TABLE_DAYS)));
-        }
-    }
-
-    #[test]
-    fn a_unit_outside_the_range_of_the_time_column_is_not_extended_across_it() {
-        for start in [TABLE_DAYS.first - 500, TABLE_DAYS.last + 500] {
-            // The first and the last day have 10 rows each.
-            let days = Vec::from_iter((90..310).map(|row| start + row / 100));
-            let range = bound_time_column(&days, TABLE_DAYS);
-            assert!(range.last - range.first <= 4 * MIN_STEP_DAYS, "{range:?}");
-        }
     }
 
     #[test]

@@ -81,7 +81,7 @@ impl Dictionary {
             .chain([&self.later_codes])
             .find_map(|entries| {
                 let start = entries.partition_point(|entry| entry.0 < hash);
-                (entries[start..].iter())
+                (entries.iter().skip(start))
                     .map_while(|&(other_hash, code)| (other_hash == hash).then_some(code))
                     .find(|code| self.get_value(*code) == Some(value))
             })
@@ -123,6 +123,7 @@ impl Dictionary {
         } else {
             let entry = (self.compute_hash(&value), code);
             let later_codes = Arc::make_mut(&mut self.later_codes);
+            #[expect(clippy::disallowed_methods, reason = "the index is at most the length")]
             later_codes.insert(later_codes.partition_point(|other| *other < entry), entry);
         }
         self.values.push_back(value);

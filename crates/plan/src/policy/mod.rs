@@ -2,11 +2,11 @@
 
 mod arithmetic;
 mod checker;
-mod rounding;
 mod outer;
+mod rounding;
 mod time;
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::codec::Extension;
@@ -223,7 +223,12 @@ impl AggregatePolicy {
         plan: &QueryPlan,
         schema: &TableSchema,
     ) -> Result<(), PolicyViolation> {
-        let checker = self.run_checker(plan, schema, TimeBounds::LastSecond)?;
+        let time_bounds = match plan.outer {
+            Some(_) => TimeBounds::Inclusive,
+            None => TimeBounds::LastSecond,
+        };
+        let schema = outer::extend_schema(plan, schema)?;
+        let checker = self.run_checker(plan, &schema, time_bounds)?;
         checker.into_dimensions().map(drop)
     }
 
@@ -233,8 +238,10 @@ impl AggregatePolicy {
         plan: &QueryPlan,
         schema: &TableSchema,
     ) -> Result<BTreeSet<ColumnIndex>, PolicyViolation> {
-        let mut checker = self.run_checker(plan, schema, TimeBounds::Inclusive)?;
-        for aggregate in &plan.aggregates {
+        let schema = outer::extend_schema(plan, schema)?;
+        let mut checker = self.run_checker(plan, &schema, TimeBounds::Inclusive)?;
+        let outer_aggregates = outer::list_row_aggregates(plan, &schema)?;
+        for aggregate in plan.aggregates.iter().chain(&outer_aggregates) {
             if aggregate.function == AggregateFunction::CountDistinct {
                 checker.check_distinct_count(aggregate)?;
             }
@@ -254,11 +261,7 @@ impl AggregatePolicy {
                 "the plan must use the grant's minimum group size and contributors",
             ));
         }
-        let schema = match plan.outer {
-            Some(_) => Cow::Owned(outer::append_count_column(schema)?),
-            None => Cow::Borrowed(schema),
-        };
-        let mut checker = PlanChecker::new(self, &schema);
+        let mut checker = PlanChecker::new(self, schema);
         checker.time_bounds = time_bounds;
         checker.check_classifier(&plan.filter)?;
         match &plan.outer {

@@ -3,26 +3,46 @@
 //! An inner group can be one row. The outer aggregation is then a plain GROUP BY, in which each inner
 //! key and aggregate stands for its expression over that row, so the grant must allow that plan.
 
+use std::borrow::Cow;
+
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 
 use super::{PolicyViolation, checker::PlanChecker};
 use crate::{AVERAGE_FACTOR, Aggregate, AggregateFunction, Expr, OuterAggregation, QueryPlan};
 
-/// Returns `schema` with a last measure that stands for every count of an inner group.
-pub(super) fn append_count_column(schema: &TableSchema) -> Result<TableSchema, PolicyViolation> {
+/// If `plan` has an outer aggregation, adds to `schema` a last measure that stands for every count of
+/// an inner group.
+pub(super) fn extend_schema<'a>(
+    plan: &QueryPlan,
+    schema: &'a TableSchema,
+) -> Result<Cow<'a, TableSchema>, PolicyViolation> {
+    if plan.outer.is_none() {
+        return Ok(Cow::Borrowed(schema));
+    }
     let names = (0..).map(|index| format!("count_{index}"));
     let name = names.filter(|name| schema.find_column(name).is_none());
     let count = name.take(1).map(|name| Column {
         is_nullable: false,
         ..Column::new(name, DataType::BigInt, Role::Measure)
     });
-    TableSchema::new(schema.columns().iter().cloned().chain(count).collect()).map_err(|error| {
+    let extended = TableSchema::new(schema.columns().iter().cloned().chain(count).collect());
+    extended.map(Cow::Owned).map_err(|error| {
         PolicyViolation::new(
             "an aggregate of aggregates, which takes one more column",
             &error.to_string(),
         )
     })
+}
+
+/// Returns the outer aggregates of `plan` as aggregates of the rows of an [extended](extend_schema) schema.
+pub(super) fn list_row_aggregates(
+    plan: &QueryPlan,
+    schema: &TableSchema,
+) -> Result<Vec<Aggregate>, PolicyViolation> {
+    let row = RowExpressions::new(plan, schema);
+    let aggregates = plan.outer.iter().flat_map(|outer| &outer.aggregates);
+    aggregates.map(|x| row.substitute_aggregate(x)).collect()
 }
 
 /// Returns whether the value of `count` follows from no condition that the buyer has chosen. The
@@ -48,6 +68,11 @@ struct RowExpressions<'a> {
 }
 
 impl<'a> RowExpressions<'a> {
+    fn new(plan: &'a QueryPlan, schema: &TableSchema) -> Self {
+        let count_column = schema.iter_columns().last().map_or(0, |x| x.0);
+        Self { plan, count_column }
+    }
+
     fn find_aggregate(&self, column: ColumnIndex) -> Option<&'a Aggregate> {
         let index = usize::from(column).checked_sub(self.plan.group_keys.len())?;
         self.plan.aggregates.get(index)
@@ -136,7 +161,7 @@ impl<'a> RowExpressions<'a> {
 
 impl PlanChecker<'_> {
     /// Checks the keys of `plan` and its `outer` aggregation. The schema is a result of
-    /// [`append_count_column`].
+    /// [`extend_schema`].
     pub(super) fn check_outer_aggregation(
         &mut self,
         plan: &QueryPlan,
@@ -156,12 +181,11 @@ impl PlanChecker<'_> {
         let is_allowed = has_identifier || self.policy.allows_distinct_counts;
         self.require_option(is_allowed, USAGE, "distinct_counts");
 
-        let count_column = self.schema.iter_columns().last().map_or(0, |x| x.0);
-        let row = RowExpressions { plan, count_column };
+        let row = RowExpressions::new(plan, self.schema);
         for classifier in std::iter::once(&outer.filter).chain(&outer.group_keys) {
             self.check_classifier(&row.substitute_columns(classifier))?;
         }
-        (outer.aggregates.iter())
-            .try_for_each(|aggregate| self.check_aggregate(&row.substitute_aggregate(aggregate)?))
+        (list_row_aggregates(plan, self.schema)?.iter())
+            .try_for_each(|aggregate| self.check_aggregate(aggregate))
     }
 }

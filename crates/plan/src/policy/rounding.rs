@@ -65,14 +65,15 @@ impl AggregatePolicy {
         let conjuncts = Vec::from_iter(conjuncts.map(|conjunct| {
             let test_count = gap_tests.len();
             let rounded = checker.round_bounds(&conjunct, &mut gap_tests);
-            let tests = gap_tests[test_count..].iter().cloned();
+            let tests = gap_tests.iter().skip(test_count).cloned();
             tests.fold(rounded, |widened, test| Expr::any([widened, test]))
         }));
         let mut aggregates = plan.aggregates.clone();
         for aggregate in &mut aggregates {
             aggregate.filter = checker.round_bounds(&aggregate.filter, &mut gap_tests);
         }
-        if gap_tests.is_empty() {
+        // The counts of hidden inner groups would not reach the result.
+        if gap_tests.is_empty() || plan.outer.is_some() {
             return None;
         }
         let outside_count = Aggregate {
@@ -84,6 +85,7 @@ impl AggregatePolicy {
             filter: Expr::all(conjuncts),
             group_keys: plan.group_keys.clone(),
             aggregates,
+            outer: None,
             suppression: plan.suppression,
         })
     }
