@@ -129,14 +129,13 @@ def test_interrupted_demo_stops_its_nodes() -> None:
     assert_demo_left_nothing(first_line)
 
 
-<<<<<<< HEAD
 def test_script_with_a_byte_order_mark_is_never_truncated(owner: User) -> None:
     script = "\ufeff" + "SELECT 1;".ljust(4 << 20)
     owner.run_command("sql", stdin=script)
     result = owner.run_command("sql", stdin=script + "SELECT 2", expected_code=2)
     assert "the limit is 4194304" in result.stderr
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
+
+
 def test_replication_limits_are_set_at_creation_and_shown(owner: User) -> None:
     owner.run_sql("CREATE TABLE limited (a INT) WITH (measures = 'a', max_read_replicas = 0)")
     assert owner.query_rows("SHOW REPLICATION ON limited") == [[0, 32]]
@@ -146,4 +145,3 @@ def test_replication_limits_are_set_at_creation_and_shown(owner: User) -> None:
     assert "replicated_segments: expected an integer from 0 to 255" in error.stderr
     assert owner.query_rows("SHOW REPLICATION ON limited") == [[0, 255]]
     owner.run_sql("DROP TABLE limited")
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)

@@ -10,9 +10,14 @@ use tallyhouse_sql::{
 use tokio::time::Instant;
 
 use crate::{
-    ClientError, Profile, QueryResponse, Response, Session, attempts::RemoteCatalog,
-    caches::QueryCaches, delivery::DeliveryGate, listing::Listing, price_limit::PriceLimit,
-    verification::ReplyVerifier, wallet::Wallet, write::WriterCache,
+    ClientError, Profile, QueryResponse, Response, Session,
+    caches::QueryCaches,
+    delivery::DeliveryGate,
+    listing::Listing,
+    price_limit::PriceLimit,
+    query::{Attempt, RemoteCatalog},
+    wallet::Wallet,
+    write::WriterCache,
 };
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,7 +42,6 @@ pub struct Client {
     namespace: Identity,
     pub(crate) price_limit: PriceLimit,
     pub(crate) caches: Arc<QueryCaches>,
-    pub(crate) verifier: ReplyVerifier,
     pub(crate) wallet: Arc<Wallet>,
     pub(crate) delivery_gate: Arc<DeliveryGate>,
     pub(crate) writers: WriterCache,
@@ -68,14 +72,12 @@ impl Client {
     /// Unqualified table names resolve in `namespace`.
     pub fn new(session: Arc<Session>, namespace: Identity) -> Result<Self, ClientError> {
         let verifier_key = decode_verifier_key(session.genesis()).map_err(ClientError::invalid)?;
-        let caches = Arc::new(QueryCaches::new(verifier_key));
         Ok(Self {
-            verifier: ReplyVerifier::new(caches.clone(), session.work_queue.clone()),
             wallet: Arc::new(Wallet::new(session.clone())),
             price_limit: PriceLimit::new(session.clone()),
             session,
             namespace,
-            caches,
+            caches: Arc::new(QueryCaches::new(verifier_key)),
             delivery_gate: Arc::default(),
 
             writers: WriterCache::default(),
@@ -196,13 +198,14 @@ impl Client {
                 if_not_exists,
             } => {
                 return self
-<<<<<<< HEAD
-                    .create_index(&index, has_name, &table, &keys, if_not_exists, deadline)
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-                    .create_index(&index, &table, &keys, if_not_exists, deadline)
-=======
-                    .create_index(&index, &table, &definition, if_not_exists, deadline)
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+                    .create_index(
+                        &index,
+                        has_name,
+                        &table,
+                        &definition,
+                        if_not_exists,
+                        deadline,
+                    )
                     .await;
             }
             Statement::DropView {
@@ -235,24 +238,11 @@ impl Client {
         options: &StatementOptions,
     ) -> Result<Description, ClientError> {
         let (deadline, types) = (Instant::now() + options.timeout, &options.parameter_types);
-<<<<<<< HEAD
         let columns = match &parse_statement(sql)? {
             statement @ (Statement::Query(query) | Statement::CreateView { query, .. }) => {
                 let describe = |catalog: Arc<RemoteCatalog<'a>>| async move {
                     query.describe(catalog.as_ref(), types).await
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let (parameter_types, columns) = match &parse_statement(sql)? {
-            Statement::Query(query) => {
-                let describe = |catalog: Arc<RemoteCatalog<'a>>| async move {
-                    query.describe(catalog.as_ref(), types).await
-=======
-        let (parameter_types, columns) = match &parse_statement(sql)? {
-            Statement::Query(query) => {
-                let describe = |catalog: RemoteCatalog<'a>| async move {
-                    query.describe(&catalog, types).await
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
                 };
-<<<<<<< HEAD
                 let (mut description, _) = self
                     .evaluate_at_header(Attempt::new(self)?, deadline, describe)
                     .await?;
@@ -261,52 +251,27 @@ impl Client {
                 }
                 return Ok(description);
             }
-            Statement::CreateIndex { table, keys, .. } => {
+            Statement::CreateIndex {
+                table, definition, ..
+            } => {
                 let table = self.find_table(table, deadline).await?;
                 return Ok(Description {
-                    uses_time_zone: (keys.iter())
-                        .any(|key| key.uses_time_zone(&table.definition.schema)),
+                    uses_time_zone: definition.uses_time_zone(&table.definition.schema),
                     ..Description::default()
                 });
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-                return Ok(self
-                    .evaluate_at_header(Attempt::new(self)?, deadline, describe)
-                    .await?
-                    .0);
-=======
-                return self.run_attempts(deadline, describe).await;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             }
             Statement::Insert(insert) => {
                 let table = self.find_table(&insert.table, deadline).await?;
                 return Ok(insert.describe(&table.definition.schema, types)?);
             }
-<<<<<<< HEAD
             Statement::Explain(_) => Listing::Plan.list_columns(),
             Statement::ShowTables => Listing::Tables.list_columns(),
             Statement::Describe(_) => Listing::Columns.list_columns(),
             Statement::ShowViews(_) => Listing::Views.list_columns(),
             Statement::AuditView(_) => Listing::ViewAudit.list_columns(),
+            Statement::ShowReplication(_) => Listing::Replication.list_columns(),
             Statement::ShowUsage(_) => Listing::Usage.list_columns(),
             Statement::ShowGrants(_) => Listing::Grants.list_columns(),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            Statement::Explain(_) => (Vec::new(), Listing::Plan.list_columns()),
-            Statement::ShowTables => (Vec::new(), Listing::Tables.list_columns()),
-            Statement::Describe(_) => (Vec::new(), Listing::Columns.list_columns()),
-            Statement::ShowViews(_) => (Vec::new(), Listing::Views.list_columns()),
-            Statement::AuditView(_) => (Vec::new(), Listing::ViewAudit.list_columns()),
-            Statement::ShowUsage(_) => (Vec::new(), Listing::Usage.list_columns()),
-            Statement::ShowGrants(_) => (Vec::new(), Listing::Grants.list_columns()),
-=======
-            Statement::Explain(_) => (Vec::new(), Listing::Plan.list_columns()),
-            Statement::ShowTables => (Vec::new(), Listing::Tables.list_columns()),
-            Statement::Describe(_) => (Vec::new(), Listing::Columns.list_columns()),
-            Statement::ShowViews(_) => (Vec::new(), Listing::Views.list_columns()),
-            Statement::AuditView(_) => (Vec::new(), Listing::ViewAudit.list_columns()),
-            Statement::ShowReplication(_) => (Vec::new(), Listing::Replication.list_columns()),
-            Statement::ShowUsage(_) => (Vec::new(), Listing::Usage.list_columns()),
-            Statement::ShowGrants(_) => (Vec::new(), Listing::Grants.list_columns()),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             _ => Default::default(),
         };
         Ok(Description {

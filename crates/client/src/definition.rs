@@ -1,48 +1,23 @@
 //! Statements that create, drop and share tables and views.
 
-<<<<<<< HEAD
 mod grants;
 
 use std::sync::Arc;
 
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use std::sync::Arc;
-
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_ledger::{
-<<<<<<< HEAD
-    Grantee, Header, Operation, Privilege, ProvenState, StateQuery, StateReader, Table, TableId,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    Grant, Grantee, Operation, Privilege, ProvenState, StateQuery, StateReader, Table,
-=======
-    Grant, Grantee, Operation, Privilege, ProvenState, Replication, StateQuery, StateReader, Table,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    FormatRules, Grantee, Header, Operation, Privilege, ProvenState, Replication, StateQuery,
+    StateReader, Table, TableId,
 };
 use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_schema::TableSchema;
-<<<<<<< HEAD
-use tallyhouse_sql::{Bindings, IndexKey, Insert, Query, TableName};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_sql::{Bindings, GrantStatement, IndexKey, Insert, Query, TableName};
-=======
 use tallyhouse_sql::{
-    Bindings, GrantStatement, IndexDefinition, Insert, Query, ReplicationOptions, TableName,
-    ViewOptions,
+    Bindings, IndexDefinition, Insert, Query, ReplicationOptions, TableName, ViewOptions,
 };
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_views::ViewLayout;
 use tokio::time::Instant;
 
 use crate::{
-<<<<<<< HEAD
     Client, ClientError, Response,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    Client, ClientError, HeaderChoice, Response,
-=======
-    Client, ClientError, HeaderChoice, Response,
-    attempts::RemoteCatalog,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     catalog::resolve_name,
     error::DUPLICATE_TABLE_SQLSTATE,
     retry_until,
@@ -57,6 +32,12 @@ fn report_wrong_kind(name: &TableName, kind_name: &str) -> ClientError {
         kind_name.to_uppercase()
     );
     ClientError::invalid(message).with_sqlstate(WRONG_OBJECT_TYPE_SQLSTATE)
+}
+
+fn report_missing_upgrade(feature: &str, format_version: u16) -> ClientError {
+    ClientError::invalid(format!(
+        "{feature} is not available in format {format_version}; the operators must first upgrade the nodes"
+    ))
 }
 
 pub(crate) fn get_kind_name(kind: ViewKind) -> &'static str {
@@ -173,9 +154,21 @@ impl Client {
             replicated_segments: (options.replicated_segments)
                 .unwrap_or(defaults.replicated_segments),
         };
+        let (qualified_name, name) = (
+            resolve_name(name, self.namespace()),
+            self.resolve_own_name(name)?,
+        );
+        let (header, _) = self.read_current_table(&qualified_name, deadline).await?;
+        let rules = FormatRules::new(header.version);
+        if replication != defaults && !rules.has_initial_replication {
+            return Err(report_missing_upgrade(
+                "a replication option in CREATE TABLE",
+                header.version,
+            ));
+        }
         let operation = Operation::CreateIndexedTable {
-            indexes_measures: true,
-            name: self.resolve_own_name(name)?,
+            indexes_measures: rules.has_measure_indexes,
+            name,
             replication,
             schema,
         };
@@ -259,16 +252,23 @@ impl Client {
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let name = self.resolve_own_name(view)?;
-        let define = |catalog: RemoteCatalog<'a>| async move {
-            let (table, definition) = query.define_view(&catalog).await?;
+        let define = |catalog: Arc<RemoteCatalog<'a>>| async move {
+            let (table, definition) = query.define_view(catalog.as_ref()).await?;
             Ok((
                 catalog.open_table(&table).await?.0.table.clone(),
                 definition,
             ))
         };
-        let (table, mut definition) = self.run_attempts(deadline, define).await?;
-        definition.is_merged = options.is_merged;
+        let ((table, mut definition), _) = self
+            .evaluate_at_header(Attempt::new(self)?, deadline, define)
+            .await?;
+        let format_version = table.head.get_format_version();
+        let rules = FormatRules::new(format_version);
+        definition.is_merged = options.is_merged && rules.has_generations;
         if options.has_edge_sums {
+            if !rules.has_day_edges {
+                return Err(report_missing_upgrade("inclusive_ranges", format_version));
+            }
             (definition.plan).add_edge_aggregates(&table.definition.schema);
         }
         self.submit_view(&table, name, definition, if_not_exists, deadline)
@@ -281,7 +281,7 @@ impl Client {
         index: &TableName,
         has_name: bool,
         table: &TableName,
-        definition: &IndexDefinition,
+        index_definition: &IndexDefinition,
         if_not_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
@@ -290,11 +290,11 @@ impl Client {
             self.find_table(table, deadline).await?,
         );
         let (schema, table_name) = (&table.definition.schema, &table.definition.name.name);
-<<<<<<< HEAD
-        let key_list = Vec::from_iter(keys.iter().map(IndexKey::to_string)).join(", ");
-        let expressions = keys.iter().map(|key| key.to_expression(schema));
-        let mut definition =
-            ViewDefinition::for_index(String::new(), expressions.collect::<Result<_, _>>()?);
+        let mut definition = index_definition.define_view(schema, String::new())?;
+        let format_version = table.head.get_format_version();
+        if definition.is_merged && !FormatRules::new(format_version).has_generations {
+            return Err(report_missing_upgrade("a merged index", format_version));
+        }
         let mut collision_count = 0;
         // The same index keeps its name, so that a repeated statement creates no copy.
         while !has_name
@@ -311,18 +311,9 @@ impl Client {
                 != (table.id, definition.kind, &definition.plan)
         {
             collision_count += 1;
-            name = tallyhouse_sql::generate_index_name(table_name, keys, collision_count);
+            name = index_definition.generate_name(table_name, collision_count);
         }
-        definition.sql = format!("CREATE INDEX {name:?} ON {table_name:?} ({key_list})");
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let key_list = Vec::from_iter(keys.iter().map(IndexKey::to_string)).join(", ");
-        let sql = format!("CREATE INDEX {name:?} ON {table_name:?} ({key_list})");
-        let keys = keys.iter().map(|key| key.to_expression(schema));
-        let definition = ViewDefinition::for_index(sql, keys.collect::<Result<_, _>>()?);
-=======
-        let sql = format!("CREATE INDEX {name:?} ON {table_name:?} {definition}");
-        let definition = definition.define_view(schema, sql)?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        definition.sql = format!("CREATE INDEX {name:?} ON {table_name:?} {index_definition}");
         self.submit_view(&table, name, definition, if_not_exists, deadline)
             .await?;
         Ok(Response::from_tag("CREATE INDEX"))

@@ -1,16 +1,8 @@
 //! Statements that describe tables, grants and plans from the verified state.
 
-<<<<<<< HEAD
 use std::sync::Arc;
 
 use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table, TableId};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use std::sync::Arc;
-
-use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table};
-=======
-use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_schema::{Column, Role, TableSchema};
 use tallyhouse_sql::{
@@ -19,17 +11,9 @@ use tallyhouse_sql::{
 use tokio::time::Instant;
 
 use crate::{
-<<<<<<< HEAD
     Advance, Client, ClientError, QueryResponse,
     catalog::{compile_query, compute_plan_id},
     query::{Attempt, RemoteCatalog},
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    Advance, Client, ClientError, QueryResponse,
-    catalog::compile_query,
-    query::{Attempt, RemoteCatalog},
-=======
-    Advance, Client, ClientError, QueryResponse, attempts::RemoteCatalog, catalog::compile_query,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     retry_until,
 };
 
@@ -325,19 +309,9 @@ impl Client {
         bindings: &Bindings,
         deadline: Instant,
     ) -> Result<QueryResponse, ClientError> {
-<<<<<<< HEAD
         let explain = |catalog: Arc<RemoteCatalog<'a>>| async move {
             let explanation = query.explain(catalog.as_ref(), bindings).await?;
             let (mut lines, mut numbers) = (explanation.lines, std::collections::HashMap::new());
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let explain = |catalog: Arc<RemoteCatalog<'a>>| async move {
-            let explanation = query.explain(catalog.as_ref(), bindings).await?;
-            let mut lines = explanation.lines;
-=======
-        let explain = |catalog: RemoteCatalog<'a>| async move {
-            let explanation = query.explain(&catalog, bindings).await?;
-            let mut lines = explanation.lines;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             for (number, (name, plan)) in (1..).zip(&explanation.plans) {
                 let (table, _) = catalog.open_table(name).await?;
                 let rounded = catalog.round_time_bounds(&table, plan);
@@ -370,7 +344,6 @@ impl Client {
             }
             Ok(lines)
         };
-<<<<<<< HEAD
         let explain = |catalog: Arc<RemoteCatalog<'a>>| async move {
             let result = explain(catalog.clone()).await;
             catalog.complete_remedy(query, bindings, result).await
@@ -397,13 +370,6 @@ impl Client {
             attempt.delivery.end_attempt();
             attempt.delivery.begin_retry();
         };
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let (lines, _) = self
-            .evaluate_at_header(Attempt::new(self)?, deadline, explain)
-            .await?;
-=======
-        let lines = self.run_attempts(deadline, explain).await?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         Ok(Listing::Plan.build_response(lines.into_iter().map(|line| vec![to_text(line)])))
     }
 }

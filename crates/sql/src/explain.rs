@@ -45,46 +45,11 @@ pub fn describe_query(
     let mut lines = Vec::new();
     describe_relation(relation, 0, &mut lines);
     for (number, (name, plan)) in (1..).zip(plans) {
-<<<<<<< HEAD
-        let schema = &tables[name].schema;
-        let describe = |expression| describe_expression(expression, schema);
         let condition = match number > required_count {
             true => ", only if the grant withholds part of a total",
             false => "",
         };
         lines.push(format!("Proof #{number} on {name}{condition}"));
-        lines.extend(
-            (plan.filter != Expr::TRUE).then(|| format!("  filter: {}", describe(&plan.filter))),
-        );
-        lines.extend(
-            plan.group_keys
-                .iter()
-                .map(|key| format!("  key: {}", describe(key))),
-        );
-        lines.extend(
-            plan.aggregates
-                .iter()
-                .map(|aggregate| format!("  aggregate: {}", describe_aggregate(aggregate, schema))),
-        );
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let schema = &tables[name].schema;
-        let describe = |expression| describe_expression(expression, schema);
-        lines.push(format!("Proof #{number} on {name}"));
-        lines.extend(
-            (plan.filter != Expr::TRUE).then(|| format!("  filter: {}", describe(&plan.filter))),
-        );
-        lines.extend(
-            plan.group_keys
-                .iter()
-                .map(|key| format!("  key: {}", describe(key))),
-        );
-        lines.extend(
-            plan.aggregates
-                .iter()
-                .map(|aggregate| format!("  aggregate: {}", describe_aggregate(aggregate, schema))),
-        );
-=======
-        lines.push(format!("Proof #{number} on {name}"));
         describe_grouping(plan, &tables[name].schema, &mut lines);
         if let Some(outer) = plan.to_outer_plan()
             && let Ok(schema) = plan.build_group_schema(Role::Plain)
@@ -92,7 +57,6 @@ pub fn describe_query(
             lines.push("  over these hidden groups:".into());
             describe_grouping(&outer, &schema, &mut lines);
         }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         lines.extend(
             plan.suppression
                 .map(|rule| format!("  minimum group size: {}", rule.min_group_size)),

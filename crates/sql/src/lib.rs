@@ -30,17 +30,8 @@ pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
 pub use query::AssumedResult;
 pub use statement::{
-<<<<<<< HEAD
-    GrantStatement, IndexKey, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,
-    generate_index_name, normalize_identifier, parse_query_syntax, parse_statement,
-    split_statements, tokenize,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    GrantStatement, IndexKey, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,
-    normalize_identifier, parse_query_syntax, parse_statement, split_statements,
-=======
     GrantStatement, IndexDefinition, Insert, MAX_STATEMENT_BYTES, Query, ReplicationOptions,
     Statement, ViewOptions, describe_options, normalize_identifier, parse_query_syntax,
-    parse_statement, split_statements,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    parse_statement, split_statements, tokenize,
 };
 pub use value::{Datum, SqlType, TimeInterval};

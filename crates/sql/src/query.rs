@@ -1,6 +1,7 @@
 //! The entry points for queries.
 
 mod assumed_result;
+mod rewrites;
 mod split_plan;
 mod view;
 
@@ -23,7 +24,7 @@ use crate::{
         interval_fields::mark_interval_fields, limit::narrow_limits, prune::prune_columns,
         session_zone::relation_uses_zone,
     },
-    lower::{Planner, Request, has_nested_aggregation, rewrite_totals},
+    lower::{Planner, Request},
 };
 
 /// A bound query, and the progress of its execution.
@@ -35,13 +36,9 @@ struct Execution {
     reads_views: bool,
     allocator: ColumnId,
     window_scope: WindowScope,
-<<<<<<< HEAD
     assumed_result: AssumedResult,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
     /// See [`Planner::hides_inner_groups`].
     hides_inner_groups: bool,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// The decoded result of each request so far.
     results: Vec<Rows>,
     /// The later requests, which are answered but not yet decoded.
@@ -50,37 +47,10 @@ struct Execution {
     output: QueryOutput,
 }
 
-<<<<<<< HEAD
 enum Binding {
     Complete(Box<Execution>),
     /// The query reads this table or view, which is not fetched yet.
     Missing(TableName),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-/// A way to prove an aggregate of groups that a grant denies or withholds.
-#[derive(Clone, Copy)]
-enum Rewrite {
-    AggregateRows,
-    HideInnerGroups,
-}
-
-/// In order of cost.
-const REWRITES: [Rewrite; 2] = [Rewrite::AggregateRows, Rewrite::HideInnerGroups];
-
-impl Rewrite {
-    /// Returns whether `execution` has such an aggregate.
-    fn apply_to(self, execution: &mut Execution) -> bool {
-        match self {
-            Self::AggregateRows => {
-                rewrite_totals(&mut execution.relation, &mut execution.allocator)
-            }
-            Self::HideInnerGroups => {
-                execution.hides_inner_groups = true;
-                has_nested_aggregation(&execution.relation)
-            }
-        }
-    }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl Query {
@@ -103,7 +73,6 @@ impl Query {
         execution.prepare(Some(bindings))?;
         let mut with_totals = execution.clone();
         let mut result = execution.run(catalog, |_| true).await?;
-<<<<<<< HEAD
         let is_available = |request: &Request| request.can_execute(catalog);
         if result.as_ref().is_err_and(SqlError::is_data_error)
             && add_early_filters(&mut with_totals.relation)
@@ -111,12 +80,7 @@ impl Query {
         {
             result = Ok(output);
         }
-        let is_affected = match &result {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let is_affected = match &result {
-=======
         let is_affected = |result: &Result<QueryOutput, SqlError>| match result {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             Ok(_) if bindings.window_scope == WindowScope::ShownData => false,
             Ok(output) => {
                 output.partial_operation.is_some()
@@ -125,23 +89,11 @@ impl Query {
             Err(error) => error.state == SqlState::Denied,
         };
         // A total costs an answer, so it is proved only if the groups turn out not to add up to it.
-<<<<<<< HEAD
-        if is_affected && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator) {
-            match with_totals.run(catalog, is_available).await? {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        if is_affected && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator) {
-            let is_available =
-                |request: &Request| catalog.can_execute_plan(&request.table, &request.plan);
-            match with_totals.run(catalog, is_available).await? {
-=======
-        for rewrite in REWRITES {
-            if !is_affected(&result) || !rewrite.apply_to(&mut with_totals) {
-                continue;
-            }
-            let is_available =
-                |request: &Request| catalog.can_execute_plan(&request.table, &request.plan);
-            match with_totals.clone().run(catalog, is_available).await? {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let mut rewrites = std::iter::once(with_totals).flat_map(Execution::list_rewrites);
+        while is_affected(&result)
+            && let Some(rewrite) = rewrites.next()
+        {
+            match rewrite.run(catalog, is_available).await? {
                 Err(_) if result.is_ok() => {}
                 exact => result = exact,
             }
@@ -156,70 +108,7 @@ impl Query {
         catalog: &C,
         bindings: &Bindings,
     ) -> Result<Explanation, C::Error> {
-<<<<<<< HEAD
         (self.explain_with_result(catalog, bindings, AssumedResult::Empty)).await
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
-        execution.prepare(Some(bindings))?;
-        let (tables, mut plans) = (execution.tables.clone(), Vec::new());
-        loop {
-            let requests;
-            (requests, execution) = catalog
-                .run_blocking(move || (execution.plan_round(false), execution))
-                .await?;
-            let requests = requests?;
-            plans.extend(
-                requests
-                    .iter()
-                    .map(|request| (request.table.clone(), request.plan.clone())),
-            );
-            if !explain::has_scans(&execution.relation) {
-                return Ok(Explanation {
-                    lines: explain::describe_query(&execution.relation, &plans, &tables),
-                    plans,
-                });
-            }
-            execution
-                .execute_requests(catalog, requests, |name| {
-                    tables[name].access == Access::Select
-                })
-                .await?;
-        }
-=======
-        let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
-        execution.prepare(Some(bindings))?;
-        let (tables, mut plans) = (execution.tables.clone(), Vec::new());
-        let (mut rewritten, mut rewrites) = (execution.clone(), REWRITES.into_iter());
-        loop {
-            let requests;
-            (requests, execution) = catalog
-                .run_blocking(move || (execution.plan_round(false), execution))
-                .await?;
-            if (requests.as_ref()).is_err_and(|error| error.state == SqlState::Denied)
-                && rewrites.any(|rewrite| rewrite.apply_to(&mut rewritten))
-            {
-                (execution, plans) = (rewritten.clone(), Vec::new());
-                continue;
-            }
-            let requests = requests?;
-            plans.extend(
-                requests
-                    .iter()
-                    .map(|request| (request.table.clone(), request.plan.clone())),
-            );
-            if !explain::has_scans(&execution.relation) {
-                return Ok(Explanation {
-                    lines: explain::describe_query(&execution.relation, &plans, &tables),
-                    plans,
-                });
-            }
-            execution
-                .execute_requests(catalog, requests, |name| {
-                    tables[name].access == Access::Select
-                })
-                .await?;
-        }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// As [`Self::explain`], with `assumed_result` for each plan under an aggregate grant.
@@ -235,62 +124,30 @@ impl Query {
         if assumed_result != AssumedResult::Empty {
             assumed_result::remove_group_conditions(&mut execution.relation);
         }
-        let (tables, mut with_totals) = (execution.tables.clone(), execution.clone());
-        let has_totals = rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator);
-        let (relation, mut plans) = match execution.list_plans(catalog).await? {
-            Err(error) if error.state == SqlState::Denied && has_totals => {
-                with_totals.clone().list_plans(catalog).await??
-            }
-            result => result?,
-        };
-        let required_count = plans.len();
-        if has_totals
-            && bindings.window_scope == WindowScope::AllRows
-            && let Ok((_, totals)) = with_totals.list_plans(catalog).await?
+        let tables = execution.tables.clone();
+        let mut rewrites = execution.clone().list_rewrites().into_iter();
+        let mut result = execution.list_plans(catalog).await?;
+        while (result.as_ref()).is_err_and(|error| error.state == SqlState::Denied)
+            && let Some(rewrite) = rewrites.next()
         {
-            let identify = |(name, plan): &(TableName, QueryPlan)| {
-                (catalog.normalize_name(name), plan.clone())
-            };
-            let mut listed: IndexSet<_> = plans.iter().map(identify).collect();
-            plans.extend(
-                totals
-                    .into_iter()
-                    .filter(|total| listed.insert(identify(total))),
-            );
+            result = rewrite.list_plans(catalog).await?;
         }
-<<<<<<< HEAD
+        let (relation, mut plans) = result?;
+        let required_count = plans.len();
+        let identify =
+            |(name, plan): &(TableName, QueryPlan)| (catalog.normalize_name(name), plan.clone());
+        let mut listed: IndexSet<_> = plans.iter().map(identify).collect();
+        while bindings.window_scope == WindowScope::AllRows
+            && let Some(rewrite) = rewrites.next()
+        {
+            if let Ok((_, totals)) = rewrite.list_plans(catalog).await? {
+                plans.extend(totals.into_iter().filter(|x| listed.insert(identify(x))));
+            }
+        }
         Ok(Explanation {
             lines: explain::describe_query(&relation, &plans, required_count, &tables),
             plans,
         })
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        check_view_plan(&plan)?;
-        if !plan.aggregates.contains(&Aggregate::COUNT_ROWS) {
-            plan.aggregates.push(Aggregate::COUNT_ROWS);
-        }
-        Ok((
-            table,
-            ViewDefinition {
-                kind: ViewKind::Materialized,
-                sql: self.syntax.to_string(),
-                plan,
-            },
-        ))
-=======
-        check_view_plan(&plan)?;
-        if !plan.aggregates.contains(&Aggregate::COUNT_ROWS) {
-            plan.aggregates.push(Aggregate::COUNT_ROWS);
-        }
-        Ok((
-            table,
-            ViewDefinition {
-                kind: ViewKind::Materialized,
-                is_merged: true,
-                sql: self.syntax.to_string(),
-                plan,
-            },
-        ))
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Binds the query, and starts again after fetching each table that it turns out to need.
@@ -302,54 +159,9 @@ impl Query {
         let (mut tables, mut views) = (Tables::new(), Views::new());
         let mut default_namespace = None;
         loop {
-<<<<<<< HEAD
             let name = match self.try_bind(&tables, &views, default_namespace, declared_types)? {
                 Binding::Complete(execution) => return Ok(*execution),
                 Binding::Missing(name) => name,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            let mut binder = Binder::new(&tables, declared_types);
-            binder.views = Some(&views);
-            let bound = binder.bind_statement(&self.syntax);
-            let (parameter_types, allocator) = (binder.list_parameter_types(), binder.allocator);
-            let Some(name) = binder.missing_table else {
-                let (relation, columns) = bound?;
-                let description = Description {
-                    parameter_types,
-                    columns,
-                };
-                return Ok(Execution {
-                    relation,
-                    description,
-                    tables,
-                    allocator,
-                    window_scope: WindowScope::default(),
-                    results: Vec::new(),
-                    answers: Vec::new(),
-                    output: QueryOutput::default(),
-                });
-=======
-            let mut binder = Binder::new(&tables, declared_types);
-            binder.views = Some(&views);
-            let bound = binder.bind_statement(&self.syntax);
-            let (parameter_types, allocator) = (binder.list_parameter_types(), binder.allocator);
-            let Some(name) = binder.missing_table else {
-                let (relation, columns) = bound?;
-                let description = Description {
-                    parameter_types,
-                    columns,
-                };
-                return Ok(Execution {
-                    relation,
-                    description,
-                    tables,
-                    allocator,
-                    window_scope: WindowScope::default(),
-                    hides_inner_groups: false,
-                    results: Vec::new(),
-                    answers: Vec::new(),
-                    output: QueryOutput::default(),
-                });
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             };
             let unqualified = TableName {
                 namespace: None,
@@ -406,6 +218,7 @@ impl Query {
                 allocator,
                 window_scope: WindowScope::default(),
                 assumed_result: AssumedResult::Empty,
+                hides_inner_groups: false,
                 results: Vec::new(),
                 answers: Vec::new(),
                 output: QueryOutput::default(),

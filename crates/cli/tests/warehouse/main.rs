@@ -15,12 +15,8 @@ mod durability;
 mod endpoints;
 mod fixture;
 mod forgeries;
-<<<<<<< HEAD
 mod known_issues;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
 mod generations;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 mod mutations;
 mod operator_commands;
 mod outages;

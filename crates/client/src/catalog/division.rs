@@ -74,7 +74,11 @@ impl PlanPart {
     /// filters read only a group key, and they need the same claim as this part.
     fn split_keys(&self, table: &TableSnapshot) -> Option<[Self; 2]> {
         let (schema, keys) = (&table.table.definition.schema, &self.plan.group_keys);
-        if self.plan.suppression.is_none() || self.depth == MAX_DIVISION_DEPTH {
+        // An outer group has inner groups in several ranges of their keys.
+        if self.plan.suppression.is_none()
+            || self.plan.outer.is_some()
+            || self.depth == MAX_DIVISION_DEPTH
+        {
             return None;
         }
         let sample_keys = || keys.iter().map(|key| sample_key(table, key)).collect();

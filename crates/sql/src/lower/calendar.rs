@@ -1,23 +1,12 @@
 //! Calendar functions of the day number, for columns whose days cannot be listed: their range
 //! is unknown, or includes a placeholder such as 9999-12-31.
 
-<<<<<<< HEAD
 use std::ops::RangeInclusive;
 
 use tallyhouse_plan::{Expr, Interval, StepFunction};
 use tallyhouse_primitives::I256;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_plan::Expr;
-=======
-use bigdecimal::RoundingMode;
-use tallyhouse_plan::Expr;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
-use crate::{
-    Datum,
-    logical::{Function, Scalar},
-    value::calendar::Field,
-};
+use crate::value::calendar::Field;
 
 /// The number of days from 0000-03-01 to 1970-01-01. A year that starts in March ends with its
 /// leap day.
@@ -147,45 +136,4 @@ impl Calendar {
             _ => return None,
         })
     }
-}
-
-/// Returns the `date_bin` that equals `start + offset`, if that has a form such as
-/// `date_trunc('hour', t) + interval '15 minutes' * floor(extract(minute FROM t) / 15)`.
-pub fn convert_to_date_bin(start: &Scalar, offset: &Scalar) -> Option<Scalar> {
-    let (time, unit) = match start.as_call()? {
-        (Function::Truncate(Field::Day), [time]) => (time, Field::Hour),
-        (Function::Truncate(Field::Hour), [time]) => (time, Field::Minute),
-        (Function::Truncate(Field::Minute), [time]) => (time, Field::Second),
-        _ => return None,
-    };
-    let (stride, index) = match offset.as_call()? {
-        (Function::Multiply, [stride, index] | [index, stride])
-            if stride.as_literal().is_some() =>
-        {
-            (stride, index)
-        }
-        _ => return None,
-    };
-    if let (Function::Cast, [floor]) = index.as_call()?
-        && let (Function::Round(RoundingMode::Floor), [quotient]) = floor.as_call()?
-        && let (Function::Divide, [field, divisor]) = quotient.as_call()?
-        && let (Function::Extract(field), [operand]) = field.as_call()?
-        && let Datum::Interval(interval) = stride.as_literal()?
-        && let unit_count @ 1.. = divisor.as_literal()?.to_scaled(0)?
-        && field == unit
-        && (operand == time
-            || *operand == Scalar::call(Function::Truncate(unit), [time.clone()], time.sql_type))
-        && (if unit == Field::Hour { 24 } else { 60 }) % unit_count == 0
-        && (interval.months, interval.days) == (0, 0)
-        && interval.microseconds == unit_count as i64 * unit.get_resolution()
-    {
-        let origin = Datum::from_scaled(0.into(), 0, time.sql_type).ok()?;
-        let operands = [
-            stride.clone(),
-            time.clone(),
-            Scalar::from_datum(origin, time.sql_type),
-        ];
-        return Some(Scalar::call(Function::DateBin, operands, start.sql_type));
-    }
-    None
 }

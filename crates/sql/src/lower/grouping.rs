@@ -2,18 +2,12 @@
 
 use std::borrow::Cow;
 
-<<<<<<< HEAD
 use tallyhouse_plan::{Aggregate, Expr, QueryPlan};
 
 use super::{
     Lowerer, MAX_LOWERING_STEPS, Request, balance::balance_plan, guard::take_key_conditions,
-    request::RequestBuilder, source::Source,
+    nested::OuterQuery, request::RequestBuilder, source::Source,
 };
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use super::{Lowerer, Request, request::RequestBuilder, source::Source};
-=======
-use super::{Lowerer, Request, nested::OuterQuery, request::RequestBuilder, source::Source};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use crate::{
     Access, SqlError, SqlState, SqlType,
     error::{Result, bail},
@@ -52,52 +46,26 @@ pub struct SourcePlanner<'a> {
     pub consumer: &'static str,
     /// The number of rows that is enough for it, if any of the table's will do.
     pub sample_size: Option<u32>,
-<<<<<<< HEAD
     /// See [`Lowerer::uses_interval_rounding`].
     pub uses_interval_rounding: bool,
     /// The number of aggregates in each of [`Request::parts`], if the plan is split.
     pub part_aggregate_count: Option<usize>,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-    /// The aggregation of the groups that the plan also proves. It needs an aggregate grant.
+    /// The aggregation of the groups that the plan also proves. It needs an aggregate grant. Such a
+    /// plan has no parts and no guards, which both read the inner groups.
     pub outer: Option<OuterQuery>,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl SourcePlanner<'_> {
     /// Returns the request, and a relation over its result that equals `node` over `source`.
     /// `node` is an aggregation or a projection.
     pub fn plan_node(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
-<<<<<<< HEAD
         let can_read_rows = source.scan.table.access == Access::Select && !self.is_view;
         match self.plan_with_parts(source.clone(), node) {
             Err(error) if error.state == SqlState::LimitExceeded && can_read_rows => self
                 .plan_with_options(source, node, Strategy::EvaluateLocally)
                 .or(Err(error)),
             result => result,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let can_join_locally =
-            !source.sides.is_empty() && source.scan.table.access == Access::Select;
-        match self.plan_with_options(source.clone(), node, true) {
-            Err(error) if can_join_locally && error.state == SqlState::LimitExceeded => {
-                self.plan_with_options(source, node, false)
-            }
-            result => result,
-=======
-        let can_join_locally =
-            !source.sides.is_empty() && source.scan.table.access == Access::Select;
-        let is_too_large = |result: &Result<_>| {
-            (result.as_ref()).is_err_and(|error| error.state == SqlState::LimitExceeded)
-        };
-        let mut result = self.plan_with_options(source.clone(), node, true, false);
-        if can_join_locally && is_too_large(&result) {
-            result = self.plan_with_options(source.clone(), node, false, false);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }
-        if is_too_large(&result) {
-            result = self.plan_with_options(source, node, true, true);
-        }
-        result
     }
 
     fn plan_with_parts(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
@@ -112,7 +80,9 @@ impl SourcePlanner<'_> {
             }
             _ => false,
         };
-        if !(has_intervals && may_be_too_large && source.scan.table.has_format_3_plans()) {
+        if self.outer.is_some()
+            || !(has_intervals && may_be_too_large && source.scan.table.has_format_3_plans())
+        {
             return result;
         }
         // The columns that only rounding needs must not take a plan or an answer past a limit, so
@@ -135,6 +105,7 @@ impl SourcePlanner<'_> {
         };
         let mut result = self.plan_with_options(source.clone(), node, Strategy::LookUp);
         if source.scan.table.access != Access::Select
+            && self.outer.is_none()
             && result.as_ref().is_err_and(SqlError::is_data_error)
         {
             result = self.plan_with_options(source.clone(), node, Strategy::GuardedLookUp);
@@ -152,18 +123,10 @@ impl SourcePlanner<'_> {
         &mut self,
         mut source: Source,
         node: &Node,
-<<<<<<< HEAD
         strategy: Strategy,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        attaches_sides: bool,
-=======
-        attaches_sides: bool,
-        uses_truth_codes: bool,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     ) -> Result<(Request, Relation)> {
         let scan = source.scan.clone();
         let mut lowerer = Lowerer::new(&scan.table, &scan.columns, self.evaluator, !self.is_view);
-<<<<<<< HEAD
         lowerer.uses_truth_codes = strategy == Strategy::TruthCodes;
         lowerer.uses_month_tables = strategy != Strategy::TruthCodes;
         lowerer.uses_interval_rounding = self.uses_interval_rounding;
@@ -176,12 +139,6 @@ impl SourcePlanner<'_> {
             lowerer.max_expression_nodes = MAX_SMALL_CONJUNCT_NODES;
         }
         let join_failure = (strategy != Strategy::JoinLocally && !is_local)
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let join_failure = attaches_sides
-=======
-        lowerer.uses_truth_codes = uses_truth_codes;
-        let join_failure = attaches_sides
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             .then(|| source.attach_sides(&mut lowerer, self.allocator))
             .flatten();
         let (mut node, mut check) = (Cow::Borrowed(node), None);
@@ -208,25 +165,17 @@ impl SourcePlanner<'_> {
             && sets.len() == 1
         {
             let mut builder = RequestBuilder::new(&lowerer, &scan.name, &filter, self.allocator);
-<<<<<<< HEAD
-            match plan_exact_groups(&mut builder, grouping) {
+            let outputs = match self.outer.clone() {
+                Some(outer) => outer.plan_groups(&mut builder, grouping),
+                None => plan_exact_groups(&mut builder, grouping),
+            };
+            match outputs.map(Node::Project) {
                 Ok(projection) => {
                     planned = Some((
                         builder.request,
                         [projection].into_iter().chain(check).collect(),
                     ))
                 }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            match plan_exact_groups(&mut builder, grouping) {
-                Ok(projection) => planned = Some((builder.request, vec![projection])),
-=======
-            let projection = match self.outer.clone() {
-                Some(outer) => outer.plan_groups(&mut builder, grouping),
-                None => plan_exact_groups(&mut builder, grouping),
-            };
-            match projection {
-                Ok(outputs) => planned = Some((builder.request, vec![Node::Project(outputs)])),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
                 Err(error) => failure = Some(error),
             }
         }
@@ -264,7 +213,9 @@ impl SourcePlanner<'_> {
                 .map_err(|violation| {
                     violation.with_statement(&scan.name.name, &scan.table.grantee)
                 })?;
-            request.max_group_count = lowerer.bound_group_count(&request.plan.group_keys);
+            if request.plan.outer.is_none() {
+                request.max_group_count = lowerer.bound_group_count(&request.plan.group_keys);
+            }
         }
         let columns = request.columns.iter().map(|column| column.id).collect();
         let mut relation = Relation::new(
@@ -336,7 +287,6 @@ impl SourcePlanner<'_> {
     }
 }
 
-<<<<<<< HEAD
 fn split_plan(plan: &QueryPlan, aggregate_count: usize) -> Vec<QueryPlan> {
     let build_part = |aggregates: &[Aggregate]| QueryPlan {
         aggregates: aggregates.to_vec(),
@@ -345,22 +295,13 @@ fn split_plan(plan: &QueryPlan, aggregate_count: usize) -> Vec<QueryPlan> {
     Vec::from_iter(plan.aggregates.chunks(aggregate_count).map(build_part))
 }
 
-/// Makes the plan's groups those of `grouping`, and returns the projection of its outputs.
-fn plan_exact_groups(builder: &mut RequestBuilder, grouping: &Grouping) -> Result<Node> {
-    builder.request.has_default_row = !grouping.sets[0].contains(&true);
-    builder.request.has_withheld_row = grouping.keys.is_empty();
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-/// Makes the plan's groups those of `grouping`, and returns the projection of its outputs.
-fn plan_exact_groups(builder: &mut RequestBuilder, grouping: &Grouping) -> Result<Node> {
-    builder.request.has_default_row = grouping.keys.is_empty();
-=======
 /// Makes the plan's groups those of `grouping`, and returns the values of its outputs.
 pub(super) fn plan_exact_groups(
     builder: &mut RequestBuilder,
     grouping: &Grouping,
 ) -> Result<Vec<(ColumnId, Scalar)>> {
-    builder.request.has_default_row = grouping.keys.is_empty();
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    builder.request.has_default_row = !grouping.sets[0].contains(&true);
+    builder.request.has_withheld_row = grouping.keys.is_empty();
     let mut outputs = vec![(grouping.set_column, Scalar::from_integer(0))];
     for (column, key) in &grouping.keys {
         let mut key = key.clone();

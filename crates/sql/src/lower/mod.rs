@@ -45,15 +45,9 @@ use tallyhouse_schema::{Column, ColumnIndex, TableSchema};
 
 pub use decode::Request;
 pub use grouping::MAX_FULL_READ_ROWS;
-<<<<<<< HEAD
+pub use nested::has_nested_aggregation;
 pub use planner::{Planner, has_aggregate_grant};
 pub use source::is_source;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub use planner::Planner;
-=======
-pub use nested::has_nested_aggregation;
-pub use planner::Planner;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 pub use totals::rewrite_totals;
 
 use crate::{
@@ -88,7 +82,6 @@ struct Lowerer<'a> {
     /// The columns of hidden inner groups, if those are the rows.
     group_columns: BTreeMap<ColumnId, number::Number>,
     step_count: Cell<usize>,
-<<<<<<< HEAD
     /// Lowering a larger expression fails.
     max_expression_nodes: usize,
     /// Whether nested logic becomes [`truth_codes`].
@@ -97,11 +90,6 @@ struct Lowerer<'a> {
     uses_month_tables: bool,
     /// Whether the plan has the aggregates that only PostgreSQL's rounding of intervals needs.
     uses_interval_rounding: bool,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-    /// Whether nested logic becomes [`truth_codes`].
-    uses_truth_codes: bool,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl<'a> Lowerer<'a> {
@@ -122,15 +110,10 @@ impl<'a> Lowerer<'a> {
             time_domains: RefCell::default(),
             group_columns: BTreeMap::new(),
             step_count: Cell::new(0),
-<<<<<<< HEAD
             max_expression_nodes: usize::MAX,
             uses_truth_codes: false,
             uses_month_tables: false,
             uses_interval_rounding: false,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-            uses_truth_codes: false,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }
     }
 

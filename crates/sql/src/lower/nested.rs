@@ -140,7 +140,8 @@ impl OuterQuery {
             );
         }
         let (mut filter, mut grouping) = (self.filter, self.grouping);
-        builder.request.has_default_row = grouping.keys.is_empty();
+        builder.request.has_default_row = !grouping.sets[0].contains(&true);
+        builder.request.has_withheld_row = grouping.keys.is_empty();
         builder.has_hidden_groups = true;
         // An outer key that follows from the inner keys is one more of them, with the same index.
         let mut outputs = Vec::new();
@@ -173,6 +174,7 @@ impl OuterQuery {
         let (request, rows) = (&mut builder.request, builder.lowerer);
         let table = TableInfo {
             access: rows.table.access.clone(),
+            format_version: rows.table.format_version,
             ..TableInfo::new(request.plan.build_group_schema(Role::Measure)?)
         };
         let lowerer = Lowerer {

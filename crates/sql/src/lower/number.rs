@@ -13,14 +13,8 @@ use super::{
         build_disjunction, compare_values, divide_floor, select_by_sign, select_predicate,
         select_value,
     },
-<<<<<<< HEAD
     calendar::Calendar,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    calendar::{extract_from_day, truncate_day},
-=======
-    calendar::{convert_to_date_bin, extract_from_day, truncate_day},
     key::zero_if_null,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 use crate::{
     Datum, SqlState, SqlType,
@@ -189,17 +183,10 @@ impl Lowerer<'_> {
             },
             (Function::Add, [start, offset])
                 if self.get_policy().is_some()
-<<<<<<< HEAD
                     && self.table.has_format_3_plans()
                     && let Some((time, stride)) = match_time_bucket(start, offset) =>
             {
                 lower(time)?.map_value(|time| divide_floor(time, stride) * Expr::Constant(stride))
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-                    && let Some(bin) = convert_to_date_bin(start, offset) =>
-            {
-                self.lower_number(&bin)?
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             }
             (Function::Add | Function::Subtract, [left, right]) => {
                 let (left, right) = lower(left)?.align(lower(right)?)?;

@@ -9,12 +9,8 @@ use tallyhouse_schema::{Encoding, Layout};
 use super::{
     Request,
     grouping::SourcePlanner,
-<<<<<<< HEAD
     having::{awaits_subqueries, push_group_conditions},
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
     nested::{OuterQuery, is_nested_aggregation},
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     outer_join::aggregate_nullable_side,
     source::{Source, find_main_input, is_source},
     weights::group_by_weights,
@@ -291,13 +287,9 @@ impl<'a> Planner<'a> {
             is_view: self.is_view,
             consumer,
             sample_size,
-<<<<<<< HEAD
             uses_interval_rounding: true,
             part_aggregate_count: None,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
             outer,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         let (request, remainder) = planner.plan_node(source, &relation.node)?;
         self.requests.push(request);

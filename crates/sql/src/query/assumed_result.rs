@@ -1,6 +1,8 @@
 //! The results that are assumed for plans that are listed and not executed.
 
-use tallyhouse_plan::{Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ResultRow};
+use tallyhouse_plan::{
+    AVERAGE_FACTOR, Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ResultRow,
+};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::ColumnIndex;
 
@@ -49,23 +51,37 @@ impl AssumedResult {
             Self::SmallGroup => I256::from(min_count),
             Self::LargeGroup => I256::from(table.row_count.max(min_count.into())),
         };
-        let evaluate = |x: &Expr| x.evaluate(&|index| self.choose_value(table, index));
-        let compute_cell = |aggregate: &Aggregate| {
-            use AggregateFunction::*;
-            let value = evaluate(&aggregate.argument);
-            Cell::Value(match aggregate.function {
-                Count => row_count,
-                CountDistinct => I256::ONE,
-                Sum => value.saturating_mul(row_count),
-                Min | Max | PercentileDiscrete(_) => value,
-                PercentileContinuous(fraction) => value * I256::from(fraction.denominator),
-            })
-        };
-        output.result.rows.push(ResultRow {
-            keys: plan.group_keys.iter().map(evaluate).collect(),
-            cells: plan.aggregates.iter().map(compute_cell).collect(),
-        });
+        let mut row = build_group(plan, row_count, |index| self.choose_value(table, index));
+        if let Some(outer) = plan.to_outer_plan() {
+            row = build_group(&outer, row_count, |index| row.read_column(index));
+        }
+        output.result.rows.push(row);
         output
+    }
+}
+
+/// Returns the group of `plan` over `row_count` equal rows.
+fn build_group(
+    plan: &QueryPlan,
+    row_count: I256,
+    read_column: impl Fn(ColumnIndex) -> Option<I256>,
+) -> ResultRow {
+    let evaluate = |x: &Expr| x.evaluate(&read_column);
+    let compute_cell = |aggregate: &Aggregate| {
+        use AggregateFunction::*;
+        let value = evaluate(&aggregate.argument);
+        Cell::Value(match aggregate.function {
+            Count => row_count,
+            CountDistinct => I256::ONE,
+            Sum => value.saturating_mul(row_count),
+            Average => value.saturating_mul(AVERAGE_FACTOR.into()),
+            Min | Max | PercentileDiscrete(_) => value,
+            PercentileContinuous(fraction) => value * I256::from(fraction.denominator),
+        })
+    };
+    ResultRow {
+        keys: plan.group_keys.iter().map(evaluate).collect(),
+        cells: plan.aggregates.iter().map(compute_cell).collect(),
     }
 }
 

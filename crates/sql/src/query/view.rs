@@ -31,6 +31,7 @@ impl Query {
         let (table, plan) = plan_view(self.bind(catalog, &[]).await?)?;
         let definition = ViewDefinition {
             kind: ViewKind::Materialized,
+            is_merged: false,
             sql: format!("{}{VERBATIM_SUFFIX}", self.sql),
             plan,
         };

@@ -28,30 +28,16 @@ const ROLE_OPTIONS: [(&str, Role); 5] = [
     (WRITER_OPTION, Role::Dimension),
 ];
 
-<<<<<<< HEAD
-/// Parses `(columns) [WITH (roles)]`.
-pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
-    let start = parser.index();
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-/// Parses `(columns) [WITH (roles)]`.
-pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
-=======
 /// Parses `(columns) [WITH (options)]`.
 pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, ReplicationOptions)> {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    let start = parser.index();
     let (definitions, constraints) = parser.parse_columns()?;
-<<<<<<< HEAD
     check_no_dropped_option(parser, start)?;
-    let options = Options::parse(parser, &ROLE_OPTIONS.map(|(name, _)| name))?;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    let options = Options::parse(parser, &ROLE_OPTIONS.map(|(name, _)| name))?;
-=======
     let role_names = ROLE_OPTIONS.map(|(name, _)| name);
     let options = Options::parse(
         parser,
         &[&role_names[..], &ReplicationOptions::NAMES].concat(),
     )?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let mut checks = Vec::new();
     let mut columns = definitions
         .iter()

@@ -2,15 +2,6 @@
 
 use std::fmt;
 
-<<<<<<< HEAD
-use sqlparser::{ast::Ident, keywords::Keyword, parser::Parser, tokenizer::Token};
-use tallyhouse_plan::Expr;
-use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, TableSchema};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use sqlparser::{ast::Ident, keywords::Keyword, parser::Parser, tokenizer::Token};
-use tallyhouse_plan::Expr;
-use tallyhouse_schema::{MICROSECONDS_PER_DAY, TableSchema};
-=======
 use sqlparser::{
     ast::Ident,
     keywords::Keyword,
@@ -18,8 +9,7 @@ use sqlparser::{
     tokenizer::Token,
 };
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, ViewDefinition};
-use tallyhouse_schema::{ColumnIndex, MICROSECONDS_PER_DAY, TableSchema};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_schema::{ColumnIndex, DataType, MICROSECONDS_PER_DAY, TableSchema};
 
 use super::{Statement, normalize_identifier, options::Options, parser::parse_name};
 use crate::{
@@ -59,6 +49,23 @@ fn find_column(schema: &TableSchema, name: &str) -> Result<ColumnIndex> {
 }
 
 impl IndexDefinition {
+    /// Returns the name of an unnamed index after `collision_count` names that other indexes have.
+    pub fn generate_name(&self, table: &str, collision_count: usize) -> String {
+        let columns = self.keys.iter().map(|key| key.column.as_str());
+        let mut name = Vec::from_iter([table].into_iter().chain(columns)).join("_");
+        let suffix = match collision_count {
+            0 => "_idx".into(),
+            _ => format!("_idx{collision_count}"),
+        };
+        name.truncate(name.floor_char_boundary(MAX_NAME_BYTES - suffix.len()));
+        name + &suffix
+    }
+
+    /// Returns whether a key depends on the session's time zone.
+    pub fn uses_time_zone(&self, schema: &TableSchema) -> bool {
+        self.keys.iter().any(|key| key.uses_time_zone(schema))
+    }
+
     /// `sql` is the statement that the definition displays.
     pub fn define_view(&self, schema: &TableSchema, sql: String) -> Result<ViewDefinition> {
         let keys = self.keys.iter().map(|key| key.to_expression(schema));
@@ -90,27 +97,15 @@ impl fmt::Display for IndexDefinition {
 }
 
 impl IndexKey {
-<<<<<<< HEAD
     /// Returns whether the key is the day or hour of a `timestamptz`, which depends on the zone.
-    pub fn uses_time_zone(&self, schema: &TableSchema) -> bool {
+    fn uses_time_zone(&self, schema: &TableSchema) -> bool {
         let has_zone =
             |index| schema.columns()[usize::from(index)].data_type == DataType::TimestampTz;
         self.unit.is_some() && schema.find_column(&self.column).is_some_and(has_zone)
     }
 
-    pub fn to_expression(&self, schema: &TableSchema) -> Result<Expr> {
-        let Some(index) = schema.find_column(&self.column) else {
-            bail!(UndefinedColumn, "column {:?} does not exist", self.column);
-        };
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    pub fn to_expression(&self, schema: &TableSchema) -> Result<Expr> {
-        let Some(index) = schema.find_column(&self.column) else {
-            bail!(UndefinedColumn, "column {:?} does not exist", self.column);
-        };
-=======
     fn to_expression(&self, schema: &TableSchema) -> Result<Expr> {
         let index = find_column(schema, &self.column)?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let ticks_per_day = schema.columns()[usize::from(index)]
             .data_type
             .ticks_per_day();
@@ -138,23 +133,9 @@ impl fmt::Display for IndexKey {
     }
 }
 
-<<<<<<< HEAD
-/// Returns the name of an unnamed index after `collision_count` names that other indexes have.
-pub fn generate_index_name(table: &str, keys: &[IndexKey], collision_count: usize) -> String {
-    let columns = keys.iter().map(|key| key.column.as_str());
-    let mut name = Vec::from_iter([table].into_iter().chain(columns)).join("_");
-    let suffix = match collision_count {
-        0 => "_idx".into(),
-        _ => format!("_idx{collision_count}"),
-    };
-    name.truncate(name.floor_char_boundary(MAX_NAME_BYTES - suffix.len()));
-    name + &suffix
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
 /// Parses an optional `WITH (merged = ...)`.
 fn parse_merged_option(parser: &mut Parser) -> Result<Option<bool>> {
     Options::parse(parser, &["merged"])?.get_value("merged")
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 pub(super) fn parse_create_index(parser: &mut Parser) -> Result<Statement> {
@@ -169,55 +150,26 @@ pub(super) fn parse_create_index(parser: &mut Parser) -> Result<Statement> {
         keys.push(parse_key(parser)?);
     }
     expect_key_token(parser, &Token::RParen)?;
-<<<<<<< HEAD
-    let index = TableName {
-        // As in PostgreSQL, an index is in the namespace of its table.
-        namespace: (index.as_ref().and_then(|x| x.namespace)).or(table.namespace),
-        name: index.map_or_else(|| generate_index_name(&table.name, &keys, 0), |x| x.name),
-    };
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    let index = index.unwrap_or_else(|| {
-        let words = [&table.name]
-            .into_iter()
-            .chain(keys.iter().map(|key| &key.column));
-        let stem = Vec::from_iter(words.map(String::as_str)).join("_");
-        TableName {
-            namespace: table.namespace,
-            name: format!(
-                "{}_idx",
-                &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - 4)]
-            ),
-        }
-    });
-=======
     let mut included_columns = Vec::new();
     if parser.parse_keyword(Keyword::INCLUDE) {
         let names = parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)?;
         included_columns.extend(names.iter().map(normalize_identifier));
     }
-    let index = index.unwrap_or_else(|| {
-        let words = [&table.name]
-            .into_iter()
-            .chain(keys.iter().map(|key| &key.column));
-        let stem = Vec::from_iter(words.map(String::as_str)).join("_");
-        TableName {
-            namespace: table.namespace,
-            name: format!(
-                "{}_idx",
-                &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - 4)]
-            ),
-        }
-    });
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    let definition = IndexDefinition {
+        keys,
+        included_columns,
+        is_merged: parse_merged_option(parser)?.unwrap_or(false),
+    };
+    let index = TableName {
+        // As in PostgreSQL, an index is in the namespace of its table.
+        namespace: (index.as_ref().and_then(|x| x.namespace)).or(table.namespace),
+        name: index.map_or_else(|| definition.generate_name(&table.name, 0), |x| x.name),
+    };
     Ok(Statement::CreateIndex {
         index,
         has_name,
         table,
-        definition: IndexDefinition {
-            keys,
-            included_columns,
-            is_merged: parse_merged_option(parser)?.unwrap_or(false),
-        },
+        definition,
         if_not_exists,
     })
 }

@@ -15,24 +15,14 @@ use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::TableSchema;
 
 pub use grant::{GrantStatement, describe_options};
-<<<<<<< HEAD
-pub use index::{IndexKey, generate_index_name};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub use index::IndexKey;
-=======
 pub use index::IndexDefinition;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 pub use insert::Insert;
 pub use parser::{
     MAX_STATEMENT_BYTES, normalize_identifier, parse_query_syntax, parse_statement,
     split_statements, tokenize,
 };
-<<<<<<< HEAD
 pub(crate) use parser::{TextCursor, parse_table_name};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
 pub use replication::ReplicationOptions;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use crate::TableName;
 
