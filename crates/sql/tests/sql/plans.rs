@@ -1,15 +1,7 @@
 //! The plans that queries are lowered to.
 
-<<<<<<< HEAD:crates/sql/tests/sql/plans.rs
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/sql/tests/plans.rs
-mod common;
-
-=======
-mod common;
-#[path = "plans/nested_queries.rs"]
 mod nested_queries;
 
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/sql/tests/plans.rs
 use futures::executor::block_on;
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, Expr,
