@@ -41,6 +41,8 @@ define_format_rules! {
         has_initial_replication,
         /// Validators send their votes through relays.
         has_vote_relays,
+        /// Requests and jobs carry a query's weight, and load reports describe the node's machine.
+        has_scheduling_hints,
 
         // Plans, circuits and answers.
 
