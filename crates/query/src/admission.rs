@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table};
 use tallyhouse_plan::{CodeLimits, DimensionUse, QueryPlan};
-use tallyhouse_primitives::{Digest, Signed};
+use tallyhouse_primitives::{Digest, FormatRules, Signed};
 use tallyhouse_rpc::{
     Chain, Finalized, RpcError,
     messages::query::{CLAIM_REQUIRED_MESSAGE, QueryRequest},
@@ -239,6 +239,11 @@ pub(crate) fn check_access(
 }
 
 impl AdmittedQuery {
+    /// Returns the rules of the table's head, which the answer follows.
+    pub fn get_format_rules(&self) -> FormatRules {
+        FormatRules::new(self.compiled.table().head.get_format_version())
+    }
+
     /// Returns whether the request asks for pieces with code limits.
     pub fn has_code_limits(&self) -> bool {
         !self.request.message.first_dictionary_lengths.is_empty()
@@ -280,7 +285,7 @@ impl AdmittedQuery {
     /// Returns whether the request's coordinator may fetch every unit that the answer covers.
     fn can_coordinator_read_rows(&self) -> Result<bool, RpcError> {
         let (state, coordinator) = (&self.block.state, self.request.message.coordinator);
-        let units = self.list_units()?;
+        let units = self.list_units(self.compiled.manifest_query())?;
         let segments = BTreeSet::from_iter(units.iter().map(|unit| self.get_segment(unit.id)));
         Ok((segments.into_iter()).all(|segment| state.can_fetch_segment(segment, coordinator)))
     }

@@ -6,14 +6,7 @@ use std::{
     time::Duration,
 };
 
-<<<<<<< HEAD
-use tallyhouse_field::pool;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_field::pool;
-use tallyhouse_runtime::{Consumer, MemoryPool};
-=======
 use tallyhouse_prover::arena;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_runtime::{Consumer, MemoryPool, Reclaimable};
 use tallyhouse_storage::Store;
 
@@ -31,15 +24,8 @@ const HEAP_BLOCK_BYTES: usize = 16 << 20;
 pub(crate) fn start_prefaulting(store: &Arc<Store>, memory: &MemoryPool) -> std::io::Result<()> {
     // The arena stays resident, and so does the peak of the heap, where the rest of a proof lies.
     let arena_bytes = (memory.get_limit(Consumer::Proving) / 5 * 2) as usize;
-<<<<<<< HEAD
-    pool::set_capacity(arena_bytes);
-    memory.add_reclaimer(Reclaimable::FreeBuffers, pool::release_free_memory);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    pool::set_capacity(arena_bytes);
-=======
     arena::set_capacity(arena_bytes);
     memory.add_reclaimer(Reclaimable::FreeBuffers, arena::release_free_memory);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let store = Arc::downgrade(store);
     let builder = std::thread::Builder::new().name("prefault".into());
     builder.spawn(move || follow_store(&store, arena_bytes))?;

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyhouse_commit::ProverKey;
 use tallyhouse_materializer::Materializer;
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, FormatRules};
 use tallyhouse_rpc::{
     Chain, MisbehaviorSwitch, ServiceContext, messages::health::ListAvoidedWorkers,
 };
@@ -21,17 +21,9 @@ use crate::{
     memory::start_prefaulting,
     messages::GetWorkerLoad,
     metrics::Metrics,
-<<<<<<< HEAD
-    scheduler::{Scheduler, register_job},
-    worker::{CheckedPiece, LocalPiece, MergeJob, PieceTask, RangeJob, TextsJob},
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    scheduler::{Scheduler, register_job},
-    worker::{CheckedPiece, MergeJob, PieceTask, RangeJob, TextsJob},
-=======
     precomputation::start_precomputing_masks,
     scheduler::{Machine, Scheduler, register_job},
-    worker::{CheckedPiece, MergeJob, PieceTask, RangeJob, TextsJob},
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    worker::{CheckedPiece, LocalPiece, MergeJob, PieceTask, RangeJob, TextsJob},
 };
 
 const MAX_REMEMBERED_REQUESTS: u64 = 1 << 20;
@@ -76,12 +68,14 @@ pub fn start_service(
     let memory = &context.memory;
     start_prefaulting(&store, memory)?;
     start_precomputing_masks(&context.prover_key)?;
+    let chain = context.chain.clone();
     let scheduler = Scheduler::new(
         context.node,
         rayon::current_num_threads(),
         context.genesis.max_faulty_clusters(),
         memory.clone(),
         context.pool.clone(),
+        move || FormatRules::new(chain.get_latest().header().version),
         &mut context.metrics.lock(),
     );
     scheduler.register_methods(&context.router);

@@ -8,26 +8,12 @@ use std::{
     sync::Arc,
 };
 
-<<<<<<< HEAD
-use tallyhouse_circuit::{InputData, PieceStatement};
-use tallyhouse_ledger::{Rejection, State, StateReader, Unit, ViewAttestation, ViewId};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_circuit::{InputData, PieceStatement};
-use tallyhouse_ledger::{State, StateReader, Unit, ViewAttestation, ViewId};
-=======
 use tallyhouse_circuit::PieceStatement;
-use tallyhouse_ledger::{State, StateReader, Unit, ViewAttestation, ViewId};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_ledger::{Rejection, State, StateReader, Unit, ViewAttestation, ViewId};
 use tallyhouse_materializer::{
     Demand, Selection, UsableView, ViewReader, ViewStore, list_usable_views_with,
 };
-<<<<<<< HEAD
-use tallyhouse_plan::{CodeLimits, ColumnDays, RowFacts};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_plan::{ColumnDays, RowFacts};
-=======
-use tallyhouse_plan::{DaysByColumn, RowFacts};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::{CodeLimits, DaysByColumn, RowFacts};
 use tallyhouse_primitives::{Digest, Geometry, Identity, Level};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::{Dictionaries, VectorIndex};
@@ -237,52 +223,16 @@ impl UsableViews {
         })
     }
 
-<<<<<<< HEAD
-    /// Returns the view that costs the least to read, if that saves a quarter of the unit's rows.
     fn choose_view(
         &self,
         reader: ViewReader,
         unit: &Unit,
         dictionaries: &Dictionaries,
     ) -> Option<ChosenView> {
-        let (geometry, facts) = (self.query.circuit().geometry(), self.describe_unit(unit));
-        let (mut best, mut cost_limit) = (None, unit.row_count as usize / 4 * 3 + 1);
-        for (usable, _) in self.list_candidates(unit, &facts) {
-            let filter = (self.query.filter()).for_view(usable.view.layout.get_keys(), &facts.days);
-            let max_page_count = cost_limit >> geometry.page_bits;
-            if self.query.filter().selects_unit(&facts.days)
-                && let Some(selection) =
-                    reader.select_parts(unit, usable, &filter, dictionaries, max_page_count)
-                && compute_read_cost(geometry, &selection) < cost_limit
-            {
-                cost_limit = compute_read_cost(geometry, &selection);
-                best = Some(selection);
-            }
-        }
-        let selection = reader.load_parts(best?)?;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    /// Returns the view that costs the least to read, if that saves a quarter of the unit's rows.
-    fn choose_view(&self, reader: ViewReader, unit: &Unit) -> Option<ChosenView> {
-        let (geometry, facts) = (self.query.circuit().geometry(), self.describe_unit(unit));
-        let (mut best, mut cost_limit) = (None, unit.row_count as usize / 4 * 3 + 1);
-        for (usable, _) in self.list_candidates(unit, &facts) {
-            let filter = (self.query.filter()).for_view(usable.view.layout.get_keys(), &facts.days);
-            let max_page_count = cost_limit >> geometry.page_bits;
-            if self.query.filter().selects_unit(&facts.days)
-                && let Some(selection) = reader.select_parts(unit, usable, &filter, max_page_count)
-                && compute_read_cost(geometry, &selection) < cost_limit
-            {
-                cost_limit = compute_read_cost(geometry, &selection);
-                best = Some(selection);
-            }
-        }
-        let selection = reader.load_parts(best?)?;
-=======
-    fn choose_view(&self, reader: ViewReader, unit: &Unit) -> Option<ChosenView> {
         let facts = self.describe_unit(unit);
         let candidates = self.list_candidates(unit, &facts).map(|(view, _)| view);
-        let selection = reader.choose_parts(unit, &facts, self.query.filter(), candidates)?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let selection =
+            reader.choose_parts(unit, &facts, self.query.filter(), dictionaries, candidates)?;
         selection.usable.view.record_demand(Demand::Read);
         let days = facts.days;
         Some(ChosenView { selection, days })

@@ -2,21 +2,11 @@
 
 use std::collections::BTreeSet;
 
-<<<<<<< HEAD
-use tallyhouse_circuit::{
-    CircuitError, Cost, FinalStatement, MIN_GROUP_LIMIT, MergeStatement, PieceStatement,
-    TreeStorage,
-};
-use tallyhouse_ledger::ManifestUnit;
+use tallyhouse_circuit::{FinalStatement, MIN_GROUP_LIMIT, MergeStatement, PieceStatement};
+use tallyhouse_ledger::{CompressedPoint, LaneId, ManifestUnit};
 use tallyhouse_plan::CodeLimits;
 use tallyhouse_primitives::Digest;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_circuit::{Cost, FinalStatement, MergeStatement, PieceStatement};
-use tallyhouse_ledger::ManifestUnit;
-=======
-use tallyhouse_circuit::{FinalStatement, MergeStatement, PieceStatement};
-use tallyhouse_ledger::{CompressedPoint, LaneId, ManifestUnit};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::{AnswerError, Source, count_result_row_bytes};
@@ -43,7 +33,7 @@ impl From<Cost> for JobCost {
 /// that needs more than `max_bytes`.
 pub fn choose_tree_storage(
     max_bytes: u64,
-    estimate_cost: impl Fn() -> Result<Cost, CircuitError>,
+    estimate_cost: impl Fn() -> Result<Cost, WitnessError>,
 ) -> Result<(TreeStorage, JobCost), RpcError> {
     let cost = estimate_cost().map_err(RpcError::invalid)?;
     if cost.memory_bytes <= max_bytes {
@@ -106,7 +96,6 @@ impl AdmittedQuery {
     /// Returns the statement that reads no view, for estimates and cache keys. A shard counts as a
     /// segment with the same bounds.
     pub fn build_raw_statement(&self, units: &[ManifestUnit]) -> Result<PieceStatement, RpcError> {
-<<<<<<< HEAD
         self.build_limited_statement(units, &self.list_code_limits())
     }
 
@@ -116,10 +105,6 @@ impl AdmittedQuery {
         units: &[ManifestUnit],
         code_limits: &CodeLimits,
     ) -> Result<PieceStatement, RpcError> {
-        let built = self.build_statement(units, &vec![None; units.len()], code_limits);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let built = self.build_statement(units, &vec![None; units.len()]);
-=======
         let (mut units, vector_count) =
             (units.to_vec(), self.compiled.manifest_query().vectors.len());
         for shard in units.iter_mut().filter(|unit| unit.id.is_shard()) {
@@ -127,8 +112,7 @@ impl AdmittedQuery {
             shard.info.row_count = self.get_geometry().row_capacity(shard.info.level) as u32;
             shard.commitments = vec![CompressedPoint([0; 48]); vector_count];
         }
-        let built = self.build_statement(&units, &vec![None; units.len()]);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let built = self.build_statement(&units, &vec![None; units.len()], code_limits);
         Ok(built.map_err(RpcError::invalid)?.0)
     }
 
@@ -192,7 +176,7 @@ impl AdmittedQuery {
 fn estimate_final_step(
     statement: FinalStatement,
     max_group_count: usize,
-) -> Result<(JobCost, u64), CircuitError> {
+) -> Result<(JobCost, u64), WitnessError> {
     let mut cost = statement.estimate_cost(max_group_count)?;
     let row_bytes = count_result_row_bytes(statement.query.plan());
     let result_bytes = (statement.count_max_rows() as u64).saturating_mul(row_bytes as u64);

@@ -72,7 +72,9 @@ impl QueryService {
         let (compiled, request) = (&query.compiled, &query.request.message);
         let extremes = TimeExtremes::new(&compiled.table().definition.schema, &request.plan);
         // The selection depends on the rows, as a class does.
-        let may_select = request.source_plan.is_none() && !compiled.circuit().has_fixed_classes();
+        let may_select = query.get_format_rules().has_time_extremes
+            && request.source_plan.is_none()
+            && !compiled.circuit().has_fixed_classes();
         let Some(extremes) = extremes.filter(|_| may_select) else {
             return self.prove_units(query, &units, units.clone()).await;
         };

@@ -1,60 +1,31 @@
-//! The choice and the proof of a final step: whole and on the coordinator, after reductions or not,
-//! or by key ranges.
+//! The proof of a final step, with the first [`Strategy`] that fits the node's memory.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-<<<<<<< HEAD
-use futures::{StreamExt, TryStreamExt, stream};
-use tallyhouse_circuit::{
-    CircuitError, Cut, FinalProof, KeyRanges, MAX_RANGE_COUNT, MergeStatement, TreeStorage,
-    exceeds_row_count,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use futures::{StreamExt, TryStreamExt, stream};
-use tallyhouse_circuit::{
-    CircuitError, Cut, FinalProof, KeyRanges, MAX_RANGE_COUNT, MergeStatement, exceeds_row_count,
-=======
-use futures::{
-    StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
-};
-<<<<<<< HEAD
+use tallyhouse_circuit::{Cut, FinalProof};
 use tallyhouse_commit::BatchVerifier;
-use tallyhouse_plan::CodeLimits;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-use tallyhouse_circuit::{Cut, FinalProof, MAX_RANGE_COUNT, MergeStatement, PieceStatement};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_primitives::{Digest, I256};
-use tallyhouse_rpc::{ErrorKind, RpcError, messages::query::MAX_REPLY_BYTES};
+use tallyhouse_primitives::I256;
+use tallyhouse_prover::TreeStorage;
+use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::ReductionProofs;
 use tallyhouse_views::Cover;
-use tallyhouse_witness::{FinalStatementExt, KeyRanges, MergeStatementExt, WitnessError};
+use tallyhouse_witness::{FinalStatementExt, MergeStatementExt, WitnessError};
 
 use super::{
     history::Subtree,
-    reductions::{FinalInputs, PlannedReduction},
-    tree::{TreeProver, split_outputs},
+    reductions::FinalInputs,
+    strategy::{BoundedCost, Strategy},
+    tree::TreeProver,
 };
 use crate::{
-    messages::{MergeInput, ProvedRange},
-    result::{EncodedResult, check_reply_size},
-    scheduler::{JobCost, JobService, TaskKind},
+    result::EncodedResult,
+    scheduler::{JobCost, TaskKind},
     sources::PieceSources,
     units::PieceUnits,
-    worker::{PartialTableJob, Step},
 };
 
-/// A longer step is spread over the holders, in ranges of half this time.
-const MAX_WHOLE_TIME: Duration = Duration::from_secs(1);
-/// Keeps the decoded result of a range within the limits of a message and of a program.
-const MAX_RANGE_RESULT_BYTES: u64 = MAX_REPLY_BYTES as u64;
-const GROUP_LIMIT_BITS: Range<u32> = 16..30;
 const MAX_UNADMITTED_TIME: Duration = Duration::from_millis(200);
-const MAX_CONCURRENT_RANGES: usize = 32;
-/// Reductions that read this share of the values come before key ranges, which divide no group.
-const MIN_PREFERRED_REDUCTION_SHARE: f64 = 0.8;
 
 pub enum ProvedStep {
     Whole {
@@ -67,16 +38,6 @@ pub enum ProvedStep {
         reductions: ReductionProofs,
     },
     Ranges(Vec<(Cut, (EncodedResult, FinalProof))>),
-}
-
-enum Strategy {
-    /// With the most hidden groups for which the cost holds.
-    Whole(Box<PieceSources>, JobCost, usize),
-    Ranges(KeyRanges, Vec<JobCost>),
-    /// With the sources of the empty scan.
-    Reductions(PieceSources, Vec<PlannedReduction>),
-    /// The step may fit a job once the scan is a piece, or the pieces have been merged.
-    TooLarge(JobCost),
 }
 
 impl ProvedStep {
@@ -114,31 +75,30 @@ impl TreeProver {
         let mut fallback = (!circuit.has_fixed_classes() || circuit.allows_second_group_limit())
             .then_some(TreeStorage::Compact);
         let mut storage = TreeStorage::Default;
+        let mut may_reduce =
+            self.query.get_format_rules().has_reductions && !circuit.list_reductions().is_empty();
         let step = loop {
             roots.sort_by_key(|root| !root.is_leaf());
             let inputs: Arc<[Subtree]> = roots.clone().into();
             let (trees, units) = (inputs.clone(), scan.clone());
-            match (self.run_planning(move |x| {
-                storage.run_scope(|| x.choose_strategy(&trees, &units, storage))
-            }))
-            .await?
-            {
-                Strategy::Whole(sources, cost, limit) => {
-<<<<<<< HEAD
-                    self.rank_steps(&[cost]);
-                    let (prover, ticket) = (self.clone(), &self.query.ticket);
-                    let units = scan.clone();
-                    let prove = move || {
-                        let prove_step =
-                            || prover.prove_whole_step(&inputs, units.clone(), &sources, limit);
-                        storage.run_scope(|| prover.service.audit_on_failure(&units, prove_step))
-                    };
-                    let scheduler = &self.service.scheduler;
-                    match (scheduler.run_task(ticket, TaskKind::Final, cost, prove)).await? {
+            let strategy = self.run_planning(move |x| {
+                storage.run_scope(|| x.choose_strategy(&trees, &units, storage, may_reduce))
+            });
+            match strategy.await? {
+                Strategy::Whole(sources, bounded) => {
+                    self.rank_steps(&[bounded.cost]).await;
+                    let inputs = FinalInputs::new(&inputs).into();
+                    match self
+                        .run_whole_step(inputs, scan.clone(), sources, bounded, storage)
+                        .await
+                    {
                         Ok(Some(step)) => break step,
                         Ok(None) => {
-                            let report_error =
-                                || RpcError::invalid(CircuitError::TooManyGroups(limit));
+                            let report_error = || {
+                                RpcError::invalid(WitnessError::TooManyGroups(
+                                    bounded.max_group_count,
+                                ))
+                            };
                             storage = fallback.take().ok_or_else(report_error)?;
                         }
                         Err(error)
@@ -148,72 +108,19 @@ impl TreeProver {
                         }
                         Err(error) => return Err(error),
                     }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-                    self.admit_steps(&[cost]).await?;
-                    let (prover, ticket) = (self.clone(), &self.query.ticket);
-                    let prove = move || prover.prove_whole_step(&inputs, scan, &sources, limit);
-                    let scheduler = &self.service.scheduler;
-                    break (scheduler.run_task(ticket, TaskKind::Final, cost, prove)).await??;
-=======
-                    self.rank_steps(&[cost]).await?;
-                    let inputs = FinalInputs::new(&inputs);
-                    break self
-                        .run_whole_step(inputs, scan, sources, (cost, limit))
-                        .await?;
                 }
-                Strategy::Reductions(sources, planned) => {
-                    let costs = planned.iter().flat_map(|(.., costs)| costs.iter().copied());
-                    let costs = Vec::from_iter(costs);
-                    self.rank_steps(&costs).await?;
-                    let inputs = self.prove_reductions(inputs, planned).await?;
-                    let merged = inputs.statement.clone();
-                    let fit = self.run_planning(move |x| {
-                        (x.fit_whole_step(&merged, None)).map_err(|cost| x.refuse_step(cost))
-                    });
-                    break self
-                        .run_whole_step(inputs, scan, sources, fit.await?)
-                        .await?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+                Strategy::Reductions(planned) => {
+                    match self.prove_reduced_step(inputs, planned).await? {
+                        Some(step) => break step,
+                        None => may_reduce = false,
+                    }
                 }
                 Strategy::Ranges(ranges, costs) => {
-<<<<<<< HEAD
-                    self.rank_steps(&costs);
-                    break self.prove_ranges(inputs, ranges.into(), costs).await?;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-                    self.admit_steps(&costs).await?;
-                    break self.prove_ranges(inputs, ranges.into(), costs).await?;
-=======
-                    self.rank_steps(&costs).await?;
+                    self.rank_steps(&costs).await;
                     break self.prove_ranges(inputs, ranges, costs).await?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
                 }
                 Strategy::TooLarge(_) if !scan.units.is_empty() => {
-<<<<<<< HEAD
                     roots.extend(self.obtain_scan(std::mem::take(&mut scan)).await?);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-                    let piece = std::mem::take(&mut scan);
-                    let task =
-                        self.run_planning(|x| x.service.build_task(&x.query, piece, x.row_cost));
-                    roots.extend(self.obtain_pieces(vec![task.await?]).await?);
-                }
-                Strategy::TooLarge(cost) => {
-                    roots = self.merge_level(&roots).await?.ok_or_else(|| {
-                        RpcError::invalid(format!(
-                            "the query has too many groups or distinct values: its final step needs {} MiB of memory, and the node's memory_budget_mib allows it {} MiB",
-                            cost.memory_bytes >> 20,
-                            self.get_max_job_bytes() >> 20
-                        ))
-                    })?;
-=======
-                    let piece = std::mem::take(&mut scan);
-                    let task =
-                        self.run_planning(|x| x.service.build_task(&x.query, piece, x.row_cost));
-                    roots.extend(self.obtain_pieces(vec![task.await?]).await?);
-                }
-                Strategy::TooLarge(cost) => {
-                    roots =
-                        (self.merge_level(&roots).await?).ok_or_else(|| self.refuse_step(cost))?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
                 }
                 Strategy::TooLarge(cost) => match self.merge_level(&roots, storage).await? {
                     Some(merged) => roots = merged,
@@ -241,267 +148,57 @@ impl TreeProver {
         ))
     }
 
-    /// The caller applies `storage`. Workers prove key ranges with the default one only.
-    fn choose_strategy(
-        &self,
-        roots: &[Subtree],
-        scan: &PieceUnits,
-        storage: TreeStorage,
-    ) -> Result<Strategy, RpcError> {
-        let (query, circuit) = (&self.query, self.query.compiled.circuit());
-<<<<<<< HEAD
-        let ((pieces, secrets), max_rows) = (split_outputs(roots), query.get_max_result_rows());
-        if exceeds_row_count(circuit, &pieces, &secrets, max_rows).map_err(RpcError::internal)? {
-            query.check_result_rows(max_rows + 1)?;
-        }
-        let sources = Box::new(
-            self.service
-                .choose_sources(query, scan, &CodeLimits::new())?,
-        );
-        let mut whole = MergeStatement::new(pieces.clone());
-        if let Some(narrowed) = whole
-            .narrow_text_bounds(&secrets)
-            .map_err(RpcError::internal)?
-        {
-            if scan.units.is_empty() {
-                whole = narrowed;
-            } else if let (cost, _) =
-                query.estimate_final_cost(&whole, Some(&sources.statement), usize::MAX)
-                && cost.memory_bytes > self.get_max_job_bytes()
-            {
-                // The lengths of the scan's texts are known once it is a piece.
-                return Ok(Strategy::TooLarge(cost));
-            }
-        }
-        let estimate_whole =
-            |limit| query.estimate_final_cost(&whole, Some(&sources.statement), limit);
-        let (cost, result_bytes) = estimate_whole(usize::MAX);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let ((pieces, secrets), max_rows) = (split_outputs(roots), query.get_max_result_rows());
-        if exceeds_row_count(circuit, &pieces, &secrets, max_rows).map_err(RpcError::internal)? {
-            query.check_result_rows(max_rows + 1)?;
-        }
-        let sources = self.service.choose_sources(query, scan)?;
-        let whole = MergeStatement::new(pieces.clone());
-        let estimate_whole =
-            |limit| query.estimate_final_cost(&whole, Some(&sources.statement), limit);
-        let (cost, result_bytes) = estimate_whole(usize::MAX);
-=======
-        self.check_result_size(roots)?;
-        let (pieces, secrets) = split_outputs(roots);
-        let sources = self.service.choose_sources(query, scan)?;
-        let whole = MergeStatement::new(pieces.clone());
-        let (cost, result_bytes) =
-            query.estimate_final_cost(&whole, Some(&sources.statement), usize::MAX);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
-        // The number of jobs whose memory a step needs.
-        let count_jobs = |(cost, result_bytes): (JobCost, u64)| {
-            (cost.memory_bytes.div_ceil(self.get_max_job_bytes()))
-                .max(result_bytes.div_ceil(MAX_RANGE_RESULT_BYTES))
-        };
-        let job_count = count_jobs((cost, result_bytes))
-            .max(cost.cpu_time.div_duration_f64(MAX_WHOLE_TIME).ceil() as u64);
-<<<<<<< HEAD
-        if job_count > 1 && circuit.allows_key_ranges() && storage == TreeStorage::Default {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        if job_count > 1 && circuit.allows_key_ranges() {
-=======
-        let is_divisible = circuit.allows_key_ranges() || !circuit.list_reductions().is_empty();
-        if job_count > 1 && is_divisible {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
-            if !scan.units.is_empty() {
-                return Ok(Strategy::TooLarge(cost));
-            }
-            let (reductions, share) = self.list_large_reductions(roots);
-            let has_key_ranges = circuit.allows_key_ranges();
-            let plan_reductions = || self.plan_reductions(roots, &reductions, job_count);
-            let prefers_reductions = share >= MIN_PREFERRED_REDUCTION_SHARE
-                && count_jobs((cost, result_bytes)) as f64 * (1.0 - share) < 0.5;
-            if prefers_reductions && let Some(planned) = plan_reductions()? {
-                return Ok(Strategy::Reductions(sources, planned));
-            }
-            for range_count in list_range_counts(job_count)
-                .into_iter()
-                .filter(|_| has_key_ranges)
-            {
-                let key = &self.service.prover_key;
-                let ranges = KeyRanges::new(key, circuit, &pieces, &secrets, range_count);
-                let ranges = ranges.map_err(RpcError::internal)?;
-                let costs = (ranges.statements.iter()).map(|statement| {
-                    let estimate = query.estimate_final_cost(statement, None, usize::MAX);
-                    (count_jobs(estimate) <= 1).then_some(estimate.0)
-                });
-                if let Some(costs) = costs.collect() {
-                    return Ok(Strategy::Ranges(ranges, costs));
-                }
-            }
-            if !prefers_reductions && let Some(planned) = plan_reductions()? {
-                return Ok(Strategy::Reductions(sources, planned));
-            }
-        }
-        if cost.memory_bytes <= self.get_max_job_bytes() {
-            return Ok(Strategy::Whole(sources, cost, usize::MAX));
-        }
-<<<<<<< HEAD
-        // The worst case is that no two pieces share a key. Merges help only if the inputs fill the job.
-        let mut limits = GROUP_LIMIT_BITS.map(|bits| (estimate_whole(1 << bits).0, 1 << bits));
-        if storage == TreeStorage::Compact && circuit.has_fixed_classes() {
-            // There is no third attempt, so the inputs are merged until the second limit fits.
-            let group_count = whole
-                .count_input_groups()
-                .saturating_add(sources.statement.count_possible_groups());
-            let min_limit = query.find_public_group_limit(group_count, max_bytes);
-            let largest = limits.take_while(|x| x.0.memory_bytes <= max_bytes).last();
-            return Ok(
-                match largest.filter(|x| x.1 >= min_limit.unwrap_or(group_count)) {
-                    Some((cost, limit)) => Strategy::Whole(sources, cost, limit),
-                    None => Strategy::TooLarge(cost),
-                },
-            );
-        }
-        let least = limits.next().filter(|x| x.0.memory_bytes <= max_bytes / 2);
-        let limits = limits.take_while(|(cost, _)| cost.memory_bytes <= max_bytes);
-        Ok(match least.map(|least| limits.last().unwrap_or(least)) {
-            Some((cost, limit)) => Strategy::Whole(sources, cost, limit),
-            None => Strategy::TooLarge(cost),
-        })
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        // The worst case is that no two pieces share a key. Merges help only if the inputs fill the job.
-        let mut limits = GROUP_LIMIT_BITS.map(|bits| (estimate_whole(1 << bits).0, 1 << bits));
-        let least = limits.next().filter(|x| x.0.memory_bytes <= max_bytes / 2);
-        let limits = limits.take_while(|(cost, _)| cost.memory_bytes <= max_bytes);
-        Ok(match least.map(|least| limits.last().unwrap_or(least)) {
-            Some((cost, limit)) => Strategy::Whole(sources, cost, limit),
-            None => Strategy::TooLarge(cost),
-        })
-=======
-        Ok(
-            match self.fit_whole_step(&whole, Some(&sources.statement)) {
-                Ok((cost, limit)) => Strategy::Whole(sources, cost, limit),
-                Err(cost) => Strategy::TooLarge(cost),
-            },
-        )
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
-    }
-
-<<<<<<< HEAD
     /// Ranks the query again if its pieces have far more groups than the plan assumed.
-    fn rank_steps(&self, costs: &[JobCost]) {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    /// Admits and ranks the query again if its pieces have far more groups than the plan assumed.
-    async fn admit_steps(&self, costs: &[JobCost]) -> Result<(), RpcError> {
-=======
-    /// Returns a cost that fits a job, with the most hidden groups for which it holds. The error is
-    /// the cost without such a limit.
-    fn fit_whole_step(
-        &self,
-        merged: &MergeStatement,
-        scan: Option<&PieceStatement>,
-    ) -> Result<(JobCost, usize), JobCost> {
-        let estimate = |limit| (self.query.estimate_final_cost(merged, scan, limit).0, limit);
-        let (unlimited, max_bytes) = (estimate(usize::MAX), self.get_max_job_bytes());
-        if unlimited.0.memory_bytes <= max_bytes {
-            return Ok(unlimited);
-        }
-        // The worst case is that no two pieces share a key. Merges help only if the inputs fill the job.
-        let mut limits = GROUP_LIMIT_BITS.map(|bits| estimate(1 << bits));
-        let least = limits.next().filter(|x| x.0.memory_bytes <= max_bytes / 2);
-        let limits = limits.take_while(|(cost, _)| cost.memory_bytes <= max_bytes);
-        (least.map(|least| limits.last().unwrap_or(least))).ok_or(unlimited.0)
-    }
-
-    fn refuse_step(&self, cost: JobCost) -> RpcError {
-        RpcError::invalid(format!(
-            "the query has too many groups or distinct values: its final step needs {} MiB of memory, and the node's memory_budget_mib allows it {} MiB",
-            cost.memory_bytes >> 20,
-            self.get_max_job_bytes() >> 20
-        ))
-    }
-
-    /// Ranks the query again if its pieces have far more groups than the plan assumed.
-    async fn rank_steps(&self, costs: &[JobCost]) -> Result<(), RpcError> {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pub(super) async fn rank_steps(&self, costs: &[JobCost]) {
         let cpu_time: Duration = costs.iter().map(|cost| cost.cpu_time).sum();
         if cpu_time > 2 * self.admitted_time + MAX_UNADMITTED_TIME {
-<<<<<<< HEAD
-            (self.service.scheduler).raise_later_cost(&self.query.ticket, cpu_time);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            (self
-                .service
-                .scheduler
-                .admit_jobs(&self.query.ticket, &[], costs))
-            .await?;
-=======
-            let scheduler = &self.service.scheduler;
-            (scheduler.revise_later_steps(&self.query.ticket, costs)).await?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+            (self.service.scheduler)
+                .raise_later_cost(&self.query.ticket, cpu_time)
+                .await;
         }
     }
 
-<<<<<<< HEAD
-    /// Returns `None` if a hidden table has more than `max_group_count` groups.
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-    async fn run_whole_step(
+    /// Returns `None` if a hidden table has more groups than `bounded` allows.
+    pub(super) async fn run_whole_step(
         self: &Arc<Self>,
-        inputs: FinalInputs,
+        inputs: Arc<FinalInputs>,
         scan: PieceUnits,
-        sources: PieceSources,
-        (cost, max_group_count): (JobCost, usize),
-    ) -> Result<ProvedStep, RpcError> {
+        sources: Box<PieceSources>,
+        bounded: BoundedCost,
+        storage: TreeStorage,
+    ) -> Result<Option<ProvedStep>, RpcError> {
         let (prover, scheduler) = (self.clone(), &self.service.scheduler);
-        let prove = move || prover.prove_whole_step(inputs, scan, &sources, max_group_count);
-        (scheduler.run_task(&self.query.ticket, TaskKind::Final, cost, prove)).await?
+        let prove = move || {
+            let prove_step =
+                || prover.prove_whole_step(&inputs, &scan, &sources, bounded.max_group_count);
+            storage.run_scope(|| prover.service.audit_on_failure(&scan, prove_step))
+        };
+        (scheduler.run_task(&self.query.ticket, TaskKind::Final, bounded.cost, prove)).await?
     }
 
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     fn prove_whole_step(
         &self,
-        inputs: FinalInputs,
-        scan: PieceUnits,
+        inputs: &FinalInputs,
+        scan: &PieceUnits,
         sources: &PieceSources,
         max_group_count: usize,
     ) -> Result<Option<ProvedStep>, RpcError> {
-        let (service, query) = (&self.service, &self.query);
-        let (merged, reductions) = (inputs.statement, inputs.reductions);
-        let secrets = Vec::from_iter(inputs.outputs.iter().map(|x| &x.proved.secret));
-        let secret = merged.select_secret(query.get_geometry(), &secrets);
+        let (service, query, key) = (&self.service, &self.query, &self.service.prover_key);
+        let secret = (inputs.statement).select_secret(query.get_geometry(), &inputs.list_secrets());
         let secret = secret.map_err(RpcError::internal)?;
-<<<<<<< HEAD
-        let statement = query.build_final_statement(&merged, Some(&sources.statement));
-        let (outcome, covers) = service.with_inputs(query, &scan, sources, |inputs| {
-            Ok(statement.prove_result(&service.prover_key, &secret, inputs, max_group_count))
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let statement = query.build_final_statement(&merged, Some(&sources.statement));
-        let ((result, proof), covers) = service.with_inputs(query, &scan, sources, |inputs| {
-            let proved = statement.prove_result(&service.prover_key, &secret, inputs, max_group_count);
-            proved.map_err(|error| match error {
-                CircuitError::TooManyGroups(count) => RpcError::invalid(format!(
-                    "the query has more than the {count} groups or distinct values that the node's memory_budget_mib allows"
-                )),
-                error => RpcError::invalid(error),
-            })
-=======
-        let scanned = reductions.is_empty().then_some(&sources.statement);
-        let statement = query.build_final_statement(&merged, scanned);
-        let ((result, proof), covers) = service.with_inputs(query, &scan, sources, |inputs| {
-            let (key, check) = (&service.prover_key, |result| query.encode_checked_result(&result));
-            let proved = statement.prove_checked_result(key, &secret, inputs, max_group_count, check);
-            proved.map_err(|error| match error {
-                WitnessError::TooManyGroups(count) => RpcError::invalid(format!(
-                    "the query has more than the {count} groups or distinct values that the node's memory_budget_mib allows"
-                )),
-                error => RpcError::invalid(error),
-            })?
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let scanned = inputs.reductions.is_empty().then_some(&sources.statement);
+        let statement = query.build_final_statement(&inputs.statement, scanned);
+        let (outcome, covers) = service.with_inputs(query, scan, sources, |vectors| {
+            let check = |result| query.encode_checked_result(&result).map(|x| (x, result));
+            Ok(statement.prove_checked_result(key, &secret, vectors, max_group_count, check))
         })?;
-        let (result, proof) = match outcome {
-            Err(CircuitError::TooManyGroups(_)) => return Ok(None),
-            outcome => outcome.map_err(RpcError::invalid)?,
+        let ((encoded, result), proof) = match outcome {
+            Err(WitnessError::TooManyGroups(_)) => return Ok(None),
+            outcome => outcome.map_err(RpcError::invalid)??,
         };
         // An index reads rows that were last hashed by an earlier query.
         if covers.iter().any(Option::is_some) {
-            let mut batch = BatchVerifier::new(service.prover_key.verifier_key());
+            let mut batch = BatchVerifier::new(key.verifier_key());
             (statement.verify_result(&result, &proof, &mut batch))
                 .map_err(RpcError::unavailable)?;
             batch.verify().map_err(RpcError::unavailable)?;
@@ -509,76 +206,11 @@ impl TreeProver {
         (service.metrics.proved_rows).inc_by(sources.statement.count_rows() as u64);
         Ok(Some(ProvedStep::Whole {
             unit_vectors: sources.list_unit_vectors(),
-            result,
-            scan,
+            result: encoded,
+            scan: scan.clone(),
             covers,
             proof: proof.into(),
-<<<<<<< HEAD
+            reductions: inputs.reductions.clone(),
         }))
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        })
-=======
-            reductions,
-        })
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
-
-    async fn prove_ranges(
-        self: &Arc<Self>,
-        roots: Arc<[Subtree]>,
-        ranges: KeyRanges,
-        costs: Vec<JobCost>,
-    ) -> Result<ProvedStep, RpcError> {
-        let (cuts, mut steps, mut byte_count) = (ranges.cuts.clone(), Vec::new(), 0);
-        let mut outputs = self.run_range_jobs::<ProvedRange>(roots, ranges, costs)?;
-        while let Some((result, proof)) = outputs.try_next().await? {
-            byte_count += result.count_bytes();
-            check_reply_size(byte_count)?;
-            self.reserve_memory(result.count_bytes())?;
-            steps.push((result, proof));
-        }
-        Ok(ProvedStep::Ranges(cuts.into_iter().zip(steps).collect()))
-    }
-
-    /// Returns the checked output of each of `ranges`, in order.
-    pub(super) fn run_range_jobs<O: Step>(
-        self: &Arc<Self>,
-        roots: Arc<[Subtree]>,
-        ranges: KeyRanges,
-        costs: Vec<JobCost>,
-    ) -> Result<BoxStream<'_, Result<O::Checked, RpcError>>, RpcError> {
-        let ranges = Arc::new(ranges);
-        let prove_range = |(index, cost): (usize, JobCost)| {
-            let content = (self.query.context, &ranges.cuts[index]);
-            let key = Digest::hash_value("tallyhouse/key-range/v2", &content);
-            let (workers, roots, ranges) = (
-                self.list_workers(&roots, key),
-                roots.clone(),
-                ranges.clone(),
-            );
-            async move {
-                let input = self.run_planning(move |prover| {
-                    let geometry = prover.query.get_geometry();
-                    let secret = ranges.select_secret(geometry, &split_outputs(&roots).1, index);
-                    let secret = secret.map_err(RpcError::internal)?;
-                    Ok(MergeInput::new(ranges.statements[index].clone(), secret))
-                });
-                let job = PartialTableJob::<O>::new(&self.query, input.await?, key, cost, workers);
-                self.service.obtain_job(job).await
-            }
-        };
-        // Each job in progress has a copy of its pages.
-        let input_bytes: usize = roots.iter().map(|root| root.checked.byte_count).sum();
-        let worker_count = self.list_workers(&roots, Digest::default()).len();
-        let concurrency = MAX_CONCURRENT_RANGES.min(2 * worker_count).min(costs.len());
-        self.reserve_memory(input_bytes / costs.len() * concurrency)?;
-        let jobs = Vec::from_iter(costs.into_iter().enumerate().map(prove_range));
-        Ok(stream::iter(jobs).buffered(concurrency).boxed())
-    }
-}
-
-/// Returns the numbers of ranges to try for a step that needs the time or memory of `job_count` jobs.
-pub(super) fn list_range_counts(job_count: u64) -> [usize; 2] {
-    let first_count = job_count.saturating_mul(2).min(MAX_RANGE_COUNT as u64 / 4) as usize;
-    [first_count, 4 * first_count]
 }

@@ -7,8 +7,10 @@ mod generations;
 mod history;
 mod partition;
 mod planning;
+mod ranges;
 mod reductions;
 mod size_check;
+mod strategy;
 mod tail;
 mod tree;
 
@@ -90,23 +92,13 @@ impl QueryService {
         self.metrics.answer_requests.inc();
         let query = self.corrupt_query(query).await;
         ticket.end_stage("billing");
-<<<<<<< HEAD
+        let _waiter = self.scheduler.add_waiter(ticket, query.stable_plan_id);
         let answer = self.encode_reply(&query, call.known_pieces).await;
         // An exceeded limit depends on the rows, so it needs the claim like an answer.
         if !answer.as_ref().is_err_and(RpcError::is_retryable) {
             query.check_delivery(&self.chain)?;
         }
         let reply = self.billing.build_reply(sale, answer?)?;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let answer = self.encode_reply(&query, call.known_pieces).await?;
-        query.check_delivery(&self.chain)?;
-        let reply = self.billing.build_reply(sale, answer);
-=======
-        let _waiter = self.scheduler.add_waiter(ticket, query.plan_id);
-        let answer = self.encode_reply(&query, call.known_pieces).await?;
-        query.check_delivery(&self.chain)?;
-        let reply = self.billing.build_reply(sale, answer)?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         ticket.end_stage("reply");
         Ok(reply)
     }

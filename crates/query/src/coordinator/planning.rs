@@ -117,18 +117,10 @@ impl QueryService {
         parts.sort_by_key(|part| part.units[0].id);
         let slow_nodes = self.scheduler.list_slow_nodes();
         let rank_holder = |node| {
-<<<<<<< HEAD
             let rank = (node != self.node, rank_node(query.stable_plan_id, node));
-            (!self.scheduler.failover.is_penalized(node)).then_some(rank)
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            let rank = (node != self.node, rank_node(query.plan_id, node));
-            (!self.scheduler.failover.is_penalized(node)).then_some(rank)
-=======
-            let rank = (node != self.node, rank_node(query.plan_id, node));
             let is_avoided =
                 slow_nodes.contains(&node) || self.scheduler.failover.is_penalized(node);
             (!is_avoided).then_some(rank)
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         let mut pieces = partition_units(parts.clone(), max_rows, rank_holder);
         if pieces.len() > MAX_UNREVISED_PIECES && fits_job(query, &parts, 2 * max_rows, job_limit)?

@@ -4,17 +4,21 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::TryStreamExt;
 use tallyhouse_circuit::{MergeStatement, Reduction};
+use tallyhouse_plan::CodeLimits;
 use tallyhouse_primitives::Level;
+use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::RpcError;
 use tallyhouse_verifier::ReductionProofs;
-use tallyhouse_witness::{KeyRanges, MergeStatementExt};
+use tallyhouse_witness::{KeyRanges, MergeStatementExt, PieceSecret};
 
 use super::{
-    final_step::list_range_counts,
+    final_step::ProvedStep,
     history::Subtree,
+    ranges::list_range_counts,
+    strategy::BoundedCost,
     tree::{TreeProver, split_outputs},
 };
-use crate::{messages::ProvedPiece, scheduler::JobCost, worker::CheckedPiece};
+use crate::{messages::ProvedPiece, scheduler::JobCost, units::PieceUnits, worker::CheckedPiece};
 
 /// The final step reads a histogram of at most this many pages of values itself.
 const MAX_UNREDUCED_PAGES: usize = 32;
@@ -36,6 +40,10 @@ impl FinalInputs {
             outputs: roots.iter().map(|root| root.checked.clone()).collect(),
             reductions: BTreeMap::new(),
         }
+    }
+
+    pub fn list_secrets(&self) -> Vec<&PieceSecret> {
+        self.outputs.iter().map(|x| &x.proved.secret).collect()
     }
 }
 
@@ -84,7 +92,46 @@ impl TreeProver {
         Ok((!planned.is_empty() && planned.len() == reductions.len()).then_some(planned))
     }
 
-    pub(super) async fn prove_reductions(
+    /// Returns `None` if the final step does not fit a job even after the `planned` reductions.
+    pub(super) async fn prove_reduced_step(
+        self: &Arc<Self>,
+        roots: Arc<[Subtree]>,
+        planned: Vec<PlannedReduction>,
+    ) -> Result<Option<ProvedStep>, RpcError> {
+        let costs = Vec::from_iter(planned.iter().flat_map(|(.., costs)| costs).copied());
+        self.rank_steps(&costs).await;
+        let inputs = Arc::new(self.prove_reductions(roots, planned).await?);
+        for storage in [TreeStorage::Default, TreeStorage::Compact] {
+            let reduced = inputs.clone();
+            let planning = self.run_planning(move |x| {
+                let (scan, code_limits) = (PieceUnits::default(), CodeLimits::new());
+                let sources = x.service.choose_sources(&x.query, &scan, &code_limits)?;
+                let bounded = storage.run_scope(|| x.fit_reduced_step(&reduced, storage))?;
+                Ok((scan, sources.into(), bounded))
+            });
+            if let (scan, sources, Some(bounded)) = planning.await? {
+                let step = self.run_whole_step(inputs.clone(), scan, sources, bounded, storage);
+                if let Some(step) = step.await? {
+                    return Ok(Some(step));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn fit_reduced_step(
+        &self,
+        inputs: &FinalInputs,
+        storage: TreeStorage,
+    ) -> Result<Option<BoundedCost>, RpcError> {
+        let narrowed = inputs.statement.narrow_text_bounds(&inputs.list_secrets());
+        let narrowed = narrowed.map_err(RpcError::internal)?;
+        let merged = narrowed.as_ref().unwrap_or(&inputs.statement);
+        let (cost, _) = self.query.estimate_final_cost(merged, None, usize::MAX);
+        Ok(self.fit_whole_step(merged, None, cost, storage))
+    }
+
+    async fn prove_reductions(
         self: &Arc<Self>,
         roots: Arc<[Subtree]>,
         planned: Vec<PlannedReduction>,

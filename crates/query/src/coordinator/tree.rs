@@ -4,18 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, try_join_all},
+    future::{BoxFuture, pending, try_join_all},
 };
 use parking_lot::Mutex;
-<<<<<<< HEAD
-use tallyhouse_circuit::{MergeStatement, PieceSecret, TreeStorage, VerifiedPiece};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_circuit::{MergeStatement, PieceSecret, VerifiedPiece};
-=======
 use tallyhouse_circuit::{MergeStatement, VerifiedPiece};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_ledger::{Unit, UnitId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
+use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_runtime::{Consumer, Reservation};
 use tallyhouse_witness::{MergeStatementExt, PieceSecret};
@@ -37,10 +32,6 @@ use crate::{
 
 /// After this time, another node proves the streamed units that this one lacks.
 const TAIL_TIMEOUT: Duration = Duration::from_millis(60);
-/// All of a shard's few holders may be faulty. After this time, plus a multiple of the piece's own, the
-/// query reads the segments instead. That costs more, so like a hedge it also waits for a spare core.
-const SHARD_TIMEOUT: Duration = Duration::from_secs(3);
-const SHARD_TIMEOUT_FACTOR: u32 = 8;
 /// The most children of a final step. A merge has half as many.
 const MAX_FAN_IN: usize = 64;
 /// The time that a final step spends on one child, and on each of its committed values.
@@ -157,22 +148,10 @@ impl QueryService {
         }
         let (roots, step) = prover.prove_final_step(roots, plan.scan).await?;
         ticket.end_stage("final");
-<<<<<<< HEAD
         let digests = step.list_text_digests(query.compiled.get_max_delivered_rows());
         let reserve_memory = |byte_count| prover.reserve_memory(byte_count);
-        let long_texts = self
-            .collect_texts(&query, &units, digests, reserve_memory)
-            .await?;
+        let long_texts = self.collect_texts(&query, digests, reserve_memory).await?;
         Ok(ProvedAnswer::new(&units, &roots, step, long_texts))
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let long_texts = self.collect_texts(&query, &units, step.list_text_digests());
-        let long_texts = long_texts.await?;
-        Ok(ProvedAnswer::new(&units, &roots, step, long_texts))
-=======
-        let long_texts = self.collect_texts(&query, step.list_text_digests());
-        let long_texts = long_texts.await?;
-        Ok(ProvedAnswer::new(&manifest_units, &roots, step, long_texts))
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 }
 
@@ -244,23 +223,14 @@ impl TreeProver {
 
     /// Concurrent answers, such as those of adjacent versions, wait for one proof of `task`.
     async fn share_piece(self: &Arc<Self>, task: Arc<PieceTask>) -> Result<Vec<Subtree>, RpcError> {
-<<<<<<< HEAD
         let obtain_leaves = |task| {
             let prover = self.clone();
-            async move { Ok((prover.obtain_piece(task).await?, usize::MAX)) }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let (prover, key) = (self.clone(), task.cache_key);
-        let leaves = async move { Ok((prover.obtain_piece(task).await?, usize::MAX)) };
-=======
-        let (prover, key) = (self.clone(), task.cache_key);
-        let has_shard = task.piece.units.iter().any(|unit| unit.id.is_shard());
-        let leaves = async move {
-            let timeout = prover.wait_for_shard_timeout(task.cost.cpu_time);
-            tokio::select! {
-                leaves = prover.obtain_piece(task) => Ok((leaves?, usize::MAX)),
-                error = timeout, if has_shard => Err(error),
+            async move {
+                tokio::select! {
+                    leaves = prover.obtain_piece(Arc::clone(&task)) => Ok((leaves?, usize::MAX)),
+                    error = prover.abandon_late_shards(&task) => Err(error),
+                }
             }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         let rank = self.service.scheduler.get_rank(&self.query.ticket);
         let pending = &self.service.pending_pieces;
@@ -286,7 +256,6 @@ impl TreeProver {
         Ok(Arc::unwrap_or_clone(leaves.await?))
     }
 
-<<<<<<< HEAD
     fn can_split_task(&self, PieceTask { piece, cost, .. }: &PieceTask) -> bool {
         // The units of one segment have the same holders, so only a lack of memory divides them.
         self.query.find_only_segment(piece).is_none()
@@ -307,26 +276,32 @@ impl TreeProver {
                 let parts = self.run_planning(move |x| x.service.split_task(&task, x.row_cost));
                 self.prepare_pieces(parts.await?).await
             };
-            let result = match self.can_split_task(&task) {
-                true => (service.obtain_job_or(task.clone(), drop, prepare_parts)).await,
-                false => service.obtain_job(task.clone()).await.map(drop),
+            let prepare_whole = async {
+                match self.can_split_task(&task) {
+                    true => (service.obtain_job_or(task.clone(), drop, prepare_parts)).await,
+                    false => service.obtain_job(task.clone()).await.map(drop),
+                }
+            };
+            let result = tokio::select! {
+                result = prepare_whole => result,
+                error = self.abandon_late_shards(&task) => Err(error),
             };
             (result.err().filter(RpcError::is_retryable)).map_or(Ok(()), Err)
         };
         let pieces = try_join_all(tasks.into_iter().map(prepare_piece));
         async { pieces.await.map(drop) }.boxed()
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-    /// Returns the error with which a query abandons a piece of `cpu_time` that reads a shard.
-    async fn wait_for_shard_timeout(&self, cpu_time: Duration) -> RpcError {
-        let (service, margin) = (&self.service, SHARD_TIMEOUT_FACTOR * cpu_time);
-        let timeout = SHARD_TIMEOUT + margin;
-        tokio::time::sleep(timeout).await;
-        (service.scheduler)
-            .wait_for_spare_core(&self.query.ticket, service.node, margin.as_secs_f64())
-            .await;
-        RpcError::unavailable(format!("no node proved a shard within {timeout:?}"))
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    }
+
+    /// Returns only if `task` reads a shard and is late. All of a shard's few holders may be faulty, so
+    /// the query then reads the segments instead.
+    async fn abandon_late_shards(&self, task: &PieceTask) -> RpcError {
+        if !task.piece.units.iter().any(|unit| unit.id.is_shard()) {
+            return pending().await;
+        }
+        let (ticket, holders) = (&self.query.ticket, &task.piece.holders);
+        (self.service.scheduler)
+            .abandon_late_job(ticket, holders, task.cost.cpu_time)
+            .await
     }
 
     /// Obtains `task` as one piece, or as several if no node proves all of it in time.

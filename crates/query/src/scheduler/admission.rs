@@ -36,8 +36,16 @@ struct Forecast {
     assignment: Assignment,
 }
 
-fn sum_seconds(costs: &[JobCost]) -> f64 {
-    costs.iter().map(|cost| cost.cpu_time.as_secs_f64()).sum()
+/// Delays a client's hedge until its first coordinator is late for a query of `expected_seconds`,
+/// which the client does not know. Returns whether it has waited.
+async fn defer_hedge(ticket: &Ticket, expected_seconds: f64) -> bool {
+    let delay = compute_hedge_delay(expected_seconds).min(MAX_HEDGE_DELAY);
+    let start = ticket.arrival + delay.saturating_sub(ticket.client_wait);
+    let is_early = !ticket.client_wait.is_zero() && start > Instant::now();
+    if is_early {
+        sleep_until(start).await;
+    }
+    is_early
 }
 
 impl Scheduler {
@@ -78,61 +86,34 @@ impl Scheduler {
         for cost in jobs.iter().map(|job| &job.cost).chain([&final_step]) {
             self.check_memory(*cost)?;
         }
-<<<<<<< HEAD
-        let class = WorkClass::for_admitted_final_step(ticket.state.lock().shape);
-        let later_seconds = self.costs.predict_seconds(class, final_step.cpu_time);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let get_seconds = |cost: &JobCost| cost.cpu_time.as_secs_f64();
-        let later_seconds: f64 = later_steps.iter().map(get_seconds).sum();
-        let final_seconds = later_steps.last().map_or(0.0, get_seconds);
-=======
         let predict_seconds = |job| {
             self.build_candidate(ticket, TaskKind::Piece, job)
                 .cpu_seconds
         };
         let piece_seconds = jobs.iter().map(predict_seconds).sum();
-        let known_seconds = {
+        let (plan_id, shape) = {
             let state = ticket.state.lock();
-            (self.costs).predict_later_seconds(state.weight.plan_id, state.shape, piece_seconds)
+            (state.weight.plan_id, state.shape)
         };
-        let later_seconds = sum_seconds(later_steps).max(known_seconds);
-        let final_seconds = later_steps.last().map_or(0.0, |x| x.cpu_time.as_secs_f64());
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let class = WorkClass::for_admitted_final_step(shape);
+        let final_seconds = self.costs.predict_seconds(class, final_step.cpu_time);
+        let known_seconds = (self.costs).predict_later_seconds(plan_id, shape, piece_seconds);
+        let later_seconds = final_seconds.max(known_seconds);
         let estimate_latency = |forecast: &Forecast| {
             let placements = forecast.assignment.placements.iter();
             let capacity = self.estimate_capacity(self.node, ticket, later_seconds);
             placements.map(|x| x.expected_seconds).fold(0.0, f64::max)
-                + capacity.estimate_deadline(later_seconds, later_seconds)
+                + capacity.estimate_deadline(later_seconds, final_seconds)
         };
         let mut forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
-        if !ticket.client_wait.is_zero() {
-            // A client hedges without knowing the cost. The first coordinator is not late until then.
-            let delay = compute_hedge_delay(estimate_latency(&forecast)).min(MAX_HEDGE_DELAY);
-            let start = ticket.arrival + delay.saturating_sub(ticket.client_wait);
-            if start > Instant::now() {
-                sleep_until(start).await;
-                forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
-            }
+        if defer_hedge(ticket, estimate_latency(&forecast)).await {
+            forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
         }
-<<<<<<< HEAD
-        let node_seconds = &forecast.assignment.node_seconds;
-        let final_capacity = self.estimate_capacity(self.node, ticket, later_seconds);
-        let mut demands = (node_seconds.iter())
-            .map(|(node, seconds)| (forecast.capacities[node], *seconds))
-            .chain([(final_capacity, later_seconds)]);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let node_seconds = &forecast.assignment.node_seconds;
-        let final_capacity = self.estimate_capacity(self.node, ticket, final_seconds);
-        let mut demands = (node_seconds.iter())
-            .map(|(node, seconds)| (forecast.capacities[node], *seconds))
-            .chain([(final_capacity, final_seconds)]);
-=======
         let machine_seconds = &forecast.assignment.machine_seconds;
         let final_capacity = self.estimate_capacity(self.node, ticket, later_seconds);
         let mut demands = (forecast.capacities.values())
             .filter_map(|capacity| Some((*capacity, *machine_seconds.get(&capacity.machine)?)))
             .chain([(final_capacity, final_seconds)]);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let query_seconds = forecast.query_seconds;
         if let Some(delay) =
             demands.find_map(|(capacity, x)| capacity.find_excessive_delay(x, ticket))
@@ -161,35 +142,20 @@ impl Scheduler {
         Ok(())
     }
 
-<<<<<<< HEAD
-    /// Ranks an admitted query by the `cpu_time` of later steps that far exceed their estimate.
-    pub fn raise_later_cost(&self, ticket: &Ticket, cpu_time: Duration) {
-        let mut state = ticket.state.lock();
-        state.later_seconds = state.later_seconds.max(cpu_time.as_secs_f64());
-        state.query_seconds = state.query_seconds.max(state.later_seconds);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-    /// Replaces the `later_steps` with which a query was admitted, also for later queries like it.
-    /// Only a hedge can still be deferred or refused.
-    pub async fn revise_later_steps(
-        &self,
-        ticket: &Ticket,
-        later_steps: &[JobCost],
-    ) -> Result<(), RpcError> {
+    /// Ranks an admitted query, and later ones like it, by the `cpu_time` of later steps that far
+    /// exceed their estimate. Its pieces are proved, so it is never refused, but a hedge is deferred.
+    pub async fn raise_later_cost(&self, ticket: &Ticket, cpu_time: Duration) {
+        let seconds = cpu_time.as_secs_f64();
         {
-            let (mut state, seconds) = (ticket.state.lock(), sum_seconds(later_steps));
-            let (plan_id, piece_seconds) = (
-                state.weight.plan_id,
-                state.query_seconds - state.later_seconds,
-            );
+            let mut state = ticket.state.lock();
+            let piece_seconds = state.query_seconds - state.later_seconds;
+            let plan_id = state.weight.plan_id;
             (self.costs).record_later_seconds(plan_id, state.shape, piece_seconds, seconds);
-            state.later_seconds = seconds;
+            state.later_seconds = state.later_seconds.max(seconds);
+            state.query_seconds = state.query_seconds.max(state.later_seconds);
         }
-        match ticket.client_wait.is_zero() {
-            true => Ok(()),
-            false => self.admit_jobs(ticket, &[], later_steps).await,
-        }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let capacity = self.estimate_capacity(self.node, ticket, seconds);
+        defer_hedge(ticket, capacity.estimate_latency(seconds)).await;
     }
 
     /// Returns the placement of `job`, and makes one if the query was admitted without it.

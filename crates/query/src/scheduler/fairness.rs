@@ -8,19 +8,9 @@ use tallyhouse_primitives::Identity;
 
 /// The CPU time of a query of rank 0. Each further rank doubles it.
 const UNIT_SECONDS: f64 = 1.0 / 128.0;
-<<<<<<< HEAD
 pub const COST_CLASS_COUNT: usize = 16;
-/// A query's cost counts half after this time, so that equal queries finish in order of arrival.
-/// Faster aging would put a burst's expensive queries, which are late anyway, before new cheap ones.
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-const COST_CLASS_COUNT: usize = 16;
-/// A query's cost counts half after this time, so that equal queries finish in order of arrival.
-/// Faster aging would put a burst's expensive queries, which are late anyway, before new cheap ones.
-=======
-const COST_CLASS_COUNT: usize = 16;
 /// A query's rank falls with the square of its age, by one after this time plus its CPU time. So an
 /// admitted query overtakes those that are a little cheaper, and does not starve in an overload.
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 const AGING_SECONDS: f64 = 4.0;
 /// Bounds that gain, so that cheap queries never wait for scans.
 const MAX_AGING_RANKS: f64 = 4.0;
@@ -99,7 +89,9 @@ impl Demotions {
         remaining_seconds: f64,
         age_seconds: f64,
     ) -> f64 {
-        convert_to_rank(remaining_seconds / (1.0 + age_seconds / AGING_SECONDS))
+        let aging_seconds = AGING_SECONDS + query_seconds;
+        let aging_ranks = (age_seconds / aging_seconds).powi(2).min(MAX_AGING_RANKS);
+        convert_to_rank(remaining_seconds) - aging_ranks
             + self.get_demotion(accounts, query_seconds)
     }
 
@@ -107,18 +99,7 @@ impl Demotions {
         // Another node's list may be of any length.
         let demotions = self.0.iter().take(4 * MAX_SHARE_COUNT);
         let own = demotions.filter(|(account, _)| accounts.contains(account));
-<<<<<<< HEAD
         own.map(|(_, ranks)| f64::from(ranks[get_cost_class(query_seconds)]))
             .sum()
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let demotion = own.map(|(_, ranks)| f64::from(ranks[get_cost_class(query_seconds)]));
-        convert_to_rank(remaining_seconds / (1.0 + age_seconds / AGING_SECONDS))
-            + demotion.sum::<f64>()
-=======
-        let demotion = own.map(|(_, ranks)| f64::from(ranks[get_cost_class(query_seconds)]));
-        let aging_seconds = AGING_SECONDS + query_seconds;
-        let aging_ranks = (age_seconds / aging_seconds).powi(2).min(MAX_AGING_RANKS);
-        convert_to_rank(remaining_seconds) - aging_ranks + demotion.sum::<f64>()
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 }

@@ -20,13 +20,8 @@ use super::{
     JobCost, Scheduler, TaskKind, Ticket,
     cost_model::WorkClass,
     messages::{JobId, JobReply, RunJob},
-<<<<<<< HEAD
-    stalls::Attempts,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
     require_node,
-    weight::Weight,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    stalls::Attempts,
 };
 
 /// Work is late after this time, plus twice the time that it was expected to take.
@@ -158,13 +153,10 @@ async fn serve_job<J: Job>(
         let mut state = J::Service::get_ticket(&query).state.lock();
         state.query_seconds = f64::from(call.query_cpu_ms) / 1e3;
         state.later_seconds = f64::from(call.later_cpu_ms) / 1e3;
-        let waiter_counts = &service.scheduler().waiter_counts;
-        state.weight = Weight {
-            plan_id: call.waiters.plan_id,
-            waiter_count: waiter_counts.apply_update(require_node(peer)?, call.waiters),
-            is_hedge: call.is_hedge,
-            is_continuation: call.is_continuation,
-        };
+        if let Some(weight) = call.weight {
+            let waiter_counts = &service.scheduler().waiter_counts;
+            state.weight = waiter_counts.receive_weight(require_node(peer)?, weight);
+        }
     }
     let job = J::from_id(&service, query.clone(), call.id).await?;
     let result = run_measured(&service, job).await;
@@ -239,14 +231,16 @@ async fn dispatch_job<J: Job, T>(
         drop(check_lock.lock().await);
         let attempt_index = attempt_count.fetch_add(1, Ordering::Relaxed);
         scheduler.metrics.job_retries.inc_by(attempt_index.min(1));
-<<<<<<< HEAD
+        let log_failure = |error: &RpcError| {
+            tracing::debug!(statement = ticket.log_id, %worker, ?error, "a job's attempt failed");
+        };
         let pending = attempts.start_attempt();
         let (output, cpu_time) = tokio::select! {
             biased;
             result = request_output(service, job, worker) => match result {
                 // Another worker would only repeat the job and the denial.
                 Err(error) if is_withheld && error.kind == ErrorKind::Denied => return Ok(Err(error)),
-                result => result?,
+                result => result.inspect_err(log_failure)?,
             },
             () = pending.wait_for_stall(stall_timeout), if worker != scheduler.node => {
                 failover.report_stall(worker);
@@ -256,15 +250,6 @@ async fn dispatch_job<J: Job, T>(
                 )));
             }
         };
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let (output, cpu_time) = request_output(service, job, worker).await?;
-=======
-        let log_failure = |error: &RpcError| {
-            tracing::debug!(statement = ticket.log_id, %worker, ?error, "a job's attempt failed");
-        };
-        let (output, cpu_time) =
-            (request_output(service, job, worker).await).inspect_err(log_failure)?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let _checking = check_lock.lock().await;
         let checked = match job.clone().check(service, worker, output).await {
             Ok(checked) => checked,
@@ -302,43 +287,22 @@ async fn dispatch_job<J: Job, T>(
         );
         Ok(Ok(convert(checked)))
     };
-<<<<<<< HEAD
+    let wait_for_spare_core = |node: Option<NodeId>| {
+        let node = node.unwrap_or(scheduler.node);
+        scheduler.wait_for_spare_core(ticket, node, estimate.as_secs_f64())
+    };
     let result = match alternative {
         Some(_) => {
             failover
-                .call_hedged_or(nodes, delay, attempt, alternative)
+                .call_hedged_or(nodes, delay, attempt, alternative, wait_for_spare_core)
                 .await
         }
         None => {
             failover
-                .call_with_retries(nodes, delay, None, attempt)
+                .call_with_free_hedges(nodes, delay, None, attempt, wait_for_spare_core)
                 .await
         }
     };
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    let (failover, delay) = (
-        &scheduler.failover,
-        compute_hedge_delay(placement.expected_seconds),
-    );
-    let result = failover
-        .call_hedged_or(nodes, delay, attempt, alternative)
-        .await;
-=======
-    let (failover, delay) = (
-        &scheduler.failover,
-        compute_hedge_delay(placement.expected_seconds),
-    );
-    let wait_for_spare_core = |node: Option<NodeId>| {
-        scheduler.wait_for_spare_core(
-            ticket,
-            node.unwrap_or(scheduler.node),
-            estimate.as_secs_f64(),
-        )
-    };
-    let result = failover
-        .call_hedged_or(nodes, delay, attempt, alternative, wait_for_spare_core)
-        .await;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     result.map_err(|errors| match failover.find_confirmed_refusal(&errors) {
         Some(refusal) => refusal.clone(),
         None => RpcError::unavailable(format!("no node ran a {:?} job: {errors:?}", J::KIND)),
@@ -364,15 +328,13 @@ async fn request_output<J: Job>(
                 id,
                 query_cpu_ms: (state.query_seconds * 1e3) as u32,
                 later_cpu_ms: (state.later_seconds * 1e3) as u32,
-                waiters: weight.build_update(),
-                is_hedge: weight.is_hedge,
-                is_continuation: weight.is_continuation,
+                weight: scheduler.can_send_hints().then(|| weight.to_message()),
             }
         };
         let reply = tokio::select! {
             biased;
             reply = scheduler.pool.call(worker, &call, JOB_TIMEOUT) => reply?,
-            never = scheduler.forward_weight(worker, &weight, call.waiters.waiter_count) => never,
+            never = scheduler.forward_weight(worker, &weight, call.weight) => never,
         };
         scheduler
             .peer_loads

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{NodeId, codec::Extension};
 
 use super::{Ticket, fairness::Demotions};
 
@@ -33,17 +33,23 @@ const MAX_CONTINUATION_DELAY_SECONDS: f64 = 10.0;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LoadReport {
-    /// The lowest index among the node and its siblings.
-    pub(super) machine_index: u16,
+    #[serde(with = "Extension::<4>")]
+    pub(super) hints: PlacementHints,
     /// The CPU time that the node's threads get, in thousandths of a core.
     pub(super) millicores: u32,
-    /// The cores that ingest, views and the other services use on the machine.
-    pub(super) background_millicores: u32,
-    /// The [memory time](super::placement::compute_memory_seconds) of the tasks of this node alone.
-    pub(super) memory_ms: u32,
     /// By the integer part of the rank.
     pub(super) ranks: Vec<RankLoad>,
     pub(super) demotions: Demotions,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacementHints {
+    /// The lowest index among the node's siblings, if it is below the node's own.
+    pub first_sibling_index: Option<u16>,
+    /// The cores that ingest, views and the other services use on the machine.
+    pub background_millicores: u32,
+    /// The [memory time](super::placement::compute_memory_seconds) of the tasks of this node alone.
+    pub memory_ms: u32,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,11 +84,11 @@ pub fn get_rank_index(rank: f64) -> usize {
 
 /// Returns the most delay with which a query of `idle_seconds` is admitted.
 pub fn compute_max_delay(idle_seconds: f64, is_saturated: bool) -> f64 {
-    let base_seconds = match is_saturated {
-        true => MAX_DELAY_SECONDS.0,
-        false => MAX_DELAY_SECONDS.1,
+    let (base_seconds, factor) = match is_saturated {
+        true => MAX_SATURATED_DELAY,
+        false => MAX_BURST_DELAY,
     };
-    base_seconds + (MAX_SLOWDOWN * idle_seconds).min(MAX_SCAN_DELAY_SECONDS)
+    base_seconds + (factor * idle_seconds).min(MAX_SCAN_DELAY_SECONDS)
 }
 
 fn sum_shares(ranks: &[RankLoad]) -> f64 {
@@ -96,9 +102,7 @@ fn sum_backlogs(ranks: &[RankLoad]) -> f64 {
 impl LoadReport {
     pub(super) fn for_idle_node(thread_count: usize) -> Self {
         Self {
-            machine_index: 0,
-            background_millicores: 0,
-            memory_ms: 0,
+            hints: PlacementHints::default(),
             millicores: 1_000 * thread_count as u32,
             ranks: Vec::new(),
             demotions: Demotions::default(),
@@ -121,8 +125,8 @@ impl LoadReport {
         let rank_count = (self.ranks.len().max(sibling.ranks.len())).min(RANK_COUNT);
         self.ranks.resize(rank_count, RankLoad::default());
         let decay = (-age.as_secs_f64() / WINDOW_SECONDS).exp();
-        self.background_millicores = (self.background_millicores)
-            .saturating_add(sibling.background_millicores * u32::from(is_live));
+        self.hints.background_millicores = (self.hints.background_millicores)
+            .saturating_add(sibling.hints.background_millicores * u32::from(is_live));
         for (sum, load) in self.ranks.iter_mut().zip(&sibling.ranks) {
             let share_permille = (f64::from(load.share_permille) * decay).round() as u16;
             sum.share_permille = sum.share_permille.saturating_add(share_permille);
@@ -154,7 +158,7 @@ impl LoadReport {
     }
 
     pub(super) fn estimate_slowdown(&self) -> f64 {
-        let background_cores = f64::from(self.background_millicores) / 1e3;
+        let background_cores = f64::from(self.hints.background_millicores) / 1e3;
         1.0 / (1.0 - background_cores / self.get_cores()).max(1.0 / MAX_BACKGROUND_SLOWDOWN)
     }
 
@@ -212,27 +216,9 @@ impl Capacity {
         }
         let idle_seconds = cpu_seconds / self.cores;
         let delay_seconds = (self.ahead_seconds + cpu_seconds) / self.free_cores - idle_seconds;
-<<<<<<< HEAD
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let base_seconds = match self.is_saturated {
-            true => MAX_DELAY_SECONDS.0,
-            false => MAX_DELAY_SECONDS.1,
-        };
-=======
-        let (base_seconds, factor) = match self.is_saturated {
-            true => MAX_SATURATED_DELAY,
-            false => MAX_BURST_DELAY,
-        };
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let limit = match is_hedge {
             true => MAX_HEDGE_DELAY_SECONDS,
-<<<<<<< HEAD
             false => compute_max_delay(idle_seconds, self.is_saturated),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            false => base_seconds + (MAX_SLOWDOWN * idle_seconds).min(MAX_SCAN_DELAY_SECONDS),
-=======
-            false => base_seconds + (factor * idle_seconds).min(MAX_SCAN_DELAY_SECONDS),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         // The shares outlast an overload, but its backlog does not.
         (delay_seconds > limit && self.ahead_seconds > 0.0).then_some(delay_seconds)

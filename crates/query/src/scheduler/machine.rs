@@ -23,6 +23,8 @@ const UPDATE_INTERVAL_RANGE: (Duration, Duration) =
     (Duration::from_millis(10), Duration::from_millis(200));
 /// After this time without an update, a sibling is assumed to have stopped.
 const DEMAND_LIFETIME: Duration = Duration::from_millis(500);
+/// Each node has one call in progress, so this only ends a call whose reply is lost.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node without tasks sends no updates while its other services use less than this.
 const MAX_IDLE_MILLICORES: u32 = 500;
 
@@ -154,10 +156,12 @@ async fn send_demands(
     let (min_interval, max_interval) = UPDATE_INTERVAL_RANGE;
     while let Some(scheduler) = scheduler.upgrade() {
         let demand = scheduler.queue.lock().refresh_demand(Instant::now());
-        let is_idle =
-            demand.claims.is_empty() && demand.load.background_millicores < MAX_IDLE_MILLICORES;
+        let is_idle = demand.claims.is_empty()
+            && demand.load.hints.background_millicores < MAX_IDLE_MILLICORES;
         let call = ShareDemand { machine_id, demand };
-        if scheduler.pool.call(node, &call, max_interval).await == Ok(false) {
+        if scheduler.can_send_hints()
+            && scheduler.pool.call(node, &call, CALL_TIMEOUT).await == Ok(false)
+        {
             return;
         }
         drop(scheduler);

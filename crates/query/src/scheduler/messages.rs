@@ -25,9 +25,16 @@ pub struct RunJob<I> {
     /// An encoded `Signed<QueryRequest>`, which a worker decodes once for all jobs of the query.
     pub request: Bytes,
     pub id: I,
+    #[serde(with = "codec::Extension::<4>")]
+    pub weight: Option<JobWeight>,
     /// The CPU time of the query's missing work, and of its steps after the pieces. They set its rank.
     pub query_cpu_ms: u32,
     pub later_cpu_ms: u32,
+}
+
+/// How many answers depend on a job.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct JobWeight {
     pub waiters: SetWaiterCount,
     pub is_hedge: bool,
     pub is_continuation: bool,
@@ -48,9 +55,7 @@ impl<I> RunJob<I> {
             id,
             query_cpu_ms: 0,
             later_cpu_ms: 0,
-            waiters: SetWaiterCount::default(),
-            is_hedge: false,
-            is_continuation: false,
+            weight: None,
         }
     }
 }
@@ -91,7 +96,7 @@ impl Rpc for GetWorkerLoad {
 }
 
 /// Tells a worker how many requests wait for the calling coordinator's jobs of one plan.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct SetWaiterCount {
     pub plan_id: Digest,
     pub waiter_count: u32,

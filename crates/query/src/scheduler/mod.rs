@@ -32,15 +32,8 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tallyhouse_primitives::NodeId;
-<<<<<<< HEAD
-use tallyhouse_rpc::{Failover, Pool, RpcError};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_rpc::{Failover, Pool, RpcError};
-use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reservation, get_resident_bytes};
-=======
+use tallyhouse_primitives::{FormatRules, NodeId};
 use tallyhouse_rpc::{Failover, Pool, Router, RpcError};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_runtime::{
     Consumer, MemoryError, MemoryPool, Reclaimable, Reservation, get_resident_bytes,
 };
@@ -51,16 +44,12 @@ use self::{
     cost_model::{CostModel, WorkClass},
     executor::{Executor, Gate, PoolKind},
     intake::Intake,
-    load::LoadReport,
+    load::{LoadReport, PlacementHints},
     metrics::Metrics,
     peer_loads::PeerLoads,
     queue::{RunQueue, TaskSpec, get_max_task_bytes},
-<<<<<<< HEAD
     stalls::StallTimeouts,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
     weight::WaiterCounts,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 pub use self::{machine::Machine, ticket::Ticket};
 
@@ -103,16 +92,12 @@ pub struct Scheduler {
     executor: Arc<Executor>,
     costs: CostModel,
     intake: Intake,
-<<<<<<< HEAD
     max_faulty_clusters: usize,
     stall_timeouts: StallTimeouts,
-    peer_loads: Mutex<HashMap<NodeId, PeerLoad>>,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    peer_loads: Mutex<HashMap<NodeId, PeerLoad>>,
-=======
     peer_loads: Mutex<PeerLoads>,
     waiter_counts: WaiterCounts,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    /// Returns the rules of the latest block, whose messages every node of the network decodes.
+    get_format_rules: Box<dyn Fn() -> FormatRules + Send + Sync>,
     metrics: Metrics,
 }
 
@@ -158,6 +143,7 @@ impl Scheduler {
         max_faulty_clusters: usize,
         memory: MemoryPool,
         pool: Pool,
+        get_format_rules: impl Fn() -> FormatRules + Send + Sync + 'static,
         registry: &mut Registry,
     ) -> Arc<Self> {
         let proving_bytes = memory.get_limit(Consumer::Proving);
@@ -171,16 +157,11 @@ impl Scheduler {
             executor: Executor::new(thread_count),
             costs: CostModel::new(),
             intake: Intake::new(thread_count),
-<<<<<<< HEAD
             max_faulty_clusters,
             stall_timeouts: StallTimeouts::new(),
-            peer_loads: Mutex::default(),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            peer_loads: Mutex::default(),
-=======
             peer_loads: PeerLoads::new(thread_count).into(),
             waiter_counts: WaiterCounts::new(),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+            get_format_rules: Box::new(get_format_rules),
             metrics: Metrics::register(registry),
         });
         scheduler.add_reclaimers();
@@ -195,10 +176,6 @@ impl Scheduler {
                 scheduler.queue.lock().cancel_largest_task();
             }
         });
-<<<<<<< HEAD
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        })
-=======
     }
 
     /// Serves the calls of other schedulers that need no job's data.
@@ -210,7 +187,6 @@ impl Scheduler {
             (scheduler.waiter_counts).apply_update(require_node(peer)?, update);
             Ok(())
         });
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Returns the largest job into which a query of `query_cpu_time` should be cut, if
@@ -245,10 +221,21 @@ impl Scheduler {
         NodeId { index, ..self.node }
     }
 
+    fn can_send_hints(&self) -> bool {
+        (self.get_format_rules)().has_scheduling_hints
+    }
+
+    /// Returns the load of this node's machine, as other nodes receive it.
     fn report_load(&self) -> LoadReport {
+        let report = self.queue.lock().report_load(Instant::now());
+        let first_index = self.get_own_machine().index;
+        let hints = self.can_send_hints().then(|| PlacementHints {
+            first_sibling_index: (first_index != self.node.index).then_some(first_index),
+            ..report.hints
+        });
         LoadReport {
-            machine_index: self.get_own_machine().index,
-            ..self.queue.lock().report_load(Instant::now())
+            hints: hints.unwrap_or_default(),
+            ..report
         }
     }
 

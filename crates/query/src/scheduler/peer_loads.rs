@@ -79,9 +79,9 @@ impl PeerLoads {
 
     pub fn insert_report(&mut self, node: NodeId, report: LoadReport) {
         // The bound keeps a lying node from adding entries.
-        let index = report.machine_index.min(node.index);
+        let index = (report.hints.first_sibling_index).map_or(node.index, |x| x.min(node.index));
         let machine = NodeId { index, ..node };
-        let memory_end = Instant::now() + Duration::from_millis(report.memory_ms.into());
+        let memory_end = Instant::now() + Duration::from_millis(report.hints.memory_ms.into());
         self.nodes.insert(
             node,
             NodeLoad {

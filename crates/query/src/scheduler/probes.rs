@@ -89,12 +89,8 @@ impl Scheduler {
     ) -> Capacity {
         let own_machine = self.get_own_machine();
         let estimate_own = || {
-            (self.report_load()).estimate_capacity(
-                own_machine,
-                ticket,
-                query_seconds,
-                Duration::ZERO,
-            )
+            let report = self.queue.lock().report_load(Instant::now());
+            report.estimate_capacity(own_machine, ticket, query_seconds, Duration::ZERO)
         };
         if node == self.node {
             return estimate_own();

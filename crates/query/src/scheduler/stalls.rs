@@ -4,10 +4,17 @@
 use std::time::Duration;
 
 use moka::sync::Cache;
-use tallyhouse_primitives::Digest;
-use tokio::{sync::watch, time::sleep};
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::RpcError;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use super::{Scheduler, TaskKind, Ticket, cost_model::WorkClass, jobs::compute_hedge_delay};
 
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(15);
+const MIN_ABANDONMENT_DELAY: Duration = Duration::from_secs(3);
 const HEDGE_DELAYS_PER_STALL: u32 = 4;
 const MAX_STALLED_JOB_COUNT: u64 = 4_096;
 
@@ -43,6 +50,43 @@ impl StallTimeouts {
 
     pub fn record_stall(&self, key: Digest, elapsed: Duration) {
         self.0.insert(key, elapsed);
+    }
+}
+
+impl Scheduler {
+    /// Returns once all `holders` of a piece of `estimate` are late. It serves a caller that can obtain
+    /// the result in a costlier way, so like a hedge it first waits for a spare core. The holders are
+    /// penalized, so that a repetition of the query takes that way even if this request has expired.
+    pub async fn abandon_late_job(
+        &self,
+        ticket: &Ticket,
+        holders: &[NodeId],
+        estimate: Duration,
+    ) -> RpcError {
+        let (shape, query_seconds) = {
+            let state = ticket.state.lock();
+            (state.shape, state.query_seconds)
+        };
+        let class = WorkClass {
+            kind: TaskKind::Piece,
+            is_job: true,
+            shape,
+        };
+        let cpu_seconds = self.costs.predict_seconds(class, estimate);
+        let deadlines = holders.iter().map(|node| {
+            let capacity = self.estimate_capacity(*node, ticket, query_seconds);
+            capacity.estimate_deadline(query_seconds, cpu_seconds)
+        });
+        let hedge_delay = compute_hedge_delay(deadlines.fold(cpu_seconds, f64::max));
+        let delay = MIN_ABANDONMENT_DELAY.max(HEDGE_DELAYS_PER_STALL * hedge_delay);
+        sleep(delay).await;
+        let spare_core = self.wait_for_spare_core(ticket, self.node, delay.as_secs_f64());
+        _ = timeout(delay.max(MIN_STALL_TIMEOUT), spare_core).await;
+        let others = holders.iter().filter(|node| **node != self.node);
+        others.for_each(|node| self.failover.report_stall(*node));
+        RpcError::unavailable(format!(
+            "none of the nodes {holders:?} finished a piece within {delay:.0?}"
+        ))
     }
 }
 

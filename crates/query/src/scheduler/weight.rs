@@ -7,7 +7,10 @@ use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_runtime::build_lru_cache;
 use tokio::sync::watch;
 
-use super::{Scheduler, Ticket, messages::SetWaiterCount};
+use super::{
+    Scheduler, Ticket,
+    messages::{JobWeight, SetWaiterCount},
+};
 
 const MAX_WAITER_COUNT: u32 = 32;
 /// Most hedges lose, so their work is wasted.
@@ -46,7 +49,15 @@ impl Weight {
         self.get_own_value() * f64::from(self.build_update().waiter_count)
     }
 
-    pub fn build_update(&self) -> SetWaiterCount {
+    pub fn to_message(&self) -> JobWeight {
+        JobWeight {
+            waiters: self.build_update(),
+            is_hedge: self.is_hedge,
+            is_continuation: self.is_continuation,
+        }
+    }
+
+    fn build_update(&self) -> SetWaiterCount {
         SetWaiterCount {
             plan_id: self.plan_id,
             waiter_count: (*self.waiter_count.borrow()).clamp(1, MAX_WAITER_COUNT),
@@ -69,6 +80,15 @@ impl WaiterCounts {
         counter.send_replace(update.waiter_count);
         counter
     }
+
+    pub fn receive_weight(&self, coordinator: NodeId, weight: JobWeight) -> Weight {
+        Weight {
+            plan_id: weight.waiters.plan_id,
+            waiter_count: self.apply_update(coordinator, weight.waiters),
+            is_hedge: weight.is_hedge,
+            is_continuation: weight.is_continuation,
+        }
+    }
 }
 
 impl Scheduler {
@@ -81,13 +101,16 @@ impl Scheduler {
         Waiter(counter)
     }
 
-    /// Updates `worker` whenever the waiters have doubled since `sent_count`.
+    /// Updates `worker` whenever the waiters have doubled, if its job was `sent` with a weight.
     pub(super) async fn forward_weight(
         &self,
         worker: NodeId,
         weight: &Weight,
-        mut sent_count: u32,
+        sent: Option<JobWeight>,
     ) -> ! {
+        let Some(mut sent_count) = sent.map(|x| x.waiters.waiter_count) else {
+            match std::future::pending::<std::convert::Infallible>().await {}
+        };
         let mut changes = weight.waiter_count.subscribe();
         loop {
             let update = weight.build_update();

@@ -3,23 +3,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-<<<<<<< HEAD
-use tallyhouse_circuit::{CircuitError, FinalProof, MergeStatement, TreeStorage};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_circuit::{CircuitError, FinalProof};
-=======
-use tallyhouse_circuit::FinalProof;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_circuit::{FinalProof, MergeStatement};
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
-<<<<<<< HEAD
+use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::{ErrorKind, RpcError};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_rpc::RpcError;
-=======
-use tallyhouse_rpc::RpcError;
 use tallyhouse_witness::{FinalStatementExt, MergeStatementExt, WitnessError};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use super::{CheckError, CheckedPiece};
 use crate::{
@@ -48,14 +37,8 @@ pub(crate) trait Step: MergeOutput {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
-<<<<<<< HEAD
         service: &QueryService,
-    ) -> Result<JobCost, CircuitError>;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    ) -> Result<JobCost, CircuitError>;
-=======
     ) -> Result<JobCost, WitnessError>;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     fn prove_step(
         job: &PartialTableJob<Self>,
         service: &QueryService,
@@ -80,7 +63,7 @@ impl QueryService {
         &self,
         query: &AdmittedQuery,
         statement: &MergeStatement,
-    ) -> Result<JobCost, CircuitError> {
+    ) -> Result<JobCost, WitnessError> {
         let limit = self.get_merge_group_limit(query, statement);
         Ok(statement
             .estimate_cost(query.compiled.circuit(), limit)?
@@ -94,17 +77,9 @@ impl Step for ProvedPiece {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
-<<<<<<< HEAD
         service: &QueryService,
-    ) -> Result<JobCost, CircuitError> {
-        service.estimate_merge_cost(query, &input.statement)
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    ) -> Result<JobCost, CircuitError> {
-        Ok((input.statement.estimate_cost(query.compiled.circuit())?).into())
-=======
     ) -> Result<JobCost, WitnessError> {
-        Ok((input.statement.estimate_cost(query.compiled.circuit())?).into())
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        service.estimate_merge_cost(query, &input.statement)
     }
 
     fn prove_step(job: &MergeJob, service: &QueryService) -> Result<Self, WitnessError> {
@@ -152,14 +127,8 @@ impl Step for ProvedRange {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
-<<<<<<< HEAD
         _service: &QueryService,
-    ) -> Result<JobCost, CircuitError> {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    ) -> Result<JobCost, CircuitError> {
-=======
     ) -> Result<JobCost, WitnessError> {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         Ok(query
             .estimate_final_cost(&input.statement, None, usize::MAX)
             .0)

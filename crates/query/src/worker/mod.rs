@@ -14,20 +14,6 @@ use tallyhouse_runtime::Consumer;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_witness::check_secret;
 
-<<<<<<< HEAD
-pub(crate) use self::{
-    merge::{MergeJob, RangeJob},
-    piece::{LocalPiece, PieceTask},
-    texts::TextsJob,
-};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub(crate) use self::{
-    merge::{MergeJob, RangeJob},
-    piece::PieceTask,
-    texts::TextsJob,
-};
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use crate::{
     admission::AdmittedQuery,
     messages::ProvedPiece,
@@ -37,7 +23,7 @@ use crate::{
 
 pub(crate) use self::{
     merge::{MergeJob, PartialTableJob, RangeJob, Step},
-    piece::PieceTask,
+    piece::{LocalPiece, PieceTask},
     texts::TextsJob,
 };
 

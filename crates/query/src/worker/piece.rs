@@ -7,15 +7,10 @@ use std::{
     time::Duration,
 };
 
-<<<<<<< HEAD
-use tallyhouse_circuit::{CircuitError, TreeStorage, prove_bounded_piece, verify_piece};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_circuit::{CircuitError, prove_bounded_piece, verify_piece};
-=======
 use tallyhouse_circuit::verify_piece;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::RpcError;
 use tallyhouse_witness::{PieceStatementExt, WitnessError, prove_bounded_piece};
 

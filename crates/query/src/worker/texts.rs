@@ -2,15 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-<<<<<<< HEAD
 use futures::{StreamExt, stream};
-use tallyhouse_ledger::Unit;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use futures::future::join_all;
-use tallyhouse_ledger::Unit;
-=======
-use futures::future::join_all;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_primitives::{Digest, I256, NodeId};
 use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_schema::encode_text;

@@ -2,61 +2,32 @@
 //!
 //! Tasks run in order of their query's rank, and one of a lower rank preempts the others at once.
 
-<<<<<<< HEAD:crates/query/src/scheduler/queue.rs
-use std::{cell::LazyCell, collections::BTreeMap, sync::Arc, time::Duration};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue.rs
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
-=======
 mod allotment;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue/mod.rs
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use tokio::time::Instant;
 
 use super::{
     executor::Gate,
-<<<<<<< HEAD:crates/query/src/scheduler/queue.rs
     fairness::{Account, COST_CLASS_COUNT, Demotions, Usage, get_cost_class},
-    load::{LoadReport, RANK_COUNT, RankLoad, compute_max_delay, get_rank_index},
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue.rs
-    fairness::{Account, Demotions, Usage},
-    load::{LoadReport, RANK_COUNT, RankLoad, get_rank_index},
-=======
-    fairness::{Account, Demotions, Usage},
-    load::{LoadReport, RANK_COUNT, RankLoad, WINDOW_SECONDS, get_rank_index},
+    load::{
+        LoadReport, PlacementHints, RANK_COUNT, RankLoad, WINDOW_SECONDS, compute_max_delay,
+        get_rank_index,
+    },
     machine::{Claim, Demand, Siblings},
     placement::compute_memory_seconds,
     weight::Weight,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue/mod.rs
 };
 
 /// Ranks are computed again at most this often.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
-<<<<<<< HEAD:crates/query/src/scheduler/queue.rs
-/// A task takes a core for each this much of its CPU time, even if others wait. It gets more only if
-/// they are idle.
-const MAX_SECONDS_PER_CORE: f64 = 0.8;
-/// A proof's sequential phases leave its further threads idle: four threads use under two cores.
-const THREADS_PER_EXTRA_CORE: usize = 3;
-/// A shorter task gains nothing from a second thread.
-const MIN_PARALLEL_SECONDS: f64 = 0.08;
-/// The share of the node that the cheapest queries keep ahead of those that are overdue.
-const PROTECTED_SHARE: f64 = 0.5;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue.rs
-/// A task takes a core for each this much of its CPU time, even if others wait. It gets more only if
-/// they are idle.
-const MAX_SECONDS_PER_CORE: f64 = 0.8;
-/// A proof's sequential phases leave its further threads idle: four threads use under two cores.
-const THREADS_PER_EXTRA_CORE: usize = 3;
-/// A shorter task gains nothing from a second thread.
-const MIN_PARALLEL_SECONDS: f64 = 0.08;
-=======
 /// A smaller change in the cores that other services use is not worth a message to the siblings.
 const MIN_BACKGROUND_CHANGE: f64 = 0.25;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue/mod.rs
+/// The share of the node that the cheapest queries keep ahead of those that are overdue.
+const PROTECTED_SHARE: f64 = 0.5;
 
 /// The tasks of one kind of one query.
 pub type GroupId = (u64, super::TaskKind);
@@ -208,19 +179,13 @@ impl RunQueue {
                 used_seconds: 0.0,
                 remaining_seconds: 0.0,
                 task_count: 0,
-<<<<<<< HEAD:crates/query/src/scheduler/queue.rs
                 is_overdue: false,
-                rank: (self.demotions).compute_rank(&spec.accounts, seconds, seconds, age_seconds),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue.rs
-                rank: (self.demotions).compute_rank(&spec.accounts, seconds, seconds, age_seconds),
-=======
                 rank: (self.demotions).compute_rank(
                     &spec.accounts,
                     seconds,
                     weighted_seconds,
                     age_seconds,
                 ),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue/mod.rs
             }
         });
         group.task_count += 1;
@@ -264,19 +229,6 @@ impl RunQueue {
         self.assign_cores();
     }
 
-<<<<<<< HEAD:crates/query/src/scheduler/queue.rs
-    /// Cancels the started task with the largest reservation. It stays the largest until it has
-    /// released its memory, so repeated calls cancel no other.
-    pub fn cancel_largest_task(&mut self) {
-        self.is_memory_scarce = true;
-        let started = self.tasks.iter().filter(|task| task.pool_size > 0);
-        if let Some(task) = started.max_by_key(|task| task.memory_bytes) {
-            task.gate.cancel_task();
-        }
-    }
-
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue.rs
-=======
     /// Cancels the started task with the most memory. Until it has stopped, no other is cancelled
     /// unless a larger one starts.
     pub fn cancel_largest_task(&mut self) {
@@ -288,7 +240,6 @@ impl RunQueue {
     }
 
     /// Returns the load of this node and its siblings.
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue/mod.rs
     pub fn report_load(&mut self, now: Instant) -> LoadReport {
         let mut report = self.report_own_load(now);
         self.siblings.add_loads(&mut report, now);
@@ -313,9 +264,11 @@ impl RunQueue {
         }
         let rank_count = ranks.iter().rposition(|load| *load != RankLoad::default());
         LoadReport {
-            machine_index: 0,
-            background_millicores: (self.background_cores * 1e3) as u32,
-            memory_ms: (memory_seconds * 1e3) as u32,
+            hints: PlacementHints {
+                first_sibling_index: None,
+                background_millicores: (self.background_cores * 1e3) as u32,
+                memory_ms: (memory_seconds * 1e3) as u32,
+            },
             millicores: (self.siblings.count_shared_cores(self.thread_count) as f64 * speed * 1e3)
                 as u32,
             ranks: ranks[..rank_count.map_or(0, |index| index + 1)].to_vec(),
@@ -390,16 +343,8 @@ impl RunQueue {
             group.rank = self.demotions.compute_rank(
                 &group.accounts,
                 total_seconds,
-<<<<<<< HEAD:crates/query/src/scheduler/queue.rs
-                total_seconds * group.remaining_seconds / local_seconds,
-                age_seconds,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue.rs
-                total_seconds * group.remaining_seconds / local_seconds,
-                (now - group.arrival).as_secs_f64(),
-=======
                 total_seconds * group.remaining_seconds / local_seconds / group.weight.get_value(),
-                (now - group.arrival).as_secs_f64(),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue/mod.rs
+                age_seconds,
             );
             let idle_seconds = local_seconds / (speed * self.thread_count as f64);
             group.is_overdue |= age_seconds > idle_seconds + compute_max_delay(idle_seconds, false);
@@ -415,277 +360,4 @@ impl RunQueue {
         }
         (self.tasks).sort_by(|left, right| left.rank.total_cmp(&right.rank));
     }
-<<<<<<< HEAD:crates/query/src/scheduler/queue.rs
-
-    /// A preempted task keeps its memory. So the more a query costs, the more it leaves to others.
-    fn has_memory_for(&self, task: &Task) -> bool {
-        let [used_share, task_share] = [self.memory_bytes - self.free_bytes, task.memory_bytes]
-            .map(|byte_count| byte_count as f64 / self.memory_bytes as f64);
-        let max_share = match self.is_memory_scarce {
-            true => 0.0,
-            false => (1.0 - self.groups[&task.group].query_seconds.log2() / 10.0).max(0.5),
-        };
-        task.memory_bytes <= get_max_task_bytes(self.free_bytes)
-            && (used_share + task_share <= max_share || used_share <= 0.2 || task_share <= 0.02)
-    }
-
-    fn assign_cores(&mut self) {
-        let (mut free_count, mut may_start) = (self.thread_count, true);
-        let max_core_count = 1 + (self.thread_count - 1).div_ceil(THREADS_PER_EXTRA_CORE);
-        // The index and the core count of each task that runs.
-        let mut running = Vec::new();
-        for (index, task) in self.tasks.iter().enumerate() {
-            if free_count == 0 {
-                break;
-            }
-            if task.pool_size == 0 {
-                // Behind a task that waits for memory, only those run that will release some.
-                may_start &= self.has_memory_for(task);
-                if !may_start {
-                    continue;
-                }
-                self.free_bytes -= task.memory_bytes;
-            }
-            let demand = (task.cpu_seconds / MAX_SECONDS_PER_CORE).ceil() as usize;
-            let core_count = demand.clamp(1, free_count.min(max_core_count));
-            free_count -= core_count;
-            running.push((index, core_count));
-        }
-        let can_grow =
-            |task: &Task| task.pool_size != 1 && task.cpu_seconds >= MIN_PARALLEL_SECONDS;
-        let growing = running.iter_mut().filter(|x| can_grow(&self.tasks[x.0]));
-        let mut growing = Vec::from_iter(growing);
-        for index in (0..growing.len()).cycle().take(free_count) {
-            growing[index].1 = max_core_count.min(growing[index].1 + 1);
-        }
-        let mut running = running.into_iter().peekable();
-        for (index, task) in self.tasks.iter_mut().enumerate() {
-            let core_count = running.next_if(|x| x.0 == index).map_or(0, |x| x.1);
-            if core_count != task.core_count {
-                task.core_count = core_count;
-                let thread_count =
-                    core_count + core_count.saturating_sub(1) * (THREADS_PER_EXTRA_CORE - 1);
-                task.gate
-                    .set_thread_count(thread_count.min(self.thread_count));
-            }
-            if core_count > 0 && task.pool_size == 0 {
-                // A pool of one thread is the most efficient, but cannot use cores that become idle.
-                let is_serial = core_count == 1 && task.cpu_seconds <= MAX_SECONDS_PER_CORE / 2.0;
-                task.pool_size = if is_serial { 1 } else { self.thread_count };
-                task.gate.signal_start(task.pool_size);
-            }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tallyhouse_ledger::TableId;
-    use tallyhouse_primitives::Identity;
-
-    use super::{super::TaskKind, *};
-
-    fn add_task(queue: &mut RunQueue, query_ms: u64, cpu_ms: u64, memory_bytes: u64) -> Arc<Gate> {
-        let spec = TaskSpec {
-            group: (query_ms, TaskKind::Piece),
-            accounts: [Account::Key(Identity([1; 32])), Account::Table(TableId(1))],
-            arrival: queue.charged_at,
-            query_seconds: query_ms as f64 / 1e3,
-            cpu_seconds: cpu_ms as f64 / 1e3,
-            memory_bytes,
-        };
-        queue.add_task(spec, queue.charged_at)
-    }
-
-    #[test]
-    fn cheaper_queries_narrow_and_preempt_a_scan_until_they_end() {
-        let now = Instant::now();
-        let mut queue = RunQueue::new(4, 1_000, now);
-        let scan = add_task(&mut queue, 20_000, 2_000, 0);
-        let medium = add_task(&mut queue, 3_000, 3_000, 0);
-        assert_eq!([&scan, &medium].map(|x| x.get_thread_count()), [4, 4]);
-        let first = add_task(&mut queue, 50, 50, 0);
-        assert_eq!([&scan, &first].map(|x| x.get_thread_count()), [1, 1]);
-        let second = add_task(&mut queue, 60, 60, 0);
-        assert_eq!([&scan, &second].map(|x| x.get_thread_count()), [0, 1]);
-        queue.remove_task(&medium, None, now);
-        assert_eq!(scan.get_thread_count(), 4);
-    }
-
-    #[test]
-    fn a_large_scan_leaves_memory_for_a_smaller_one() {
-        let mut queue = RunQueue::new(4, 1_000, Instant::now());
-        let large = [(); 4].map(|()| add_task(&mut queue, 60_000, 300, 240));
-        assert_eq!(
-            large.map(|x| x.get_thread_count() > 0),
-            [true, true, false, false]
-        );
-        assert!(add_task(&mut queue, 1_000, 300, 400).get_thread_count() > 0);
-    }
-
-    #[test]
-    fn memory_pressure_cancels_only_the_largest_started_task() {
-        let mut queue = RunQueue::new(4, 1_000, Instant::now());
-        let tasks = [100, 300, 700].map(|bytes| add_task(&mut queue, 300, 300, bytes));
-        queue.cancel_largest_task();
-        queue.cancel_largest_task();
-        assert_eq!(tasks.map(|x| x.is_cancelled()), [false, true, false]);
-    }
-
-    #[test]
-    fn scarce_memory_serializes_only_large_tasks() {
-        let mut queue = RunQueue::new(4, 1_000, Instant::now());
-        queue.is_memory_scarce = true;
-        let tasks = [(300, 240), (300, 240), (50, 10)]
-            .map(|(ms, bytes)| add_task(&mut queue, ms, ms, bytes));
-        assert_eq!(tasks.map(|x| x.get_thread_count() > 0), [true, false, true]);
-    }
-
-    #[test]
-    fn memory_bounds_large_tasks_without_blocking_cheap_ones() {
-        let now = Instant::now();
-        let mut queue = RunQueue::new(4, 1_000, now);
-        let [first, second] = [(); 2].map(|()| add_task(&mut queue, 9_000, 300, 800));
-        let cheap = add_task(&mut queue, 50, 50, 100);
-        let thread_counts = [&first, &second, &cheap].map(|x| x.get_thread_count());
-        assert_eq!(thread_counts, [4, 0, 1]);
-        queue.remove_task(&first, None, now);
-        queue.remove_task(&cheap, None, now);
-        assert_eq!(second.get_thread_count(), 4);
-        queue.remove_task(&second, None, now);
-        assert_eq!((queue.free_bytes, queue.groups.len()), (1_000, 0));
-    }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue.rs
-
-    /// A preempted task keeps its memory. So the more a query costs, the more it leaves to others.
-    fn has_memory_for(&self, task: &Task) -> bool {
-        let [used_share, task_share] = [self.memory_bytes - self.free_bytes, task.memory_bytes]
-            .map(|byte_count| byte_count as f64 / self.memory_bytes as f64);
-        let max_share = match self.is_memory_scarce {
-            true => 0.0,
-            false => (1.0 - self.groups[&task.group].query_seconds.log2() / 10.0).max(0.5),
-        };
-        task.memory_bytes <= get_max_task_bytes(self.free_bytes)
-            && (used_share + task_share <= max_share || used_share <= 0.2 || task_share <= 0.02)
-    }
-
-    fn assign_cores(&mut self) {
-        let (mut free_count, mut may_start) = (self.thread_count, true);
-        let max_core_count = 1 + (self.thread_count - 1).div_ceil(THREADS_PER_EXTRA_CORE);
-        // The index and the core count of each task that runs.
-        let mut running = Vec::new();
-        for (index, task) in self.tasks.iter().enumerate() {
-            if free_count == 0 {
-                break;
-            }
-            if task.pool_size == 0 {
-                // Behind a task that waits for memory, only those run that will release some.
-                may_start &= self.has_memory_for(task);
-                if !may_start {
-                    continue;
-                }
-                self.free_bytes -= task.memory_bytes;
-            }
-            let demand = (task.cpu_seconds / MAX_SECONDS_PER_CORE).ceil() as usize;
-            let core_count = demand.clamp(1, free_count.min(max_core_count));
-            free_count -= core_count;
-            running.push((index, core_count));
-        }
-        let can_grow =
-            |task: &Task| task.pool_size != 1 && task.cpu_seconds >= MIN_PARALLEL_SECONDS;
-        let growing = running.iter_mut().filter(|x| can_grow(&self.tasks[x.0]));
-        let mut growing = Vec::from_iter(growing);
-        for index in (0..growing.len()).cycle().take(free_count) {
-            growing[index].1 = max_core_count.min(growing[index].1 + 1);
-        }
-        let mut running = running.into_iter().peekable();
-        for (index, task) in self.tasks.iter_mut().enumerate() {
-            let core_count = running.next_if(|x| x.0 == index).map_or(0, |x| x.1);
-            if core_count != task.core_count {
-                task.core_count = core_count;
-                let thread_count =
-                    core_count + core_count.saturating_sub(1) * (THREADS_PER_EXTRA_CORE - 1);
-                task.gate
-                    .set_thread_count(thread_count.min(self.thread_count));
-            }
-            if core_count > 0 && task.pool_size == 0 {
-                // A pool of one thread is the most efficient, but cannot use cores that become idle.
-                let is_serial = core_count == 1 && task.cpu_seconds <= MAX_SECONDS_PER_CORE / 2.0;
-                task.pool_size = if is_serial { 1 } else { self.thread_count };
-                task.gate.signal_start(task.pool_size);
-            }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tallyhouse_ledger::TableId;
-    use tallyhouse_primitives::Identity;
-
-    use super::{super::TaskKind, *};
-
-    fn add_task(queue: &mut RunQueue, query_ms: u64, cpu_ms: u64, memory_bytes: u64) -> Arc<Gate> {
-        let spec = TaskSpec {
-            group: (query_ms, TaskKind::Piece),
-            accounts: [Account::Key(Identity([1; 32])), Account::Table(TableId(1))],
-            arrival: queue.charged_at,
-            query_seconds: query_ms as f64 / 1e3,
-            cpu_seconds: cpu_ms as f64 / 1e3,
-            memory_bytes,
-        };
-        queue.add_task(spec, queue.charged_at)
-    }
-
-    #[test]
-    fn cheaper_queries_narrow_and_preempt_a_scan_until_they_end() {
-        let now = Instant::now();
-        let mut queue = RunQueue::new(4, 1_000, now);
-        let scan = add_task(&mut queue, 20_000, 2_000, 0);
-        let medium = add_task(&mut queue, 3_000, 3_000, 0);
-        assert_eq!([&scan, &medium].map(|x| x.get_thread_count()), [4, 4]);
-        let first = add_task(&mut queue, 50, 50, 0);
-        assert_eq!([&scan, &first].map(|x| x.get_thread_count()), [1, 1]);
-        let second = add_task(&mut queue, 60, 60, 0);
-        assert_eq!([&scan, &second].map(|x| x.get_thread_count()), [0, 1]);
-        queue.remove_task(&medium, None, now);
-        assert_eq!(scan.get_thread_count(), 4);
-    }
-
-    #[test]
-    fn a_large_scan_leaves_memory_for_a_smaller_one() {
-        let mut queue = RunQueue::new(4, 1_000, Instant::now());
-        let large = [(); 4].map(|()| add_task(&mut queue, 60_000, 300, 240));
-        assert_eq!(
-            large.map(|x| x.get_thread_count() > 0),
-            [true, true, false, false]
-        );
-        assert!(add_task(&mut queue, 1_000, 300, 400).get_thread_count() > 0);
-    }
-
-    #[test]
-    fn scarce_memory_serializes_only_large_tasks() {
-        let mut queue = RunQueue::new(4, 1_000, Instant::now());
-        queue.is_memory_scarce = true;
-        let tasks = [(300, 240), (300, 240), (50, 10)]
-            .map(|(ms, bytes)| add_task(&mut queue, ms, ms, bytes));
-        assert_eq!(tasks.map(|x| x.get_thread_count() > 0), [true, false, true]);
-    }
-
-    #[test]
-    fn memory_bounds_large_tasks_without_blocking_cheap_ones() {
-        let now = Instant::now();
-        let mut queue = RunQueue::new(4, 1_000, now);
-        let [first, second] = [(); 2].map(|()| add_task(&mut queue, 9_000, 300, 800));
-        let cheap = add_task(&mut queue, 50, 50, 100);
-        let thread_counts = [&first, &second, &cheap].map(|x| x.get_thread_count());
-        assert_eq!(thread_counts, [4, 0, 1]);
-        queue.remove_task(&first, None, now);
-        queue.remove_task(&cheap, None, now);
-        assert_eq!(second.get_thread_count(), 4);
-        queue.remove_task(&second, None, now);
-        assert_eq!((queue.free_bytes, queue.groups.len()), (1_000, 0));
-    }
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/query/src/scheduler/queue/mod.rs
 }

@@ -265,7 +265,6 @@ async fn a_coordinator_with_slow_checks_does_not_repeat_its_jobs() {
 }
 
 #[tokio::test(start_paused = true)]
-<<<<<<< HEAD
 async fn a_scan_that_is_admitted_just_before_an_overload_finishes_during_it() {
     let mut traffic = Traffic::new(7);
     let (_, query) = &mut traffic.add_queries(0.0..0.1, 10.0, DASHBOARDS)[0];
@@ -297,6 +296,7 @@ async fn admission_corrects_a_low_estimate_of_the_final_step() {
                 0,
                 &Query {
                     key,
+                    plan: index,
                     ..query.clone()
                 },
             )
@@ -323,8 +323,9 @@ async fn a_job_whose_hedges_have_expired_fails_and_then_avoids_its_stalled_worke
         );
     }
     assert!(start.elapsed() < Duration::from_secs(300));
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_onset_of_an_overload_neither_starves_nor_refuses_an_admitted_statement() {
     for rate in [300.0, 1_000.0] {
         let mut traffic = Traffic::new(7);
@@ -376,5 +377,4 @@ async fn a_scan_with_many_waiters_precedes_cheaper_queries_with_one() {
     let slowest = compute_latency(&outcomes, 1.0, |query| query.plan == 0);
     println!("slowest waiter {slowest:.2}");
     assert!(slowest < 1.0);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }

@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, pending, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::TableId;
-use tallyhouse_primitives::{Digest, Identity, NodeId, codec};
+use tallyhouse_primitives::{Digest, FormatRules, Identity, NodeId, codec};
 use tallyhouse_rpc::{
     Failover, Pool, Router, Rpc, RpcError, Transport,
     messages::{chain::GetStatus, query::CLIENT_HEDGE_DELAY},
@@ -71,20 +71,13 @@ pub struct Network {
     pub faults: Mutex<HashMap<u16, Fault>>,
     /// How long each check waits for its start.
     pub check_delay: Mutex<Duration>,
-<<<<<<< HEAD
     /// The share of a final step's cost that its estimate at admission omits.
     pub omitted_final_share: Mutex<f64>,
     /// Workers refuse jobs from this time on, as after the expiry of a header.
     pub job_expiry: Mutex<Option<Instant>>,
-    /// By node.
-    pub cpu_seconds: Mutex<[f64; MACHINE_COUNT as usize]>,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    /// By node.
-    pub cpu_seconds: Mutex<[f64; MACHINE_COUNT as usize]>,
-=======
+    pub format_rules: Mutex<FormatRules>,
     /// By machine.
     pub cpu_seconds: Mutex<Vec<f64>>,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 /// The network, and the node that sends over it.
@@ -175,22 +168,26 @@ impl Network {
             round_trip,
             faults: Mutex::default(),
             check_delay: Mutex::default(),
-<<<<<<< HEAD
             omitted_final_share: Mutex::default(),
             job_expiry: Mutex::default(),
-            cpu_seconds: Mutex::default(),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            cpu_seconds: Mutex::default(),
-=======
+            format_rules: FormatRules::LATEST.into(),
             cpu_seconds: vec![0.0; machine_count].into(),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         });
         for (&id, router) in &network.routers {
             let pool = Pool::from_transport(Arc::new(Link(network.clone(), Some(id))));
             let (memory, registry) = (router.memory(), &mut Default::default());
             let max_faulty = topology.count_faulty_clusters();
-            let scheduler =
-                Scheduler::new(id, THREAD_COUNT, max_faulty, memory.clone(), pool, registry);
+            let shared = network.clone();
+            let get_rules = move || *shared.format_rules.lock();
+            let scheduler = Scheduler::new(
+                id,
+                THREAD_COUNT,
+                max_faulty,
+                memory.clone(),
+                pool,
+                get_rules,
+                registry,
+            );
             let machine = Machine {
                 id: Digest::hash_value("machine", &id.cluster),
                 core_count: THREAD_COUNT,
@@ -240,18 +237,17 @@ impl Client {
         }
     }
 
-<<<<<<< HEAD
-    pub async fn send_to_coordinator(&self, index: u16, query: &Query) -> Result<(), RpcError> {
-        let call = Answer(query.clone(), Duration::ZERO);
-        self.pool
-            .call(get_node(index), &call, Duration::from_secs(1_800))
-            .await
+    pub async fn send_to_coordinator(&self, index: usize, query: &Query) -> Result<(), RpcError> {
+        let call = Answer {
+            query: query.clone(),
+            waited: Duration::ZERO,
+            is_continuation: false,
+        };
+        let node = self.topology.list_coordinators()[index];
+        (self.pool.call(node, &call, Duration::from_secs(1_800))).await
     }
 
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
     /// An answer that is slower than [`OVERTAKING_TIME`] needs another final step, at a newer header.
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     pub async fn send_query(&self, query: &Query) -> Result<(), Vec<RpcError>> {
         let start = Instant::now();
         self.send_request(query, query.claims_continuation).await?;
