@@ -36,23 +36,6 @@ impl ViewReader<'_> {
         data: &ViewData,
         vectors: &[VectorIndex],
     ) -> Result<Vec<(IntVector, UnitHint)>, StorageError> {
-<<<<<<< HEAD
-        let (rows, mut inputs) = (self.units.open_unit(unit.content)?, Vec::new());
-        for id in data.tree.list_parts() {
-            let part =
-                (data.read_part(self.key.geometry(), id)).ok_or(StorageError::WrongCommitments)?;
-            inputs.extend(part.read_inputs(self.key, &rows, view, vectors)?);
-        }
-        Ok(inputs)
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let (rows, mut inputs) = (self.units.open_unit(unit.content)?, Vec::new());
-        for id in data.tree.list_parts() {
-            let part =
-                (data.read_part(self.key.geometry(), id)).ok_or(StorageError::WrongCommitments)?;
-            inputs.extend(part.read_inputs(self.key, &rows, view, &view.vectors)?);
-        }
-        Ok(inputs)
-=======
         let file = self
             .files
             .open_view(unit.content, view)
@@ -61,8 +44,7 @@ impl ViewReader<'_> {
         let (geometry, ids) = (self.key.geometry(), data.tree.list_parts().into_iter());
         let parts: Option<Vec<_>> = ids.map(|id| data.read_part(geometry, id)).collect();
         let parts = parts.ok_or(StorageError::WrongCommitments)?;
-        let requests = (parts.iter()).flat_map(|part| view.vectors.iter().map(move |x| (part, *x)));
+        let requests = (parts.iter()).flat_map(|part| vectors.iter().map(move |x| (part, *x)));
         read_part_inputs(geometry, &rows, view, &Vec::from_iter(requests))
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 }

@@ -1,12 +1,6 @@
 //! The derivation of a view from a unit. Every holder computes the same bytes.
 
-<<<<<<< HEAD
-use std::{collections::BTreeMap, io::ErrorKind};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use std::collections::BTreeMap;
-=======
-use std::sync::LazyLock;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use std::{io::ErrorKind, sync::LazyLock};
 
 use rayon::prelude::*;
 use tallyhouse_commit::ProverKey;
@@ -17,22 +11,10 @@ use tallyhouse_storage::{PackedVector, StorageError, UnitReader, concatenate_vec
 
 use crate::{
     PreparedView, ViewCommitments, ViewData,
-<<<<<<< HEAD
-    commitments::PartCommitter,
-    data::{RowList, StoredPart},
     memory::MemoryLimit,
-    rows::{group_rows, merge_groups, select_rows},
-    sorting::{SortedRows, compute_key_values},
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    commitments::PartCommitter,
-    data::{RowList, StoredPart},
-    rows::{group_rows, merge_groups, select_rows},
-    sorting::{SortedRows, compute_key_values},
-=======
     parts::PartBuilder,
     rows::{compact_groups, group_rows, pad_groups},
     sorting::SortedRows,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
 /// The groups of a block are held packed, unpacked and concatenated, and may all remain after a merge.
@@ -101,33 +83,22 @@ impl Derivation<'_> {
                 .map(|vector| memory.add_vector(vector, MERGE_COPY_COUNT))
                 .collect()
         };
-<<<<<<< HEAD
-        match blocks
-            .par_iter()
-            .map(read_groups)
-            .collect::<Result<Vec<Vec<_>>, _>>()
-        {
+        let parts: Vec<Vec<_>> = match blocks.par_iter().map(read_groups).collect() {
             // The segment may have far fewer groups than its blocks together.
             Err(StorageError::Io(error)) if error.kind() == ErrorKind::OutOfMemory => {
-                self.derive_view(None)
+                return self.derive_view(None);
             }
-            parts => self.commit_rows(Some(merge_groups(&parts?, rollup.key_vectors.len())), None),
-        }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let parts: Vec<_> = (blocks.par_iter().map(read_groups)).collect::<Result<_, _>>()?;
-        self.commit_rows(Some(merge_groups(&parts, rollup.key_vectors.len())), None)
-=======
-        let parts: Vec<_> = (blocks.par_iter().map(read_groups)).collect::<Result<_, _>>()?;
+            parts => parts?,
+        };
         let join_vector = |index: usize| {
             concatenate_vectors(&Vec::from_iter(parts.iter().map(|x| x[index].as_slice())))
         };
         let vectors = Vec::from_iter((0..self.view.vectors.len()).map(join_vector));
+        drop(parts);
         let max_count = self.key.geometry().row_capacity(Level::Segment);
-        self.commit_rows(
-            Some(compact_groups(&vectors, self.view, rollup, max_count)),
-            None,
-        )
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let groups = compact_groups(&vectors, self.view, rollup, max_count);
+        drop(vectors);
+        self.commit_rows(Some(groups), None)
     }
 
     /// `groups` has each vector of a materialized view. An index has the unit's rows instead.
@@ -163,83 +134,8 @@ impl Derivation<'_> {
             )),
             None => Ok(unit.gather_vector(vector, &[&selection])?.remove(0)),
         };
-<<<<<<< HEAD
-
-        let ids = self.list_parts(&separators);
-        let committer = PartCommitter {
-            key: self.key,
-            seed: unit.derive_seed(view.layout_digest),
-            parts: &ids,
-            vectors: &view.vectors,
-            read_vector: &read_vector,
-            max_batch_bytes: self.max_vector_bytes / 2,
-        };
-        let ViewCommitments(commitments) = match claims {
-            Some(claims) => committer.check_commitments(&claims).map(|()| claims)?,
-            None => committer.compute_commitments()?,
-        };
-        let group_vectors = view.vectors.iter().filter(|_| groups.is_some());
-        let sorted_groups: Vec<_> =
-            (group_vectors.map(|vector| read_vector(*vector))).collect::<Result<_, _>>()?;
-        let build_part = |(index, id): (usize, &PartId)| {
-            let mut part = StoredPart {
-                commitments: Vec::from_iter(
-                    commitments[index..].iter().step_by(ids.len()).copied(),
-                ),
-                ..StoredPart::default()
-            };
-            let rows = index * page_rows..(index + 1) * page_rows;
-            let pack =
-                |values: &IntVector| PackedVector::new(values.as_slice().slice(rows.clone()));
-            match (id.level, &groups) {
-                (Level::Page, Some(_)) => part.groups = sorted_groups.iter().map(pack).collect(),
-                (Level::Page, None) => part.rows = RowList::new(&order[rows]),
-                _ => {}
-            }
-            (*id, part)
-        };
-        let parts = BTreeMap::from_iter(ids.iter().enumerate().map(build_part));
-        Ok(self.build_tree(separators, parts))
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-
-        let ids = self.list_parts(&separators);
-        let committer = PartCommitter {
-            key: self.key,
-            seed: unit.derive_seed(view.layout_digest),
-            parts: &ids,
-            vectors: &view.vectors,
-            read_vector: &read_vector,
-        };
-        let ViewCommitments(commitments) = match claims {
-            Some(claims) => committer.check_commitments(&claims).map(|()| claims)?,
-            None => committer.compute_commitments()?,
-        };
-        let group_vectors = view.vectors.iter().filter(|_| groups.is_some());
-        let sorted_groups: Vec<_> =
-            (group_vectors.map(|vector| read_vector(*vector))).collect::<Result<_, _>>()?;
-        let build_part = |(index, id): (usize, &PartId)| {
-            let mut part = StoredPart {
-                commitments: Vec::from_iter(
-                    commitments[index..].iter().step_by(ids.len()).copied(),
-                ),
-                ..StoredPart::default()
-            };
-            let rows = index * page_rows..(index + 1) * page_rows;
-            let pack =
-                |values: &IntVector| PackedVector::new(values.as_slice().slice(rows.clone()));
-            match (id.level, &groups) {
-                (Level::Page, Some(_)) => part.groups = sorted_groups.iter().map(pack).collect(),
-                (Level::Page, None) => part.rows = RowList::new(&order[rows]),
-                _ => {}
-            }
-            (*id, part)
-        };
-        let parts = BTreeMap::from_iter(ids.iter().enumerate().map(build_part));
-        Ok(self.build_tree(separators, parts))
-=======
         let unit_rows = groups.is_none().then_some(&order[..]);
         (self.create_builder()).build_view(separators, &read_vector, unit_rows, claims)
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Returns the same as [`Self::derive_view`] from another node's untrusted `copy`, at the cost of
@@ -249,16 +145,10 @@ impl Derivation<'_> {
         copy: ViewData,
         attested: ViewAttestation,
     ) -> Result<ViewData, StorageError> {
-<<<<<<< HEAD
         let data = match attested.page_count {
             0 => ViewData::default(),
-            _ => self.build_tree(copy.tree.separators().to_vec(), copy.parts),
+            _ => (self.create_builder()).build_tree(copy.tree.separators().to_vec(), copy.parts),
         };
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let data = self.build_tree(copy.tree.separators().to_vec(), copy.parts);
-=======
-        let data = (self.create_builder()).build_tree(copy.tree.separators().to_vec(), copy.parts);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let is_attested = self.view.build_attestation(&data.tree) == attested;
         is_attested
             .then_some(data)
@@ -271,6 +161,7 @@ impl Derivation<'_> {
             view: self.view,
             seed: self.unit.derive_seed(self.view.layout_digest),
             pack_page: PackedVector::new,
+            max_batch_bytes: self.max_vector_bytes / 2,
         }
     }
 }

@@ -250,7 +250,6 @@ impl Exchange {
         Step::Compute
     }
 
-<<<<<<< HEAD
     /// Faulty clusters alone cannot make this true, and so cannot stall the worker with slow replies.
     fn is_link_slow(&self, max_faulty_clusters: usize) -> bool {
         let failures =
@@ -271,12 +270,7 @@ impl Exchange {
         (tokio::time::timeout(max_duration, call).await).map_err(RpcError::unavailable)?
     }
 
-    fn has_timed_out(&self, source: NodeId, start: Instant) -> bool {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    fn has_timed_out(&self, source: NodeId, start: Instant) -> bool {
-=======
     fn has_timed_out(&self, source: NodeId, start: Instant, now: Instant) -> bool {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let delivery_time = self.delivery_times.get(&source).copied();
         let own_time = self
             .slowest_derivation
@@ -305,7 +299,6 @@ fn list_sources(state: &State, task: &ViewTask) -> Vec<NodeId> {
 
 #[cfg(test)]
 mod tests {
-<<<<<<< HEAD
     use bytes::Bytes;
     use futures::future::BoxFuture;
     use tallyhouse_ledger::LaneId;
@@ -381,11 +374,7 @@ mod tests {
             }
             assert_eq!(actual, expected, "{clusters:?}, {transfer_seconds} s");
         }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-    use tallyhouse_primitives::ClusterId;
-
-    use super::*;
+    }
 
     #[test]
     fn a_slow_node_waits_for_an_equally_slow_source_but_not_forever() {
@@ -403,6 +392,5 @@ mod tests {
         assert_eq!(list_timeouts(14), [false, false, true]);
         assert_eq!(list_timeouts(1), [false, false, true]);
         assert_eq!(list_timeouts(1_000), [false, false, true]);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 }

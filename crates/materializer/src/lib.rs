@@ -15,13 +15,9 @@ mod data;
 mod derive;
 mod evaluation;
 mod exchange;
-<<<<<<< HEAD
-mod memory;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
 pub mod generations;
+mod memory;
 mod parts;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 mod queue;
 mod reading;
 mod rows;

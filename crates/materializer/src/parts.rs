@@ -22,6 +22,8 @@ pub(crate) struct PartBuilder<'a> {
     /// Secret, and unique to the view and its rows.
     pub seed: [u8; 32],
     pub pack_page: fn(IntSlice<'_>) -> PackedVector,
+    /// See [`PartCommitter::max_batch_bytes`].
+    pub max_batch_bytes: usize,
 }
 
 impl PartBuilder<'_> {
@@ -44,6 +46,7 @@ impl PartBuilder<'_> {
             parts: &ids,
             vectors: &self.view.vectors,
             read_vector,
+            max_batch_bytes: self.max_batch_bytes,
         };
         let ViewCommitments(commitments) = match claims {
             Some(claims) => committer.check_commitments(&claims).map(|()| claims)?,

@@ -13,15 +13,9 @@ use tallyhouse_schema::{ColumnIndex, Layout, VectorIndex};
 use tallyhouse_storage::{StorageError, UnitReader, find_bounds};
 
 use crate::{
-<<<<<<< HEAD
-    evaluation::{ColumnValues, evaluate_rows},
-    memory::MemoryLimit,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use crate::evaluation::{ColumnValues, evaluate_rows};
-=======
     PreparedView,
     evaluation::{ColumnValues, evaluate_rows, list_step_factors},
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    memory::MemoryLimit,
 };
 
 /// The intermediate values of this many rows stay in the processor's cache.
@@ -127,34 +121,9 @@ pub(crate) fn group_rows(
         |column| ColumnValues::new(get_column(column), get_vector, 0..row_count).values;
     let extremes = rollup.extreme_columns.iter().map(read_extreme);
     let groups = Groups::new(row_count, &copied[..rollup.key_vectors.len()], extremes);
-<<<<<<< HEAD
     if groups.sample_rows.len() > max_group_count {
         return Ok(None);
     }
-    let compute_sums = |summand: &Expr| {
-        let evaluate_batch = |start: usize| {
-            let rows = start..row_count.min(start + BATCH_ROW_COUNT);
-            let read_column = |x| {
-                (
-                    x,
-                    ColumnValues::new(get_column(&x), get_vector, rows.clone()),
-                )
-            };
-            let columns = BTreeMap::from_iter(summand.list_columns().into_iter().map(read_column));
-            evaluate_rows(summand, &columns, rows.len())
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    let compute_sums = |summand: &Expr| {
-        let evaluate_batch = |start: usize| {
-            let rows = start..row_count.min(start + BATCH_ROW_COUNT);
-            let read_column = |x| {
-                (
-                    x,
-                    ColumnValues::new(get_column(&x), get_vector, rows.clone()),
-                )
-            };
-            let columns = BTreeMap::from_iter(summand.list_columns().into_iter().map(read_column));
-            evaluate_rows(summand, &columns, rows.len())
-=======
     let list_batches = || {
         let starts = (0..row_count).step_by(BATCH_ROW_COUNT);
         starts.map(|start| start..row_count.min(start + BATCH_ROW_COUNT))
@@ -165,7 +134,6 @@ pub(crate) fn group_rows(
                 x,
                 ColumnValues::new(get_column(&x), get_vector, rows.clone()),
             )
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         let columns = BTreeMap::from_iter(expression.list_columns().into_iter().map(read_column));
         evaluate_rows(expression, &columns, rows.len())

@@ -3,24 +3,10 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use tallyhouse_ledger::{Access, Unit, ViewAttestation};
-<<<<<<< HEAD
-use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts, Suppression};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts};
-=======
-use tallyhouse_plan::{DimensionUse, RowFacts};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::{DimensionUse, RowFacts, Suppression};
 use tallyhouse_schema::ColumnIndex;
-<<<<<<< HEAD
 use tallyhouse_verifier::{CompiledQuery, allows_separators};
-use tallyhouse_views::{Cover, SortKey};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_verifier::CompiledQuery;
-use tallyhouse_views::SortKey;
-=======
-use tallyhouse_verifier::CompiledQuery;
-use tallyhouse_views::{SortKey, build_count_plan};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_views::{Cover, SortKey, build_count_plan};
 
 use crate::PreparedView;
 
@@ -44,22 +30,27 @@ impl UsableView {
         (self.decided_columns.iter()).all(|column| facts.outcomes.contains_key(column))
     }
 
+    /// The holder of a shard lacks the rows by which [`Self::separator_rule`] is checked.
+    pub fn can_read_shards(&self) -> bool {
+        self.separator_rule.is_none() || self.key_count == 0
+    }
+
     /// Returns the unit's own attestation of the view, or else an inherited one, if it has pages.
     pub fn find_attestation(&self, unit: &Unit) -> Option<ViewAttestation> {
         let ids = [self.view.id, self.view.id.to_inherited()];
         let attestation = ids.into_iter().find_map(|id| unit.find_attestation(id));
-        attestation.filter(|attestation| attestation.page_count > 0)
+        let is_readable = !unit.id.is_shard() || self.can_read_shards();
+        attestation.filter(|attestation| attestation.page_count > 0 && is_readable)
     }
 
-<<<<<<< HEAD
     /// Returns whether `cover` reads this view of `unit`, and shows only separators that the
     /// requester may see.
     pub fn allows_cover(&self, unit: &Unit, cover: &Cover) -> bool {
         self.find_attestation(unit)
             .is_some_and(|x| x.view == cover.get_attested_view())
             && cover.count_keys() <= self.key_count
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
+    }
+
     /// Returns how many pages of a unit with these `facts` cost as much to prove as `page_count` pages
     /// of the view. Only the two pages at the ends of a range compare its column, and a comparison is
     /// about a third of a row's cost.
@@ -71,7 +62,6 @@ impl UsableView {
             Some(_) => page_count - (page_count - 2.0).max(0.0) / 3.0,
             None => page_count,
         }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     pub fn get_keys(&self) -> &[SortKey] {
@@ -123,18 +113,10 @@ pub fn list_usable_views_with(
         let range_key =
             (keys.first()).filter(|key| is_index && view.has_range_key && is_restricted(key));
         Some(UsableView {
-<<<<<<< HEAD
             key_count: (min_key_count..=max_key_count).rfind(is_visible)?,
             separator_rule,
-            decided_columns: query.check_layout(&view.layout)?,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            key_count: (min_key_count..=keys.len()).rfind(is_visible)?,
-            decided_columns: query.check_layout(&view.layout)?,
-=======
-            range_column: range_key.map(|key| key.column),
-            key_count: (min_key_count..=keys.len()).rfind(is_visible)?,
             decided_columns: check_layout(&view)?,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+            range_column: range_key.map(|key| key.column),
             view,
         })
     };

@@ -23,14 +23,8 @@ use tallyhouse_commit::Commitment;
 use tallyhouse_plan::Suppression;
 use tallyhouse_primitives::{Digest, Geometry, codec};
 use tallyhouse_runtime::{Consumer, MemoryPool};
-<<<<<<< HEAD
 use tallyhouse_storage::{check_free_space, is_resource_error};
-use tallyhouse_views::{PartId, PartTree};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_views::{PartId, PartTree};
-=======
 use tallyhouse_views::PartId;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use crate::{LoadedPart, PartTree, PreparedView, ViewData, data::StoredPart};
 
@@ -65,7 +59,7 @@ pub struct ViewFile {
     id: Digest,
     pub tree: PartTree,
     /// The seed of a shard's blinders. That of any other view follows from its unit.
-    #[serde(with = "codec::Extension::<2>")]
+    #[serde(with = "codec::Extension::<4>")]
     pub(crate) shard_seed: Option<[u8; 32]>,
     sections: BTreeMap<PartId, Range<u64>>,
     /// Whether a rule shows the rows of every separator of a number of keys.
@@ -106,6 +100,7 @@ pub(crate) fn encode_view(
         tree,
         shard_seed,
         sections: sections.collect(),
+        separator_checks: Mutex::default(),
     };
     let range = append_section(&mut bytes, id, &file);
     bytes.extend(((range.end - range.start) as u32).to_le_bytes());
@@ -215,30 +210,6 @@ impl ViewStore {
         Some(ViewData { tree, parts })
     }
 
-<<<<<<< HEAD
-    pub fn write_view(&self, id: Digest, ViewData { tree, parts }: ViewData) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        let sections = (parts.iter()).map(|(part, x)| (*part, append_section(&mut bytes, id, x)));
-        let sections = sections.collect();
-        let file = ViewFile {
-            id,
-            tree,
-            sections,
-            separator_checks: Mutex::default(),
-        };
-        let range = append_section(&mut bytes, id, &file);
-        bytes.extend(((range.end - range.start) as u32).to_le_bytes());
-        // The directory may have been deleted. Any other error recurs below.
-        _ = fs::create_dir(&self.directory);
-        check_free_space(&self.directory, bytes.len())?;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    pub fn write_view(&self, id: Digest, ViewData { tree, parts }: ViewData) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        let sections = (parts.iter()).map(|(part, x)| (*part, append_section(&mut bytes, id, x)));
-        let sections = sections.collect();
-        let range = append_section(&mut bytes, id, &ViewFile { id, tree, sections });
-        bytes.extend(((range.end - range.start) as u32).to_le_bytes());
-=======
     /// Checks every section, one at a time.
     pub(crate) fn check_view(&self, id: Digest) -> Option<()> {
         self.cache.invalidate(&id);
@@ -263,7 +234,9 @@ impl ViewStore {
     }
 
     pub fn write_bytes(&self, id: Digest, bytes: &[u8]) -> io::Result<()> {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        // The directory may have been deleted. Any other error recurs below.
+        _ = fs::create_dir(&self.directory);
+        check_free_space(&self.directory, bytes.len())?;
         let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
         file.write_all(bytes)?;
         file.persist(self.directory.join(id.to_string()))?;

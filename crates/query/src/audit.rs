@@ -5,16 +5,8 @@ pub(crate) mod generations;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-<<<<<<< HEAD
-use tallyhouse_circuit::{AuditProver, AuditStatement, CircuitError, Cost, InputData, TreeStorage};
-use tallyhouse_ledger::{Rejection, StateReader, Table, Unit};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_circuit::{AuditStatement, InputData};
-use tallyhouse_ledger::{Rejection, StateReader, Table, Unit};
-=======
 use tallyhouse_circuit::AuditStatement;
 use tallyhouse_ledger::{Rejection, State, StateReader, Table, Unit};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_materializer::{PreparedView, ViewData, ViewReader, compute_file_id};
 use tallyhouse_primitives::{Digest, IntVector, NodeId, Signed, codec};
 use tallyhouse_rpc::{
@@ -56,15 +48,9 @@ impl QueryService {
         _peer: Option<NodeId>,
         AuditView(request): AuditView,
     ) -> Result<Bytes, RpcError> {
-<<<<<<< HEAD
-        let task = Arc::new(self.admit_audit(&request).await?);
-        self.delay_if_slow().await;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let task = Arc::new(self.admit_audit(&request).await?);
-=======
         let task =
             Arc::new(self.build_audit_task(self.admit_audit(&request).await?, &request.message)?);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        self.delay_if_slow().await;
         let ViewAuditRequest {
             table, view, nonce, ..
         } = request.message;
@@ -177,7 +163,7 @@ impl QueryService {
                 unit,
                 view,
                 audit,
-                format_version: block.header().version,
+                format_version: state.header().version,
             })
         };
         build_task().ok_or_else(|| {
@@ -259,23 +245,13 @@ impl AuditTask {
             units: &service.store,
             files: &service.materializer.files,
         };
-<<<<<<< HEAD
-        let unit_inputs = (reader.read_inputs(&self.unit, None, statement.rows.unit_vectors()))
-            .map_err(RpcError::unavailable)?;
-        let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, data, vectors))
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let unit_inputs = (reader.read_inputs(&self.unit, None, statement.rows.unit_vectors()))
-            .map_err(RpcError::unavailable)?;
-        let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, &data))
-=======
         let unit_inputs = match statement.rows.unit_vectors() {
             [] => Vec::new(),
             vectors => {
                 (reader.read_vectors(self.unit.content, vectors)).map_err(RpcError::unavailable)?
             }
         };
-        let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, &data))
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, data, vectors))
             .map_err(RpcError::unavailable)?;
         if service.misbehavior.is_active(Misbehavior::WrongResult) {
             let values = Vec::from_iter(view_inputs[0].0.as_slice().iter().map(|x| x ^ 1));
@@ -295,28 +271,8 @@ impl AuditTask {
                     hint: hint.clone(),
                 }),
         );
-<<<<<<< HEAD
         (prover.prove_substatement(&service.prover_key, statement, &inputs))
             .map_err(RpcError::invalid)
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let proof =
-            (statement.prove_audit(&service.prover_key, &inputs)).map_err(RpcError::invalid)?;
-        Ok(AuditEvidence { trees, proof })
-=======
-        let (proof, opening) =
-            (statement.prove_audit(&service.prover_key, &inputs)).map_err(RpcError::invalid)?;
-        if let Some(opening) = opening {
-            let id = FingerprintId {
-                table: self.table.id,
-                view: self.view.id,
-                unit: self.unit.id,
-                challenge: self.audit.challenge,
-                commitment: opening.compute_commitment(&service.prover_key),
-            };
-            service.fingerprints.insert(id, opening);
-        }
-        Ok(AuditEvidence { trees, proof })
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 }
 

@@ -29,7 +29,7 @@ pub struct Answer<R = QueryResult> {
     /// The units that the plan reads, each with its commitments or the attestation of its cover.
     pub manifest: ManifestProof,
     /// The generations that stand in for the segments that `manifest` omits.
-    #[serde(with = "codec::Extension::<2>")]
+    #[serde(with = "codec::Extension::<4>")]
     pub generations: Option<GenerationProof>,
     /// The vectors whose commitments the manifest has.
     pub vectors: BTreeSet<VectorIndex>,
@@ -49,16 +49,10 @@ pub struct Answer<R = QueryResult> {
 /// A proof over some units. A [`PieceProof`] outputs a hidden partial result.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Piece<P = PieceProof> {
-<<<<<<< HEAD
     /// The proof also shows that no row has a greater code, and ignores the plan's values for those.
     #[serde(with = "codec::Extension::<3>")]
     pub code_limits: CodeLimits,
-    /// Indexes into the manifest's units.
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    /// Indexes into the manifest's units.
-=======
     /// Indexes into the manifest's units, followed by the shards of the generations.
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     pub unit_indexes: Vec<u32>,
     /// For each unit, the parts of a view that are read in place of its rows.
     pub covers: Vec<Option<Cover>>,
@@ -120,6 +114,26 @@ impl Answer {
         }
     }
 
+    /// Refuses what the format of the table's head does not have.
+    pub(crate) fn check_format(&self, query: &CompiledQuery) -> Result<(), AnswerError> {
+        let rules = query.get_format_rules();
+        let is_reduced = match self.final_step {
+            FinalStep::Whole(_) | FinalStep::Ranges(_) => false,
+            FinalStep::Reduced(..) => true,
+        };
+        let feature = if self.generations.is_some() && !rules.has_generations {
+            "generations"
+        } else if is_reduced && !rules.has_reductions {
+            "reductions"
+        } else {
+            return Ok(());
+        };
+        Err(AnswerError::UnavailableFeature {
+            feature,
+            format_version: query.table().head.get_format_version(),
+        })
+    }
+
     /// Checks the first byte of an encoding, so that another version is not reported as damage.
     pub(crate) fn check_version(encoded: &[u8]) -> Result<(), AnswerError> {
         match encoded.first() {
@@ -131,9 +145,8 @@ impl Answer {
 
 /// Returns the memory of one row of the result of `plan`.
 pub fn count_result_row_bytes(plan: &QueryPlan) -> usize {
-    size_of::<ResultRow>()
-        + plan.group_keys.len() * size_of::<I256>()
-        + plan.aggregates.len() * size_of::<Cell>()
+    let (keys, aggregates) = plan.get_result_columns();
+    size_of::<ResultRow>() + keys.len() * size_of::<I256>() + aggregates.len() * size_of::<Cell>()
 }
 
 impl CompiledQuery {
@@ -150,11 +163,11 @@ impl CompiledQuery {
 
     /// Returns the memory of one row of the result.
     pub fn count_result_row_bytes(&self) -> usize {
-<<<<<<< HEAD
         count_result_row_bytes(self.circuit().plan())
     }
 
-    /// Returns the product of the numbers of values that the group keys can take.
+    /// Returns the product of the numbers of values that the group keys can take. An outer
+    /// aggregation has no more groups than that.
     fn count_possible_groups(&self) -> u64 {
         let (schema, head) = (&self.table().definition.schema, &self.table().head);
         let bounds = TableBounds::new(
@@ -171,17 +184,6 @@ impl CompiledQuery {
         (self.circuit().plan().group_keys.iter())
             .map(|key| count_values(key).unwrap_or(u64::MAX))
             .fold(1, u64::saturating_mul)
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let plan = self.circuit().plan();
-        size_of::<ResultRow>()
-            + plan.group_keys.len() * size_of::<I256>()
-            + plan.aggregates.len() * size_of::<Cell>()
-=======
-        let (keys, aggregates) = self.circuit().plan().get_result_columns();
-        size_of::<ResultRow>()
-            + keys.len() * size_of::<I256>()
-            + aggregates.len() * size_of::<Cell>()
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Decodes proofs and one result, within the memory that the largest valid result needs.

@@ -3,24 +3,14 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{AuditProof, AuditStatement, AuditedRows, CircuitError, KeyRanks};
 use tallyhouse_ledger_types::{Access, Table};
-<<<<<<< HEAD
-use tallyhouse_plan::{Aggregate, Expr, QueryPlan, Suppression};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_plan::{Aggregate, Expr, QueryPlan};
-=======
 use tallyhouse_opening::{BatchVerifier, Commitment, VerifierKey};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::Suppression;
 use tallyhouse_primitives::{Digest, Geometry, I256, Level, codec};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, TableSchema, Value};
-<<<<<<< HEAD
-use tallyhouse_views::{CoverError, NULL_KEY, Separator, SortKey, TreeDisclosure, ViewLayout};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_views::{CoverError, NULL_KEY, SortKey, TreeDisclosure, ViewLayout};
-=======
 use tallyhouse_views::{
-    CoverError, KeyRange, NULL_KEY, SortKey, TreeDisclosure, ViewLayout, build_count_plan,
+    CoverError, KeyRange, NULL_KEY, Separator, SortKey, TreeDisclosure, ViewLayout,
+    build_count_plan,
 };
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use crate::AnswerError;
 
@@ -88,37 +78,11 @@ pub fn allows_separators(suppression: Suppression, table: &Table) -> bool {
 pub fn count_auditable_keys(access: &Access, table: &Table, keys: &[SortKey]) -> usize {
     let is_allowed = |count: &usize| {
         let allows_counts = access.aggregate.as_ref().is_some_and(|terms| {
-<<<<<<< HEAD
-            let plan = QueryPlan {
-                filter: Expr::TRUE,
-                group_keys: keys
-                    .iter()
-                    .take(*count)
-                    .map(|x| x.to_expression())
-                    .collect(),
-                aggregates: vec![Aggregate::COUNT_ROWS],
-                suppression: Some(terms.policy.suppression),
-            };
-            allows_separators(terms.policy.suppression, table)
-                && matches!(access.find_missing_use(table, &plan), Ok(None))
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            let plan = QueryPlan {
-                filter: Expr::TRUE,
-                group_keys: keys
-                    .iter()
-                    .take(*count)
-                    .map(|x| x.to_expression())
-                    .collect(),
-                aggregates: vec![Aggregate::COUNT_ROWS],
-                suppression: Some(terms.policy.suppression),
-            };
-            matches!(access.find_missing_use(table, &plan), Ok(None))
-=======
             let leading_keys = keys.get(..*count).unwrap_or(keys);
             let suppression = Some(terms.policy.suppression);
             let plan = build_count_plan(leading_keys, &table.definition.schema, suppression);
-            matches!(access.find_missing_use(table, &plan), Ok(None))
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+            allows_separators(terms.policy.suppression, table)
+                && matches!(access.find_missing_use(table, &plan), Ok(None))
         });
         access.can_select || allows_counts
     };

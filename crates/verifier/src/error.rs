@@ -14,6 +14,11 @@ pub enum AnswerError {
     Decode(#[from] DecodeError),
     #[error("the answer has format version {0}, expected 1 to {ANSWER_FORMAT_VERSION}")]
     UnsupportedVersion(u8),
+    #[error("the answer has {feature}, which a table of format {format_version} cannot have")]
+    UnavailableFeature {
+        feature: &'static str,
+        format_version: u16,
+    },
     #[error(transparent)]
     Manifest(#[from] ProofError),
     #[error("the answer is for the table commitment {actual}, expected {expected}")]

@@ -6,6 +6,8 @@ use tallyhouse_plan::{
 };
 use tallyhouse_schema::{ColumnIndex, TableSchema};
 
+use crate::CompiledQuery;
+
 /// One number for each aggregate: its value for MAX, and the negated value for MIN.
 pub type ExtremeScores = Vec<i128>;
 
@@ -54,9 +56,17 @@ impl TimeExtreme {
     }
 }
 
+impl CompiledQuery {
+    /// Returns `None` if an answer must cover every unit.
+    pub fn find_time_extremes(&self) -> Option<TimeExtremes> {
+        TimeExtremes::new(&self.table().definition.schema, self.circuit().plan())
+            .filter(|_| self.get_format_rules().has_time_extremes)
+    }
+}
+
 impl TimeExtremes {
     /// Returns `None` unless `plan` has one group, and no other aggregates than such extremes.
-    pub fn new(schema: &TableSchema, plan: &QueryPlan) -> Option<Self> {
+    fn new(schema: &TableSchema, plan: &QueryPlan) -> Option<Self> {
         // No wildcard: a further field of a plan may change the meaning of its result.
         let QueryPlan {
             filter,

@@ -24,7 +24,8 @@ pub struct GenerationProof {
 impl CompiledQuery {
     /// A sample is defined by the table's own units.
     pub fn can_read_generations(&self) -> bool {
-        !matches!(self.circuit().plan().filter, Expr::RowSample(_))
+        self.get_format_rules().has_generations
+            && !matches!(self.circuit().plan().filter, Expr::RowSample(_))
     }
 }
 

@@ -34,19 +34,11 @@ mod tree;
 mod verify;
 
 pub use answer::{
-<<<<<<< HEAD
-    ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep, count_result_row_bytes,
+    ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep, ReductionProofs,
+    count_result_row_bytes,
 };
 pub use audit::{AuditEvidence, UnitAudit, allows_separators, count_auditable_keys};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub use answer::{ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep};
-pub use audit::{AuditEvidence, UnitAudit, count_auditable_keys};
-=======
-    ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep, ReductionProofs,
-};
-pub use audit::{AuditEvidence, UnitAudit, count_auditable_keys};
 pub use deferred::DeferredEquations;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 pub use delta::{KnownPieces, encode_answer};
 pub use error::AnswerError;
 pub use extremes::{ExtremeScores, TimeExtremes};
@@ -56,10 +48,6 @@ pub use generations::GenerationProof;
 pub use query::CompiledQuery;
 pub use sources::{BoundView, Source};
 pub use tallyhouse_circuit::VerifiedPiece;
-<<<<<<< HEAD
-pub use verify::{NoCache, PieceCache, VerifiedAnswer, verify_answer, verify_decoded_answer};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub use verify::{NoCache, PieceCache, VerifiedAnswer, verify_answer, verify_decoded_answer};
-=======
-pub use verify::{NoCache, PieceCache, VerifiedAnswer, reduce_answer, verify_answer};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+pub use verify::{
+    NoCache, PieceCache, VerifiedAnswer, reduce_answer, verify_answer, verify_decoded_answer,
+};

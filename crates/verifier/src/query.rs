@@ -1,12 +1,19 @@
 //! The public statement of a query, which clients and nodes derive with the same code.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
+use serde::Serialize;
 use tallyhouse_circuit::{CircuitError, QueryCircuit};
 use tallyhouse_ledger_types::{Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Table};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult, round_sample_size};
-use tallyhouse_primitives::{Digest, Geometry, I256};
-use tallyhouse_schema::{Dictionaries, Encoding, Layout, UnitInfo, VectorIndex, decode_short_text};
+use tallyhouse_primitives::{Digest, FormatRules, Geometry, I256};
+use tallyhouse_schema::{
+    ColumnIndex, DayRange, Dictionaries, Encoding, Layout, TableSchema, UnitInfo, VectorIndex,
+    decode_short_text,
+};
 use tallyhouse_views::RowFilter;
 
 /// A validated plan, bound to one version of a table.
@@ -16,6 +23,7 @@ pub struct CompiledQuery {
     filter: Arc<RowFilter>,
     pub(crate) max_view_count: usize,
     circuit: Arc<QueryCircuit>,
+    pub(crate) circuit_digest: Digest,
     manifest_query: ManifestQuery,
     head_digest: Digest,
     context: Digest,
@@ -23,21 +31,45 @@ pub struct CompiledQuery {
     text_key_indexes: Vec<usize>,
 }
 
-fn build_circuit(
+/// All that a circuit is built from, so that equal digests imply equal circuits.
+#[derive(Serialize)]
+struct CircuitInputs<'a> {
     geometry: Geometry,
-    table: &Table,
-    plan: &QueryPlan,
-) -> Result<QueryCircuit, CircuitError> {
-    let (schema, head) = (&table.definition.schema, &table.head);
-    let get_max_code = |column| head.get_dictionary(column).length;
-    let circuit = QueryCircuit::new(geometry, plan, schema, get_max_code, Some(head.days))?;
-    Ok(circuit.with_format_version(head.get_format_version()))
+    plan: &'a QueryPlan,
+    schema: &'a TableSchema,
+    max_codes: BTreeMap<ColumnIndex, u32>,
+    days: DayRange,
+    format_version: u16,
+}
+
+impl<'a> CircuitInputs<'a> {
+    fn new(geometry: Geometry, table: &'a Table, plan: &'a QueryPlan) -> Self {
+        let (schema, head) = (&table.definition.schema, &table.head);
+        let get_max_code = |(column, _)| (column, head.get_dictionary(column).length);
+        Self {
+            geometry,
+            plan,
+            schema,
+            max_codes: schema.iter_columns().map(get_max_code).collect(),
+            days: head.days,
+            format_version: head.get_format_version(),
+        }
+    }
+
+    fn build_circuit(&self) -> Result<QueryCircuit, CircuitError> {
+        (self.plan).check_format(FormatRules::new(self.format_version))?;
+        let get_max_code = |column| self.max_codes.get(&column).copied().unwrap_or_default();
+        let days = Some(self.days);
+        let circuit = QueryCircuit::new(self.geometry, self.plan, self.schema, get_max_code, days)?;
+        Ok(circuit.with_format_version(self.format_version))
+    }
 }
 
 impl CompiledQuery {
     pub fn new(genesis: &Genesis, table: &Table, plan: &QueryPlan) -> Result<Self, CircuitError> {
         let (schema, head) = (&table.definition.schema, &table.head);
-        let circuit = build_circuit(genesis.geometry(), table, plan)?;
+        let inputs = CircuitInputs::new(genesis.geometry(), table, plan);
+        let circuit = inputs.build_circuit()?;
         let layout = Layout::new(schema);
         let is_text = |key: &Expr| match key {
             Expr::Value(column) => layout
@@ -72,6 +104,7 @@ impl CompiledQuery {
                 .map(|(index, _)| index)
                 .collect(),
             circuit: circuit.into(),
+            circuit_digest: Digest::hash_value("tallyhouse/circuit-inputs/v4", &inputs),
             filter: filter.into(),
         })
     }
@@ -86,12 +119,14 @@ impl CompiledQuery {
 
     /// Returns the same query, proved from the pieces of the finer plan `source`.
     pub fn with_source_plan(self, source: &QueryPlan) -> Result<Self, CircuitError> {
-        let circuit = build_circuit(self.circuit.geometry(), &self.table, source)?
-            .coarsen_result(self.circuit.plan())?;
+        let inputs = CircuitInputs::new(self.circuit.geometry(), &self.table, source);
+        let circuit = (inputs.build_circuit()?).coarsen_result(self.circuit.plan())?;
+        let content = (&inputs, self.circuit_digest);
         let vectors = circuit.list_vectors().into_iter().collect();
         Ok(Self {
             manifest_query: self.build_manifest_query(vectors, false),
             circuit: circuit.into(),
+            circuit_digest: Digest::hash_value("tallyhouse/coarsened-circuit/v4", &content),
             ..self
         })
     }
@@ -102,6 +137,11 @@ impl CompiledQuery {
 
     pub fn table(&self) -> &Table {
         &self.table
+    }
+
+    /// Returns the rules of the table's head, which its plans, circuits and answers follow.
+    pub fn get_format_rules(&self) -> FormatRules {
+        FormatRules::new(self.table.head.get_format_version())
     }
 
     pub fn circuit(&self) -> &QueryCircuit {

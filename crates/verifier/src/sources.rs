@@ -4,13 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_circuit::{CircuitError, PieceStatement, Rollup};
 use tallyhouse_ledger_types::{ManifestUnit, ViewId};
-<<<<<<< HEAD
-use tallyhouse_plan::{CodeLimits, ColumnDays, RowFacts, RowSet};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_plan::{ColumnDays, RowFacts, RowSet};
-=======
-use tallyhouse_plan::{DaysByColumn, RowFacts, RowSet};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::{CodeLimits, DaysByColumn, RowFacts, RowSet};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{ColumnIndex, DayRange, UnitInfo, VectorIndex};
 use tallyhouse_views::{Cover, CoverError, PartVectors, SortOrder, ViewLayout, format1};

@@ -30,9 +30,9 @@ pub(crate) fn reduce_tree(
             Some(outputs) => outputs,
             None => verify().inspect(|x| new_verdicts.push((cache_key, x.clone())))?,
         };
-        Ok::<_, AnswerError>(Some((cache_key, Arc::new(outputs))))
+        Ok::<_, AnswerError>(Some(Arc::new(outputs)))
     };
-    // The cache key and the outputs of each piece and merge, until a merge takes them.
+    // The outputs of each piece and merge, until a merge takes them.
     let mut roots = Vec::new();
     for (piece, statement) in answer.pieces.iter().zip(statements) {
         let content = (statement.digest(), &piece.proof);
@@ -48,28 +48,39 @@ pub(crate) fn reduce_tree(
             let child = roots.get_mut(*index as usize).and_then(Option::take);
             child.ok_or(AnswerError::WrongChild(*index))
         });
-        let (child_keys, pieces): (Vec<_>, _) = children.collect::<Result<_, _>>()?;
-        let content = (child_keys, &merge.proof);
-        let cache_key = Digest::hash_value("tallyhouse/verified-merge/v2", &content);
-        let (statement, circuit) = (MergeStatement::new(pieces), query.circuit());
+        let statement = MergeStatement::new(children.collect::<Result<_, _>>()?);
+        let circuit = query.circuit();
+        let content = (statement.compute_digest(circuit), &merge.proof);
+        let cache_key = Digest::hash_value("tallyhouse/verified-merge/v4", &content);
         let mut verify = || {
             (statement.verify_outputs(circuit, &merge.proof, &mut batch)).map_err(AnswerError::from)
         };
         roots.push(verify_once(cache_key, &mut verify)?);
     }
-    let (root_keys, pieces): (Vec<_>, Vec<_>) = roots.into_iter().flatten().unzip();
-    let scan = statements.get(answer.pieces.len());
-    let content = (
-        (query.context(), &answer.source_plan),
-        (root_keys, scan.map(PieceStatement::digest)),
-        (&answer.result, &answer.final_step),
-    );
-    let final_step = Digest::hash_value("tallyhouse/verified-final-step/v2", &content);
+    let pieces = Vec::from_iter(roots.into_iter().flatten());
     let statement = FinalStatement {
         query: query.circuit(),
         context: &query.context().0,
         merged: &MergeStatement::new(pieces.clone()),
-        scan,
+        scan: statements.get(answer.pieces.len()),
+    };
+    let final_step = {
+        // No wildcard: the cache key must cover any further field.
+        let FinalStatement {
+            query: circuit,
+            context,
+            merged,
+            scan,
+        } = statement;
+        let content = (
+            (query.circuit_digest, context),
+            (
+                merged.compute_digest(circuit),
+                scan.map(PieceStatement::digest),
+            ),
+            (&answer.result, &answer.final_step),
+        );
+        Digest::hash_value("tallyhouse/verified-final-step/v4", &content)
     };
     match &answer.final_step {
         _ if cache.has_final_step(&final_step) => {}

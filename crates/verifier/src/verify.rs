@@ -9,10 +9,7 @@ use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::encode_text;
 
-use crate::{
-    Answer, AnswerError, CompiledQuery, DeferredEquations, FinalStep, TimeExtremes,
-    tree::reduce_tree,
-};
+use crate::{Answer, AnswerError, CompiledQuery, DeferredEquations, FinalStep, tree::reduce_tree};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct VerifiedAnswer {
@@ -58,21 +55,24 @@ pub fn verify_answer(
     encoded_answer: &[u8],
     cache: &impl PieceCache,
 ) -> Result<VerifiedAnswer, AnswerError> {
-<<<<<<< HEAD
     let mut answer = Answer::decode(query, encoded_answer)?;
     verify_decoded_answer(key, header, query, &answer, cache)?;
     answer.result.rows.truncate(query.get_max_delivered_rows());
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    let answer = Answer::decode(query, encoded_answer)?;
-    verify_decoded_answer(key, header, query, &answer, cache)?;
-=======
-    let answer = Answer::decode(query, encoded_answer)?;
-    reduce_answer(key, header, query, &answer, cache)?.verify(cache)?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     Ok(VerifiedAnswer {
         result: answer.result,
         long_texts: answer.long_texts,
     })
+}
+
+/// As [`verify_answer`]. If it succeeds, `answer` proves its result and its long texts.
+pub fn verify_decoded_answer(
+    key: &VerifierKey,
+    header: &Header,
+    query: &CompiledQuery,
+    answer: &Answer,
+    cache: &impl PieceCache,
+) -> Result<(), AnswerError> {
+    reduce_answer(key, header, query, answer, cache)?.verify(cache)
 }
 
 /// As [`verify_answer`], but `answer` proves its result and its long texts only if the returned
@@ -84,6 +84,7 @@ pub fn reduce_answer(
     answer: &Answer,
     cache: &impl PieceCache,
 ) -> Result<DeferredEquations, AnswerError> {
+    answer.check_format(query)?;
     let refined = (answer.source_plan.as_ref()).map(|plan| query.clone().with_source_plan(plan));
     let refined = refined.transpose()?;
     let query = refined.as_ref().unwrap_or(query);
@@ -119,23 +120,17 @@ pub fn reduce_answer(
         scans.push((&step.unit_indexes, &step.covers, &step.code_limits));
     }
     query.retain_covered_units(&mut manifest.units, |unit| unit.info);
-<<<<<<< HEAD
-    let cover = resolve_cover(scans.iter().map(|(indexes, ..)| *indexes), &manifest.units)?;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    let cover = resolve_cover(scans.iter().map(|(indexes, _)| *indexes), &manifest.units)?;
-=======
     manifest.units.extend(shards);
-    let extremes = TimeExtremes::new(&query.table().definition.schema, query.circuit().plan());
+    let extremes = query.find_time_extremes();
     let is_required = |unit: &ManifestUnit| {
         let days = query.list_column_days(unit.info.days, &unit.column_days);
         (extremes.as_ref()).is_none_or(|x| !x.is_unaffected(&answer.result, &days))
     };
     let cover = resolve_cover(
-        scans.iter().map(|(indexes, _)| *indexes),
+        scans.iter().map(|(indexes, ..)| *indexes),
         &manifest.units,
         is_required,
     )?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let mut statements = Vec::new();
     for ((_, covers, code_limits), units) in scans.into_iter().zip(cover) {
         let (statement, _) = query.build_covered_statement(

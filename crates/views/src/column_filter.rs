@@ -237,15 +237,15 @@ mod tests {
     }
 
     #[test]
-<<<<<<< HEAD
     fn a_filter_above_the_limits_on_work_decides_nothing() {
         let column = Column::new("day", DataType::Date, Role::Plain);
         let conjuncts = vec![test_minimum(Expr::Value(0), 1); MAX_COLUMN_NODES];
         assert!(!ColumnFilter::new(0, &column, &conjuncts, None).is_exact);
         let values = Vec::from_iter((0..=MAX_DICTIONARY_MATCHES as i128).map(Value::Integer));
         assert!(decode_ranges(&[(0, i128::MAX)], &values.into()).is_none());
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
+    }
+
+    #[test]
     fn a_condition_that_is_too_large_or_too_wide_prunes_nothing() {
         let is_positive = test_minimum(Expr::Value(0), 1);
         let wide = Expr::Value(0).apply_step(StepFunction::new(0, [(I256::ONE, 1 << 64)]));
@@ -264,7 +264,6 @@ mod tests {
             let filter = ColumnFilter::new(0, &column, &[conjunct], Some(&dictionary));
             assert!(!filter.is_restrictive() && !filter.is_exact);
         }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     #[test]

@@ -32,16 +32,8 @@ pub struct TreeDigests {
     /// Starts the hash chain over the roots. It lets a node check a copy of the view's secret content.
     pub content_digest: Digest,
     /// This and the following lists have one entry for each number of keys, from 0.
-<<<<<<< HEAD
-    salts: Vec<[u8; 16]>,
-    pub(crate) roots: Vec<Digest>,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    salts: Vec<[u8; 16]>,
-    roots: Vec<Digest>,
-=======
     pub salts: Vec<[u8; 16]>,
     pub roots: Vec<Digest>,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// The digest of the branch at each separator.
     #[serde(skip)]
     pub branches: [OnceLock<Vec<Digest>>; MAX_SORT_KEYS + 1],

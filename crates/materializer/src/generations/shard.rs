@@ -17,6 +17,9 @@ use crate::{
     store::encode_view,
 };
 
+/// Limits the copies of vectors that are committed to together.
+const MAX_BATCH_BYTES: usize = 64 << 20;
+
 /// The inputs from which the shards of one merge are derived, on the current Rayon pool.
 pub struct ShardDerivation<'a> {
     pub key: &'a ProverKey,
@@ -92,6 +95,7 @@ impl ShardDerivation<'_> {
             view,
             seed,
             pack_page: PackedVector::with_least_bits,
+            max_batch_bytes: MAX_BATCH_BYTES,
         };
         let read_vector = |vector| Ok(vectors[view.find_position(vector)].clone());
         let build_view =

@@ -333,7 +333,6 @@ fn an_inherited_cover_has_every_block_exactly_once() {
     }
 }
 
-<<<<<<< HEAD:crates/views/src/tests.rs
 fn create_table() -> Table {
     let columns = vec![
         Column::new("size", DataType::Integer, Role::Dimension),
@@ -486,7 +485,7 @@ fn day_bounds_include_the_end_of_the_last_day_and_never_exclude_a_passing_null()
     let compile_filter = |filter| RowFilter::new(&table, &Dictionaries::new(), &filter);
     let last_tick = tallyhouse_schema::MICROSECONDS_PER_DAY - 1;
     let is_late = Expr::Value(0).apply_step(StepFunction::at_least(last_tick.into()));
-    let days = ColumnDays::from([(0, DayRange { first: 0, last: 0 })]);
+    let days = DaysByColumn::from([(0, DayRange { first: 0, last: 0 })]);
     assert!(compile_filter(is_late.clone()).selects_unit(&days));
     let count_bounds = |filter| {
         compile_filter(filter)
@@ -496,32 +495,4 @@ fn day_bounds_include_the_end_of_the_last_day_and_never_exclude_a_passing_null()
     };
     assert_eq!(count_bounds(is_late.clone()), 1);
     assert_eq!(count_bounds(Expr::any([is_late, !Expr::IsValid(0)])), 0);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/views/src/tests.rs
-=======
-#[test]
-fn a_key_stands_for_all_its_values_and_a_dictionary_only_for_its_version() {
-    let table = create_table();
-    let test_value = |column, value: i32| {
-        Expr::Value(column).apply_step(StepFunction::from_points(0, [(value.into(), 1)]))
-    };
-    let other_version = [(0, vec![tallyhouse_schema::Value::Integer(7)].into())].into();
-    assert!(!RowFilter::new(&table, &other_version, &test_value(0, 1)).restricts_column(0));
-
-    // The rows with a NULL size, on the days 10 to 19.
-    let keys = [
-        KEYS[0],
-        SortKey {
-            column: 1,
-            divisor: 10,
-        },
-    ];
-    let range = Separator::from_row(&[NULL_KEY, 1], |_| true).to_range();
-    for day in 9..=20 {
-        let filter = RowFilter::new(&table, &Dictionaries::new(), &test_value(1, day));
-        assert_eq!(
-            filter.for_view(&keys, &NO_DAYS).selects(&range),
-            day / 10 == 1
-        );
-    }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/materializer/src/tree/tests.rs
 }

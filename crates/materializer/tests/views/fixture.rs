@@ -549,7 +549,6 @@ impl Fixture {
             units.push(manifest_query.project_unit(unit));
             choices.push((unit, choice));
         }
-<<<<<<< HEAD
         let (statement, sources) = (query.build_covered_statement(
             &Vec::from_iter(&units),
             vectors,
@@ -558,33 +557,10 @@ impl Fixture {
             &views,
         ))
         .unwrap();
-        let read_input = |&InputId { unit, vector }| {
-            let Source { unit, part } = sources[unit];
-            let (unit, selection) = &choices[unit];
-            let part = selection.as_ref().map(|selection| (selection, part));
-            reader.read_inputs(unit, part, &[vector]).unwrap().remove(0)
-        };
-        let stored = Vec::from_iter(statement.list_inputs().iter().map(read_input));
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let (statement, sources) =
-            (query.build_covered_statement(&Vec::from_iter(&units), vectors, &covers, &views))
-                .unwrap();
-        let read_input = |&InputId { unit, vector }| {
-            let Source { unit, part } = sources[unit];
-            let (unit, selection) = &choices[unit];
-            let part = selection.as_ref().map(|selection| (selection, part));
-            reader.read_inputs(unit, part, &[vector]).unwrap().remove(0)
-        };
-        let stored = Vec::from_iter(statement.list_inputs().iter().map(read_input));
-=======
-        let (statement, sources) =
-            (query.build_covered_statement(&Vec::from_iter(&units), vectors, &covers, &views))
-                .unwrap();
         let to_request = |&InputId { unit, vector }| (sources[unit], vector);
         let requests = Vec::from_iter(statement.list_inputs().iter().map(to_request));
         let selections = Vec::from_iter(choices.iter().map(|(unit, x)| (&***unit, x.as_ref())));
         let stored = reader.read_inputs(&selections, &requests).unwrap();
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let inputs = Vec::from_iter(stored.iter().map(|(vector, hint)| InputData {
             runs: vector.iter_runs().collect(),
             hint: hint.clone(),

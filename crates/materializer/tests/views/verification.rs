@@ -7,31 +7,19 @@ use std::{
 
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::CompressedPoint;
-<<<<<<< HEAD
-use tallyhouse_ledger::{Table, TableId, ViewId, testing::TestChain};
-use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan, Suppression};
-use tallyhouse_primitives::{Digest, Level, codec};
-use tallyhouse_schema::{DayRange, UnitInfo};
-use tallyhouse_verifier::{Answer, AnswerError, CompiledQuery, PieceCache, verify_answer};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_ledger::{Table, TableId, ViewId, testing::TestChain};
-use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan};
-use tallyhouse_primitives::{Digest, codec};
-use tallyhouse_verifier::{Answer, AnswerError, CompiledQuery, PieceCache, verify_answer};
-=======
 use tallyhouse_ledger::{
     StateReader, Table, TableId, ViewId,
     testing::{TestChain, derive_user_key},
 };
 use tallyhouse_plan::{
     Aggregate, AggregatePolicy, Cell, Expr, OuterAggregation, QueryPlan, QueryResult, ResultRow,
+    Suppression,
 };
-use tallyhouse_primitives::{Digest, codec};
-use tallyhouse_schema::{Column, DataType, Role, TableSchema, encode_text};
+use tallyhouse_primitives::{Digest, Level, codec};
+use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema, UnitInfo, encode_text};
 use tallyhouse_verifier::{
     Answer, AnswerError, CompiledQuery, DeferredEquations, PieceCache, reduce_answer, verify_answer,
 };
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_views::{LayoutError, ViewLayout};
 
 use crate::fixture::*;
@@ -158,7 +146,6 @@ fn the_context_of_the_final_proof_names_the_whole_question() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn a_worker_may_read_only_a_usable_view_with_its_visible_keys() {
     let (fixture, plan) = (Fixture::new(false), count_port(3));
     let answer = fixture.prove_answer(&plan, |views| views.first().copied());
@@ -205,8 +192,9 @@ fn a_sample_covers_enough_rows_and_under_suppression_all() {
         contributors: None,
     };
     assert_eq!([None, Some(suppression)].map(count_units), [1, 3]);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
+}
+
+#[test]
 fn a_batch_accepts_and_caches_only_its_true_answers() {
     let (fixture, plan) = (Fixture::new(false), count_port(3));
     let (query, honest) = (
@@ -290,12 +278,12 @@ fn suppression_reads_no_sample_and_an_outer_key_is_no_text() {
             CompiledQuery::new(&chain.genesis, &table, plan).unwrap(),
             vec![(); 3],
         );
-        query.retain_covered_units(&mut units, |()| tallyhouse_schema::UnitInfo {
-            level: tallyhouse_primitives::Level::Page,
+        query.retain_covered_units(&mut units, |()| UnitInfo {
+            level: Level::Page,
             row_count: 1,
-            days: tallyhouse_schema::DayRange::EMPTY,
+            days: DayRange::EMPTY,
         });
-        (units.len(), query.list_text_digests(&result).len())
+        (units.len(), query.iter_text_digests(&result).count())
     };
     let mut plan = build_plan(
         Expr::RowSample(1),
@@ -310,5 +298,4 @@ fn suppression_reads_no_sample_and_an_outer_key_is_no_text() {
         aggregates: Vec::new(),
     }));
     assert_eq!(count_units_and_texts(&plan), (3, 0));
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }

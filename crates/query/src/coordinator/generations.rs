@@ -9,7 +9,7 @@ use tallyhouse_materializer::{UsableView, generations::Directory};
 use tallyhouse_plan::DaysByColumn;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::RpcError;
-use tallyhouse_verifier::{GenerationProof, TimeExtremes};
+use tallyhouse_verifier::GenerationProof;
 use tallyhouse_views::GenerationCover;
 
 use super::tail::PAGES_PER_PROOF;
@@ -78,7 +78,7 @@ impl AdmittedQuery {
         let views = self
             .views
             .iter_views()
-            .filter(|_| self.compiled.can_read_generations());
+            .filter(|usable| self.compiled.can_read_generations() && usable.can_read_shards());
         views.flat_map(|usable| {
             let generations = self
                 .block
@@ -100,9 +100,8 @@ impl QueryService {
             let key = (Reverse(segments.count_segments()), segments);
             options.entry(key).or_default().push((usable, generation));
         }
-        let (compiled, schema) = (&query.compiled, &query.compiled.table().definition.schema);
-        let cost_factor = TimeExtremes::new(schema, compiled.circuit().plan())
-            .map_or(1, |_| SEGMENTS_PER_EXTREME_READ);
+        let cost_factor =
+            (query.compiled.find_time_extremes()).map_or(1, |_| SEGMENTS_PER_EXTREME_READ);
         let mut chosen = BTreeMap::<SegmentInterval, Candidate>::new();
         for ((_, segments), options) in options {
             let mut selected = (query.block.state)

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{CompressedPoint, TableId, UnitId, ViewId};
-use tallyhouse_primitives::{Digest, NodeId, Signable, Signed};
+use tallyhouse_primitives::{Digest, NodeId, Signable, Signed, codec::Extension};
 
 use crate::Rpc;
 
@@ -12,6 +12,9 @@ use crate::Rpc;
 pub struct ViewAuditRequest {
     pub node: NodeId,
     pub nonce: [u8; 16],
+    /// Requests a hidden fingerprint of the view.
+    #[serde(with = "Extension::<4>")]
+    pub challenge: Option<Digest>,
     pub height: u64,
     pub table: TableId,
     pub view: ViewId,
@@ -19,8 +22,6 @@ pub struct ViewAuditRequest {
     pub unit: UnitId,
     /// The number of leading sort keys whose separators to show and prove.
     pub key_count: u8,
-    /// Requests a hidden fingerprint of the view.
-    pub challenge: Option<Digest>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -55,6 +56,8 @@ pub struct CompareFingerprints {
     pub request: Signed<ViewAuditRequest>,
     /// The prover and the commitment for each segment by number, and then for each shard.
     pub fingerprints: Vec<(NodeId, CompressedPoint)>,
+    /// The comparisons that have failed in this audit. Each doubles the time that provers get.
+    pub failure_count: u32,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

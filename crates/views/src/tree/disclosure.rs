@@ -18,76 +18,10 @@ pub struct TreeDisclosure {
     pub blocks: Vec<usize>,
     /// Those of each vector, for each page and then for each block.
     pub commitments: Vec<Vec<CompressedPoint>>,
-<<<<<<< HEAD
-    separators: Vec<Separator>,
-    pub(crate) content_digest: Digest,
-    pub(crate) salts: Vec<[u8; 16]>,
-    pub(crate) finer_roots: Vec<Digest>,
-}
-
-impl PartTree {
-    /// Returns every page, and then every block.
-    pub fn list_parts(&self) -> Vec<PartId> {
-        let blocks = self.blocks.keys().copied().map(PartId::from_block);
-        (0..self.pages.len())
-            .map(PartId::from_page)
-            .chain(blocks)
-            .collect()
-    }
-
-    /// `commitments` follows [`Self::list_parts`].
-    pub fn disclose_trees(
-        &self,
-        key_count: usize,
-        commitments: Vec<Vec<CompressedPoint>>,
-    ) -> TreeDisclosure {
-        TreeDisclosure {
-            blocks: self.blocks.keys().copied().collect(),
-            commitments,
-            separators: Vec::from_iter(self.separators.iter().map(|x| x.truncate(key_count))),
-            content_digest: self.content_digest,
-            salts: self.salts.iter().take(key_count + 1).copied().collect(),
-            finer_roots: self.roots.iter().skip(key_count + 1).copied().collect(),
-        }
-    }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    separators: Vec<Separator>,
-    content_digest: Digest,
-    salts: Vec<[u8; 16]>,
-    finer_roots: Vec<Digest>,
-}
-
-impl PartTree {
-    /// Returns every page, and then every block.
-    pub fn list_parts(&self) -> Vec<PartId> {
-        let blocks = self.blocks.keys().copied().map(PartId::from_block);
-        (0..self.pages.len())
-            .map(PartId::from_page)
-            .chain(blocks)
-            .collect()
-    }
-
-    /// `commitments` follows [`Self::list_parts`].
-    pub fn disclose_trees(
-        &self,
-        key_count: usize,
-        commitments: Vec<Vec<CompressedPoint>>,
-    ) -> TreeDisclosure {
-        TreeDisclosure {
-            blocks: self.blocks.keys().copied().collect(),
-            commitments,
-            separators: Vec::from_iter(self.separators.iter().map(|x| x.truncate(key_count))),
-            content_digest: self.content_digest,
-            salts: self.salts.iter().take(key_count + 1).copied().collect(),
-            finer_roots: self.roots.iter().skip(key_count + 1).copied().collect(),
-        }
-    }
-=======
     pub separators: Vec<Separator>,
     pub content_digest: Digest,
     pub salts: Vec<[u8; 16]>,
     pub finer_roots: Vec<Digest>,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl TreeDisclosure {

@@ -1,24 +1,85 @@
 //! The audit of one generation against the views of its segments.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
+use rand::seq::IteratorRandom;
 use tallyhouse_commit::Commitment;
 use tallyhouse_ledger::Generation;
-use tallyhouse_primitives::{Digest, Level, NodeId};
-use tallyhouse_rpc::messages::audit::{CompareFingerprints, DiscloseShards, FingerprintComparison};
+use tallyhouse_primitives::{ClusterId, Digest, Level, NodeId, Signed};
+use tallyhouse_rpc::{
+    RpcError,
+    messages::audit::{
+        CompareFingerprints, DiscloseShards, FingerprintComparison, ViewAuditRequest,
+    },
+};
 use tallyhouse_verifier::{UnitAudit, verify_fingerprints, verify_shard_trees};
 use tallyhouse_views::{KeyRange, ShardRoot};
 
-use super::{AuditedState, HEDGE_DELAY, ProvedUnits};
-use crate::{Client, ClientError};
+use super::{AuditedState, Auditor, ProvedUnits, convert_error};
+use crate::ClientError;
 
-pub struct GenerationAudit {
+/// The indexes of the fingerprints that each merge node reports as unopened. No report is trusted.
+type Reports = BTreeMap<NodeId, Vec<usize>>;
+
+pub(super) struct GenerationAudit {
     pub generation: Generation,
     pub is_proved: bool,
     challenge: Digest,
-    shards: Option<Vec<(ShardRoot, KeyRange)>>,
+    shards: Option<Shards>,
+    fingerprints: Fingerprints,
+}
+
+struct Shards {
+    /// That of the trees from which the ranges follow.
+    key_count: usize,
+    roots: Vec<(ShardRoot, KeyRange)>,
+}
+
+#[derive(Default)]
+struct Fingerprints {
     /// With their provers. The indexes count the segments by number, and then the shards.
-    fingerprints: BTreeMap<usize, (NodeId, Commitment)>,
+    commitments: BTreeMap<usize, (NodeId, Commitment)>,
+    /// The number of comparisons that have failed.
+    failure_count: u32,
+    /// The merge node whose reports are followed, and the clusters of the provers that it has named.
+    reporter: Option<NodeId>,
+    suspected_clusters: BTreeSet<ClusterId>,
+}
+
+impl Fingerprints {
+    /// Removes the fingerprints that one merge node could not open, so that other clusters prove them.
+    ///
+    /// An honest node names at most `max_faulty_clusters` before it succeeds. Following the reports of
+    /// all nodes would let a faulty one undo that progress in every round.
+    fn remove_unopened(&mut self, reports: &Reports, max_faulty_clusters: usize) {
+        self.failure_count += 1;
+        let list_clusters = |indexes: &Vec<usize>| {
+            let provers = indexes.iter().filter_map(|x| self.commitments.get(x));
+            BTreeSet::from_iter(provers.map(|(prover, _)| prover.cluster))
+        };
+        let is_plausible = |(_, indexes): &(_, &Vec<usize>)| {
+            let count = list_clusters(indexes)
+                .union(&self.suspected_clusters)
+                .count();
+            (self.suspected_clusters.len() + 1..=max_faulty_clusters).contains(&count)
+        };
+        let followed = (self.reporter.and_then(|x| reports.get_key_value(&x))).filter(is_plausible);
+        let Some((reporter, indexes)) =
+            followed.or_else(|| reports.iter().choose(&mut rand::rng()))
+        else {
+            return;
+        };
+        let clusters = list_clusters(indexes);
+        if followed.is_none() {
+            self.suspected_clusters.clear();
+        }
+        self.reporter = Some(*reporter);
+        (self.commitments).retain(|_, (prover, _)| !clusters.contains(&prover.cluster));
+        self.suspected_clusters.extend(clusters);
+    }
 }
 
 impl GenerationAudit {
@@ -28,111 +89,186 @@ impl GenerationAudit {
             is_proved: false,
             challenge: Digest(rand::random()),
             shards: None,
-            fingerprints: BTreeMap::new(),
+            fingerprints: Fingerprints::default(),
         }
+    }
+
+    fn count_segments(&self) -> usize {
+        self.generation.id.segments.count_segments() as usize
     }
 }
 
-impl Client {
-    /// Makes the next call of `audit`. A segment's proof is also the audit of its own view.
+impl Auditor<'_> {
+    /// Makes the next call of `audit`. It succeeds without progress only if `state` has expired.
+    /// A segment's proof is also the audit of its own view.
     pub(super) async fn advance_generation_audit(
         &self,
-        state: &AuditedState<'_>,
+        state: &Arc<AuditedState<'_>>,
         audit: &mut GenerationAudit,
         proved_units: &mut ProvedUnits,
     ) -> Result<(), ClientError> {
-        let (session, id, challenge) = (self.session(), audit.generation.id, Some(audit.challenge));
-        let geometry = session.genesis().geometry();
-        let first_shard = id.get_shard_id(geometry, 0);
-        let sign_request = |node| self.sign_audit_request(state, node, first_shard, challenge);
-        let nodes = self.list_audit_nodes(state, first_shard);
-        let Some(shards) = &audit.shards else {
-            let attempt = async |node| {
-                let trees = self
-                    .call_auditor(state, node, &DiscloseShards(sign_request(node)))
-                    .await?;
-                verify_shard_trees(
-                    &state.snapshot.table,
-                    &state.layout,
-                    &audit.generation,
-                    state.key_count,
-                    &trees,
-                )
-                .map_err(ClientError::verification)
-            };
-            audit.shards = Some(session.call_any(nodes, HEDGE_DELAY, attempt).await?);
+        let Some(shards) = (audit.shards.as_ref()).filter(|x| x.key_count == state.key_count)
+        else {
+            audit.shards = Some(self.read_shards(state, audit).await?);
+            audit.fingerprints = Fingerprints::default();
             return Ok(());
         };
-
-        let segment_count = id.segments.count_segments() as usize;
-        if let Some(index) =
-            (0..segment_count + shards.len()).find(|x| !audit.fingerprints.contains_key(x))
+        let (id, segment_count) = (audit.generation.id, audit.count_segments());
+        let mut indexes = 0..segment_count + shards.roots.len();
+        let Some(index) = indexes.find(|x| !audit.fingerprints.commitments.contains_key(x)) else {
+            return self.compare_fingerprints(state, audit).await;
+        };
+        let (unit, root, shard_range) = match index.checked_sub(segment_count) {
+            Some(index) => {
+                let (ShardRoot { index, root }, range) = shards.roots[index];
+                let geometry = self.client.session().genesis().geometry();
+                (id.get_shard_id(geometry, index), root, Some(range))
+            }
+            None => {
+                let number = id.segments.start + index as u32;
+                let unit = state.units.iter().find(|x| x.number == Some(number));
+                unit.and_then(|unit| Some((unit.id, state.find_root(unit)?, None)))
+                    .ok_or_else(|| {
+                        ClientError::verification(format!("its segment {number} lacks the view"))
+                    })?
+            }
+        };
+        let build_audit = |state: &AuditedState| {
+            let is_current = state.generations.contains(&audit.generation)
+                && state.key_count == shards.key_count;
+            let unit_audit = match shard_range {
+                Some(_) => state.build_audit(Level::Segment, root),
+                None => state.build_unit_audit(unit, root)?,
+            };
+            is_current.then_some(UnitAudit {
+                challenge: Some(audit.challenge),
+                shard_range,
+                ..unit_audit
+            })
+        };
+        let last_clusters = &audit.fingerprints.suspected_clusters;
+        if let Some((prover, fingerprint)) = self
+            .audit_unit(state, unit, last_clusters, build_audit)
+            .await?
         {
-            let (unit, unit_audit) = match index.checked_sub(segment_count).map(|x| shards[x]) {
-                Some((shard, range)) => {
-                    let shard_audit = UnitAudit {
-                        shard_range: Some(range),
-                        ..state.build_audit(geometry, Level::Segment, shard.root)
-                    };
-                    (id.get_shard_id(geometry, shard.index), shard_audit)
-                }
-                None => {
-                    let number = id.segments.start + index as u32;
-                    let unit = state.units.iter().find(|x| x.number == Some(number));
-                    (unit.and_then(|unit| state.build_unit_audit(geometry, unit))).ok_or_else(
-                        || ClientError::verification("one of its segments lacks the view"),
-                    )?
-                }
-            };
-            let root = unit_audit.attested_root;
-            let (prover, fingerprint) = self
-                .audit_unit(
-                    state,
-                    unit,
-                    UnitAudit {
-                        challenge,
-                        ..unit_audit
-                    },
-                )
-                .await?;
-            audit
-                .fingerprints
-                .extend(fingerprint.map(|commitment| (index, (prover, commitment))));
+            let commitment = fingerprint.expect("an audit with a challenge has a fingerprint");
+            (audit.fingerprints.commitments).insert(index, (prover, commitment));
             proved_units.insert((unit, root));
-            return Ok(());
         }
+        Ok(())
+    }
 
-        let (fingerprints, unopened) = (
-            Vec::from_iter(audit.fingerprints.values().copied()),
-            parking_lot::Mutex::new(Vec::new()),
-        );
-        let commitments = Vec::from_iter(fingerprints.iter().map(|(_, commitment)| *commitment));
+    fn sign_generation_request(
+        &self,
+        state: &AuditedState,
+        node: NodeId,
+        audit: &GenerationAudit,
+    ) -> Signed<ViewAuditRequest> {
+        let geometry = self.client.session().genesis().geometry();
+        let first_shard = audit.generation.id.get_shard_id(geometry, 0);
+        self.sign_request(state, node, first_shard, Some(audit.challenge))
+    }
+
+    async fn read_shards(
+        &self,
+        state: &Arc<AuditedState<'_>>,
+        audit: &GenerationAudit,
+    ) -> Result<Shards, ClientError> {
+        let latest_state = tokio::sync::Mutex::new(state.clone());
         let attempt = async |node| {
+            let state = self.refresh_state(&latest_state).await?;
+            let request = DiscloseShards(self.sign_generation_request(&state, node, audit));
+            let (trees, key_count) = (self.call_node(node, &request).await?, state.key_count);
+            let table = &state.snapshot.table;
+            let roots =
+                verify_shard_trees(table, &state.layout, &audit.generation, key_count, &trees)
+                    .map_err(ClientError::verification)?;
+            Ok(Shards { key_count, roots })
+        };
+        self.call_any_node(&BTreeSet::new(), attempt).await
+    }
+
+    async fn compare_fingerprints(
+        &self,
+        state: &Arc<AuditedState<'_>>,
+        audit: &mut GenerationAudit,
+    ) -> Result<(), ClientError> {
+        let fingerprints = Vec::from_iter(audit.fingerprints.commitments.values().copied());
+        let commitments = Vec::from_iter(fingerprints.iter().map(|(_, commitment)| *commitment));
+        let (segments, shards) = commitments.split_at(audit.count_segments());
+        let latest_state = tokio::sync::Mutex::new(state.clone());
+        let reports = parking_lot::Mutex::new(Reports::new());
+        let attempt = async |node| {
+            let state = self.refresh_state(&latest_state).await?;
             let request = CompareFingerprints {
-                request: sign_request(node),
+                request: self.sign_generation_request(&state, node, audit),
                 fingerprints: fingerprints.clone(),
+                failure_count: audit.fingerprints.failure_count,
             };
-            match self.call_auditor(state, node, &request).await? {
-                FingerprintComparison::Blinder(blinder) => {
-                    let (segments, shards) = commitments.split_at(segment_count);
-                    verify_fingerprints(&self.caches.verifier_key, segments, shards, &blinder)
-                        .map_err(ClientError::verification)
-                }
+            match self.call_node(node, &request).await? {
+                FingerprintComparison::Blinder(blinder) => verify_fingerprints(
+                    &self.client.caches.verifier_key,
+                    segments,
+                    shards,
+                    &blinder,
+                )
+                .map_err(ClientError::verification),
                 FingerprintComparison::Unopened(indexes) => {
                     let message = format!("node {node} cannot open {} fingerprints", indexes.len());
-                    unopened.lock().extend(indexes);
-                    Err(super::convert_error(tallyhouse_rpc::RpcError::not_found(
-                        message,
-                    )))
+                    reports.lock().insert(node, indexes);
+                    Err(convert_error(RpcError::not_found(message)))
                 }
             }
         };
-        let result = session.call_any(nodes, HEDGE_DELAY, attempt).await;
-        audit.is_proved = result.is_ok();
-        // Other holders may prove them next time.
-        for index in unopened.into_inner() {
-            audit.fingerprints.remove(&index);
+        let result = self.call_any_node(&BTreeSet::new(), attempt).await;
+        let max_faulty_clusters = self.client.session().genesis().max_faulty_clusters();
+        match result {
+            Ok(()) => audit.is_proved = true,
+            Err(_) => {
+                (audit.fingerprints).remove_unopened(&reports.into_inner(), max_faulty_clusters)
+            }
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_node(cluster: u16) -> NodeId {
+        NodeId {
+            cluster: ClusterId(cluster),
+            index: 0,
+        }
+    }
+
+    #[test]
+    fn a_false_report_cannot_undo_the_progress_of_an_honest_merge_node() {
+        let [honest, faulty] = [9, 0].map(build_node);
+        let prove = |cluster| {
+            (
+                usize::from(cluster),
+                (build_node(cluster), Commitment::IDENTITY),
+            )
+        };
+        let mut fingerprints = Fingerprints {
+            commitments: (0..6).map(prove).collect(),
+            reporter: Some(honest),
+            ..Fingerprints::default()
+        };
+        for index in [0, 1] {
+            let reports = [(honest, vec![index]), (faulty, Vec::from_iter(0..6))];
+            fingerprints.remove_unopened(&reports.into(), 2);
+        }
+        assert!(fingerprints.commitments.keys().eq(&[2, 3, 4, 5]));
+        assert_eq!(
+            fingerprints.suspected_clusters,
+            [0, 1].map(ClusterId).into()
+        );
+
+        // A node that names a third cluster has been wrong about one.
+        fingerprints.remove_unopened(&[(honest, vec![2])].into(), 2);
+        assert_eq!(fingerprints.suspected_clusters, [ClusterId(2)].into());
     }
 }
