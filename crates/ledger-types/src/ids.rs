@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Geometry, Identity, Level};
+use tallyhouse_primitives::{Geometry, Identity, Level, codec::Extension};
 
 use crate::GenerationId;
 
@@ -32,7 +32,7 @@ pub enum LaneId {
     /// For bulk loads. The index is below `Parameters::bulk_lane_count`.
     Bulk(u16),
     /// Names the shards of a generation in queries. No record or stored unit has it.
-    Generation(GenerationId),
+    Generation(#[serde(serialize_with = "Extension::<4>::serialize_variant")] GenerationId),
 }
 
 /// A full or open segment: the unit of storage and repair.

@@ -6,7 +6,7 @@
 //! In a large network the sequence of the runs takes the clusters in another order than that of the
 //! stream lanes, so that few holders of any run are busy with ingest.
 
-use tallyhouse_primitives::{ClusterId, Digest, Level, NodeId};
+use tallyhouse_primitives::{ClusterId, Digest, FormatRules, Level, NodeId};
 
 use crate::{Genesis, LaneId, Replication, SegmentId, TableId};
 
@@ -93,7 +93,7 @@ impl Genesis {
     /// section of the cycle, it spreads any number of them evenly. With `f` = 1 the holders stay
     /// consecutive, which keeps the first runs of a table entirely off its stream candidates.
     fn compute_run_stride(&self) -> u64 {
-        if self.config().version == 1
+        if !FormatRules::new(self.config().version).has_spread_holders
             || self.max_faulty_clusters() < 2
             || !self.has_spare_clusters()
         {

@@ -56,12 +56,11 @@ impl State {
         Ok(segments)
     }
 
-<<<<<<< HEAD
     /// Returns whether `node` may fetch the rows and views of `segment`.
     pub fn can_fetch_segment(&self, segment: SegmentId, node: NodeId) -> bool {
         self.list_assigned_nodes(segment).contains(&node) || self.is_read_replica(segment, node)
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
+    }
+
     /// Returns the nodes that derive and hold the generations of `table`.
     pub fn list_merge_nodes(&self, table: TableId) -> Vec<NodeId> {
         (self.genesis()).list_merge_nodes(table, self.get_replication(table))
@@ -91,7 +90,6 @@ impl State {
             bounds = (bounds.0.union(unit.days), bounds.1.union(&unit.column_days));
         }
         Some(bounds)
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Returns whether `node` may copy `segment` because it coordinates the table's queries.

@@ -59,6 +59,7 @@ pub enum AggregateFunction {
     /// The linear interpolation at index `fraction * (n - 1)`, times the fraction's denominator.
     PercentileContinuous(Fraction),
     /// The mean times [`AVERAGE_FACTOR`], rounded half up. Only an outer aggregation needs it.
+    #[serde(serialize_with = "Extension::<4>::serialize_unit_variant")]
     Average,
 }
 

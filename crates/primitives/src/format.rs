@@ -39,6 +39,8 @@ define_format_rules! {
         has_measure_indexes,
         /// The operation that creates a table can set its replication.
         has_initial_replication,
+        /// The holders of a run are not consecutive clusters. It follows the genesis file's format.
+        has_spread_holders,
         /// Validators send their votes through relays.
         has_vote_relays,
         /// Requests and jobs carry a query's weight, and load reports describe the node's machine.

@@ -32,7 +32,6 @@ pub trait Transport: Send + Sync + 'static {
         max_response_bytes: usize,
     ) -> BoxFuture<'_, Result<Bytes, RpcError>>;
 
-<<<<<<< HEAD
     /// As [`Self::send_request`]. A transport that receives a response in frames reports each one.
     fn send_observed_request(
         &self,
@@ -43,13 +42,6 @@ pub trait Transport: Send + Sync + 'static {
         _observer: BodyObserver,
     ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
         self.send_request(node, method, body, max_response_bytes)
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-    /// Returns the bytes that have arrived from `node` so far, those of incomplete responses included.
-    /// A transport that delivers whole responses need not count them.
-    fn count_received_bytes(&self, _node: NodeId) -> u64 {
-        0
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 }
 

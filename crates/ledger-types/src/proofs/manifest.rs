@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crate::CompressedPoint;
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::codec::Extension;
 use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
 use super::manifest_columns::{Cell, ColumnProof, Shape, ShapeNode};
@@ -34,9 +35,10 @@ pub struct ManifestQuery {
 /// A unit restricted to the columns of a [`ManifestQuery`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestUnit {
-    pub id: UnitId,
     /// As [`Unit::number`].
+    #[serde(with = "Extension::<4>")]
     pub number: Option<u32>,
+    pub id: UnitId,
     pub info: UnitInfo,
     /// As [`Unit::column_days`].
     pub column_days: ColumnDays,

@@ -3,15 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Identity;
 
-<<<<<<< HEAD
-use crate::{EscrowId, Grantee, LaneId, SessionId, StateReader, TableId, TableName, TransactionId};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use crate::{EscrowId, LaneId, SessionId, StateReader, TableId, TableName, TransactionId};
-=======
 use crate::{
-    ChannelId, EscrowId, LaneId, SessionId, StateReader, TableId, TableName, TransactionId, ViewId,
+    EscrowId, Grantee, LaneId, SessionId, StateReader, TableId, TableName, TransactionId, ViewId,
 };
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 /// The limit on the queries of one proof.
 pub const MAX_STATE_QUERIES: usize = 4_096;
@@ -74,24 +68,14 @@ pub enum StateQuery {
     Upgrade(u16),
     /// `get_replication`.
     Replication(TableId),
-<<<<<<< HEAD
     /// `get_aggregate_terms`. From format 3 on.
     AggregateTerms { table: TableId, grantee: Grantee },
     /// `list_dropped_tables`. From format 3 on.
     DroppedTables(Identity),
     /// `list_value_reservations` and `list_value_fingerprints`. From format 3 on.
     ValueReservations(TableId),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-    /// `list_generations` and `get_generation`.
+    /// `list_generations` and `get_generation`. From format 4 on.
     Generations { table: TableId, view: ViewId },
-    /// `list_escrows`, and `get_settled_totals` of `channel` for each of them.
-    Channel {
-        table: TableId,
-        buyer: Identity,
-        channel: ChannelId,
-    },
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl StateQuery {
@@ -139,7 +123,6 @@ impl StateQuery {
             Self::Reservation { table, writer, id } => _ = state.get_reservation(table, writer, id),
             Self::Upgrade(version) => _ = state.get_upgrade_height(version),
             Self::Replication(table) => _ = state.get_replication(table),
-<<<<<<< HEAD
             Self::AggregateTerms { table, grantee } => {
                 _ = state.get_aggregate_terms(table, grantee)
             }
@@ -150,24 +133,7 @@ impl StateQuery {
                 );
             }
             Self::DroppedTables(namespace) => _ = state.list_dropped_tables(namespace),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
             Self::Generations { table, view } => _ = state.list_generations(table, view),
-            Self::Channel {
-                table,
-                buyer,
-                channel,
-            } => {
-                for (cluster, _) in state.list_escrows(table, buyer) {
-                    let id = EscrowId {
-                        table,
-                        buyer,
-                        cluster,
-                    };
-                    _ = state.get_settled_totals(id, Some(channel));
-                }
-            }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             Self::Escrow(id) => _ = state.get_escrow(id),
             Self::Escrows { table, buyer } => _ = state.list_escrows(table, buyer),
             Self::Contribution { table, writer } => {

@@ -61,7 +61,7 @@ pub struct Unit {
     pub id: UnitId,
     /// The position of a full segment in the order in which views are merged. The ledger assigns it
     /// once, and only if the table has a merged view.
-    #[serde(with = "Extension::<2>")]
+    #[serde(with = "Extension::<4>")]
     pub number: Option<u32>,
     pub row_count: u32,
     /// Coarse bounds of the non-NULL values of the other dates and timestamps. A unit with rows

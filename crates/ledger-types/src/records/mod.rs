@@ -23,16 +23,8 @@ pub use transaction::{
     Transaction, TransactionId,
 };
 pub use version::VersionReport;
-<<<<<<< HEAD
 pub use voucher::{EscrowId, Voucher};
 pub use work::{MAX_BLOCK_WORK, MAX_TRANSACTION_VALUES};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub use voucher::{EscrowId, Voucher};
-=======
-pub use voucher::{
-    ChannelId, EscrowId, MAX_CHANNEL_LIFETIME_MS, MIN_VOUCHER_LIFETIME_MS, PaymentTotals, Voucher,
-};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use crate::{
     GenerationChange, Genesis, LaneId, MAX_BLOCK_BYTES, Rejection, TableId, rejection::check_limit,
@@ -55,7 +47,7 @@ pub enum Record {
         NodeSigned<VersionReport>,
     ),
     GenerationChange(
-        #[serde(serialize_with = "codec::Extension::<2>::serialize_variant")]
+        #[serde(serialize_with = "codec::Extension::<4>::serialize_variant")]
         Certificate<GenerationChange>,
     ),
 }

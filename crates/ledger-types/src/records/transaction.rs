@@ -7,13 +7,9 @@ use tallyhouse_plan::{AggregatePolicy, DimensionUse, ViewDefinition};
 use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed, codec::Extension};
 use tallyhouse_schema::{DayRange, TableSchema, Value};
 
-<<<<<<< HEAD
-use crate::{DictionaryUsage, FingerprintPage, ReservationOverlap, SessionId, TableId};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use crate::{SessionId, TableId};
-=======
-use crate::{Replication, SessionId, TableId};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use crate::{
+    DictionaryUsage, FingerprintPage, Replication, ReservationOverlap, SessionId, TableId,
+};
 
 pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
 pub const MAX_OPERATIONS: usize = 256;
@@ -124,11 +120,11 @@ pub enum Operation {
     /// As [`Self::CreateTable`], with an index on each date, timestamp and dimension.
     CreateIndexedTable {
         /// Whether each measure gets an index too.
-        #[serde(with = "Extension::<2>")]
+        #[serde(with = "Extension::<4>")]
         indexes_measures: bool,
         #[serde(serialize_with = "Extension::<2>::serialize_variant")]
         name: String,
-        #[serde(with = "Extension::<2>")]
+        #[serde(with = "Extension::<4>")]
         replication: Replication,
         schema: TableSchema,
     },

@@ -16,20 +16,10 @@ use super::{
     value_reservation::{FingerprintPage, ValueReservation, ValueReservationId},
 };
 use crate::{
-<<<<<<< HEAD
-    Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Liveness, Outcome, Privilege,
-    Purchases, Rejection, Replication, Reservation, Revenue, SegmentHolders, Session, SessionId,
-    TableDefinition, TableHead, TableId, TableUsage, Totals, TransactionId, VersionReport, View,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Outcome, Privilege, Purchases,
-    Rejection, Replication, Reservation, Revenue, SegmentHolders, Session, SessionId,
-    TableDefinition, TableHead, TableId, TableUsage, Totals, TransactionId, VersionReport, View,
-=======
-    Account, ChannelId, Contribution, Escrow, Generation, Grant, Grantee, Lane, LaneId, Outcome,
-    PaymentTotals, Privilege, Purchases, Rejection, Replication, Reservation, Revenue,
-    SegmentHolders, Session, SessionId, TableDefinition, TableHead, TableId, TableUsage, Totals,
-    TransactionId, VersionReport, View, ViewId,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    Account, Contribution, Escrow, Generation, Grant, Grantee, Lane, LaneId, Liveness, Outcome,
+    Privilege, Purchases, Rejection, Replication, Reservation, Revenue, SegmentHolders, Session,
+    SessionId, TableDefinition, TableHead, TableId, TableUsage, Totals, TransactionId,
+    VersionReport, View, ViewId,
 };
 
 pub type Path = [u8; 64];
@@ -132,7 +122,6 @@ define_collections! {
     ReservationCounts: TableId, Grantee => u64;
     /// Absent while the table has the defaults.
     Replications: (), TableId => Replication;
-<<<<<<< HEAD
     /// Grouped by namespace. From format 3 on.
     DroppedTables: Identity, TableId => ();
     /// From format 3 on.
@@ -145,13 +134,8 @@ define_collections! {
     ValueFingerprints: TableId, (ValueReservationId, u16) => FingerprintPage;
     /// The tables whose metadata still has its size of format 2. From format 3 on.
     MetadataRecounts: (), TableId => ();
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-    /// Sorted by id, and absent if there are none.
+    /// Sorted by id, and absent if there are none. From format 4 on.
     Generations: TableId, ViewId => Vec<Generation>;
-    /// The settled totals of unexpired channels, grouped by table, buyer and channel.
-    Channels: (TableId, Identity, ChannelId), ClusterId => PaymentTotals;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,7 +165,6 @@ impl Entry {
             Self::Sessions(_, (_, session), _) | Self::Reservations(_, (_, session), _) => {
                 (session.expires_at_ms, crate::SESSION_RETENTION_MS)
             }
-            Self::Channels((_, _, channel), ..) => (channel.expires_at_ms, 0),
             _ => return None,
         };
         expires_at_ms.checked_add(retention_ms)

@@ -33,7 +33,7 @@ pub struct DayBounds {
 /// What a manifest shows of every unit that it selects.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnitDescription {
-    #[serde(with = "Extension::<2>")]
+    #[serde(with = "Extension::<4>")]
     pub number: Option<u32>,
     pub id: UnitId,
     #[serde(with = "Extension::<2>")]

@@ -8,21 +8,11 @@ use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
 
 use super::entry::*;
 use crate::{
-<<<<<<< HEAD
     Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId,
-    FingerprintPage, Grant, Grantee, Lane, LaneId, Privilege, Purchases, Rejection, Replication,
-    Reservation, Revenue, Session, SessionId, Table, TableHead, TableId, TableName, TableUsage,
-    Totals, TransactionId, ValueReservation, ValueReservationId, View,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    Access, Account, Contribution, DictionaryQuota, Escrow, EscrowId, Grant, Grantee, Lane, LaneId,
-    Privilege, Purchases, Rejection, Replication, Reservation, Revenue, Session, SessionId, Table,
-    TableHead, TableId, TableName, TableUsage, Totals, TransactionId, View,
-=======
-    Access, Account, ChannelId, Contribution, DictionaryQuota, Escrow, EscrowId, Generation,
-    GenerationId, Grant, Grantee, Lane, LaneId, PaymentTotals, Privilege, Purchases, Rejection,
-    Replication, Reservation, Revenue, Session, SessionId, Table, TableHead, TableId, TableName,
-    TableUsage, Totals, TransactionId, View, ViewId,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    FingerprintPage, Generation, GenerationId, Grant, Grantee, Lane, LaneId, Privilege, Purchases,
+    Rejection, Replication, Reservation, Revenue, Session, SessionId, Table, TableHead, TableId,
+    TableName, TableUsage, Totals, TransactionId, ValueReservation, ValueReservationId, View,
+    ViewId,
 };
 
 /// The result of an executed transaction.
@@ -324,19 +314,6 @@ pub trait StateReader: EntrySource {
     /// Returns an escrow, which is all zero if it was never funded or settled.
     fn get_escrow(&self, id: EscrowId) -> Escrow {
         self.get::<Escrows>(&(id.table, id.buyer), &id.cluster)
-            .copied()
-            .unwrap_or_default()
-    }
-
-    /// Returns what the vouchers of `channel` have paid out of an escrow. Zero once it has expired.
-    fn get_settled_totals(&self, id: EscrowId, channel: Option<ChannelId>) -> PaymentTotals {
-        let Some(channel) = channel else {
-            let escrow = self.get_escrow(id);
-            return escrow
-                .settled_totals()
-                .saturating_sub(escrow.channel_totals);
-        };
-        self.get::<Channels>(&(id.table, id.buyer, channel), &id.cluster)
             .copied()
             .unwrap_or_default()
     }

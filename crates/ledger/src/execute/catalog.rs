@@ -227,17 +227,9 @@ impl Executor {
             .state
             .get::<Views>(&table, name)
             .ok_or_else(|| Rejection::UnknownView(name.clone()))?;
-<<<<<<< HEAD
-        if !view.id.is_default_index() {
-            self.resize_metadata(table, count_view_bytes(view, self.version), 0)?;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        if !view.id.is_default_index() {
-            self.resize_metadata(table, count_bytes(view), 0)?;
-=======
         let id = view.id;
         if !id.is_default_index() {
-            self.resize_metadata(table, count_bytes(view), 0)?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+            self.resize_metadata(table, count_view_bytes(view, self.version), 0)?;
         }
         self.state.remove::<Generations>(&table, &id);
         self.state.remove::<Views>(&table, name);

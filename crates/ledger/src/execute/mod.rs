@@ -2,15 +2,11 @@
 
 mod append;
 mod catalog;
-<<<<<<< HEAD
+mod generations;
 mod isolated_rows;
 mod liveness;
 mod metadata_recount;
 mod metadata_size;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-mod generations;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 mod payments;
 mod repair;
 mod reservation;

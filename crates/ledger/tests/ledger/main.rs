@@ -4,13 +4,9 @@ mod allowances;
 mod chain;
 mod column_bounds;
 mod fixture;
-<<<<<<< HEAD
 mod format_1_texts;
-mod grant_work;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
 mod generations;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+mod grant_work;
 mod lanes;
 mod liveness_work;
 mod manifest_forgeries;

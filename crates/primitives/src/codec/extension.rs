@@ -62,6 +62,11 @@ impl<const VERSION: u8> Extension<VERSION> {
         value.serialize(serializer)
     }
 
+    /// As [`Self::serialize_variant`], on a variant without fields.
+    pub fn serialize_unit_variant<S: Serializer>(serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize_variant(&(), serializer)
+    }
+
     pub fn deserialize<'de, T: Deserialize<'de> + Default + PartialEq, D: Deserializer<'de>>(
         deserializer: D,
     ) -> Result<T, D::Error> {

@@ -1,11 +1,7 @@
 //! Hedged calls to a list of interchangeable nodes, some of which may be slow, down or lying.
 
-<<<<<<< HEAD
 mod downloads;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
 mod hedge_budget;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 mod outcomes;
 mod penalties;
 mod stalls;
@@ -32,12 +28,8 @@ use tokio::{
 };
 
 use self::{
-<<<<<<< HEAD
     downloads::Downloads,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
     hedge_budget::HedgeBudget,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     outcomes::{Attempt, Outcomes},
     penalties::Peer,
 };
@@ -88,21 +80,15 @@ pub struct Failover {
     max_faulty_clusters: usize,
     peers: Mutex<HashMap<NodeId, Peer>>,
     probe_pool: Option<Pool>,
-<<<<<<< HEAD
-    hedge_credits: Mutex<u32>,
-    max_download_time: Duration,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    hedge_credits: Mutex<u32>,
-=======
     hedge_budget: HedgeBudget,
     penalty_added: Notify,
+    max_download_time: Duration,
 }
 
 /// Why a call starts another attempt beside a pending one.
 enum HedgeCause {
     Silence,
     Lateness { is_charged: bool },
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl AttemptError for RpcError {
@@ -122,15 +108,9 @@ impl Failover {
             max_faulty_clusters,
             peers: Mutex::default(),
             probe_pool: None,
-<<<<<<< HEAD
             max_download_time: downloads::MAX_DURATION,
-            hedge_credits: Mutex::new(MAX_HEDGE_CREDITS),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            hedge_credits: Mutex::new(MAX_HEDGE_CREDITS),
-=======
             hedge_budget: HedgeBudget::new(),
             penalty_added: Notify::new(),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }
     }
 
@@ -290,30 +270,10 @@ impl Failover {
             // One of `f + 1` working clusters is honest, so further copies would only add load.
             let may_be_late = outcomes.count_working_clusters() <= self.max_faulty_clusters;
             let hedge = async {
-<<<<<<< HEAD
                 let node = targets[latest_index];
-                let is_late = if may_be_late {
-                    self.wait_for_hedge(node, hedge_delay).await
-                } else {
-                    self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN)
-                        .await;
-                    false
-                };
-                downloads.wait_until_idle().await;
-                is_late
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-                let node = targets[started_count - 1];
-                if may_be_late {
-                    return self.wait_for_hedge(node, hedge_delay).await;
-                }
-                self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN)
-                    .await;
-                false
-=======
-                let node = targets[started_count - 1];
                 let spare_capacity = wait_for_spare_capacity(targets[started_count]);
                 let lateness = self.wait_for_lateness(node, hedge_delay, spare_capacity);
-                tokio::select! {
+                let cause = tokio::select! {
                     biased;
                     () = self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN) => {
                         HedgeCause::Silence
@@ -321,30 +281,21 @@ impl Failover {
                     is_charged = lateness, if may_be_late => {
                         HedgeCause::Lateness { is_charged }
                     }
-                }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+                };
+                downloads.wait_until_idle().await;
+                cause
             };
             let finished = tokio::select! {
                 biased;
                 finished = attempts.next() => finished,
-<<<<<<< HEAD
-                is_late = hedge, if started_count < targets.len() => {
-                    hedge_delay *= if is_late { 2 } else { 1 };
-                    outcomes.silent_indexes.extend((!is_late).then_some(latest_index));
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-                is_late = hedge, if started_count < targets.len() => {
-                    hedge_delay *= if is_late { 2 } else { 1 };
-                    outcomes.silent_indexes.extend((!is_late).then_some(started_count - 1));
-=======
                 cause = hedge, if started_count < targets.len() => {
                     match cause {
-                        HedgeCause::Silence => outcomes.silent_indexes.push(started_count - 1),
+                        HedgeCause::Silence => outcomes.silent_indexes.push(latest_index),
                         HedgeCause::Lateness { is_charged } => {
                             hedge_delay *= 2;
                             outcomes.charged_indexes.extend(is_charged.then_some(started_count));
                         }
                     }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
                     starts_next = true;
                     continue;
                 }

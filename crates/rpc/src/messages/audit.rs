@@ -18,6 +18,9 @@ pub struct ViewAuditRequest {
     pub height: u64,
     pub table: TableId,
     pub view: ViewId,
+    /// Requests a hidden fingerprint of the view.
+    #[serde(with = "Extension::<4>")]
+    pub challenge: Option<Digest>,
     /// A unit of the table or a shard. In a call about a whole generation, any of its shards.
     pub unit: UnitId,
     /// The number of leading sort keys whose separators to show and prove.

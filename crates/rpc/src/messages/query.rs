@@ -5,14 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{TableId, Voucher};
-<<<<<<< HEAD
 use tallyhouse_plan::{CodeLimits, QueryPlan};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_plan::QueryPlan;
-use tallyhouse_primitives::{Digest, NodeId, Signable, Signed};
-=======
-use tallyhouse_plan::QueryPlan;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_primitives::{Digest, NodeId, Signable, Signed, codec::Extension};
 
 use crate::Rpc;
@@ -66,7 +59,7 @@ pub struct AnswerQuery {
     pub waited_ms: u32,
     /// Whether a coordinator has replied to an earlier request of this statement. A refusal would
     /// waste that work, so the coordinator accepts a longer delay.
-    #[serde(with = "Extension::<2>")]
+    #[serde(with = "Extension::<4>")]
     pub is_continuation: bool,
     /// The digests of pieces that the client has, which the reply then omits.
     pub known_pieces: Vec<Digest>,

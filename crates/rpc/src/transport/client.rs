@@ -1,15 +1,6 @@
 //! One lazily connected HTTP/2 channel per node.
 
-use std::{
-    collections::HashMap,
-    error::Error,
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::HashMap, error::Error, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -20,7 +11,6 @@ use tallyhouse_ledger::{Genesis, NodeConfig};
 use tallyhouse_primitives::{NodeId, SigningKey};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
-use tokio_util::io::InspectReader;
 use tonic::{
     body::Body,
     client::Grpc,
@@ -43,8 +33,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) struct TlsTransport {
     genesis: Arc<Genesis>,
     key: Arc<CertifiedKey>,
-    /// With the number of bytes that each has received.
-    channels: Mutex<HashMap<NodeId, (Channel, Arc<AtomicU64>)>>,
+    channels: Mutex<HashMap<NodeId, Channel>>,
 }
 
 impl TlsTransport {
@@ -65,75 +54,36 @@ impl TlsTransport {
         let channel = channels.entry(node);
         Ok(channel
             .or_insert_with(|| self.build_channel(config))
-            .0
             .clone())
     }
 
-    fn build_channel(&self, node: &NodeConfig) -> (Channel, Arc<AtomicU64>) {
+    fn build_channel(&self, node: &NodeConfig) -> Channel {
         let config = tls::build_client_config(node.identity, self.key.clone());
         let connector = TlsConnector::from(Arc::new(config));
-<<<<<<< HEAD
         let resolver = AddressResolver::new(node.address.clone());
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let address = node.address.clone();
-=======
-        let address = node.address.clone();
-        let received_bytes = Arc::new(AtomicU64::new(0));
-        let counter = received_bytes.clone();
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let connect = tower::service_fn(move |_| {
-<<<<<<< HEAD
             let (connector, resolver) = (connector.clone(), resolver.clone());
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            let (connector, address) = (connector.clone(), address.clone());
-=======
-            let (connector, address, counter) =
-                (connector.clone(), address.clone(), counter.clone());
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             async move {
                 let stream = connect_first_available(&resolver.resolve_addresses().await?).await?;
                 configure_socket(&stream)?;
                 let name = ServerName::from(stream.peer_addr()?.ip());
-<<<<<<< HEAD
                 let handshake = timeout(CONNECT_TIMEOUT, connector.connect(name, stream));
                 let stream = handshake.await.map_err(|_| io::ErrorKind::TimedOut)??;
                 io::Result::Ok(TokioIo::new(stream))
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-                io::Result::Ok(TokioIo::new(connector.connect(name, stream).await?))
-=======
-                let stream = InspectReader::new(stream, move |bytes: &[u8]| {
-                    counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-                });
-                io::Result::Ok(TokioIo::new(connector.connect(name, stream).await?))
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             }
         });
         // The connector supplies the address and TLS, so the URI only names the HTTP/2 authority.
-<<<<<<< HEAD
         Endpoint::from_static("http://tallyhouse")
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        Endpoint::from_static("http://tallyhouse")
-            .connect_timeout(CONNECT_TIMEOUT)
-=======
-        let channel = Endpoint::from_static("http://tallyhouse")
-            .connect_timeout(CONNECT_TIMEOUT)
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES)
-            .connect_with_connector_lazy(connect);
-        (channel, received_bytes)
+            .connect_with_connector_lazy(connect)
     }
 }
 
 impl Transport for TlsTransport {
-    fn count_received_bytes(&self, node: NodeId) -> u64 {
-        let channels = self.channels.lock();
-        (channels.get(&node)).map_or(0, |(_, count)| count.load(Ordering::Relaxed))
-    }
-
     fn send_request(
         &self,
         node: NodeId,
