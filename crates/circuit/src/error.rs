@@ -29,16 +29,6 @@ pub enum CircuitError {
         "the source plan lacks the filter, the suppression rule, a key or an aggregate of the plan"
     )]
     ForeignSourcePlan,
-<<<<<<< HEAD
-    #[error(
-        "the query has more than the {0} groups or distinct values that the node's memory_budget_mib allows"
-    )]
-    TooManyGroups(usize),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    #[error("the piece has more than {0} groups or distinct values")]
-    TooManyGroups(usize),
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     #[error("piece {index} belongs to a query with other keys or aggregates")]
     ForeignPiece { index: usize },
 }

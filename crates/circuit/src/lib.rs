@@ -38,18 +38,7 @@ pub use merge::{
     Cut, FinalProof, FinalStatement, MAX_RANGE_COUNT, MergeStatement, Reduction, verify_final,
 };
 pub use piece::{
-<<<<<<< HEAD
-    AuditProof, AuditProver, AuditStatement, AuditedRows, InputData, InputId, KeyRanks, PieceProof,
-    PieceSecret, PieceStatement, Rollup, VerifiedPiece, check_secret, prove_bounded_piece,
-    prove_piece, verify_piece,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    AuditProof, AuditStatement, AuditedRows, InputData, InputId, KeyRanks, PieceProof, PieceSecret,
-    PieceStatement, Rollup, VerifiedPiece, check_secret, prove_bounded_piece, prove_piece,
-    verify_piece,
-=======
     AuditProof, AuditStatement, AuditedRows, InputId, KeyRanks, PieceProof, PieceStatement, Rollup,
     VerifiedPiece, verify_piece,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 pub use query::QueryCircuit;
-pub use tallyhouse_proof::TreeStorage;

@@ -4,38 +4,27 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, AggregatePolicy, Expr, QueryPlan, StepFunction, TableBounds,
 };
-use tallyhouse_primitives::{CheckedSlice, Digest, Geometry, I256, codec};
+use tallyhouse_primitives::{CheckedSlice, Digest, FormatRules, Geometry, I256, codec};
 use tallyhouse_proof::ProgramError;
 use tallyhouse_schema::{ColumnIndex, DayRange, Layout, Role, TableSchema, VectorIndex};
 
 use crate::{CircuitError, builder::FormatVersion, gadgets::Direction};
 
 /// A validated plan, ready to be specialized to pieces.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize)]
 pub struct QueryCircuit {
-<<<<<<< HEAD
-    pub(crate) geometry: Geometry,
-    pub(crate) version: FormatVersion,
-    pub(crate) schema: TableSchema,
-    pub(crate) layout: Layout,
-    pub(crate) bounds: TableBounds,
-    pub(crate) plan: QueryPlan,
-    pub(crate) plan_digest: Digest,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    pub(crate) geometry: Geometry,
-    pub(crate) schema: TableSchema,
-    pub(crate) layout: Layout,
-    pub(crate) bounds: TableBounds,
-    pub(crate) plan: QueryPlan,
-    pub(crate) plan_digest: Digest,
-=======
     pub geometry: Geometry,
+    pub version: FormatVersion,
+    /// They follow from the same format as `version`.
+    #[serde(skip)]
+    pub rules: FormatRules,
     pub schema: TableSchema,
+    /// It follows from `schema`.
+    #[serde(skip)]
     pub layout: Layout,
     pub bounds: TableBounds,
     pub plan: QueryPlan,
     pub plan_digest: Digest,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// The plan's group keys, followed by the arguments of extremes and histograms.
     pub keys: Vec<Expr>,
     /// What each row adds to its group. The first is the constant 1.
@@ -72,7 +61,7 @@ pub struct Sample {
 }
 
 /// Where the final step finds the inputs of an aggregate.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize)]
 pub struct AggregateParts {
     /// The index of the sum that counts the rows that pass the aggregate's filter.
     pub included_count: usize,
@@ -111,7 +100,7 @@ impl QueryCircuit {
             plan.validate(&bounds)?;
         }
         let mut circuit = Self::decompose_plan(geometry, plan, schema, bounds);
-        circuit.has_fixed_classes = is_allowed_by_default(plan, schema);
+        circuit.has_fixed_classes = is_allowed_by_default(plan, schema, circuit.version);
         if let Some(outer) = plan.to_outer_plan() {
             // The layout of an identifier is one vector, and its validity.
             let schema = plan.build_group_schema(Role::Identifier)?;
@@ -171,6 +160,7 @@ impl QueryCircuit {
         Self {
             geometry,
             version: FormatVersion::LATEST,
+            rules: FormatRules::LATEST,
             schema: schema.clone(),
             layout: Layout::new(schema),
             bounds,
@@ -187,17 +177,9 @@ impl QueryCircuit {
             aggregates,
             contributors,
             key_indexes: None,
-<<<<<<< HEAD
-            has_fixed_classes: is_allowed_by_default(plan, schema, FormatVersion::LATEST),
-        })
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            has_fixed_classes: is_allowed_by_default(plan, schema),
-        })
-=======
             has_fixed_classes: false,
             outer: None,
         }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     /// Selects the programs of a table with `format_version`, in place of the latest.
@@ -205,10 +187,12 @@ impl QueryCircuit {
         let version = match format_version {
             1 => FormatVersion::V1,
             2 => FormatVersion::V2,
+            3 => FormatVersion::V3,
             _ => FormatVersion::LATEST,
         };
         Self {
             version,
+            rules: FormatRules::new(format_version),
             has_fixed_classes: is_allowed_by_default(&self.plan, &self.schema, version),
             ..self
         }

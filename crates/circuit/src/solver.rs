@@ -64,6 +64,9 @@ pub trait Solver: Optimizer {
         denominator: &[(Wire, I256)],
         row_count: usize,
     );
+    /// Stores a witness that no evaluated wire may read: the inverse of the product of `wire - root`
+    /// over `roots`, or 0.
+    fn push_inverses(&self, wire: Wire, roots: &[I256]);
     fn get_witness(&self, index: usize) -> Arc<IntVector>;
     /// Returns the rows of an input unit, by its part index.
     fn get_part(&self, index: usize) -> IntSlice<'_>;
@@ -142,6 +145,7 @@ pub trait Solver: Optimizer {
 pub enum RowFunction<'a> {
     IsAtLeast(Wire<'a>, i64),
     IsNonzero(Wire<'a>),
+    IsOutsideSet(Wire<'a>, &'a [I256]),
     /// Whether the first wire is 1 and the second is 0.
     IsTied(Wire<'a>, Wire<'a>),
     /// The floor of the first wire divided by the second.

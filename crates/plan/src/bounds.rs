@@ -1,5 +1,6 @@
 //! Interval arithmetic over expressions.
 
+use serde::{Serialize, Serializer};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{Column, ColumnIndex, DayRange, MAX_ENCODED_TEXT, Role, TableSchema};
 
@@ -17,15 +18,21 @@ pub struct Interval {
 }
 
 /// What is publicly known about the values of a set of rows.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize)]
 pub struct TableBounds {
     columns: Vec<ColumnBounds>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize)]
 struct ColumnBounds {
     value: Interval,
     validity: Interval,
+}
+
+impl Serialize for Interval {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        tallyhouse_primitives::codec::wide_integers::serialize(&[self.min, self.max], serializer)
+    }
 }
 
 impl Interval {

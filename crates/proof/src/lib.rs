@@ -28,22 +28,7 @@ pub mod transcript;
 pub mod variables;
 pub mod verifier;
 
-<<<<<<< HEAD
-pub use assignment::{Assignment, LengthError, check_length};
-pub use check::{CheckError, check_program};
-pub use checkpoint::{pass_checkpoint, set_checkpoint_hook};
-pub use columns::{ValueVector, Values};
-pub use cost::{ProverCost, estimate_cost};
-pub use kernels::TreeStorage;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub use assignment::{Assignment, LengthError, check_length};
-pub use check::{CheckError, check_program};
-pub use checkpoint::{pass_checkpoint, set_checkpoint_hook};
-pub use columns::{ValueVector, Values};
-pub use cost::{ProverCost, estimate_cost};
-=======
 pub use length::{LengthError, check_length, check_unit_counts};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 pub use program::{
     Column, Expr, MIN_LOOKUP_ROW_BITS, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape,
     VectorId, WitnessShape,

@@ -19,20 +19,13 @@ use crate::{
 // Fitted on one Zen 5 core with AVX-512 IFMA; see journal/proof-system.md.
 const FIXED_NS: u64 = 13_000_000;
 /// For each unit level above the page.
-<<<<<<< HEAD:crates/proof/src/cost.rs
-const LEVEL_NS: u64 = 12_000_000;
-const LEAF_NS: u64 = 48;
-const COMPACT_LEAF_NS: u64 = 4 * LEAF_NS;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/proof/src/cost.rs
-const LEVEL_NS: u64 = 12_000_000;
-const LEAF_NS: u64 = 48;
-=======
 const LEVEL_NS: u64 = 8_000_000;
 /// One row of an interaction, and each of its first keys and weights.
 const LEAF_NS: u64 = 30;
 const LEAF_COLUMN_NS: u64 = 8;
 const MAX_COSTLY_LEAF_COLUMNS: usize = 6;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/prover/src/cost.rs
+/// How many times as long a leaf takes under [`TreeStorage::Compact`].
+const COMPACT_LEAF_FACTOR: u64 = 4;
 const LOOKUP_ROW_NS: u64 = 36;
 const ROW_PRODUCT_NS: u64 = 2;
 /// Includes reading an input and its hints.
@@ -55,6 +48,10 @@ pub struct ProverCost {
 /// Estimates the cost of proving `program`.
 pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost, ProgramError> {
     let layout = Layout::new(geometry, program)?;
+    let leaf_factor = match TreeStorage::get_current() {
+        TreeStorage::Default => 1,
+        TreeStorage::Compact => COMPACT_LEAF_FACTOR,
+    };
     let mut bus_leaves = 0;
     let (mut time_ns, mut sumcheck_bytes, mut derived_bytes) = (FIXED_NS, 0, 0);
     for (index, table) in program.tables.iter().enumerate() {
@@ -66,7 +63,7 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
         for interaction in &table.interactions {
             let column_count =
                 (interaction.key.len() + interaction.weights.len()).min(MAX_COSTLY_LEAF_COLUMNS);
-            time_ns += (LEAF_NS + LEAF_COLUMN_NS * column_count as u64) * row_count;
+            time_ns += leaf_factor * (LEAF_NS + LEAF_COLUMN_NS * column_count as u64) * row_count;
         }
         let column_bytes: u64 = table.columns().iter().map(count_derived_bytes).sum();
         let fused_bytes =
@@ -85,19 +82,7 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     derived_bytes += INDEX_BYTES * lookup_leaves;
     let upper_levels =
         (layout.opening_bits - layout.page_bits()) / usize::from(geometry.fanout_bits);
-<<<<<<< HEAD:crates/proof/src/cost.rs
-    let leaf_ns = match TreeStorage::get_current() {
-        TreeStorage::Default => LEAF_NS,
-        TreeStorage::Compact => COMPACT_LEAF_NS,
-    };
-    time_ns +=
-        leaf_ns * bus_leaves + LOOKUP_ROW_NS * lookup_leaves + LEVEL_NS * upper_levels as u64;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/proof/src/cost.rs
-    time_ns +=
-        LEAF_NS * bus_leaves + LOOKUP_ROW_NS * lookup_leaves + LEVEL_NS * upper_levels as u64;
-=======
     time_ns += LOOKUP_ROW_NS * lookup_leaves + LEVEL_NS * upper_levels as u64;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/prover/src/cost.rs
     let committed_values: usize = layout.units.iter().map(|unit| unit.row_count).sum();
     let witness_values: usize = program.witnesses.iter().map(|x| x.row_count).sum();
     time_ns += COMMITTED_VALUE_NS * committed_values as u64

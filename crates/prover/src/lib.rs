@@ -16,4 +16,5 @@ pub use check::{CheckError, check_program};
 pub use checkpoint::{pass_checkpoint, set_checkpoint_hook};
 pub use columns::{ValueVector, Values};
 pub use cost::{ProverCost, estimate_cost};
+pub use kernels::TreeStorage;
 pub use protocol::{CommittedPage, InputUnit, ProveError, ProverOutput, prove};

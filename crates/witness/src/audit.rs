@@ -8,23 +8,26 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{
     AuditProof, AuditStatement,
-    builder::{Circuit, Wire},
+    builder::{Circuit, CircuitProof, Wire},
     piece::audit::{CONTEXT, InputTable},
     solver::Tuples,
 };
 use tallyhouse_commit::{Commitment, ProverKey};
 use tallyhouse_field::{Field, Scalar, ScalarExt, invert_batch};
-use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_primitives::{I256, IntSlice, IntVector, Level};
 use tallyhouse_proof::check_length;
-use tallyhouse_prover::InputUnit;
+use tallyhouse_prover::{CommittedPage, InputUnit};
 
 use crate::{
-    Cost, InputData, WitnessError, WitnessGenerator, cost::estimate_cost, generator::Witness,
+    Cost, InputData, WitnessError, WitnessGenerator,
+    cost::{TEMPORARY_ROW_BYTES, estimate_cost},
+    generator::Witness,
     wires::WireExt,
 };
 
-/// The prover's hashes and hash tables for each row of the unit.
-const MATCHING_BYTES_PER_ROW: u64 = 192;
+/// The prover's hashes and hash tables for each row of the unit of a materialized view: 192 bytes,
+/// less the temporary values that every estimate includes.
+const MATCHING_BYTES_PER_ROW: u64 = 192 - TEMPORARY_ROW_BYTES;
 
 /// What opens the commitment to a view's fingerprint. It can test a guess about the rows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -60,60 +63,93 @@ impl FingerprintOpening {
     }
 }
 
-/// The proving of an audit.
+/// Estimates for an audit.
 pub trait AuditStatementExt {
     /// Unlike other estimates, it includes the memory of the inputs.
     fn estimate_cost(&self) -> Result<Cost, WitnessError>;
-
-    /// `inputs` follows [`Self::commitments`]. A false statement yields a proof that does not verify.
-    fn prove_audit(
-        &self,
-        key: &ProverKey,
-        inputs: &[InputData],
-    ) -> Result<(AuditProof, Option<FingerprintOpening>), WitnessError>;
 }
 
 impl AuditStatementExt for AuditStatement {
     fn estimate_cost(&self) -> Result<Cost, WitnessError> {
-        let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder))?;
-        let cell_count: usize = self.list_input_lengths().iter().sum();
-        cost.memory_bytes += (cell_count * size_of::<i64>()) as u64
-            + MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
+        let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder, &[]))?;
+        let mut extra_bytes = self.count_input_bytes() as u64;
+        if self.rows.assigns_groups() {
+            extra_bytes +=
+                MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
+        }
+        cost.memory_bytes = cost.memory_bytes.saturating_add(extra_bytes);
         Ok(cost)
     }
+}
 
-    fn prove_audit(
-        &self,
+/// Proves the substatements of [`AuditStatement::divide_vectors`], in order.
+pub struct AuditProver {
+    source_rows: Vec<i32>,
+    source_pages: Vec<CommittedPage>,
+    proofs: Vec<CircuitProof>,
+    fingerprint: Option<FingerprintOpening>,
+}
+
+impl AuditProver {
+    /// `source_rows` has the unit's row for each row of an index. Only a divided statement reads it.
+    pub fn new(source_rows: Vec<i32>) -> Self {
+        Self {
+            source_rows,
+            source_pages: Vec::new(),
+            proofs: Vec::new(),
+            fingerprint: None,
+        }
+    }
+
+    /// `inputs` follows `statement.commitments`. A false statement yields a proof that does not verify.
+    pub fn prove_substatement(
+        &mut self,
         key: &ProverKey,
+        statement: &AuditStatement,
         inputs: &[InputData],
-    ) -> Result<(AuditProof, Option<FingerprintOpening>), WitnessError> {
-        let lengths = self.list_input_lengths();
+    ) -> Result<(), WitnessError> {
+        let (lengths, geometry) = (statement.list_input_lengths(), statement.geometry);
         check_length("inputs", lengths.len(), inputs.len())?;
         let vectors = (inputs.iter().zip(lengths))
             .map(|(input, length)| input.join_runs(length))
             .collect::<Result<Vec<_>, _>>()?;
-        let parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
-        let units = Vec::from_iter(inputs.iter().zip(&self.commitments).map(
+        let mut parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
+        let mut units = Vec::from_iter(inputs.iter().zip(&statement.commitments).map(
             |(input, commitment)| InputUnit {
                 commitment: *commitment,
                 hint: input.hint.clone(),
             },
         ));
+        let pages = self.source_rows.chunks(geometry.row_capacity(Level::Page));
+        for (values, page) in pages.zip(&self.source_pages) {
+            parts.push(IntSlice::I32(values));
+            units.push((*page).into());
+        }
         let generator = WitnessGenerator::new(&parts);
-        let builder = generator.create_builder(self.geometry);
-        self.build_program(&builder)?;
+        let builder = generator.create_builder(geometry);
+        statement.build_program(&builder, &self.source_rows)?;
         let circuit = builder.finish()?;
-        let (proof, outputs) = generator.prove_circuit(&circuit, key, CONTEXT, &units)?;
-        let fingerprint = outputs
-            .iter()
-            .flatten()
-            .next()
-            .zip(generator.find_field_output(&circuit));
-        let opening = fingerprint.map(|(page, value)| FingerprintOpening {
-            value,
-            blinder: page.blinder,
-        });
-        Ok((AuditProof(proof), opening))
+        let (proof, mut outputs) = generator.prove_circuit(&circuit, key, CONTEXT, &units)?;
+        if let Some(value) = generator.find_field_output(&circuit) {
+            let blinder = outputs.remove(0)[0].blinder;
+            self.fingerprint = Some(FingerprintOpening { value, blinder });
+        }
+        self.source_pages.extend(outputs.into_iter().flatten());
+        self.proofs.push(proof);
+        Ok(())
+    }
+
+    /// Returns the proof, and the opening of the fingerprint if the statement has a challenge.
+    ///
+    /// # Panics
+    ///
+    /// If no substatement has been proved.
+    pub fn into_proof(mut self) -> (AuditProof, Option<FingerprintOpening>) {
+        let proof = AuditProof {
+            first: self.proofs.remove(0),
+            further: self.proofs,
+        };
+        (proof, self.fingerprint)
     }
 }
 

@@ -5,12 +5,13 @@ use tallyhouse_circuit::{
     builder::{Builder, Circuit, Role},
 };
 use tallyhouse_primitives::Geometry;
+use tallyhouse_prover::TreeStorage;
 
 use crate::WitnessError;
 
 /// The temporary values for one row of the longest witness, and for one cell above 16 bits, most of
 /// which are sums of groups. They are freed before the proof starts.
-const TEMPORARY_ROW_BYTES: u64 = 112;
+pub(crate) const TEMPORARY_ROW_BYTES: u64 = 112;
 const TEMPORARY_CELL_BYTES: u64 = 72;
 
 /// The resources that proving needs, besides the memory of its inputs.
@@ -87,6 +88,10 @@ fn estimate_witness_bytes(circuit: &Circuit) -> (u64, u64) {
             wide_cell_count = wide_cell_count.saturating_add(row_count);
         }
         max_row_count = max_row_count.max(row_count);
+    }
+    // The temporary values of other witnesses do not coexist. A compact proof has no room for that margin.
+    if TreeStorage::get_current() == TreeStorage::Compact {
+        wide_cell_count = wide_cell_count.min(circuit.group_cell_count);
     }
     let row_bytes = max_row_count.saturating_mul(TEMPORARY_ROW_BYTES);
     let cell_bytes = wide_cell_count.saturating_mul(TEMPORARY_CELL_BYTES);

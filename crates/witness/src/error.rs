@@ -22,7 +22,9 @@ pub enum WitnessError {
     },
     #[error("the piece's secret is invalid: {0}")]
     InvalidSecret(&'static str),
-    #[error("the piece has more than {0} groups or distinct values")]
+    #[error(
+        "the query has more than the {0} groups or distinct values that the node's memory_budget_mib allows"
+    )]
     TooManyGroups(usize),
 }
 

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tallyhouse_circuit::builder::{Builder, Circuit, CircuitProof, FormatVersion, Role};
+use tallyhouse_circuit::builder::{Builder, Circuit, CircuitProof, Role};
 use tallyhouse_commit::ProverKey;
 use tallyhouse_field::Scalar;
 use tallyhouse_primitives::{Geometry, IntSlice, IntVector};
@@ -64,7 +64,7 @@ impl<'a> WitnessGenerator<'a> {
         units: &[InputUnit],
     ) -> Result<(CircuitProof, Vec<Vec<CommittedPage>>), WitnessError> {
         let mut proof = CircuitProof {
-            version: FormatVersion::LATEST,
+            version: circuit.version.get_proved_version(),
             capacity_classes: circuit.capacity_classes.clone(),
             proof: None,
         };

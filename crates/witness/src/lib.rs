@@ -3,6 +3,7 @@
 
 mod aggregation;
 mod audit;
+mod column_encoding;
 mod cost;
 mod error;
 mod evaluation;
@@ -21,17 +22,19 @@ mod solver;
 mod splitting;
 #[cfg(test)]
 mod tests;
+mod text_bounds;
 mod wide_column;
 mod wires;
 
-pub use audit::{AuditStatementExt, FingerprintOpening};
+pub use audit::{AuditProver, AuditStatementExt, FingerprintOpening};
 pub use cost::Cost;
 pub use error::WitnessError;
 pub use generator::WitnessGenerator;
 pub use input::InputData;
 pub use merge::{FinalStatementExt, MergeStatementExt, prove_final};
 pub use merge_secret::MergeSecret;
-pub use piece::{PieceStatementExt, prove_bounded_piece, prove_piece};
+pub use piece::{PieceStatementExt, QueryCircuitExt, prove_bounded_piece, prove_piece};
 pub use result_size::{ResultSize, find_excess_size};
 pub use secret::{PieceSecret, check_secret};
 pub use splitting::KeyRanges;
+pub use tallyhouse_prover::TreeStorage;

@@ -9,17 +9,18 @@ use tallyhouse_circuit::{
 };
 use tallyhouse_commit::ProverKey;
 use tallyhouse_plan::{QueryResult, Suppression};
-use tallyhouse_primitives::{Geometry, IntVector, Level};
+use tallyhouse_primitives::{Geometry, I256, IntVector, Level};
+use tallyhouse_prover::TreeStorage;
 
 use crate::{
     Cost, InputData, MergeSecret, PieceSecret, WitnessError, WitnessGenerator,
-    cost::{estimate_bounded_cost, estimate_cost},
-    piece::open_inputs,
+    cost::estimate_bounded_cost, piece::open_inputs, text_bounds::narrow_text_bounds,
 };
 
 /// The proving of a merge.
-pub trait MergeStatementExt {
-    /// Proves the merge into hidden tables, on the current rayon pool.
+pub trait MergeStatementExt: Sized {
+    /// Proves the merge into hidden tables, on the current rayon pool. It stops before any proving at
+    /// a table of more than `max_group_count` groups.
     ///
     /// A secret that fails [`check_secret`](crate::check_secret) yields an error or an invalid proof.
     fn prove_outputs(
@@ -27,10 +28,20 @@ pub trait MergeStatementExt {
         key: &ProverKey,
         query: &QueryCircuit,
         secret: &MergeSecret,
+        max_group_count: usize,
     ) -> Result<(PieceProof, PieceSecret), WitnessError>;
 
     /// Estimates the cost of [`Self::prove_outputs`].
-    fn estimate_cost(&self, query: &QueryCircuit) -> Result<Cost, WitnessError>;
+    fn estimate_cost(
+        &self,
+        query: &QueryCircuit,
+        max_group_count: usize,
+    ) -> Result<Cost, WitnessError>;
+
+    /// Returns the statement with the bounds of its texts narrowed to the gap class that the prover
+    /// will name for `secrets`, or `None` if it has no text or no class holds them. It serves only to
+    /// estimate the memory of a final step, which would otherwise assume the longest texts.
+    fn narrow_text_bounds(&self, secrets: &[&PieceSecret]) -> Result<Option<Self>, WitnessError>;
 
     /// Returns the pages that the statement reads. `secrets` has one entry for each piece.
     fn select_secret(
@@ -46,12 +57,17 @@ impl MergeStatementExt for MergeStatement {
         key: &ProverKey,
         query: &QueryCircuit,
         secret: &MergeSecret,
+        max_group_count: usize,
     ) -> Result<(PieceProof, PieceSecret), WitnessError> {
         let (pages, units) = secret.open_pages(query, self)?;
         let parts = Vec::from_iter(pages.iter().map(IntVector::as_slice));
         let generator = WitnessGenerator::new(&parts);
-        let builder = generator.create_builder(query.geometry);
+        let mut builder = generator.create_builder(query.geometry);
+        builder.max_group_count = max_group_count;
         self.build_outputs(&builder, query)?;
+        if generator.has_excess_groups.get() {
+            return Err(WitnessError::TooManyGroups(max_group_count));
+        }
         let circuit = builder.finish()?;
         let (proof, outputs) = generator.prove_circuit(&circuit, key, MERGE_CONTEXT, &units)?;
         Ok((
@@ -60,8 +76,16 @@ impl MergeStatementExt for MergeStatement {
         ))
     }
 
-    fn estimate_cost(&self, query: &QueryCircuit) -> Result<Cost, WitnessError> {
-        estimate_cost(query.geometry, |builder| {
+    fn narrow_text_bounds(&self, secrets: &[&PieceSecret]) -> Result<Option<Self>, WitnessError> {
+        narrow_text_bounds(self, secrets)
+    }
+
+    fn estimate_cost(
+        &self,
+        query: &QueryCircuit,
+        max_group_count: usize,
+    ) -> Result<Cost, WitnessError> {
+        estimate_bounded_cost(query.geometry, max_group_count, |builder| {
             self.build_outputs(builder, query).map(drop)
         })
     }
@@ -176,7 +200,15 @@ impl FinalStatementExt for FinalStatement<'_> {
                 ..slice.table.shape.clone()
             }));
         }
-        GroupShape::merge(shapes.iter()).count_possible_groups()
+        let shape = GroupShape::merge(shapes.iter());
+        // Each shown group has `min_group_size` rows. Only a compact proof counts on that, since the
+        // first limit on groups must be the same for all plans that share their pieces.
+        let rule = self.query.plan.suppression;
+        let rule = rule.filter(|_| TreeStorage::get_current() == TreeStorage::Compact);
+        let shown_count = rule.zip(shape.sum_bounds.first()).and_then(|(rule, rows)| {
+            usize::try_from(rows.max / I256::from(rule.min_group_size.max(1))).ok()
+        });
+        (shape.count_possible_groups()).min(shown_count.unwrap_or(usize::MAX))
     }
 }
 

@@ -36,10 +36,11 @@ impl MergeSecret {
                 column,
                 page,
             } => {
-                let SecretColumn { values, blinders } = &secrets[piece].columns[column];
+                let column = &secrets[piece].columns[column];
                 let rows = page * page_rows..(page + 1) * page_rows;
-                let blinders = vec![blinders[page]];
-                Some(SecretColumn::new(values.as_slice().slice(rows), blinders))
+                let blinders = vec![column.blinders[page]];
+                let page = SecretColumn::new(column.values.as_slice().slice(rows), blinders);
+                Some(page.with_packing(column.is_packed))
             }
             PageId::Cut(side, index) => get_cut_page(side, index).cloned(),
         };

@@ -2,13 +2,14 @@
 
 use rayon::prelude::*;
 use tallyhouse_circuit::{
-    PieceProof, PieceStatement, VerifiedPiece,
+    PieceProof, PieceStatement, QueryCircuit, VerifiedPiece,
     builder::{Builder, Role},
     gadgets::{GroupShape, Grouping},
     partial::OutputTable,
     piece::outputs::build_outputs,
 };
 use tallyhouse_commit::{Commitment, CompressedPoint, ProverKey};
+use tallyhouse_plan::{RowFacts, RowSet};
 use tallyhouse_primitives::Level;
 use tallyhouse_proof::check_length;
 use tallyhouse_prover::InputUnit;
@@ -29,6 +30,32 @@ pub trait PieceStatementExt {
     /// any proof. They have a typical number of groups, or under fixed classes the public bound for
     /// `row_count` rows.
     fn estimate_outputs(&self, row_count: usize) -> VerifiedPiece;
+
+    /// Returns the largest public bound on the groups of an output table.
+    fn count_possible_groups(&self) -> usize;
+}
+
+/// Estimates for a query whose units are not known yet.
+pub trait QueryCircuitExt {
+    /// As [`PieceStatementExt::estimate_outputs`], for `row_count` rows of any of the table's days.
+    fn estimate_outputs(&self, row_count: usize) -> Result<VerifiedPiece, WitnessError>;
+}
+
+impl QueryCircuitExt for QueryCircuit {
+    fn estimate_outputs(&self, row_count: usize) -> Result<VerifiedPiece, WitnessError> {
+        let rows = RowSet {
+            level: Level::Segment,
+            row_count,
+            facts: RowFacts::default(),
+        };
+        let get_commitment = |_, _| Some(Commitment::IDENTITY);
+        let statement = self.build_bounded_statement(&[rows], |_| None, get_commitment)?;
+        Ok(statement.estimate_outputs(row_count))
+    }
+}
+
+fn list_shapes(statement: &PieceStatement) -> Vec<GroupShape> {
+    (statement.list_output_shapes()).expect("every scan has the keys and sums of its query")
 }
 
 impl PieceStatementExt for PieceStatement {
@@ -60,9 +87,7 @@ impl PieceStatementExt for PieceStatement {
                 has_fixed_layout: self.has_fixed_classes,
             }
         };
-        let shapes =
-            (self.list_output_shapes()).expect("every scan has the keys and sums of its query");
-        let mut tables = Vec::from_iter(shapes.into_iter().map(to_table));
+        let mut tables = Vec::from_iter(list_shapes(self).into_iter().map(to_table));
         if let (Some(totals), Some(scan)) = (tables.first_mut(), self.scans.first()) {
             let (shape, extremes) = (scan.compute_shape(), self.partials.extremes.iter());
             totals.extreme_bounds = extremes.map(|x| shape.key_bounds[x.1.argument]).collect();
@@ -76,6 +101,13 @@ impl PieceStatementExt for PieceStatement {
             commitments: commitments.collect(),
             tables,
         }
+    }
+
+    fn count_possible_groups(&self) -> usize {
+        (list_shapes(self)
+            .iter()
+            .map(GroupShape::count_possible_groups))
+        .fold(0, usize::max)
     }
 }
 

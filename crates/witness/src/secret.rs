@@ -5,7 +5,7 @@ use std::{fmt, mem::discriminant, ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{
     VerifiedPiece,
-    builder::{Circuit, find_class_capacity},
+    builder::{Circuit, FormatVersion, find_class_capacity},
     gadgets::GroupLayout,
     interval::{IntervalExt, find_bounds},
     packing::Packing,
@@ -30,23 +30,14 @@ pub struct PieceSecret {
     pub(crate) columns: Vec<SecretColumn>,
 }
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct SecretColumn {
     /// In the narrowest type, and without trailing zeros.
-    #[serde(with = "IntVectorEncoding")]
     pub values: IntVector,
     /// One for each page.
     pub blinders: Vec<Scalar>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "IntVector")]
-enum IntVectorEncoding {
-    U8(Vec<u8>),
-    U16(Vec<u16>),
-    I32(Vec<i32>),
-    I64(Vec<i64>),
-    Wide(#[serde(with = "crate::wide_column")] Vec<I256>),
+    /// Whether the values are wide, and have the packed encoding of format 4.
+    pub is_packed: bool,
 }
 
 /// The values of one output table.
@@ -70,7 +61,14 @@ impl SecretColumn {
         Self {
             values: IntVector::collect_in_range(values.iter(), min, max),
             blinders,
+            is_packed: false,
         }
+    }
+
+    /// Selects the packed encoding if `allows_packing` is set and the values are wide.
+    pub fn with_packing(mut self, allows_packing: bool) -> Self {
+        self.is_packed = allows_packing && matches!(self.values, IntVector::Wide(_));
+        self
     }
 
     /// Returns the values, extended with zeros to `row_count` rows.
@@ -117,6 +115,7 @@ impl PieceSecret {
             .map(|(index, _)| generator.get_witness(index));
         let to_column = |(values, pages): (Arc<IntVector>, Vec<CommittedPage>)| {
             SecretColumn::new(values.as_slice(), pages.iter().map(|x| x.blinder).collect())
+                .with_packing(circuit.version >= FormatVersion::V4)
         };
         Self {
             columns: outputs.zip(pages).map(to_column).collect(),
@@ -226,7 +225,10 @@ pub fn check_secret(
 
 fn commit_columns(key: &ProverKey, secret: &PieceSecret) -> Vec<Commitment> {
     let (page_rows, mut pages) = (key.geometry().row_capacity(Level::Page), Vec::new());
-    for SecretColumn { values, blinders } in &secret.columns {
+    for SecretColumn {
+        values, blinders, ..
+    } in &secret.columns
+    {
         for (index, blinder) in blinders.iter().enumerate() {
             let rows = index * page_rows..(index + 1) * page_rows;
             pages.push((Scalars::from(values.as_slice().slice(rows)), *blinder));

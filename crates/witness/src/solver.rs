@@ -10,6 +10,7 @@ use tallyhouse_circuit::{
     solver::{ExtremeSolution, Groups, RowFunction, Solver, Tuples},
     word::Word,
 };
+use tallyhouse_field::{Scalar, ScalarExt, invert_batch};
 use tallyhouse_plan::{Cell, Interval, QueryResult, ResultRow};
 use tallyhouse_primitives::{I256, IntSlice, IntVector};
 
@@ -43,6 +44,16 @@ impl Solver for WitnessGenerator<'_> {
         (self.witnesses.borrow_mut()).extend([sums, total].map(Witness::Field));
     }
 
+    fn push_inverses(&self, wire: Wire, roots: &[I256]) {
+        let roots = Vec::from_iter(roots.iter().copied().map(Scalar::from_i256));
+        let multiply = |value: Scalar| roots.iter().map(|root| value - root).product();
+        let values = wire.evaluate();
+        let scalars = values.as_slice().iter().map(Scalar::from_i256);
+        let mut products = Vec::from_iter(scalars.map(multiply));
+        invert_batch(&mut products);
+        self.witnesses.borrow_mut().push(Witness::Field(products));
+    }
+
     fn get_witness(&self, index: usize) -> Arc<IntVector> {
         match &self.witnesses.borrow()[index] {
             Witness::Int(values) => values.clone(),
@@ -74,6 +85,9 @@ impl Solver for WitnessGenerator<'_> {
             RowFunction::IsNonzero(wire) => {
                 map_rows(bounds, [wire], |[value]| I256::from(value != 0))
             }
+            RowFunction::IsOutsideSet(wire, points) => map_rows(bounds, [wire], |[value]| {
+                I256::from(!points.contains(&value))
+            }),
             RowFunction::IsTied(was_tied, change) => {
                 map_rows(bounds, [was_tied, change], |[x, y]| {
                     I256::from(x == 1 && y == 0)

@@ -30,44 +30,26 @@ pub struct Circuit {
     pub version: FormatVersion,
 }
 
-<<<<<<< HEAD
 /// The set of strategies from which a program is built. The table's format selects it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum FormatVersion {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-/// The set of strategies from which a program is built. A prover always uses the latest.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum FormatVersion {
-=======
-/// The set of strategies from which a program is built. A prover always uses the latest.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FormatVersion {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     V1,
     /// Adds comparisons by sums of digits, deferred functions, truncation and widths of gaps.
     #[default]
     V2,
-<<<<<<< HEAD
     /// Adds sets of wide constants, and limits on the groups under fixed classes.
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-    /// Adds committed filters in tables of up to 64 pages, and non-zero tests.
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     V3,
+    /// Adds committed filters in tables of up to 64 pages, and zero tests without an inverse.
+    V4,
 }
 
 impl FormatVersion {
-    pub const LATEST: Self = Self::V3;
-<<<<<<< HEAD
+    pub const LATEST: Self = Self::V4;
 
     /// Returns the version of a new proof for a table of this one. No prover builds format 1.
     pub fn get_proved_version(self) -> Self {
         self.max(Self::V2)
     }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    pub const LATEST: Self = Self::V2;
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
     /// Keeps a proof from being accepted under another version that builds the same program.
     pub fn bind_context(self, context: &[u8]) -> Vec<u8> {
@@ -75,19 +57,13 @@ impl FormatVersion {
             Self::V1 => context.to_vec(),
             Self::V2 => [b"tallyhouse/circuit/v2", context].concat(),
             Self::V3 => [b"tallyhouse/circuit/v3", context].concat(),
+            Self::V4 => [b"tallyhouse/circuit/v4", context].concat(),
         }
     }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-<<<<<<< HEAD
-pub(crate) struct CircuitProof {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub(crate) struct CircuitProof {
-    version: FormatVersion,
-=======
 pub struct CircuitProof {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     pub version: FormatVersion,
     pub capacity_classes: Vec<u8>,
     /// Absent exactly if the program has no tables.
@@ -123,72 +99,6 @@ impl Circuit {
         }
     }
 
-<<<<<<< HEAD
-    pub fn build_assignment<'a>(&'a self, parts: &[IntSlice<'a>]) -> Assignment<'a> {
-        Assignment {
-            inputs: self.gather_inputs(parts),
-            witnesses: self.witnesses.iter().map(|x| x.as_values()).collect(),
-        }
-    }
-
-    /// Returns the proof and the pages of each output. `units` holds one entry for each part.
-    pub fn prove(
-        &self,
-        key: &ProverKey,
-        context: &[u8],
-        parts: &[IntSlice],
-        units: &[InputUnit],
-    ) -> Result<(CircuitProof, Vec<Vec<CommittedPage>>), CircuitError> {
-        let mut proof = CircuitProof {
-            version: self.version.get_proved_version(),
-            capacity_classes: self.capacity_classes.clone(),
-            proof: None,
-        };
-        if self.program.tables.is_empty() {
-            return Ok((proof, Vec::new()));
-        }
-        let (assignment, inputs) = (self.build_assignment(parts), self.gather_inputs(units));
-        let (context, rng) = (&proof.version.bind_context(context), &mut rand::rng());
-        let output =
-            tallyhouse_proof::prove(key, context, &self.program, &assignment, &inputs, rng)?;
-        proof.proof = Some(output.proof);
-        Ok((proof, output.outputs))
-    }
-
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    pub fn build_assignment<'a>(&'a self, parts: &[IntSlice<'a>]) -> Assignment<'a> {
-        Assignment {
-            inputs: self.gather_inputs(parts),
-            witnesses: self.witnesses.iter().map(|x| x.as_values()).collect(),
-        }
-    }
-
-    /// Returns the proof and the pages of each output. `units` holds one entry for each part.
-    pub fn prove(
-        &self,
-        key: &ProverKey,
-        context: &[u8],
-        parts: &[IntSlice],
-        units: &[InputUnit],
-    ) -> Result<(CircuitProof, Vec<Vec<CommittedPage>>), CircuitError> {
-        let mut proof = CircuitProof {
-            version: FormatVersion::LATEST,
-            capacity_classes: self.capacity_classes.clone(),
-            proof: None,
-        };
-        if self.program.tables.is_empty() {
-            return Ok((proof, Vec::new()));
-        }
-        let (assignment, inputs) = (self.build_assignment(parts), self.gather_inputs(units));
-        let (context, rng) = (&proof.version.bind_context(context), &mut rand::rng());
-        let output =
-            tallyhouse_proof::prove(key, context, &self.program, &assignment, &inputs, rng)?;
-        proof.proof = Some(output.proof);
-        Ok((proof, output.outputs))
-    }
-
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// Returns the page commitments of each output. `commitments` holds one for each part.
     pub fn verify(
         &self,
@@ -239,7 +149,8 @@ mod tests {
 
     #[test]
     fn each_version_has_its_own_transcript_context() {
-        let contexts = HashSet::from([V1, V2, V3].map(|version| version.bind_context(b"query")));
-        assert_eq!(contexts.len(), 3);
+        let contexts =
+            HashSet::from([V1, V2, V3, V4].map(|version| version.bind_context(b"query")));
+        assert_eq!(contexts.len(), 4);
     }
 }

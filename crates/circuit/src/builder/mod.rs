@@ -129,6 +129,11 @@ impl<'a> Builder<'a> {
             && !matches!(self.role, Role::Verifier { version: named, .. } if named < version)
     }
 
+    /// Returns whether an equality costs a bit and a leaf, and no inverse.
+    pub fn has_zero_tests(&self) -> bool {
+        self.has_version(FormatVersion::V4)
+    }
+
     /// Sets [`Circuit::version`].
     pub fn set_version(&self, version: FormatVersion) {
         self.state.borrow_mut().circuit.version = version;

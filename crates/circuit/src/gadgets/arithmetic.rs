@@ -165,14 +165,13 @@ impl<'a> Wire<'a> {
         })
     }
 
-    /// Returns the indicator of `self != 0`, at the cost of one bit and one leaf.
+    /// Returns the indicator of `self != 0`, at the cost of one bit and one leaf. Before version 4, a
+    /// full-width witness replaces the leaf.
     pub fn is_nonzero(self) -> Self {
         const LABEL: &str = "is_nonzero";
         let bit = self.derive_bit(LABEL, RowFunction::IsNonzero(self));
-        let (table, unbounded) = (self.table, Interval::new(I256::MIN, I256::MAX));
-        // Earlier versions, which are only verified, commit to an inverse.
-        let inverse = (!table.builder.has_version(FormatVersion::V3))
-            .then(|| table.declare_witness(table.row_count(), unbounded));
+        let inverse =
+            (!self.table.builder.has_zero_tests()).then(|| self.add_inverse(&[I256::ZERO]));
         (self * !bit).assert_zero(LABEL);
         match inverse {
             Some(inverse) => (self * inverse - bit).assert_zero(LABEL),
@@ -185,28 +184,22 @@ impl<'a> Wire<'a> {
     /// witness. Each point adds the wire's degree to that of the constraints.
     pub fn is_outside_set(self, points: &[I256]) -> Self {
         const LABEL: &str = "is_outside_set";
-        let (table, unbounded) = (self.table, Interval::new(I256::MIN, I256::MAX));
-        let compute = |[value]: [I256; 1]| I256::from(!points.contains(&value));
-        let bit = table.derive_witness(LABEL, Interval::BOOLEAN, [self], compute);
-        let inverse = table.add_any_witness(table.row_count(), unbounded, || {
-            let roots = Vec::from_iter(points.iter().copied().map(Scalar::from_i256));
-            let evaluate = |value: Scalar| roots.iter().map(|root| value - root).product();
-            let values = self.evaluate();
-            let mut products = Vec::from_iter(
-                values
-                    .as_slice()
-                    .iter()
-                    .map(Scalar::from_i256)
-                    .map(evaluate),
-            );
-            invert_batch(&mut products);
-            ValueVector::Field(products)
-        });
+        let (table, function) = (self.table, RowFunction::IsOutsideSet(self, points));
+        let bit = table.derive_witness(LABEL, Interval::BOOLEAN, function);
+        let inverse = self.add_inverse(points);
         let multiply = |product: Self, point: &I256| product * (self - *point);
         let product = points.iter().fold(table.add_constant(1), multiply);
         (product * !bit).assert_zero(LABEL);
         (product * inverse - bit).assert_zero(LABEL);
         bit
+    }
+
+    /// Adds a witness whose honest value is the inverse of the product of `self - root`, or 0.
+    fn add_inverse(self, roots: &[I256]) -> Self {
+        if let Some(solver) = self.table.builder.get_solver() {
+            solver.push_inverses(self, roots);
+        }
+        (self.table).declare_witness(self.table.row_count(), Interval::new(I256::MIN, I256::MAX))
     }
 
     /// Returns the floor quotient and the remainder.

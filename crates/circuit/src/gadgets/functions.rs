@@ -10,17 +10,11 @@ use crate::{
     builder::{FormatVersion, TableRef, Wire},
     cost::estimate_lookup,
     interval::{IntervalExt, find_bounds},
-<<<<<<< HEAD
     packing::{MAX_WORD_BITS, Packing},
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    packing::Packing,
-=======
-    packing::Packing,
     solver::RowFunction,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
-/// Before version 3, only wider values have a test for equality. The others take two comparisons.
+/// Before version 4, only wider values have a test for equality. The others take two comparisons.
 const MIN_INVERSE_BITS: u32 = 60;
 /// The most points that share one inverse. It keeps the constraints below the limit on their degree.
 const MAX_SET_POINTS: usize = 20;
@@ -107,11 +101,13 @@ impl<'a> Wire<'a> {
         }
         let function = function.restrict_domain(self.bounds);
         let values = Vec::from_iter(function.iter_values().map(I256::from));
-<<<<<<< HEAD
-        let steps = function.iter_steps().map(|(start, _)| start);
-        let starts = Vec::from_iter(std::iter::once(min).chain(steps));
-        let ends = Vec::from_iter(starts[1..].iter().map(|start| start - 1).chain([max]));
-        if self.bounds.count_bits() > MAX_WORD_BITS
+        let thresholds = Vec::from_iter(function.iter_steps().map(|(start, _)| start));
+        let starts = [&[min], &thresholds[..]].concat();
+        let ends = Vec::from_iter(thresholds.iter().map(|start| start - 1).chain([max]));
+        let only_exception = function.find_only_exception(self.bounds);
+        let is_zero_test = only_exception.is_some() && self.table.builder.has_zero_tests();
+        if !is_zero_test
+            && self.bounds.count_bits() > MAX_WORD_BITS
             && self.get_degree() <= 1
             && self.table.builder.has_version(FormatVersion::V3)
             && let Some(PointSets {
@@ -127,33 +123,11 @@ impl<'a> Wire<'a> {
                 .fold(self.table.add_constant(default_value), add_set);
             return sum.with_bounds(find_bounds(IntVector::from_values(&values).as_slice()));
         }
-        match (&starts[1..], &values[..]) {
-            ([start, end], [outside, inside, after])
-                if end - start == 1
-                    && outside == after
-                    && self.bounds.count_bits() > MIN_INVERSE_BITS =>
-            {
-                (self - *start).is_nonzero() * (outside - inside) + *inside
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let steps = function.iter_steps().map(|(start, _)| start);
-        let starts = Vec::from_iter(std::iter::once(min).chain(steps));
-        match (&starts[1..], &values[..]) {
-            ([start, end], [outside, inside, after])
-                if end - start == 1
-                    && outside == after
-                    && self.bounds.count_bits() > MIN_INVERSE_BITS =>
-            {
-                (self - *start).is_nonzero() * (outside - inside) + *inside
-=======
-        let thresholds = Vec::from_iter(function.iter_steps().map(|(start, _)| start));
-        let starts = [&[min], &thresholds[..]].concat();
-        let has_zero_tests = self.table.builder.has_version(FormatVersion::V3)
-            || thresholds.len() == 2 && self.bounds.count_bits() > MIN_INVERSE_BITS;
-        match (&thresholds[..], function.find_only_exception(self.bounds)) {
-            (_, Some((point, usual))) if has_zero_tests => {
+        let prefers_inverse = thresholds.len() == 2 && self.bounds.count_bits() > MIN_INVERSE_BITS;
+        match (&thresholds[..], only_exception) {
+            (_, Some((point, usual))) if is_zero_test || prefers_inverse => {
                 let exception = I256::from(function.evaluate(point));
                 (self - point).is_nonzero() * (I256::from(usual) - exception) + exception
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             }
             (thresholds, _) if thresholds.len() <= 2 => {
                 let max_magnitude = match may_reveal_magnitude {
@@ -170,27 +144,8 @@ impl<'a> Wire<'a> {
             }
             (thresholds, _) => {
                 let bounds = Interval::new(0, thresholds.len() as u64);
-<<<<<<< HEAD
-                let index = self
-                    .table
-                    .derive_witness("step", bounds, [self], |[input]| {
-                        I256::from(thresholds.partition_point(|start| *start <= input) as u64)
-                    });
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-                let index = self
-                    .table
-                    .derive_witness("step", bounds, [self], |[input]| {
-                        I256::from(thresholds.partition_point(|start| *start <= input) as u64)
-                    });
-                let ends = Vec::from_iter(thresholds.iter().map(|start| start - 1).chain([max]));
-=======
-                let index = self.table.derive_witness(
-                    "step",
-                    bounds,
-                    RowFunction::StepIndex(self, thresholds),
-                );
-                let ends = Vec::from_iter(thresholds.iter().map(|start| start - 1).chain([max]));
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+                let function = RowFunction::StepIndex(self, thresholds);
+                let index = self.table.derive_witness("step", bounds, function);
                 let tables = [&starts, &ends, &values].map(|table| IntVector::from_values(table));
                 let [start, end, value] = index.look_up(tables);
                 let widths = starts.iter().zip(&ends).map(|(start, end)| end - start);

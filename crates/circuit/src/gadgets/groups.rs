@@ -154,34 +154,15 @@ impl<'a, 's> Grouping<'a, 's> {
             && let capacity = self.builder.exchange_group_limit()
             && capacity < self.shape.count_possible_groups()
         {
-            if self.builder.is_prover() {
-                self.count_groups_up_to(capacity);
+            if let Some(solver) = self.builder.get_solver() {
+                self.count_groups_up_to(solver, capacity);
             }
             return GroupLayout::Sparse { capacity };
         }
         if self.shape.count_possible_groups() <= limit || self.builder.has_fixed_classes() {
             return self.choose_layout_for(|solver| self.get_groups(solver).count);
         }
-<<<<<<< HEAD
-        let layout = self.choose_layout_for(|| self.count_groups_up_to(limit));
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let layout = self.choose_layout_for(|| {
-            let groups = compute_groups(self.sources, self.shape, limit).or_else(|| {
-                self.builder.has_excess_groups.set(true);
-                compute_groups(&[], self.shape, limit)
-            });
-            _ = groups.map(|groups| self.groups.set(groups));
-            self.builder
-                .has_excess_groups
-                .update(|x| x || self.count_groups() > limit);
-            self.count_groups().min(limit)
-        });
-=======
-        let layout = self.choose_layout_for(|solver| {
-            let compute_groups = || solver.compute_groups(self.sources, self.shape, limit);
-            self.groups.get_or_init(compute_groups).count.min(limit)
-        });
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let layout = self.choose_layout_for(|solver| self.count_groups_up_to(solver, limit));
         // Only an estimator names a class that `limit` groups would not need.
         let capacity = find_class_capacity(self.builder.geometry, limit);
         let max_row_count = if layout == GroupLayout::Dense {
@@ -195,17 +176,10 @@ impl<'a, 's> Grouping<'a, 's> {
         }
     }
 
-    /// Returns the number of groups, or sets `has_excess_groups` if it exceeds `limit`.
-    fn count_groups_up_to(&self, limit: usize) -> usize {
-        let groups = compute_groups(self.sources, self.shape, limit).or_else(|| {
-            self.builder.has_excess_groups.set(true);
-            compute_groups(&[], self.shape, limit)
-        });
-        _ = groups.map(|groups| self.groups.set(groups));
-        self.builder
-            .has_excess_groups
-            .update(|x| x || self.count_groups() > limit);
-        self.count_groups().min(limit)
+    /// Returns the number of groups. Above `limit`, the prover abandons the proof.
+    fn count_groups_up_to(&self, solver: &dyn Solver, limit: usize) -> usize {
+        let compute_groups = || solver.compute_groups(self.sources, self.shape, limit);
+        self.groups.get_or_init(compute_groups).count.min(limit)
     }
 
     /// Returns the cheaper layout, unless it has more than `max_row_count` rows.

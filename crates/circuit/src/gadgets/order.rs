@@ -14,7 +14,7 @@ use crate::{
 /// A prover can name a width for the gaps of wider keys than this.
 const MAX_NARROW_KEY_BITS: u32 = 24;
 /// The last four are those of texts of 7, 11, 15 and 23 bytes.
-pub(crate) const NAMED_GAP_BITS: [u32; 8] = [24, 32, 36, 48, 64, 96, 128, 192];
+pub const NAMED_GAP_BITS: [u32; 8] = [24, 32, 36, 48, 64, 96, 128, 192];
 
 /// Proves that the active rows come first, and that their `keys` strictly increase.
 ///

@@ -68,7 +68,7 @@ impl QueryCircuit {
     /// Returns the reductions that may precede the final step. Their cuts depend on hidden groups, and
     /// need tables that are sorted by the result's keys.
     pub fn list_reductions(&self) -> Vec<Reduction> {
-        if self.has_fixed_classes || self.key_indexes.is_some() {
+        if !self.rules.has_reductions || self.has_fixed_classes || self.key_indexes.is_some() {
             Vec::new()
         } else if self.outer.is_some() {
             vec![Reduction::InnerGroups]

@@ -47,12 +47,8 @@ pub fn build_final<'a>(
             "a final step is a reduction, or has both a scan and reduced inputs",
         ));
     }
-<<<<<<< HEAD
     builder.set_version(query.version);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
     merged.check_version(builder)?;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     builder.set_fixed_classes(query.has_fixed_classes);
     let mut inputs = scan.map_or(Ok(Vec::new()), |scan| read_scans(builder, scan))?;
     let reader = PageReader::new(builder, merged, scan.map_or(0, |x| x.list_inputs().len()))?;

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tallyhouse_opening::Commitment;
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{CheckedSlice, Geometry, InvariantError, Level};
+use tallyhouse_primitives::{CheckedSlice, Geometry, InvariantError, Level, codec::Extension};
 use tallyhouse_proof::program::limits;
 
 use super::{
@@ -23,13 +23,15 @@ use crate::{
 /// The partial tables that a merge or a final step reads.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct MergeStatement {
+    /// Set if the statement is one range of this reduction.
+    #[serde(with = "Extension::<4>")]
+    pub reduction: Option<Reduction>,
     pub pieces: Vec<Arc<VerifiedPiece>>,
+    /// For each of the last pieces, the reduction of the other pieces whose output it is.
+    #[serde(with = "Extension::<4>")]
+    pub reduced: Vec<Reduction>,
     /// Restricts a final step or a reduction to some of the groups.
     pub range: Option<KeyRange>,
-    /// Set if the statement is one range of this reduction.
-    pub reduction: Option<Reduction>,
-    /// For each of the last pieces, the reduction of the other pieces whose output it is.
-    pub reduced: Vec<Reduction>,
 }
 
 /// The pages of one output table of one piece that a statement reads.
@@ -87,7 +89,6 @@ impl MergeStatement {
         }
     }
 
-<<<<<<< HEAD
     /// Returns a public bound on the groups of any one table of the merge.
     pub fn count_input_groups(&self) -> usize {
         let count_groups =
@@ -98,96 +99,9 @@ impl MergeStatement {
             .fold(0, usize::saturating_add)
     }
 
-    /// Returns the pages that the statement reads. `secrets` has one entry for each piece.
-    pub fn select_secret(
-        &self,
-        geometry: Geometry,
-        secrets: &[&PieceSecret],
-    ) -> Result<MergeSecret, CircuitError> {
-        self.select_pages(geometry, secrets, |_, _| None)
-    }
-
-    pub(super) fn select_pages<'s>(
-        &self,
-        geometry: Geometry,
-        secrets: &[&PieceSecret],
-        get_cut_page: impl Fn(Side, usize) -> Option<&'s SecretColumn>,
-    ) -> Result<MergeSecret, CircuitError> {
-        check_length("secrets", self.pieces.len(), secrets.len())?;
-        for (secret, piece) in secrets.iter().zip(&self.pieces) {
-            secret.list_tables(piece)?;
-        }
-        let page_rows = geometry.row_capacity(Level::Page);
-        let select_page = |page: Page| match page.id {
-            PageId::Output {
-                piece,
-                column,
-                page,
-            } => {
-                let SecretColumn { values, blinders } = &secrets[piece].columns[column];
-                let rows = page * page_rows..(page + 1) * page_rows;
-                let blinders = vec![blinders[page]];
-                Some(SecretColumn::new(values.as_slice().slice(rows), blinders))
-            }
-            PageId::Cut(side, index) => get_cut_page(side, index).cloned(),
-        };
-        let pages: Option<_> = (self.list_pages(geometry).into_iter().map(select_page)).collect();
-        (pages.map(MergeSecret)).ok_or(CircuitError::InvalidSecret("it lacks the pages of a cut"))
-    }
-
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    /// Returns the pages that the statement reads. `secrets` has one entry for each piece.
-    pub fn select_secret(
-        &self,
-        geometry: Geometry,
-        secrets: &[&PieceSecret],
-    ) -> Result<MergeSecret, CircuitError> {
-        self.select_pages(geometry, secrets, |_, _| None)
-    }
-
-    pub(super) fn select_pages<'s>(
-        &self,
-        geometry: Geometry,
-        secrets: &[&PieceSecret],
-        get_cut_page: impl Fn(Side, usize) -> Option<&'s SecretColumn>,
-    ) -> Result<MergeSecret, CircuitError> {
-        check_length("secrets", self.pieces.len(), secrets.len())?;
-        for (secret, piece) in secrets.iter().zip(&self.pieces) {
-            secret.list_tables(piece)?;
-        }
-        let page_rows = geometry.row_capacity(Level::Page);
-        let select_page = |page: Page| match page.id {
-            PageId::Output {
-                piece,
-                column,
-                page,
-            } => {
-                let SecretColumn { values, blinders } = &secrets[piece].columns[column];
-                let rows = page * page_rows..(page + 1) * page_rows;
-                let blinders = vec![blinders[page]];
-                Some(SecretColumn::new(values.as_slice().slice(rows), blinders))
-            }
-            PageId::Cut(side, index) => get_cut_page(side, index).cloned(),
-        };
-        let pages: Option<_> = (self.list_pages(geometry).into_iter().map(select_page)).collect();
-        (pages.map(MergeSecret)).ok_or(CircuitError::InvalidSecret("it lacks the pages of a cut"))
-    }
-
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// Checks everything that the other methods rely on. A statement may come from another node.
-<<<<<<< HEAD
-    pub(crate) fn check_shape(&self, query: &QueryCircuit) -> Result<(), CircuitError> {
-        let is_foreign = |piece: &Arc<VerifiedPiece>| !has_valid_shape(piece, query);
-        if let Some(index) = self.pieces.iter().position(is_foreign) {
-            return Err(CircuitError::ForeignPiece { index });
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    pub(super) fn check_shape(&self, query: &QueryCircuit) -> Result<(), CircuitError> {
-        let is_foreign = |piece: &Arc<VerifiedPiece>| !has_valid_shape(piece, query);
-        if let Some(index) = self.pieces.iter().position(is_foreign) {
-            return Err(CircuitError::ForeignPiece { index });
-=======
     pub fn check_shape(&self, query: &QueryCircuit) -> Result<(), CircuitError> {
+        query.plan.check_format(query.rules)?;
         let allowed = query.list_reductions();
         let is_valid = (self.reduced.iter().chain(&self.reduction)).all(|x| allowed.contains(x))
             && self.reduced.len() <= self.pieces.len()
@@ -206,7 +120,6 @@ impl MergeStatement {
             {
                 return Err(CircuitError::ForeignPiece { index });
             }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }
         let page_rows = query.geometry.row_capacity(Level::Page);
         let tables = self.iter_tables().map(|(_, _, table, _)| table);

@@ -1,23 +1,12 @@
 //! The width class of a text whose distinct values are counted.
 
-<<<<<<< HEAD
-use std::sync::Arc;
-
-use tallyhouse_plan::{
-    AggregateFunction::{PercentileContinuous, PercentileDiscrete},
-    Interval,
-};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_plan::AggregateFunction::{PercentileContinuous, PercentileDiscrete};
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_primitives::I256;
 
 use crate::{
-    CircuitError, MergeStatement, PieceSecret, QueryCircuit,
+    QueryCircuit,
     builder::Builder,
-    gadgets::{GroupShape, NAMED_GAP_BITS, Rows},
-    interval::{IntervalExt, count_bits},
+    gadgets::{GroupShape, Rows},
+    interval::count_bits,
     packing::MAX_WORD_BITS,
 };
 
@@ -54,47 +43,4 @@ pub(super) fn narrow_text_values<'a>(
         }
     }
     shape
-}
-
-impl MergeStatement {
-    /// Returns the statement with the bounds of its texts narrowed to the gap class that the prover
-    /// will name for `secrets`, or `None` if it has no text or no class holds them. It serves only to
-    /// estimate the memory of a final step, which would otherwise assume the longest texts.
-    pub fn narrow_text_bounds(
-        &self,
-        secrets: &[&PieceSecret],
-    ) -> Result<Option<Self>, CircuitError> {
-        let is_text = |bounds: &Interval| bounds.min == 0 && bounds.count_bits() > MAX_WORD_BITS;
-        let tables = self.pieces.iter().flat_map(|piece| &piece.tables);
-        let (texts, others): (Vec<&Interval>, Vec<_>) = tables
-            .flat_map(|table| &table.shape.key_bounds)
-            .partition(|bounds| is_text(bounds));
-        if texts.is_empty() {
-            return Ok(None);
-        }
-        // All wide keys of a table share one class. A narrower text is still stored at full width.
-        let mut bit_count = others
-            .iter()
-            .map(|x| x.count_bits())
-            .fold(i64::BITS, u32::max);
-        for (piece, secret) in self.pieces.iter().zip(secrets) {
-            for table in secret.list_tables(piece)? {
-                let keys = table.iter_group_rows().flat_map(|row| table.iter_keys(row));
-                bit_count = bit_count.max(count_bits(keys.fold(I256::ZERO, I256::max)));
-            }
-        }
-        let width = NAMED_GAP_BITS.into_iter().find(|width| *width >= bit_count);
-        Ok(width.map(|width| {
-            let mut statement = self.clone();
-            let tables = statement
-                .pieces
-                .iter_mut()
-                .flat_map(|piece| &mut Arc::make_mut(piece).tables);
-            let key_bounds = tables.flat_map(|table| &mut table.shape.key_bounds);
-            for bounds in key_bounds.filter(|bounds| is_text(bounds)) {
-                bounds.max = (I256::ONE << width) - 1;
-            }
-            statement
-        }))
-    }
 }

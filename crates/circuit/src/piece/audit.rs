@@ -1,14 +1,9 @@
 //! Audits: proofs that the parts of a view hold exactly the rows, or the groups, of one unit.
 
-<<<<<<< HEAD
 mod division;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
 mod fingerprint;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 mod groups;
-#[cfg(test)]
-mod tests;
+mod input_sizes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,49 +11,17 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-<<<<<<< HEAD
-use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
-use tallyhouse_plan::{ColumnDays, Expr, Interval, TableBounds};
-use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, codec::Extension};
-use tallyhouse_proof::{Column, CommittedPage, InputUnit, ProgramError, UnitShape, check_length};
-use tallyhouse_schema::{Dictionaries, Digit, Encoding, Layout, TableSchema, VectorIndex};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
-use tallyhouse_plan::{ColumnDays, Expr, Interval, TableBounds};
-use tallyhouse_primitives::{Geometry, I256, IntVector, Level};
-use tallyhouse_proof::{Column, InputUnit, ProgramError, UnitShape, check_length};
-use tallyhouse_schema::{Dictionaries, Digit, Layout, TableSchema, VectorIndex};
-=======
 use tallyhouse_opening::{BatchVerifier, Commitment};
 use tallyhouse_plan::{DaysByColumn, Expr, Interval, TableBounds};
-use tallyhouse_primitives::{Digest, Geometry, I256, IntVector, Level};
+use tallyhouse_primitives::{Digest, Geometry, I256, IntVector, Level, codec::Extension};
 use tallyhouse_proof::{Column, ProgramError, UnitShape, check_length};
 use tallyhouse_schema::{Dictionaries, Digit, Layout, TableSchema, VectorIndex};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
-<<<<<<< HEAD
-use self::{division::SourceRows, groups::GroupTerms};
-use super::{InputData, Rollup};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use self::groups::GroupTerms;
-use super::{InputData, Rollup};
-=======
-use self::groups::GroupTerms;
+use self::{division::SourceRows, groups::GroupTerms, input_sizes::list_value_bytes};
 use super::Rollup;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use crate::{
-<<<<<<< HEAD
-    CircuitError, Cost,
-    builder::{Builder, CircuitProof, Role, TableRef, Wire},
-    cost::{TEMPORARY_ROW_BYTES, estimate_cost},
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    CircuitError, Cost,
-    builder::{Builder, CircuitProof, Role, TableRef, Wire},
-    cost::estimate_cost,
-=======
     CircuitError,
     builder::{Builder, CircuitProof, TableRef, Wire},
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     interval::count_bits,
 };
 
@@ -66,15 +29,6 @@ use crate::{
 pub const CONTEXT: &[u8] = b"tallyhouse/view-audit/v2";
 /// The difference of two packed keys of this many bits cannot wrap in the field.
 const MAX_PACKED_KEY_BITS: usize = 240;
-<<<<<<< HEAD
-/// The prover's hashes and hash tables for each row of the unit of a materialized view: 192 bytes,
-/// less the temporary values that every estimate includes.
-const MATCHING_BYTES_PER_ROW: u64 = 192 - TEMPORARY_ROW_BYTES;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-/// The prover's hashes and hash tables for each row of the unit.
-const MATCHING_BYTES_PER_ROW: u64 = 192;
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 /// A sort key, as an order-preserving map from a row to a rank in `0..count_ranks()`.
 #[derive(Debug, Clone)]
@@ -113,41 +67,22 @@ pub struct AuditedRows {
     unit_vectors: Vec<VectorIndex>,
     view_vectors: Vec<VectorIndex>,
     groups: Option<GroupTerms>,
-<<<<<<< HEAD
-    /// The memory of one row of `unit_vectors`, and of `view_vectors`.
-    row_bytes: [usize; 2],
     /// The memory of one value of each vector of the table.
     value_bytes: BTreeMap<VectorIndex, usize>,
     source_rows: SourceRows,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
     /// A shard has no unit. Only its fingerprint relates its rows to the table's.
     is_shard: bool,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 /// A zero-knowledge proof of an [`AuditStatement`]. Its shape depends on the statement and on the
 /// prover's memory alone.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-<<<<<<< HEAD
 pub struct AuditProof {
     /// The proofs of the substatements after the first. See [`AuditStatement::divide_vectors`].
     #[serde(with = "Extension::<3>")]
-    further: Vec<CircuitProof>,
-    first: CircuitProof,
+    pub further: Vec<CircuitProof>,
+    pub first: CircuitProof,
 }
-
-/// Proves the substatements of [`AuditStatement::divide_vectors`], in order.
-pub struct AuditProver {
-    source_rows: Vec<i32>,
-    source_pages: Vec<CommittedPage>,
-    proofs: Vec<CircuitProof>,
-}
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub struct AuditProof(CircuitProof);
-=======
-pub struct AuditProof(pub CircuitProof);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 /// A table over committed vectors, which are zero from `row_count` on.
 pub struct InputTable<'a> {
@@ -233,7 +168,6 @@ impl AuditedRows {
         let value_bytes = list_value_bytes(&Layout::new(schema));
         let Some(rollup) = rollup else {
             return Self {
-                row_bytes: [count_row_bytes(&value_bytes, &view_vectors); 2],
                 value_bytes,
                 source_rows: SourceRows::Omitted,
                 unit_vectors: view_vectors.clone(),
@@ -266,18 +200,11 @@ impl AuditedRows {
         unit_vectors.extend(&groups.copied_vectors);
         let unit_vectors = Vec::from_iter(unit_vectors);
         Self {
-            row_bytes: [
-                count_row_bytes(&value_bytes, &unit_vectors),
-                view_vectors.len() * size_of::<i64>(),
-            ],
             unit_vectors,
             view_vectors,
             groups: Some(groups),
-<<<<<<< HEAD
             value_bytes,
             source_rows: SourceRows::Omitted,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
             is_shard: false,
         }
     }
@@ -288,8 +215,12 @@ impl AuditedRows {
             unit_vectors: Vec::new(),
             is_shard: true,
             ..self
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }
+    }
+
+    /// Returns whether the audit assigns each row of a unit to a group of a materialized view.
+    pub fn assigns_groups(&self) -> bool {
+        self.groups.is_some() && !self.is_shard
     }
 
     pub fn unit_vectors(&self) -> &[VectorIndex] {
@@ -302,64 +233,8 @@ impl AuditedRows {
 }
 
 impl AuditStatement {
-<<<<<<< HEAD
-    /// Unlike other estimates, it includes the memory of the inputs.
-    pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
-        let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder, &[]))?;
-        let ([unit_bytes, view_bytes], geometry) = (self.rows.row_bytes, self.geometry);
-        let view_row_count = self.page_bounds.len() * geometry.row_capacity(Level::Page)
-            + self.blocks.len() * geometry.row_capacity(Level::Block);
-        // The runs of a unit are read, and then joined.
-        cost.memory_bytes += (2 * unit_bytes * geometry.row_capacity(self.unit_level)
-            + view_bytes * view_row_count) as u64;
-        if self.rows.source_rows != SourceRows::Omitted {
-            cost.memory_bytes += (size_of::<i32>() * view_row_count) as u64;
-        }
-        if self.rows.groups.is_some() {
-            cost.memory_bytes +=
-                MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
-        }
-        Ok(cost)
-    }
-
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    /// Unlike other estimates, it includes the memory of the inputs.
-    pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
-        let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder))?;
-        let cell_count: usize = self.list_input_lengths().iter().sum();
-        cost.memory_bytes += (cell_count * size_of::<i64>()) as u64
-            + MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
-        Ok(cost)
-    }
-
-    /// `inputs` follows [`Self::commitments`]. A false statement yields a proof that does not verify.
-    pub fn prove_audit(
-        &self,
-        key: &ProverKey,
-        inputs: &[InputData],
-    ) -> Result<AuditProof, CircuitError> {
-        let lengths = self.list_input_lengths();
-        check_length("inputs", lengths.len(), inputs.len())?;
-        let vectors = (inputs.iter().zip(lengths))
-            .map(|(input, length)| input.join_runs(length))
-            .collect::<Result<Vec<_>, _>>()?;
-        let parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
-        let units = Vec::from_iter(inputs.iter().zip(&self.commitments).map(
-            |(input, commitment)| InputUnit {
-                commitment: *commitment,
-                hint: input.hint.clone(),
-            },
-        ));
-        let builder = Builder::new(self.geometry, Role::Prover { parts: &parts });
-        self.build_program(&builder)?;
-        let (proof, _) = builder.finish().prove(key, CONTEXT, &parts, &units)?;
-        Ok(AuditProof(proof))
-    }
-
-=======
     /// Returns the commitment to the fingerprint, if there is a challenge.
     ///
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// # Soundness
     ///
     /// Success means nothing until [`BatchVerifier::verify`] succeeds. As in every piece, the unit's
@@ -368,32 +243,18 @@ impl AuditStatement {
         &self,
         proof: &AuditProof,
         batch: &mut BatchVerifier,
-<<<<<<< HEAD
-    ) -> Result<(), CircuitError> {
+    ) -> Result<Option<Commitment>, CircuitError> {
         let substatements = self.divide_vectors(proof.further.len())?;
         let proofs = [&proof.first].into_iter().chain(&proof.further);
-        let mut source_pages = Vec::new();
+        let mut output_pages = Vec::new();
         for (statement, proof) in substatements.iter().zip(proofs) {
             let builder = Builder::new(self.geometry, proof.get_verifier_role());
             statement.build_program(&builder, &[])?;
-            let commitments = [&statement.commitments[..], &source_pages].concat();
-            let outputs = (builder.finish()).verify(batch, CONTEXT, &commitments, proof)?;
-            source_pages.extend(outputs.into_iter().flatten());
+            let commitments = [&statement.commitments[..], &output_pages].concat();
+            let outputs = (builder.finish()?).verify(batch, CONTEXT, &commitments, proof)?;
+            output_pages.extend(outputs.into_iter().flatten());
         }
-        Ok(())
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    ) -> Result<(), CircuitError> {
-        let builder = Builder::new(self.geometry, proof.0.get_verifier_role());
-        self.build_program(&builder)?;
-        (builder.finish()).verify(batch, CONTEXT, &self.commitments, &proof.0)?;
-        Ok(())
-=======
-    ) -> Result<Option<Commitment>, CircuitError> {
-        let builder = Builder::new(self.geometry, proof.0.get_verifier_role());
-        self.build_program(&builder)?;
-        let outputs = (builder.finish()?).verify(batch, CONTEXT, &self.commitments, &proof.0)?;
-        Ok(outputs.into_iter().flatten().next())
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        Ok(self.challenge.and(output_pages.pop()))
     }
 
     pub fn list_input_lengths(&self) -> Vec<usize> {
@@ -441,18 +302,12 @@ impl AuditStatement {
         Ok(())
     }
 
-<<<<<<< HEAD
     /// Only the prover passes `source_rows`.
-    fn build_program<'a>(
+    pub fn build_program<'a>(
         &self,
         builder: &'a Builder<'a>,
         source_rows: &[i32],
     ) -> Result<(), CircuitError> {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    fn build_program<'a>(&self, builder: &'a Builder<'a>) -> Result<(), CircuitError> {
-=======
-    pub fn build_program<'a>(&self, builder: &'a Builder<'a>) -> Result<(), CircuitError> {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         self.check_shape()?;
         builder.set_fixed_classes(true);
         let (geometry, page_count) = (self.geometry, self.page_bounds.len());
@@ -460,12 +315,8 @@ impl AuditStatement {
             unit_vectors,
             view_vectors,
             groups,
-<<<<<<< HEAD
-            ..
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
             is_shard,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+            ..
         } = &self.rows;
         let read_parts = |table, level, parts: Vec<usize>| {
             let starts = parts
@@ -538,82 +389,6 @@ impl AuditStatement {
         (packed - low).assert_small(max);
         (high - packed).assert_small(max);
     }
-}
-
-impl AuditProver {
-    /// `source_rows` has the unit's row for each row of an index. Only a divided statement reads it.
-    pub fn new(source_rows: Vec<i32>) -> Self {
-        Self {
-            source_rows,
-            source_pages: Vec::new(),
-            proofs: Vec::new(),
-        }
-    }
-
-    /// `inputs` follows `statement.commitments`. A false statement yields a proof that does not verify.
-    pub fn prove_substatement(
-        &mut self,
-        key: &ProverKey,
-        statement: &AuditStatement,
-        inputs: &[InputData],
-    ) -> Result<(), CircuitError> {
-        let (lengths, geometry) = (statement.list_input_lengths(), statement.geometry);
-        check_length("inputs", lengths.len(), inputs.len())?;
-        let vectors = (inputs.iter().zip(lengths))
-            .map(|(input, length)| input.join_runs(length))
-            .collect::<Result<Vec<_>, _>>()?;
-        let mut parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
-        let mut units = Vec::from_iter(inputs.iter().zip(&statement.commitments).map(
-            |(input, commitment)| InputUnit {
-                commitment: *commitment,
-                hint: input.hint.clone(),
-            },
-        ));
-        let pages = self.source_rows.chunks(geometry.row_capacity(Level::Page));
-        for (values, page) in pages.zip(&self.source_pages) {
-            parts.push(IntSlice::I32(values));
-            units.push((*page).into());
-        }
-        let builder = Builder::new(geometry, Role::Prover { parts: &parts });
-        statement.build_program(&builder, &self.source_rows)?;
-        let (proof, outputs) = builder.finish().prove(key, CONTEXT, &parts, &units)?;
-        self.source_pages.extend(outputs.into_iter().flatten());
-        self.proofs.push(proof);
-        Ok(())
-    }
-
-    /// # Panics
-    ///
-    /// If no substatement has been proved.
-    pub fn into_proof(mut self) -> AuditProof {
-        AuditProof {
-            first: self.proofs.remove(0),
-            further: self.proofs,
-        }
-    }
-}
-
-/// Returns the size of one value of each of the table's vectors, in the narrowest type of its range.
-fn list_value_bytes(layout: &Layout) -> BTreeMap<VectorIndex, usize> {
-    let mut sizes = BTreeMap::new();
-    for column in layout.columns() {
-        sizes.extend(column.validity.map(|vector| (vector, size_of::<u8>())));
-        match &column.encoding {
-            Encoding::Code(vector) => _ = sizes.insert(*vector, size_of::<i32>()),
-            Encoding::Text(vector) => _ = sizes.insert(*vector, size_of::<I256>()),
-            Encoding::Digits(digits) => sizes.extend(digits.iter().map(|digit| {
-                match digit.min < 0 || digit.max > i128::from(u16::MAX) {
-                    true => (digit.vector, size_of::<i32>()),
-                    false => (digit.vector, size_of::<u16>()),
-                }
-            })),
-        }
-    }
-    sizes
-}
-
-fn count_row_bytes(value_bytes: &BTreeMap<VectorIndex, usize>, vectors: &[VectorIndex]) -> usize {
-    vectors.iter().filter_map(|x| value_bytes.get(x)).sum()
 }
 
 /// Reads `vectors` of full units of one `level`. The inputs of each unit begin at its entry of `starts`.

@@ -103,8 +103,7 @@ impl<'a> Emitter<'a> {
         variables: BTreeMap<VectorIndex, Wire<'a>>,
         terms: impl IntoIterator<Item = &'t Term>,
     ) -> Self {
-        let has_zero_tests = table.builder.has_version(FormatVersion::V3);
-        let (domains, _) = plan_lookups(table.row_bits, has_zero_tests, terms);
+        let (domains, _) = plan_lookups(table.row_bits, table.builder.has_zero_tests(), terms);
         Self {
             table,
             variables,
@@ -132,7 +131,7 @@ impl<'a> Emitter<'a> {
     pub fn prefer_committed_conditions(&mut self, row_count: usize) {
         let builder = self.table.builder;
         let page_count = row_count.div_ceil(1 << builder.geometry.page_bits);
-        self.commits_lookups = builder.has_version(FormatVersion::V3)
+        self.commits_lookups = builder.has_version(FormatVersion::V4)
             && page_count <= MAX_COMMITTED_FILTER_PAGES
             && !builder.has_virtual_lookups()
             && matches!(&self.strategy, Strategy::Lookups { domains }

@@ -1,18 +1,8 @@
 //! Pieces: proofs that hidden, committed tables hold a query's partial results over some units.
 
-<<<<<<< HEAD
-mod audit;
-mod coarsening;
-mod code_check;
-mod code_search;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-mod audit;
-mod coarsening;
-mod code_search;
-=======
 pub mod audit;
 pub mod coarsening;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+mod code_check;
 mod comparisons;
 pub mod deferral;
 pub mod emitter;
@@ -27,20 +17,6 @@ mod truncation;
 
 use std::ops::Range;
 
-<<<<<<< HEAD
-pub use audit::{AuditProof, AuditProver, AuditStatement, AuditedRows, KeyRanks};
-pub use input::InputData;
-use rayon::prelude::*;
-pub use rollup::Rollup;
-pub use secret::{PieceSecret, check_secret};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub use audit::{AuditProof, AuditStatement, AuditedRows, KeyRanks};
-pub use input::InputData;
-use rayon::prelude::*;
-pub use rollup::Rollup;
-pub use secret::{PieceSecret, check_secret};
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use serde::{Deserialize, Serialize};
 use tallyhouse_opening::{BatchVerifier, Commitment};
 

@@ -4,46 +4,23 @@ mod time_column;
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-<<<<<<< HEAD
-use tallyhouse_commit::Commitment;
-use tallyhouse_plan::{CodeLimits, ColumnDays, Expr, RowFacts, RowSet};
-use tallyhouse_primitives::{Digest, Geometry, I256, Level};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_commit::Commitment;
-use tallyhouse_plan::{ColumnDays, Expr, RowFacts, RowSet};
-use tallyhouse_primitives::{Digest, Geometry, I256, Level};
-=======
 use tallyhouse_opening::Commitment;
-use tallyhouse_plan::{DayFilter, DaysByColumn, Expr, RowFacts, RowSet};
+use tallyhouse_plan::{CodeLimits, DayFilter, DaysByColumn, Expr, RowFacts, RowSet};
 use tallyhouse_primitives::{CheckedSlice, Digest, Geometry, I256, Level};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_proof::UnitShape;
 use tallyhouse_schema::{ColumnIndex, Encoding, VectorIndex};
 
 use super::{
-<<<<<<< HEAD
     code_check::CodeCheck,
-    outputs::build_outputs,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    outputs::build_outputs,
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     rollup::Rollup,
     scan::{RowTerms, Scan},
 };
 use crate::{
-<<<<<<< HEAD
-    CircuitError, Cost, QueryCircuit, VerifiedPiece, builder::FormatVersion, cost::estimate_cost,
-    interval::IntervalExt, query::Partials, term::Lowering,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    CircuitError, Cost, QueryCircuit, cost::estimate_cost, interval::IntervalExt, query::Partials,
-    term::Lowering,
-=======
     CircuitError, QueryCircuit,
+    builder::FormatVersion::{self, V1, V2, V3, V4},
     interval::IntervalExt,
     query::Partials,
     term::{Lowering, Term},
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
 /// Rows that need fewer conditions get their own scan if they fill this many blocks. Below that, the
@@ -66,33 +43,15 @@ pub struct InputId {
 /// What a piece proves: that its committed outputs are a query's partial results over some units.
 #[derive(Debug, Clone)]
 pub struct PieceStatement {
-<<<<<<< HEAD
-    pub(crate) geometry: Geometry,
-    pub(crate) version: FormatVersion,
-    pub(crate) partials: Partials,
-    pub(crate) has_fixed_classes: bool,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    pub(crate) geometry: Geometry,
-    pub(crate) partials: Partials,
-    pub(crate) has_fixed_classes: bool,
-=======
     pub geometry: Geometry,
+    pub version: FormatVersion,
     pub partials: Partials,
     pub has_fixed_classes: bool,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// Empty if no row can pass the filter.
-<<<<<<< HEAD
-    pub(crate) scans: Vec<Scan>,
+    pub scans: Vec<Scan>,
     pub(crate) code_checks: Vec<CodeCheck>,
     /// One for each part of each scan, and then for each part that only `code_checks` read, as are the
     /// next two lists.
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    pub(crate) scans: Vec<Scan>,
-    /// One for each part of each scan, as are the next two lists.
-=======
-    pub scans: Vec<Scan>,
-    /// One for each part of each scan, as are the next two lists.
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     inputs: Vec<InputId>,
     pub row_counts: Vec<usize>,
     pub commitments: Vec<Commitment>,
@@ -157,18 +116,6 @@ impl QueryCircuit {
         self.assemble_statement(units, classes, code_limits, lower_terms, get_commitment)
     }
 
-    /// As [`PieceStatement::estimate_outputs`], for `row_count` rows of any of the table's days.
-    pub fn estimate_outputs(&self, row_count: usize) -> Result<VerifiedPiece, CircuitError> {
-        let rows = RowSet {
-            level: Level::Segment,
-            row_count,
-            facts: RowFacts::default(),
-        };
-        let get_commitment = |_, _| Some(Commitment::IDENTITY);
-        let statement = self.build_bounded_statement(&[rows], |_| None, get_commitment)?;
-        Ok(statement.estimate_outputs(row_count))
-    }
-
     /// Returns a digest of the query's expressions as they apply to rows with these `facts`.
     pub fn compute_terms_digest(&self, facts: &RowFacts) -> Digest {
         let terms = self.lower_folded_terms(facts, None, &self.lower_for_days(&facts.days));
@@ -183,64 +130,34 @@ impl QueryCircuit {
         lower_terms: impl Fn(&RowFacts, Option<&Rollup>, &Lowering) -> ScanTerms,
         get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
     ) -> Result<PieceStatement, CircuitError> {
-<<<<<<< HEAD
         let (mut scans, mut inputs, mut limited_vectors) = (Vec::new(), Vec::new(), Vec::new());
-        let to_shape = |unit: &usize| UnitShape {
-            level: units[*unit].level,
-            row_count: units[*unit].row_count,
+        let indexed_units = Vec::from_iter(units.iter().enumerate());
+        let to_shape = |(_, unit): &(usize, &RowSet)| UnitShape {
+            level: unit.level,
+            row_count: unit.row_count,
         };
-        for (rollup, mut class) in classes {
-            class.sort_by_key(|unit| Reverse(units[*unit].level));
-            let facts = RowFacts::unite(class.iter().map(|unit| &units[*unit].facts));
+        for (rollup, class) in classes {
+            let mut class = indexed_units.try_select(&class)?;
+            class.sort_by_key(|(_, unit)| Reverse(unit.level));
+            let facts = RowFacts::unite(class.iter().map(|(_, unit)| &unit.facts));
             for (column, limit) in code_limits {
-                limited_vectors.push((
-                    class.clone(),
-                    self.get_code_vector(*column, rollup)?,
-                    *limit,
-                ));
+                let vector = self.get_code_vector(*column, rollup)?;
+                limited_vectors.push((class.clone(), vector, *limit));
             }
             let lowering =
                 (self.lower_for_days(&facts.days)).assume_code_limits(code_limits.clone());
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let (mut scans, mut inputs) = (Vec::new(), Vec::new());
-        for (rollup, mut class) in classes {
-            class.sort_by_key(|unit| Reverse(units[*unit].level));
-            let facts = RowFacts::unite(class.iter().map(|unit| &units[*unit].facts));
-            let lowering = self.lower_for_days(&facts.days);
-=======
-        let (mut scans, mut inputs) = (Vec::new(), Vec::new());
-        let (units, mut row_counts) = (Vec::from_iter(units.iter().enumerate()), Vec::new());
-        for (rollup, class) in classes {
-            let mut class = units.try_select(&class)?;
-            class.sort_by_key(|(_, unit)| Reverse(unit.level));
-            let facts = RowFacts::unite(class.iter().map(|(_, unit)| &unit.facts));
-            let lowering = self.lower_for_days(&facts.days);
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             let Some(terms) = lower_terms(&facts, rollup, &lowering)? else {
                 continue;
             };
-<<<<<<< HEAD
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            let to_shape = |unit: &usize| UnitShape {
-                level: units[*unit].level,
-                row_count: units[*unit].row_count,
-            };
-=======
-            let to_shape = |(_, unit): &(usize, &RowSet)| UnitShape {
-                level: unit.level,
-                row_count: unit.row_count,
-            };
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             let scan = Scan::new(terms, class.iter().map(to_shape).collect(), &lowering);
             for &vector in &scan.vectors {
                 inputs.extend(class.iter().map(|&(unit, _)| InputId { unit, vector }));
-                row_counts.extend(class.iter().map(|(_, unit)| unit.row_count));
             }
             scans.push(scan);
         }
         let mut code_checks = Vec::new();
         for (class, vector, limit) in limited_vectors {
-            let parts = Vec::from_iter(class.iter().map(|&unit| InputId { unit, vector }));
+            let parts = Vec::from_iter(class.iter().map(|&(unit, _)| InputId { unit, vector }));
             let scanned_part = inputs.windows(parts.len()).position(|x| x == parts);
             code_checks.push(CodeCheck {
                 units: class.iter().map(to_shape).collect(),
@@ -253,6 +170,8 @@ impl QueryCircuit {
             get_commitment(unit, vector).ok_or(CircuitError::MissingCommitment { unit, vector })
         };
         let commitments = (inputs.iter().map(find_commitment)).collect::<Result<Vec<_>, _>>()?;
+        let count_rows = |input: &InputId| units.try_get(input.unit).map(|unit| unit.row_count);
+        let row_counts = inputs.iter().map(count_rows).collect::<Result<_, _>>()?;
         let content = (
             self.geometry,
             &self.partials,
@@ -260,31 +179,24 @@ impl QueryCircuit {
             &scans,
             &commitments,
         );
-        let namespace = match self.version {
-            FormatVersion::V1 | FormatVersion::V2 => "tallyhouse/circuit/piece/v1",
-            FormatVersion::V3 => "tallyhouse/circuit/piece/v3",
+        let limited_content = (content, &code_checks);
+        let digest = match (self.version, code_checks.is_empty()) {
+            (V1 | V2, true) => Digest::hash_value("tallyhouse/circuit/piece/v1", &content),
+            (V3, true) => Digest::hash_value("tallyhouse/circuit/piece/v3", &content),
+            (V1 | V2 | V3, false) => {
+                Digest::hash_value("tallyhouse/circuit/limited-piece/v3", &limited_content)
+            }
+            (V4, _) => Digest::hash_value("tallyhouse/circuit/piece/v4", &limited_content),
         };
         Ok(PieceStatement {
             version: self.version,
             geometry: self.geometry,
             partials: self.partials.clone(),
             has_fixed_classes: self.has_fixed_classes,
-            digest: match code_checks.is_empty() {
-                true => Digest::hash_value(namespace, &content),
-                false => Digest::hash_value(
-                    "tallyhouse/circuit/limited-piece/v3",
-                    &(content, &code_checks),
-                ),
-            },
+            digest,
             scans,
-<<<<<<< HEAD
             code_checks,
-            row_counts: (inputs.iter().map(|x| units[x.unit].row_count)).collect(),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            row_counts: (inputs.iter().map(|x| units[x.unit].row_count)).collect(),
-=======
             row_counts,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             inputs,
             commitments,
         })
@@ -376,6 +288,7 @@ impl QueryCircuit {
         lowering: &Lowering,
         filtered: &Lowering,
     ) -> ScanTerms {
+        let rollup = rollup.filter(|_| self.rules.has_day_edges);
         let split = DayFilter::split_filter(filter, &self.schema).zip(rollup);
         let (DayFilter { day_filter, parts }, rollup) =
             split.ok_or(CircuitError::InsufficientRollup)?;

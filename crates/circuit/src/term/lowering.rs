@@ -3,28 +3,14 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-<<<<<<< HEAD
-use tallyhouse_plan::{CodeLimits, ColumnDays, Expr, Interval, StepFunction, TableBounds};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_plan::{ColumnDays, Expr, Interval, StepFunction, TableBounds};
-=======
-use tallyhouse_plan::{DaysByColumn, Expr, Interval, StepFunction, TableBounds};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::{CodeLimits, DaysByColumn, Expr, Interval, StepFunction, TableBounds};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{
     ColumnIndex, ColumnLayout, Digit, Encoding, Layout, TableSchema, VectorIndex,
 };
 
-<<<<<<< HEAD
-use super::Term;
-use crate::{interval::IntervalExt, query::round_code_limit};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use super::Term;
-use crate::interval::IntervalExt;
-=======
 use super::{Term, VariableSet};
-use crate::interval::IntervalExt;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use crate::{interval::IntervalExt, query::round_code_limit};
 
 /// Each further part lets a proof reveal one more step of its column's magnitude.
 const MAX_DROPPED_DIGITS: usize = 2;

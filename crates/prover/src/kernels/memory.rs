@@ -1,16 +1,8 @@
 //! How much the kernels store instead of recomputing it, and the memory that this takes.
 
-<<<<<<< HEAD:crates/proof/src/kernels/memory.rs
 use std::cell::Cell;
 
-use super::lookup::MAX_NARROW_LENGTH;
-use super::{LANE_BITS, SLOT_BITS};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/proof/src/kernels/memory.rs
-use super::lookup::MAX_NARROW_LENGTH;
-use super::{LANE_BITS, SLOT_BITS};
-=======
 use tallyhouse_proof::program::Table;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/prover/src/kernels/memory.rs
 
 use super::{LANE_BITS, SLOT_BITS, lookup::MAX_NARROW_LENGTH};
 

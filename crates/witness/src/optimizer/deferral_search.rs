@@ -65,8 +65,9 @@ pub(super) fn choose_deferral(table: &ScanTable, terms: &RowTerms) -> Option<usi
     };
     let sample_term = |term: &Term| term.evaluate_points(rows.len(), &sample_variable);
 
+    let has_zero_tests = scan.builder.has_zero_tests();
     let mut comparison_costs = HashMap::default();
-    for term in plan_lookups(scan.row_bits, true, terms.iter_terms()).1 {
+    for term in plan_lookups(scan.row_bits, has_zero_tests, terms.iter_terms()).1 {
         if let Kind::Step(input, function) = term.kind()
             && input.is_affine()
             && function.iter_steps().len() <= 2
@@ -83,7 +84,7 @@ pub(super) fn choose_deferral(table: &ScanTable, terms: &RowTerms) -> Option<usi
     let estimate_scan = |terms: &RowTerms, key_count: usize| {
         let column_count = (key_count + terms.sums.len()).min(MAX_COSTLY_BUS_COLUMNS);
         row_count
-            * (estimate_row(terms, scan.row_bits, estimate_comparison)
+            * (estimate_row(terms, scan.row_bits, has_zero_tests, estimate_comparison)
                 + BUS_COLUMN_NS * column_count)
     };
     let key_bits: u32 = terms.keys.iter().map(|x| x.bounds().count_bits()).sum();
@@ -129,7 +130,7 @@ pub(super) fn choose_deferral(table: &ScanTable, terms: &RowTerms) -> Option<usi
         let cell_count = estimate_distinct(cells.into_iter().map(|cell| cell.0).collect(), stride);
         let cell_cost = CELL_NS
             + CELL_COLUMN_NS * (inner.keys.len() + inner.sums.len())
-            + estimate_row(&outer, cell_count.max(2).ilog2(), |_| None);
+            + estimate_row(&outer, cell_count.max(2).ilog2(), has_zero_tests, |_| None);
         (cell_count <= row_count / MIN_CELL_ROWS)
             .then_some((scan_cost + cell_count * cell_cost, class))
     };
@@ -143,10 +144,11 @@ pub(super) fn choose_deferral(table: &ScanTable, terms: &RowTerms) -> Option<usi
 fn estimate_row(
     terms: &RowTerms,
     row_bits: u32,
+    has_zero_tests: bool,
     estimate_comparison: impl Fn(&Term) -> Option<usize>,
 ) -> usize {
-    let (domains, wide_functions) = plan_lookups(row_bits, true, terms.iter_terms());
-    let estimate_function = |term| match is_equality(term) {
+    let (domains, wide_functions) = plan_lookups(row_bits, has_zero_tests, terms.iter_terms());
+    let estimate_function = |term| match has_zero_tests && is_equality(term) {
         true => EQUALITY_NS,
         false => estimate_comparison(term).unwrap_or(WIDE_FUNCTION_NS),
     };

@@ -7,10 +7,10 @@
 //! distinct, so the source rows are one permutation, by which every vector is copied.
 
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{IntVector, Level};
+use tallyhouse_primitives::{CheckedSlice, IntVector, Level, require_item};
 use tallyhouse_schema::VectorIndex;
 
-use super::{AuditStatement, AuditedRows, InputTable, KeyRanks, count_row_bytes, read_inputs};
+use super::{AuditStatement, AuditedRows, InputTable, KeyRanks, read_inputs};
 use crate::{CircuitError, builder::Wire};
 
 /// What the source rows are to a program.
@@ -50,39 +50,44 @@ impl AuditStatement {
         let first = Self {
             keys: self.keys.clone(),
             page_bounds: self.page_bounds.clone(),
-            ..self.select_vectors(&key_positions, SourceRows::Output)
+            ..self.select_vectors(&key_positions, SourceRows::Output)?
         };
         let further = (0..further_count).map(|index| {
             let [start, end] = [index, index + 1].map(|x| x * others.len() / further_count);
-            self.select_vectors(&others[start..end], SourceRows::Input)
+            self.select_vectors(require_item(others.get(start..end))?, SourceRows::Input)
         });
-        Ok([first].into_iter().chain(further).collect())
+        [Ok(first)].into_iter().chain(further).collect()
     }
 
     /// Returns the largest `further_count` of [`Self::divide_vectors`].
     pub fn count_separable_vectors(&self) -> usize {
-        match self.rows.groups {
-            Some(_) => 0,
-            None => self.partition_positions().1.len(),
+        match self.rows.groups.is_some() || self.rows.is_shard || self.challenge.is_some() {
+            true => 0,
+            false => self.partition_positions().1.len(),
         }
     }
 
     /// Returns the positions in `view_vectors` that the keys read, and the other positions.
     fn partition_positions(&self) -> (Vec<usize>, Vec<usize>) {
         let vectors = &self.rows.view_vectors;
-        (0..vectors.len()).partition(|x| self.keys.iter().any(|key| key.reads_vector(vectors[*x])))
+        let is_key = |vector: &VectorIndex| self.keys.iter().any(|key| key.reads_vector(*vector));
+        (0..vectors.len()).partition(|position| vectors.get(*position).is_some_and(is_key))
     }
 
     /// Returns the statement without keys about the vectors at `positions`. In an index, the unit and
     /// each part have the same vectors.
-    fn select_vectors(&self, positions: &[usize], source_rows: SourceRows) -> Self {
-        let vectors = Vec::from_iter(positions.iter().map(|x| self.rows.view_vectors[*x]));
+    fn select_vectors(
+        &self,
+        positions: &[usize],
+        source_rows: SourceRows,
+    ) -> Result<Self, CircuitError> {
+        let vectors = self.rows.view_vectors.try_select(positions)?;
         let parts = self.commitments.chunks(self.rows.view_vectors.len());
-        Self {
+        let commitments: Result<Vec<_>, _> = parts.map(|part| part.try_select(positions)).collect();
+        Ok(Self {
             geometry: self.geometry,
             unit_level: self.unit_level,
             rows: AuditedRows {
-                row_bytes: [count_row_bytes(&self.rows.value_bytes, &vectors); 2],
                 unit_vectors: vectors.clone(),
                 view_vectors: vectors,
                 source_rows,
@@ -91,8 +96,9 @@ impl AuditStatement {
             keys: Vec::new(),
             page_bounds: vec![Default::default(); self.page_bounds.len()],
             blocks: self.blocks.clone(),
-            commitments: Vec::from_iter(parts.flat_map(|part| positions.iter().map(|x| part[*x]))),
-        }
+            commitments: commitments?.concat(),
+            challenge: None,
+        })
     }
 
     /// Returns the index of each row of `unit` and the source row of each row of `view`, unless the
@@ -107,7 +113,7 @@ impl AuditStatement {
             SourceRows::Omitted => return None,
             SourceRows::Output => {
                 let bounds = Interval::new(0, unit.row_count as u64);
-                let get_values = || IntVector::I32(source_rows.to_vec());
+                let get_values = |_| IntVector::I32(source_rows.to_vec());
                 let wire = (view.table).add_short_witness(
                     "source row",
                     view.row_count,
@@ -119,7 +125,7 @@ impl AuditStatement {
             }
             SourceRows::Input => {
                 let pages = (self.commitments.len()..).take(self.page_bounds.len());
-                read_inputs(view.table, Level::Page, &[0], &Vec::from_iter(pages)).wires[&0]
+                read_inputs(view.table, Level::Page, &[0], &Vec::from_iter(pages)).get_wire(0)
             }
         };
         Some((

@@ -2,16 +2,8 @@
 
 use std::collections::BTreeMap;
 
-<<<<<<< HEAD
-use tallyhouse_commit::Commitment;
-use tallyhouse_plan::{CodeLimits, Expr, RowFacts, RowSet};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_commit::Commitment;
-use tallyhouse_plan::{Expr, RowFacts, RowSet};
-=======
 use tallyhouse_opening::Commitment;
-use tallyhouse_plan::{Expr, RowFacts, RowSet};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use tallyhouse_plan::{CodeLimits, Expr, RowFacts, RowSet};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
 

@@ -2,22 +2,6 @@
 
 use tallyhouse_field::{Scalar, packed::Packed};
 
-<<<<<<< HEAD:crates/proof/src/kernels/tree/levels.rs
-use super::arithmetic::{NODE_WIDTH, add_fractions};
-use super::leaves::LeafSource;
-use super::segment::GRID_ROUND_COUNT;
-use super::{CHUNK_LENGTH, add_scalar_fractions, fill_constant};
-use crate::kernels::Segment;
-use crate::kernels::memory::count_unstored_rounds;
-use crate::kernels::parallel::is_worth_splitting;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/proof/src/kernels/tree/levels.rs
-use super::arithmetic::{NODE_WIDTH, add_fractions};
-use super::leaves::LeafSource;
-use super::segment::GRID_ROUND_COUNT;
-use super::{CHUNK_LENGTH, add_scalar_fractions, fill_constant};
-use crate::kernels::Segment;
-use crate::kernels::parallel::is_worth_splitting;
-=======
 use super::{
     CHUNK_LENGTH, add_scalar_fractions,
     arithmetic::{NODE_WIDTH, add_fractions},
@@ -27,9 +11,8 @@ use super::{
 };
 use crate::{
     arena::Buffer,
-    kernels::{Segment, parallel::is_worth_splitting},
+    kernels::{Segment, memory::count_unstored_rounds, parallel::is_worth_splitting},
 };
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/prover/src/kernels/tree/levels.rs
 
 /// The approximate time to compute one chunk from its children.
 const CHUNK_COST_NS: usize = 50 * CHUNK_LENGTH;
