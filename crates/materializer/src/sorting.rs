@@ -20,7 +20,7 @@ pub(crate) struct SortedRows {
 }
 
 /// Returns the value of `key` in each row. `dictionaries` must have every code of the rows.
-fn compute_key_values(
+pub(crate) fn compute_key_values(
     key: SortKey,
     table: &Layout,
     dictionaries: &Dictionaries,
