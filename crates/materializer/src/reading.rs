@@ -63,6 +63,7 @@ impl ViewReader<'_> {
         unit: &Unit,
         facts: &RowFacts,
         filter: &RowFilter,
+        dictionaries: &Dictionaries,
         candidates: impl Iterator<Item = &'v UsableView>,
     ) -> Option<Selection> {
         let geometry = self.key.geometry();
@@ -75,7 +76,9 @@ impl ViewReader<'_> {
         for usable in candidates.filter(|_| filter.selects_unit(&facts.days)) {
             let filter = filter.for_view(usable.view.layout.get_keys(), &facts.days);
             let max_page_count = (1.5 * cost_limit) as usize;
-            let Some(selection) = self.select_parts(unit, usable, &filter, max_page_count) else {
+            let Some(selection) =
+                self.select_parts(unit, usable, &filter, dictionaries, max_page_count)
+            else {
                 continue;
             };
             let row_count: usize = selection

@@ -15,7 +15,9 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_verifier::{AuditEvidence, UnitAudit, check_freshness, count_auditable_keys};
 use tallyhouse_views::TreeDisclosure;
-use tallyhouse_witness::{AuditStatementExt, InputData};
+use tallyhouse_witness::{
+    AuditProver, AuditStatementExt, Cost, InputData, TreeStorage, WitnessError,
+};
 
 use self::generations::FingerprintId;
 use crate::{
@@ -229,7 +231,17 @@ impl AuditTask {
         for substatement in (statement.divide_vectors(further_count)).map_err(RpcError::invalid)? {
             self.prove_substatement(&mut prover, &data, &substatement)?;
         }
-        let proof = prover.into_proof();
+        let (proof, opening) = prover.into_proof();
+        if let Some(opening) = opening {
+            let id = FingerprintId {
+                table: self.table.id,
+                view: self.view.id,
+                unit: self.unit.id,
+                challenge: self.audit.challenge,
+                commitment: opening.compute_commitment(&self.service.prover_key),
+            };
+            self.service.fingerprints.insert(id, opening);
+        }
         Ok(AuditEvidence { trees, proof })
     }
 
@@ -280,7 +292,7 @@ impl AuditTask {
 fn estimate_divided_cost(
     statement: &AuditStatement,
     further_count: usize,
-) -> Result<Cost, CircuitError> {
+) -> Result<Cost, WitnessError> {
     let mut total = Cost::default();
     for substatement in statement.divide_vectors(further_count)? {
         let cost = substatement.estimate_cost()?;

@@ -12,9 +12,6 @@ use crate::Rpc;
 pub struct ViewAuditRequest {
     pub node: NodeId,
     pub nonce: [u8; 16],
-    /// Requests a hidden fingerprint of the view.
-    #[serde(with = "Extension::<4>")]
-    pub challenge: Option<Digest>,
     pub height: u64,
     pub table: TableId,
     pub view: ViewId,
