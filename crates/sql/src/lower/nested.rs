@@ -9,7 +9,7 @@ use super::{
     Lowerer, Request,
     decode::{Coding, Origin, ProvedColumn, Slot},
     grouping::plan_exact_groups,
-    key::zero_if_null,
+    key::{EqualValues, zero_if_null},
     number::Number,
     planner::has_aggregate_grant,
     request::RequestBuilder,
@@ -160,7 +160,7 @@ impl OuterQuery {
             builder.extract_group_columns(&mut call.filter, inner)?;
             match inline_keys(&call.argument, inner) {
                 Some(key) if call.kind == AggregateKind::Count => {
-                    let key = builder.lowerer.lower_key(&key)?;
+                    let key = builder.lowerer.lower_key(&key, EqualValues::Merge)?;
                     call.argument =
                         builder.add_group_key(key.value, key.validity, 0, SqlType::BigInt);
                 }
