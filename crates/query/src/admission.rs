@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table};
 use tallyhouse_plan::{CodeLimits, DimensionUse, QueryPlan};
-use tallyhouse_primitives::{Digest, FormatRules, Signed};
+use tallyhouse_primitives::{Digest, Signed};
 use tallyhouse_rpc::{
     Chain, Finalized, RpcError,
     messages::query::{CLAIM_REQUIRED_MESSAGE, QueryRequest},
@@ -239,11 +239,6 @@ pub(crate) fn check_access(
 }
 
 impl AdmittedQuery {
-    /// Returns the rules of the table's head, which the answer follows.
-    pub fn get_format_rules(&self) -> FormatRules {
-        FormatRules::new(self.compiled.table().head.get_format_version())
-    }
-
     /// Returns whether the request asks for pieces with code limits.
     pub fn has_code_limits(&self) -> bool {
         !self.request.message.first_dictionary_lengths.is_empty()

@@ -7,7 +7,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use tallyhouse_ledger::Unit;
 use tallyhouse_rpc::RpcError;
-use tallyhouse_verifier::{ExtremeScores, TimeExtremes};
+use tallyhouse_verifier::ExtremeScores;
 
 use super::ProvedAnswer;
 use crate::{admission::AdmittedQuery, service::QueryService};
@@ -70,10 +70,9 @@ impl QueryService {
         units: Arc<[Arc<Unit>]>,
     ) -> Result<Arc<ProvedAnswer>, RpcError> {
         let (compiled, request) = (&query.compiled, &query.request.message);
-        let extremes = TimeExtremes::new(&compiled.table().definition.schema, &request.plan);
+        let extremes = compiled.find_time_extremes();
         // The selection depends on the rows, as a class does.
-        let may_select = query.get_format_rules().has_time_extremes
-            && request.source_plan.is_none()
+        let may_select = request.source_plan.is_none()
             && !compiled.circuit().has_fixed_classes();
         let Some(extremes) = extremes.filter(|_| may_select) else {
             return self.prove_units(query, &units, units.clone()).await;

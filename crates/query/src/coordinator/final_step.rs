@@ -76,7 +76,7 @@ impl TreeProver {
             .then_some(TreeStorage::Compact);
         let mut storage = TreeStorage::Default;
         let mut may_reduce =
-            self.query.get_format_rules().has_reductions && !circuit.list_reductions().is_empty();
+            self.query.compiled.get_format_rules().has_reductions && !circuit.list_reductions().is_empty();
         let step = loop {
             roots.sort_by_key(|root| !root.is_leaf());
             let inputs: Arc<[Subtree]> = roots.clone().into();

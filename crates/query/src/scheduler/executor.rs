@@ -21,6 +21,9 @@ use tokio::sync::SetOnce;
 
 use super::background::{TaskTimes, ThreadClock};
 
+/// The payload with which a cancelled task unwinds.
+pub struct TaskCancelled;
+
 /// The scheduler's control over one task.
 #[derive(Default)]
 pub struct Gate {
@@ -90,7 +93,7 @@ impl Gate {
             (self.change).wait_while(&mut self.change_lock.lock(), is_preempted);
         }
         if self.is_cancelled() {
-            resume_unwind(Box::new("the task was cancelled"));
+            resume_unwind(Box::new(TaskCancelled));
         }
         self.get_thread_count().max(1)
     }

@@ -51,7 +51,7 @@ use self::{
     stalls::StallTimeouts,
     weight::WaiterCounts,
 };
-pub use self::{machine::Machine, ticket::Ticket};
+pub use self::{executor::TaskCancelled, machine::Machine, ticket::Ticket};
 
 /// The tasks of a query with more CPU time run at a lower priority of the kernel.
 const MIN_SCAN_SECONDS: f64 = 1.0;

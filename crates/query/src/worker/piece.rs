@@ -18,7 +18,7 @@ use super::{CheckError, CheckedPiece};
 use crate::{
     admission::AdmittedQuery,
     messages::{PieceId, ProvedPiece},
-    scheduler::{Job, JobCost, JobDescription, JobError, TaskKind},
+    scheduler::{Job, JobCost, JobDescription, JobError, TaskCancelled, TaskKind},
     service::QueryService,
     sources::PieceSources,
     statements::{choose_tree_storage, list_unit_vectors},
@@ -333,6 +333,14 @@ impl Job for PieceTask {
     }
 }
 
+/// A cancelled proof says nothing about its files, and hashing them would delay the next task.
+fn may_indicate_damage<T>(outcome: &std::thread::Result<Result<T, RpcError>>) -> bool {
+    match outcome {
+        Ok(result) => result.is_err(),
+        Err(payload) => !payload.is::<TaskCancelled>(),
+    }
+}
+
 impl QueryService {
     /// Runs `prove`. If it fails on damaged files of `piece`, this starts their repair, and reports them
     /// as missing so that another holder proves the piece.
@@ -342,7 +350,7 @@ impl QueryService {
         prove: impl FnOnce() -> Result<T, RpcError>,
     ) -> Result<T, RpcError> {
         let outcome = catch_unwind(AssertUnwindSafe(prove));
-        if !matches!(outcome, Ok(Ok(_))) {
+        if may_indicate_damage(&outcome) {
             for unit in &piece.units {
                 _ = self.store.audit_unit(unit.content);
             }
