@@ -26,7 +26,11 @@ impl LayoutChecks {
     /// Returns [`CompiledQuery::check_layout`] for `query`.
     pub fn bind_query(&self, query: &CompiledQuery) -> impl Fn(&PreparedView) -> LayoutCheck {
         let key = compute_query_key(query);
-        move |view| (self.0).get_with((key, view.layout_digest), || query.check_layout(&view.layout))
+        move |view| {
+            (self.0).get_with((key, view.layout_digest), || {
+                query.check_layout(&view.layout)
+            })
+        }
     }
 }
 

@@ -6,12 +6,11 @@ use tallyhouse_circuit::{FinalStatement, MIN_GROUP_LIMIT, MergeStatement, PieceS
 use tallyhouse_ledger::{CompressedPoint, LaneId, ManifestUnit};
 use tallyhouse_plan::CodeLimits;
 use tallyhouse_primitives::Digest;
-use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::{AnswerError, Source, count_result_row_bytes};
 use tallyhouse_views::Cover;
-use tallyhouse_witness::{Cost, FinalStatementExt};
+use tallyhouse_witness::{Cost, FinalStatementExt, QueryCircuitExt, TreeStorage};
 
 use crate::{
     admission::AdmittedQuery, messages::ProvedPiece, scheduler::JobCost, units::PieceUnits,

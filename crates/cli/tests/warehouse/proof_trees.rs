@@ -1,11 +1,6 @@
 //! The tree of proofs of an answer: what a repeated query proves again, and how large ones are bounded.
 
-<<<<<<< HEAD
-use std::{collections::BTreeMap, sync::Mutex};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
 use std::{cell::RefCell, collections::HashMap};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 
 use tallyhouse_client::{ErrorKind, Load, LoadOptions, TableWriter};
 use tallyhouse_deploy::NetworkOptions;
@@ -17,16 +12,8 @@ use tallyhouse_primitives::{Digest, I256, codec};
 use tallyhouse_rpc::credentials::decode_verifier_key;
 use tallyhouse_schema::Value;
 use tallyhouse_verifier::{
-<<<<<<< HEAD
-    Answer, AnswerError, CompiledQuery, FinalStep, KnownPieces, PieceCache, RangeStep,
-    VerifiedPiece, encode_answer, verify_answer,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    Answer, AnswerError, CompiledQuery, FinalStep, KnownPieces, NoCache, RangeStep, encode_answer,
-    verify_answer,
-=======
     Answer, AnswerError, CompiledQuery, FinalStep, KnownPieces, NoCache, PieceCache, RangeStep,
     ReductionProofs, VerifiedPiece, encode_answer, reduce_answer, verify_answer,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 
 use crate::{fixture::*, sharing::build_allowed_plan};
@@ -40,27 +27,8 @@ struct ReceivedAnswer<'a> {
     header: Header,
     query: CompiledQuery,
     answer: Answer,
-<<<<<<< HEAD
-    /// Has the pieces and merges of `answer`.
-    cache: VerdictCache,
-}
-
-#[derive(Default)]
-struct VerdictCache(Mutex<BTreeMap<Digest, VerifiedPiece>>);
-
-impl PieceCache for VerdictCache {
-    fn get_piece(&self, key: &Digest) -> Option<VerifiedPiece> {
-        self.0.lock().unwrap().get(key).cloned()
-    }
-
-    fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
-        self.0.lock().unwrap().insert(key, piece);
-    }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
     /// Has the steps of the answer as it was received.
     cache: StepCache,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }
 
 impl<'a> ReceivedAnswer<'a> {
@@ -72,12 +40,7 @@ impl<'a> ReceivedAnswer<'a> {
             header: *table.header(),
             answer: Answer::decode(&query, &reply.answer).unwrap(),
             query,
-<<<<<<< HEAD
-            cache: VerdictCache::default(),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
             cache: StepCache::default(),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         received.verify_changed(|_| {}).unwrap();
         received
@@ -87,31 +50,11 @@ impl<'a> ReceivedAnswer<'a> {
         let mut answer = self.answer.clone();
         change(&mut answer);
         let key = decode_verifier_key(self.fixture.network.genesis()).unwrap();
-<<<<<<< HEAD
-        verify_answer(
-            &key,
-            &self.header,
-            &self.query,
-            &codec::encode(&answer),
-            &self.cache,
-        )
-        .map(drop)
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        verify_answer(
-            &key,
-            &self.header,
-            &self.query,
-            &codec::encode(&answer),
-            &NoCache,
-        )
-        .map(drop)
-=======
         let (header, query, encoded) = (&self.header, &self.query, codec::encode(&answer));
         let outcome = verify_answer(&key, header, query, &encoded, &NoCache).map(drop);
         let cached_outcome = verify_answer(&key, header, query, &encoded, &self.cache);
         assert_eq!(cached_outcome.is_ok(), outcome.is_ok());
         outcome
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     }
 
     fn sum_cells(&self) -> I256 {
@@ -505,7 +448,6 @@ async fn a_limit_reads_a_sample_of_a_table_without_a_time_column() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-<<<<<<< HEAD
 async fn a_retained_answer_counts_against_the_memory_budget() {
     let fixture = Fixture::start_with_rows().await;
     fixture.grant_aggregate("query_budget = 10").await;
@@ -533,8 +475,9 @@ async fn a_retained_answer_counts_against_the_memory_budget() {
         }
     }
     panic!("no node reserved memory for any of 10 answers");
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn extremes_of_a_time_are_proved_from_the_units_that_can_have_them() {
     let fixture = start_loaded(NetworkOptions::default(), None).await;
     let functions = [AggregateFunction::Min, AggregateFunction::Max];
@@ -651,5 +594,4 @@ async fn a_cached_final_step_does_not_hold_after_its_scan_has_grown() {
         (x.result, x.final_step) = (stale.answer.result, stale.answer.final_step)
     });
     assert!(outcome.is_err());
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 }

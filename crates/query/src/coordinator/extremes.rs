@@ -72,8 +72,7 @@ impl QueryService {
         let (compiled, request) = (&query.compiled, &query.request.message);
         let extremes = compiled.find_time_extremes();
         // The selection depends on the rows, as a class does.
-        let may_select = request.source_plan.is_none()
-            && !compiled.circuit().has_fixed_classes();
+        let may_select = request.source_plan.is_none() && !compiled.circuit().has_fixed_classes();
         let Some(extremes) = extremes.filter(|_| may_select) else {
             return self.prove_units(query, &units, units.clone()).await;
         };

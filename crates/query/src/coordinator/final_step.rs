@@ -5,12 +5,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tallyhouse_circuit::{Cut, FinalProof};
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::I256;
-use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::ReductionProofs;
 use tallyhouse_views::Cover;
-use tallyhouse_witness::{FinalStatementExt, MergeStatementExt, WitnessError};
+use tallyhouse_witness::{FinalStatementExt, MergeStatementExt, TreeStorage, WitnessError};
 
 use super::{
     history::Subtree,
@@ -75,8 +74,7 @@ impl TreeProver {
         let mut fallback = (!circuit.has_fixed_classes() || circuit.allows_second_group_limit())
             .then_some(TreeStorage::Compact);
         let mut storage = TreeStorage::Default;
-        let mut may_reduce =
-            self.query.compiled.get_format_rules().has_reductions && !circuit.list_reductions().is_empty();
+        let mut may_reduce = !circuit.list_reductions().is_empty();
         let step = loop {
             roots.sort_by_key(|root| !root.is_leaf());
             let inputs: Arc<[Subtree]> = roots.clone().into();

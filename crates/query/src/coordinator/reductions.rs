@@ -6,10 +6,9 @@ use futures::TryStreamExt;
 use tallyhouse_circuit::{MergeStatement, Reduction};
 use tallyhouse_plan::CodeLimits;
 use tallyhouse_primitives::Level;
-use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::RpcError;
 use tallyhouse_verifier::ReductionProofs;
-use tallyhouse_witness::{KeyRanges, MergeStatementExt, PieceSecret};
+use tallyhouse_witness::{KeyRanges, MergeStatementExt, PieceSecret, TreeStorage};
 
 use super::{
     final_step::ProvedStep,

@@ -4,9 +4,8 @@ use std::{ops::Range, time::Duration};
 
 use tallyhouse_circuit::{MergeStatement, PieceStatement};
 use tallyhouse_plan::CodeLimits;
-use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::{RpcError, messages::query::MAX_REPLY_BYTES};
-use tallyhouse_witness::{KeyRanges, MergeStatementExt, PieceStatementExt};
+use tallyhouse_witness::{KeyRanges, MergeStatementExt, PieceStatementExt, TreeStorage};
 
 use super::{
     history::Subtree,

@@ -10,10 +10,9 @@ use parking_lot::Mutex;
 use tallyhouse_circuit::{MergeStatement, VerifiedPiece};
 use tallyhouse_ledger::{Unit, UnitId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
-use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_runtime::{Consumer, Reservation};
-use tallyhouse_witness::{MergeStatementExt, PieceSecret};
+use tallyhouse_witness::{MergeStatementExt, PieceSecret, TreeStorage};
 
 use super::{
     assembly::ProvedAnswer,

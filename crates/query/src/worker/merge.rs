@@ -6,9 +6,8 @@ use std::{sync::Arc, time::Duration};
 use tallyhouse_circuit::{FinalProof, MergeStatement};
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::{ErrorKind, RpcError};
-use tallyhouse_witness::{FinalStatementExt, MergeStatementExt, WitnessError};
+use tallyhouse_witness::{FinalStatementExt, MergeStatementExt, TreeStorage, WitnessError};
 
 use super::{CheckError, CheckedPiece};
 use crate::{

@@ -10,9 +10,8 @@ use std::{
 use tallyhouse_circuit::verify_piece;
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_prover::TreeStorage;
 use tallyhouse_rpc::RpcError;
-use tallyhouse_witness::{PieceStatementExt, WitnessError, prove_bounded_piece};
+use tallyhouse_witness::{PieceStatementExt, TreeStorage, WitnessError, prove_bounded_piece};
 
 use super::{CheckError, CheckedPiece};
 use crate::{

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    future::{Pending, pending},
     time::Duration,
 };
 
@@ -51,6 +52,26 @@ impl Failover {
         hedge_delay: Duration,
         stall_deadline: Option<Instant>,
         attempt: impl Fn(NodeId) -> F,
+    ) -> Result<T, Vec<E>> {
+        self.call_with_free_hedges(nodes, hedge_delay, stall_deadline, attempt, |_| {
+            pending::<()>()
+        })
+        .await
+    }
+
+    /// As [`Self::call_with_retries`], with the `wait_for_spare_capacity` of [`Self::call_hedged_or`].
+    pub async fn call_with_free_hedges<
+        T,
+        E: AttemptError,
+        F: Future<Output = Result<T, E>>,
+        S: Future,
+    >(
+        &self,
+        nodes: Vec<NodeId>,
+        hedge_delay: Duration,
+        stall_deadline: Option<Instant>,
+        attempt: impl Fn(NodeId) -> F,
+        wait_for_spare_capacity: impl Fn(Option<NodeId>) -> S,
     ) -> Result<T, Vec<E>> {
         let states = &watch::Sender::new(NodeStates::new());
         let tracked_attempt = |node| {
@@ -103,9 +124,16 @@ impl Failover {
             sleep_until(stall_deadline?).await;
             Some(wait_for_stall().await)
         };
+        let first_attempts = self.call_hedged_or(
+            nodes.clone(),
+            hedge_delay,
+            &tracked_attempt,
+            None::<Pending<_>>,
+            wait_for_spare_capacity,
+        );
         tokio::select! {
             biased;
-            result = self.call_hedged(nodes.clone(), hedge_delay, &tracked_attempt) => result,
+            result = first_attempts => result,
             result = Box::pin(retry_failed_nodes) => result,
             Some(states) = abandon_call => {
                 list_pending_nodes(&states).for_each(|node| self.report_stall(node));
@@ -151,7 +179,7 @@ mod tests {
         });
         let attempt = async |node: NodeId| {
             if node.cluster.0 < faulty_count {
-                std::future::pending::<()>().await;
+                pending::<()>().await;
             }
             if !accepted_ages.contains(&start_time.elapsed().as_secs()) {
                 return Err(RpcError::unavailable("the request is early or has expired"));
