@@ -33,14 +33,8 @@ use super::{
     committee::{Payload, Scheme, SimplexFinalization, SimplexVote},
     elect_leader,
     mesh::Mesh,
-<<<<<<< HEAD
-    timeouts::{TimeoutScale, ViewMonitor, ViewOutcome},
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    timeouts::TimeoutScale,
-=======
     relay::RelayRouter,
-    timeouts::TimeoutScale,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    timeouts::{TimeoutScale, ViewMonitor, ViewOutcome},
 };
 use crate::{clock::log_clock_offset, run_blocking};
 
@@ -257,7 +251,6 @@ impl Application {
     fn record_vote(&self, signer: Participant, vote: SimplexVote) {
         let cluster = self.validator.committee.members[usize::from(signer)].1;
         self.connected_clusters.lock().insert(cluster);
-<<<<<<< HEAD
         let (node, view) = (&self.validator.node, vote.view().get());
         if matches!(vote, Vote::Notarize(_)) {
             if cluster == elect_leader(&node.config.genesis, view) {
@@ -270,10 +263,7 @@ impl Application {
                 node.participation.lock().record_vote(view);
             }
         }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
         self.relays.record_vote(cluster, vote.view().get());
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         self.validator.peer_votes.insert_vote(cluster, &vote);
     }
 

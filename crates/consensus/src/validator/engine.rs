@@ -34,20 +34,12 @@ use super::{
     dialing::track_peers,
     elector::ShuffledRotations,
     journal,
-<<<<<<< HEAD
     mesh::{Connections, PING_INTERVAL, SharedReceiver, connect_validators},
+    relay::{Channel, RelayRouter},
     replication::replicate_records,
     storage_root::StorageRoot,
     timeouts::{TimeoutScale, ViewMonitor},
     view_exit::fetch_exit_artifacts,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    mesh::{Connections, connect_validators},
-    timeouts::TimeoutScale,
-=======
-    mesh::{Connections, connect_validators},
-    relay::{Channel, RelayRouter},
-    timeouts::TimeoutScale,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 };
 use crate::{clock::wait_for_backward_step, participation::Participation};
 
@@ -73,45 +65,12 @@ pub(super) fn run_engine(
         .with_read_write_timeout(CONNECTION_TIMEOUT)
         .with_storage_directory(storage_root.get_path());
     runtime::Runner::new(config).start(async |context| {
-<<<<<<< HEAD
         if let Err(error) = storage_root.attach_directory() {
             return tracing::error!(%error, "cannot sync the vote journal");
         }
         let result = tokio::select! {
             result = run_with_restarts(context, validator, is_chain_running, reported_votes) => result,
             _ = stop => Ok(()),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let node = &validator.node;
-        restore_lost_votes(context.child("restore"), validator, reported_votes).await?;
-        let Connections { mesh, engine_channels, blocker, network_task } =
-            connect_validators(context.child("mesh"), validator);
-        let application = Application {
-            validator: validator.clone(),
-            mesh: mesh.clone(),
-            pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)).with_faults(node.config.misbehavior.clone()),
-            finalizations: watch::Sender::new(None),
-            nullification_count: Arc::default(),
-            join_time: is_chain_running.then(Instant::now),
-            connected_clusters: Arc::new(Mutex::new([node.config.node.cluster].into())),
-            timeouts,
-            is_twin: false,
-=======
-        let node = &validator.node;
-        restore_lost_votes(context.child("restore"), validator, reported_votes).await?;
-        let Connections { mesh, engine_channels, blocker, network_task } =
-            connect_validators(context.child("mesh"), validator);
-        let application = Application {
-            validator: validator.clone(),
-            mesh: mesh.clone(),
-            relays: RelayRouter::new(node.config.genesis.clone(), node.config.node.cluster, &validator.committee.members),
-            pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)).with_faults(node.config.misbehavior.clone()),
-            finalizations: watch::Sender::new(None),
-            nullification_count: Arc::default(),
-            join_time: is_chain_running.then(Instant::now),
-            connected_clusters: Arc::new(Mutex::new([node.config.node.cluster].into())),
-            timeouts,
-            is_twin: false,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         };
         if let Err(error) = result {
             tracing::error!(%error, "cannot use the vote journal");
@@ -179,6 +138,11 @@ async fn run_until_restart(
     let mut application = Application {
         validator: validator.clone(),
         mesh: connections.mesh.clone(),
+        relays: RelayRouter::new(
+            node.config.genesis.clone(),
+            node.config.node.cluster,
+            &validator.committee.members,
+        ),
         pool,
         finalizations: watch::Sender::new(None),
         view_monitor: Arc::new(Mutex::new(view_monitor)),

@@ -14,15 +14,11 @@ mod mempool;
 mod mesh;
 mod peer_votes;
 mod recovery;
-<<<<<<< HEAD
+mod relay;
 mod replication;
 mod storage_root;
 #[cfg(test)]
 mod tests;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
-mod relay;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 mod timeouts;
 #[cfg(feature = "byzantine")]
 mod twins;

@@ -1,16 +1,10 @@
 //! Collecting replicas' signatures on a chunk, and submitting its certificate.
 
 use std::{
-<<<<<<< HEAD
-    sync::{Arc, OnceLock},
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use std::{sync::Arc, time::Duration};
-=======
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     time::Duration,
 };
 

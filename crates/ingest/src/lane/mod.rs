@@ -15,32 +15,15 @@ use std::{
 };
 
 use parking_lot::Mutex;
-<<<<<<< HEAD
-pub(crate) use replica::handle_proposal;
-use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, TableId};
-use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::{
-    ErrorKind, Misbehavior, RpcError, compute_link_time,
-    messages::ingest::{CheckPendingChunk, SubmitBatches},
-};
-use tallyhouse_runtime::{Consumer, Reservation};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-pub(crate) use replica::handle_proposal;
-use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, TableId};
-use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::{ErrorKind, Misbehavior, RpcError, messages::ingest::SubmitBatches};
-use tallyhouse_runtime::Consumer;
-=======
 pub(crate) use replica::{CHUNK_LIFETIME_BLOCKS, handle_proposal};
 use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, StateReader, TableId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::{
-    ErrorKind, Misbehavior, RpcError,
-    messages::ingest::{ProposeChunk, SubmitBatches},
+    ErrorKind, Misbehavior, RpcError, compute_link_time,
+    messages::ingest::{CheckPendingChunk, ProposeChunk, SubmitBatches},
 };
-use tallyhouse_runtime::Consumer;
+use tallyhouse_runtime::{Consumer, Reservation};
 use tallyhouse_schema::Layout;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tokio::{sync::Notify, time::Instant};
 pub(crate) use watchdog::Observations;
 

@@ -9,16 +9,8 @@ use tallyhouse_rpc::{
     Misbehavior, RpcError, messages::ingest::ProposeChunk, run_with_transfer_timeout,
 };
 use tallyhouse_runtime::Consumer;
-<<<<<<< HEAD
 use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
 use tallyhouse_storage::{Append, BuiltUnits, Durability, StorageError, build_units};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
-use tallyhouse_storage::{Append, BuiltUnits, Durability, build_units};
-=======
-use tallyhouse_schema::{DayBounder, DayRange, Layout, MICROSECONDS_PER_DAY};
-use tallyhouse_storage::{Append, BuiltUnits, Durability, build_units};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
@@ -252,10 +244,7 @@ pub(super) async fn sign_chunk(
     let (mut open_units, start) = (parent.open_units, Instant::now());
     let (owner, prefix) = (node.clone(), open_units.clone());
     let parent_digest = proposal.parent;
-<<<<<<< HEAD
     let byte_count = proposal.batches.iter().map(|batch| batch.rows.len()).sum();
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
     let (row_count, completes_block) = count_chunk_rows(&state, &proposal);
     let block_rows = state.genesis().geometry().row_capacity(Level::Block);
     let value_count = count_values(
@@ -263,7 +252,6 @@ pub(super) async fn sign_chunk(
         table,
         row_count + usize::from(completes_block) * block_rows,
     );
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
     let build = move || build_chunk(&owner, &state, &proposal, &prefix);
     let BuiltUnits {
         mut units,
@@ -382,10 +370,6 @@ fn build_chunk(
         .get_table(table)
         .ok_or(Rejection::UnknownTable(table))?
         .definition;
-    // All replicas must round by the same range. One that lacks the proposal's state takes the next
-    // that it has, where the range is nearly always the same.
-    let blocks = (node.context.chain).list_after(proposal.height.saturating_sub(1));
-    let head = (blocks.first().map_or(state, |block| &block.state)).get_table_head(table);
     let append = Append {
         table,
         lane,
@@ -397,7 +381,6 @@ fn build_chunk(
             schema: &definition.schema,
             dictionaries: (state.get_dictionaries(table)).ok_or(Rejection::UnknownTable(table))?,
             anchor_day: (definition.created_at_ms as i64 / (MICROSECONDS_PER_DAY / 1_000)) as i32,
-            table_days: head.map_or(DayRange::EMPTY, |head| head.days),
         },
         seed,
         batches: &batches,

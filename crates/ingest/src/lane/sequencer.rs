@@ -19,17 +19,9 @@ use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     ActiveLane,
-<<<<<<< HEAD
     certificate::{Reply, certify_chunk, request_signatures},
-    queue::{BatchQueue, PendingSequences},
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    certificate::{certify_chunk, request_signatures},
-    queue::PendingSequences,
-=======
-    certificate::{certify_chunk, request_signatures},
     count_chunk_rows,
-    queue::PendingSequences,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    queue::{BatchQueue, PendingSequences},
     replica::{SLOW_DELAY, SignedChunk, sign_chunk},
 };
 use crate::{batch::ChunkCapacity, node::Node};
@@ -49,19 +41,16 @@ const MAX_PROPOSAL_AGE_BLOCKS: u64 = 25;
 
 #[derive(Default)]
 pub(super) struct Sequencer {
-<<<<<<< HEAD
-    /// The proposed chunks that are not saved yet, each the parent of the next, and their proposals
-    /// without the rows.
-    pipeline: VecDeque<(Arc<SignedChunk>, ProposeChunk)>,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
     /// The proposed chunks that are not saved yet, each the parent of the next.
-    pipeline: VecDeque<Arc<SignedChunk>>,
-=======
-    /// The proposed chunks that are not saved yet, each the parent of the next, and whether each has
-    /// its certificate.
-    pipeline: VecDeque<(Arc<SignedChunk>, Arc<AtomicBool>)>,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+    pipeline: VecDeque<PendingChunk>,
     next_chunk_time: Option<Instant>,
+}
+
+struct PendingChunk {
+    chunk: Arc<SignedChunk>,
+    /// Without the rows.
+    proposal: ProposeChunk,
+    is_certified: Arc<AtomicBool>,
 }
 
 impl Sequencer {
@@ -74,19 +63,19 @@ impl Sequencer {
         state: &State,
         lane: &Lane,
     ) -> Option<Instant> {
-        self.pipeline.retain(|(chunk, _)| chunk.is_undecided(lane));
+        self.pipeline.retain(|x| x.chunk.is_undecided(lane));
         // A chunk that this node proposed before a restart may have been saved in their place.
         if self
             .pipeline
             .front()
-            .is_some_and(|(chunk, _)| chunk.header.parent != lane.head)
+            .is_some_and(|x| x.chunk.header.parent != lane.head)
         {
             self.pipeline.clear();
         }
         let expired = self
             .pipeline
-            .pop_front_if(|(chunk, _)| active.shared.lock().expired_chunks.remove(&chunk.digest));
-        if let Some((_, proposal)) = expired {
+            .pop_front_if(|x| active.shared.lock().expired_chunks.remove(&x.chunk.digest));
+        if let Some(PendingChunk { proposal, .. }) = expired {
             // The signers have the units, so they need no rows. The children name the old digest.
             self.pipeline.clear();
             let mut proposal = Arc::new(proposal);
@@ -106,7 +95,8 @@ impl Sequencer {
         {
             return self.next_chunk_time;
         }
-        let uncertified = (self.pipeline.iter()).filter(|(_, x)| !x.load(Ordering::Relaxed));
+        let uncertified =
+            (self.pipeline.iter()).filter(|x| !x.is_certified.load(Ordering::Relaxed));
         if uncertified.count() >= MAX_UNCERTIFIED_CHUNKS
             || self.pipeline.len() >= max_depth
             || !node.context.chain.is_caught_up()
@@ -115,7 +105,9 @@ impl Sequencer {
         }
         let no_sequences = PendingSequences::new();
         let (parent, first_row, sequences) = match self.pipeline.back() {
-            Some((chunk, _)) => (chunk.digest, chunk.end.row_count, &chunk.end.sequences),
+            Some(PendingChunk { chunk, .. }) => {
+                (chunk.digest, chunk.end.row_count, &chunk.end.sequences)
+            }
             None => (lane.head, lane.row_count, &no_sequences),
         };
         let capacity = ChunkCapacity::new(state, lane.table).ok()?;
@@ -144,33 +136,15 @@ impl Sequencer {
             tokio::time::sleep(SLOW_DELAY).await;
         }
         // The replicas compute pages at the same time as this node, and check its blocks afterwards.
-<<<<<<< HEAD
-        let row_count: u64 = (proposal.batches.iter())
-            .map(|batch| u64::from(batch.info.row_count))
-            .sum();
-        let block_bits = state.genesis().geometry().row_bits(Level::Block);
-        let signatures = (first_row >> block_bits == (first_row + row_count) >> block_bits)
-            .then(|| request_signatures(node, active, lane, &proposal));
+        let (_, completes_block) = count_chunk_rows(state, &proposal);
+        let signatures =
+            (!completes_block).then(|| request_signatures(node, active, lane, &proposal));
         let mut result = sign_chunk(node, active, proposal.clone()).await;
         let is_old = node.get_state().header().height > proposal.height + MAX_PROPOSAL_AGE_BLOCKS;
         if result.is_ok() && signatures.is_none() && is_old {
             result = renew_chunk(node, active, &mut proposal).await;
         }
         match result {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let row_count: u64 = (proposal.batches.iter())
-            .map(|batch| u64::from(batch.info.row_count))
-            .sum();
-        let block_bits = state.genesis().geometry().row_bits(Level::Block);
-        let signatures = (first_row >> block_bits == (first_row + row_count) >> block_bits)
-            .then(|| request_signatures(node, active, lane, &proposal));
-        match sign_chunk(node, active, proposal.clone()).await {
-=======
-        let (_, completes_block) = count_chunk_rows(state, &proposal);
-        let signatures =
-            (!completes_block).then(|| request_signatures(node, active, lane, &proposal));
-        match sign_chunk(node, active, proposal.clone()).await {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             Ok(chunk) => {
                 let signatures = signatures.unwrap_or_else(|| {
                     if chunk.block_hints.len() <= MAX_BLOCK_HINT_BYTES {
@@ -178,27 +152,7 @@ impl Sequencer {
                     }
                     request_signatures(node, active, lane, &proposal)
                 });
-<<<<<<< HEAD
                 self.add_chunk(node, active, chunk, &proposal, signatures);
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-                self.pipeline.push_back(chunk.clone());
-                node.spawn_task(certify_chunk(
-                    node.clone(),
-                    active.clone(),
-                    chunk,
-                    signatures,
-                ));
-=======
-                let is_certified = Arc::<AtomicBool>::default();
-                (self.pipeline).push_back((chunk.clone(), is_certified.clone()));
-                node.spawn_task(certify_chunk(
-                    node.clone(),
-                    active.clone(),
-                    chunk,
-                    signatures,
-                    is_certified,
-                ));
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             }
             Err(error) => {
                 // Writers resend in the next epoch. If every disk is full, forwarded batches would
@@ -226,12 +180,18 @@ impl Sequencer {
             ..proposal.clone()
         };
         (proposal.batches.iter_mut()).for_each(|batch| batch.rows = Bytes::new());
-        self.pipeline.push_back((chunk.clone(), proposal));
+        let is_certified = Arc::<AtomicBool>::default();
+        self.pipeline.push_back(PendingChunk {
+            chunk: chunk.clone(),
+            proposal,
+            is_certified: is_certified.clone(),
+        });
         node.spawn_task(certify_chunk(
             node.clone(),
             active.clone(),
             chunk,
             signatures,
+            is_certified,
         ));
     }
 }

@@ -21,13 +21,7 @@ use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::Failover;
 pub(crate) use transfer::{Purpose, download_units, handle_fetch, probe_peer};
 
-<<<<<<< HEAD
-use self::{downloads::DownloadQueue, duties::Duties, verification::Verification};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use self::{downloads::DownloadQueue, duties::Duties};
-=======
-use self::{downloads::DownloadQueue, duties::Duties, pacing::Pacer};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+use self::{downloads::DownloadQueue, duties::Duties, pacing::Pacer, verification::Verification};
 use crate::node::Node;
 
 /// The interval between rounds of maintenance and of audits: about one block.
@@ -52,12 +46,8 @@ impl Repair {
         Self {
             downloads: DownloadQueue::default(),
             duties: Mutex::default(),
-<<<<<<< HEAD
             verification: Mutex::default(),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-=======
             pacer: Pacer::default(),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
             silent_peers: Mutex::default(),
             large_audit_lock: Default::default(),
             sources: Failover::new(genesis.max_faulty_clusters()).with_bounded_responses(),

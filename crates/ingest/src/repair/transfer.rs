@@ -11,13 +11,7 @@ use tallyhouse_rpc::{
     messages::ingest::{FetchObject, MAX_FETCH_BYTES},
 };
 use tallyhouse_runtime::{Consumer, Reservation};
-<<<<<<< HEAD
 use tallyhouse_storage::{Durability, Object, ObjectMap, Spool};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_storage::{Durability, Object, ObjectMap};
-=======
-use tallyhouse_storage::{Durability, Object, ObjectMap};
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tokio::time::Instant;
 
 use crate::node::Node;

@@ -203,14 +203,8 @@ impl TestNetwork {
             .insert(id, (self.run_count, context.router.clone()));
         let executor = Executor::Inline(Box::new(InlineExecutor {
             rng: Mutex::new(StdRng::from_rng(&mut links.rng)),
-<<<<<<< HEAD
             disk_delay: node.disk_delay.clone(),
-            max_delay: self.max_job_delay.clone(),
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-            max_delay: self.max_job_delay.clone(),
-=======
             max_delay: node.max_job_delay.clone(),
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         }));
         node.process = Some((
             Node::start(context, node.store.clone(), executor),
