@@ -258,8 +258,9 @@ fn replica_sets_have_distinct_clusters_and_spread_evenly() {
 }
 
 #[test]
-fn few_holders_of_a_run_share_a_cluster_with_the_stream_unless_the_genesis_has_format_1() {
-    for (version, cluster_count, expected_count) in [(2, 60, 2), (2, 20, 2), (1, 60, 8)] {
+fn few_holders_of_a_run_share_a_cluster_with_the_stream_if_the_genesis_has_format_4() {
+    for (version, cluster_count, expected_count) in [(4, 60, 2), (4, 20, 2), (3, 60, 8), (1, 60, 8)]
+    {
         let mut config = build_genesis_config(cluster_count, 5);
         config.version = version;
         let (genesis, table) = (Genesis::from_trusted(config).unwrap(), TableId(3));

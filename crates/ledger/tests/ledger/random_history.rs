@@ -160,12 +160,7 @@ impl History {
             6 | 7 => {
                 let answer_count = self.rng.random_range(0..30 * state.header().height);
                 let cluster = ClusterId(self.rng.random_range(0..3));
-                let channel = ChannelId {
-                    expires_at_ms: (state.header().timestamp_ms + 1).next_multiple_of(60_000),
-                    nonce: [answer_count as u8 % 3; 16],
-                };
                 let voucher = Voucher {
-                    channel: (answer_count % 2 == 0).then_some(channel),
                     table,
                     cluster,
                     answer_count,

@@ -122,7 +122,6 @@ fn payments_need_a_grant_and_a_positive_amount() {
     let voucher = Voucher {
         table,
         cluster,
-        channel: None,
         answer_count: 1,
         amount: 0,
     };

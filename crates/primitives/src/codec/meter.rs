@@ -146,6 +146,7 @@ macro_rules! forward_scalars {
 macro_rules! forward_raw_scalars {
     ($($method:ident)*) => {$(
         #[inline]
+        #[expect(clippy::disallowed_macros, reason = "a debug check of the type's definition")]
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
             debug_assert_ne!(
                 self.meter.absent_extension.get().map(|(offset, _)| offset),
@@ -197,6 +198,10 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
     }
 
     #[inline]
+    #[expect(
+        clippy::disallowed_macros,
+        reason = "a debug check of the type's definition"
+    )]
     fn deserialize_tuple_struct<V: Visitor<'de>>(
         self,
         name: &'static str,

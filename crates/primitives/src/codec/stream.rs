@@ -37,7 +37,7 @@ impl<R: Read + Seek> StreamDecoder<R> {
     /// Decodes the next value. Malformed input fails with [`io::ErrorKind::InvalidData`].
     pub fn decode_value<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         loop {
-            let bytes = &self.buffer[self.offset..];
+            let bytes = self.buffer.get(self.offset..).unwrap_or_default();
             let meter = Meter {
                 heap_bytes: 0.into(),
                 max_heap_bytes: MAX_VALUE_HEAP_BYTES,
@@ -86,6 +86,7 @@ impl<R: Read + Seek> StreamDecoder<R> {
 
     /// At least doubles the undecoded bytes, unless the input ends. Returns the number added.
     fn fill_buffer(&mut self) -> io::Result<usize> {
+        #[expect(clippy::disallowed_methods, reason = "offset is at most the length")]
         self.buffer.drain(..std::mem::take(&mut self.offset));
         let byte_count = self.buffer.len().max(MIN_READ_BYTES) as u64;
         self.reader
