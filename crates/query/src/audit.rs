@@ -28,7 +28,7 @@ use crate::{
 
 /// How long a node waits for a header that the client has seen and it has not.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(1);
-/// That of reading a view's file and building the program.
+/// That of reading a view's file and building the program, without the memory of the file.
 const PLANNING_COST: JobCost = JobCost {
     cpu_time: Duration::from_millis(20),
     memory_bytes: 8 << 20,
@@ -61,8 +61,12 @@ impl QueryService {
         let (scheduler, planned, proved) = (&self.scheduler, task.clone(), task.clone());
         let _slot = scheduler.acquire_slot(&ticket)?;
         let estimate = move || planned.choose_division();
+        let planning_cost = JobCost {
+            memory_bytes: PLANNING_COST.memory_bytes + task.get_file_size(),
+            ..PLANNING_COST
+        };
         let (further_count, storage, cost) =
-            (scheduler.run_task(&ticket, TaskKind::Plan, PLANNING_COST, estimate)).await??;
+            (scheduler.run_task(&ticket, TaskKind::Plan, planning_cost, estimate)).await??;
         let prove = move || storage.run_scope(|| proved.prove_view(further_count));
         let evidence = (scheduler.run_task(&ticket, TaskKind::Piece, cost, prove)).await??;
         // Proving can outlast a revocation.
@@ -178,6 +182,15 @@ impl QueryService {
 }
 
 impl AuditTask {
+    fn get_file_size(&self) -> u64 {
+        let id = compute_file_id(self.unit.content, &self.view);
+        self.service
+            .materializer
+            .files
+            .get_file_size(id)
+            .unwrap_or(0)
+    }
+
     /// Blocks on the disk.
     fn load_view(&self) -> Result<(ViewData, TreeDisclosure, AuditStatement), RpcError> {
         let (service, content) = (&self.service, self.unit.content);

@@ -29,7 +29,9 @@ use crate::service::QueryService;
 
 const MAX_STORED_FINGERPRINTS: u64 = 8_192;
 const MAX_CONCURRENT_CALLS: usize = 64;
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time that a prover has to open a fingerprint, before any comparison has failed.
+const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_TIMEOUT_DOUBLINGS: u32 = 5;
 
 /// The openings of the fingerprints that this node has proved.
 pub type Fingerprints = Cache<FingerprintId, FingerprintOpening>;
@@ -157,6 +159,7 @@ impl QueryService {
         CompareFingerprints {
             request,
             fingerprints,
+            failure_count,
         }: CompareFingerprints,
     ) -> Result<FingerprintComparison, RpcError> {
         let ((state, table), message) = (self.admit_audit(&request).await?, request.message);
@@ -180,6 +183,7 @@ impl QueryService {
             )));
         }
         readers.extend(state.list_coordinators(table.id)?);
+        let timeout = FIRST_TIMEOUT * (1 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));
         let request_opening = |(unit, (prover, commitment)): (UnitId, _)| {
             // A false opening lets its prover test a guess about the unit, so it must know those rows.
             let segment = unit.get_segment(state.genesis().geometry(), table.id);
@@ -196,7 +200,7 @@ impl QueryService {
             async move {
                 let opening = service
                     .pool
-                    .call(is_reader.then_some(prover)?, &id, CALL_TIMEOUT)
+                    .call(is_reader.then_some(prover)?, &id, timeout)
                     .await
                     .ok()??;
                 (opening.compute_commitment(&service.prover_key) == commitment).then_some(opening)
