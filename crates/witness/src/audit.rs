@@ -84,7 +84,7 @@ impl AuditStatementExt for AuditStatement {
 
 /// Proves the substatements of [`AuditStatement::divide_vectors`], in order.
 pub struct AuditProver {
-    source_rows: Vec<i32>,
+    pub(crate) source_rows: Vec<i32>,
     source_pages: Vec<CommittedPage>,
     proofs: Vec<CircuitProof>,
     fingerprint: Option<FingerprintOpening>,

@@ -5,9 +5,9 @@ use tallyhouse_circuit::{
     builder::{Builder, Circuit, Role},
 };
 use tallyhouse_commit::CompressedPoint;
-use tallyhouse_field::{Field, Scalar};
+use tallyhouse_field::Scalar;
 use tallyhouse_plan::Expr;
-use tallyhouse_primitives::{Digest, I256, IntVector, Level};
+use tallyhouse_primitives::{I256, IntVector, Level};
 use tallyhouse_prover::check_program;
 use tallyhouse_schema::{Dictionaries, Digit, Layout};
 
@@ -20,15 +20,15 @@ use crate::{
     generator::{Tamper, Witness},
 };
 
-/// The value of each of three vectors in all rows of each of two pages. The first two are sort keys.
-type Pages = [[u8; 3]; 2];
-const PAGES: Pages = [[1, 15, 7], [2, 25, 7]];
+/// The value of each of three vectors in all rows of each page. The first two are sort keys.
+type Pages = [[u8; 3]; 4];
+pub const PAGES: Pages = [[1, 15, 7], [1, 15, 7], [2, 25, 7], [2, 25, 7]];
 
-fn fill_commitments(statement: &mut AuditStatement) {
+pub fn fill_commitments(statement: &mut AuditStatement) {
     statement.commitments = vec![CompressedPoint::IDENTITY; statement.list_input_lengths().len()];
 }
 
-fn build_statement() -> AuditStatement {
+pub fn build_statement() -> AuditStatement {
     let quotients = KeyRanks::Quotients {
         digits: vec![Digit {
             vector: 1,
@@ -47,41 +47,38 @@ fn build_statement() -> AuditStatement {
             &Dictionaries::new(),
             vec![0, 1, 2],
             None,
-        )
-        .for_shard(),
+        ),
         keys: vec![KeyRanks::Codes(0, vec![0, 1, 2]), quotients],
-        page_bounds: vec![[I256::new(12); 2], [I256::new(23); 2]],
+        page_bounds: [12, 12, 23, 23].map(|rank| [I256::new(rank); 2]).into(),
         blocks: Vec::new(),
         commitments: Vec::new(),
-        challenge: Some(Digest([1; 32])),
+        challenge: None,
     };
     fill_commitments(&mut statement);
     statement
 }
 
+/// Returns the vectors of a unit with the rows of `pages`, and then those of each page.
 fn expand_pages(pages: Pages) -> Vec<IntVector> {
-    let row_count = GEOMETRY.row_capacity(Level::Page);
-    Vec::from_iter(
-        pages
-            .as_flattened()
-            .iter()
-            .map(|x| IntVector::U8(vec![*x; row_count])),
-    )
+    let fill_page = |value| vec![value; GEOMETRY.row_capacity(Level::Page)];
+    let unit = (0..3).map(|vector| pages.map(|page| fill_page(page[vector])).concat());
+    let view = pages.into_iter().flatten().map(fill_page);
+    unit.chain(view).map(IntVector::U8).collect()
 }
 
-struct Assignment(Circuit, Vec<Witness>);
+pub struct Assignment(Circuit, Vec<Witness>);
 
 impl Assignment {
-    fn new(statement: &AuditStatement, inputs: &[IntVector], tamper: Option<Tamper>) -> Self {
+    pub fn new(statement: &AuditStatement, inputs: &[IntVector], tamper: Option<Tamper>) -> Self {
         let parts = Vec::from_iter(inputs.iter().map(IntVector::as_slice));
         let mut generator = WitnessGenerator::new(&parts);
         generator.tamper = tamper;
         let builder = generator.create_builder(GEOMETRY);
-        statement.build_program(&builder).unwrap();
+        statement.build_program(&builder, &[]).unwrap();
         Self(builder.finish().unwrap(), generator.witnesses.take())
     }
 
-    fn get_fingerprint(&mut self) -> &mut Scalar {
+    pub fn get_fingerprint(&mut self) -> &mut Scalar {
         let index = self.0.program.witnesses.iter().position(|x| x.is_output);
         let Witness::Field(values) = &mut self.1[index.unwrap()] else {
             panic!("the output holds no field elements");
@@ -89,7 +86,7 @@ impl Assignment {
         &mut values[0]
     }
 
-    fn holds_for(self, inputs: &[IntVector]) -> bool {
+    pub fn holds_for(self, inputs: &[IntVector]) -> bool {
         let parts = Vec::from_iter(inputs.iter().map(IntVector::as_slice));
         let mut generator = WitnessGenerator::new(&parts);
         generator.witnesses = self.1.into();
@@ -101,16 +98,15 @@ impl Assignment {
 
 #[test]
 fn ranks_and_page_bounds_cannot_be_chosen() {
-    let statement = AuditStatement {
-        challenge: None,
-        ..build_statement()
+    let holds_for = |solved_pages, pages, tamper| {
+        Assignment::new(&build_statement(), &expand_pages(solved_pages), tamper)
+            .holds_for(&expand_pages(pages))
     };
-    let holds_for = |pages| {
-        Assignment::new(&statement, &expand_pages(PAGES), None).holds_for(&expand_pages(pages))
-    };
-    assert!(holds_for(PAGES));
-    assert!(!holds_for([[2, 15, 7], PAGES[1]]));
-    assert!(!holds_for([[1, 35, 7], PAGES[1]]));
+    assert!(holds_for(PAGES, PAGES, None));
+    for first_page in [[2, 15, 7], [1, 35, 7], [1, 5, 7]] {
+        let pages = [first_page, PAGES[1], PAGES[2], PAGES[3]];
+        assert!(!holds_for(PAGES, pages, None) && !holds_for(pages, pages, None));
+    }
 
     // The first look-up is that of the codes' ranks, and the others are those of the bounds.
     let swap_bounds = count_occurrences(|label, occurrence, values| {
@@ -118,44 +114,18 @@ fn ranks_and_page_bounds_cannot_be_chosen() {
             values.reverse();
         }
     });
-    let swapped = [PAGES[1], PAGES[0]];
-    assert!(
-        !Assignment::new(&statement, &expand_pages(swapped), Some(&swap_bounds))
-            .holds_for(&expand_pages(swapped))
-    );
+    let swapped = [3, 2, 1, 0].map(|index| PAGES[index]);
+    assert!(!holds_for(swapped, swapped, Some(&swap_bounds)));
 }
 
-#[test]
-fn a_fingerprint_follows_from_the_rows_and_the_challenge() {
-    let mut statement = build_statement();
-    let solve = || Assignment::new(&statement, &expand_pages(PAGES), None);
-    assert!(solve().holds_for(&expand_pages(PAGES)));
-    assert!(!solve().holds_for(&expand_pages([[1, 15, 8], PAGES[1]])));
-    let mut forged = solve();
-    let honest = *forged.get_fingerprint();
-    *forged.get_fingerprint() += Scalar::ONE;
-    assert!(!forged.holds_for(&expand_pages(PAGES)));
-
-    let equal_row_sums = [[1, 14, 8], PAGES[1]];
-    assert_ne!(
-        *Assignment::new(&statement, &expand_pages(equal_row_sums), None).get_fingerprint(),
-        honest
-    );
-    statement.challenge = Some(Digest([2; 32]));
-    assert_ne!(
-        *Assignment::new(&statement, &expand_pages(PAGES), None).get_fingerprint(),
-        honest
-    );
-}
-
-fn build_circuit(statement: &AuditStatement) -> Option<Circuit> {
+pub fn build_circuit(statement: &AuditStatement) -> Option<Circuit> {
     let builder = Builder::new(
         statement.geometry,
         Role::Estimator {
             is_worst_case: false,
         },
     );
-    statement.build_program(&builder).ok()?;
+    statement.build_program(&builder, &[]).ok()?;
     builder.finish().ok()
 }
 
@@ -164,7 +134,7 @@ fn a_statement_with_impossible_parts_or_keys_has_no_program() {
     let changes: [fn(&mut AuditStatement); 4] = [
         |x| x.page_bounds.clear(),
         |x| x.page_bounds = x.page_bounds.repeat(17),
-        |x| x.blocks.push(1),
+        |x| x.blocks.push(3),
         |x| x.keys = vec![x.keys[1].clone(); 61],
     ];
     for (index, change) in changes.into_iter().enumerate() {
@@ -176,48 +146,6 @@ fn a_statement_with_impossible_parts_or_keys_has_no_program() {
     let mut statement = build_statement();
     statement.commitments.pop();
     assert!(build_circuit(&statement).is_none());
-}
-
-/// The third vector is the count.
-fn build_grouped_statement() -> AuditStatement {
-    let (mut statement, schema) = (build_statement(), build_table(&[]).schema);
-    let rollup = Rollup {
-        key_vectors: vec![0, 1],
-        extreme_columns: Vec::new(),
-        summands: vec![Expr::TRUE],
-    };
-    let vectors = vec![0, 1, Layout::new(&schema).vector_count() as u16];
-    statement.rows =
-        AuditedRows::new(&schema, &Dictionaries::new(), vectors, Some(&rollup)).for_shard();
-    statement
-}
-
-#[test]
-fn a_group_without_rows_cannot_claim_a_positive_count() {
-    let (statement, inputs) = (
-        build_grouped_statement(),
-        expand_pages([[1, 15, 0], PAGES[1]]),
-    );
-    let set_bits = |label: &'static str, values: &mut Vec<I256>| {
-        if label == "is_positive" {
-            values.fill(I256::ONE);
-        }
-    };
-    assert!(Assignment::new(&statement, &inputs, None).holds_for(&inputs));
-    assert!(!Assignment::new(&statement, &inputs, Some(&set_bits)).holds_for(&inputs));
-}
-
-#[test]
-fn the_proof_names_no_class_that_would_bound_the_counts_of_a_view() {
-    let mut statement = build_grouped_statement();
-    (statement.geometry.fanout_bits, statement.page_bounds) = (4, statement.page_bounds.repeat(4));
-    fill_commitments(&mut statement);
-    assert!(
-        build_circuit(&statement)
-            .unwrap()
-            .capacity_classes
-            .is_empty()
-    );
 }
 
 #[test]
@@ -234,7 +162,6 @@ fn a_view_must_hold_the_maximum_in_a_row_with_a_positive_count() {
         rows: AuditedRows::new(&schema, &Dictionaries::new(), vectors, Some(&rollup)),
         keys: Vec::new(),
         page_bounds: vec![[I256::ZERO; 2]],
-        challenge: None,
         ..build_statement()
     };
     fill_commitments(&mut statement);

@@ -1,5 +1,8 @@
 //! Pieces that stay valid while dictionaries grow, and provers that understate their rows' codes.
 
+use tallyhouse_circuit::{
+    CircuitError, PieceStatement, QueryCircuit, Rollup, piece::outputs::build_outputs,
+};
 use tallyhouse_commit::CompressedPoint;
 use tallyhouse_plan::{
     AggregateFunction::Sum, CodeLimits, Expr, QueryPlan, RowFacts, RowSet, StepFunction,
@@ -8,10 +11,7 @@ use tallyhouse_primitives::I256;
 use tallyhouse_schema::ColumnIndex;
 
 use super::{fixture::*, shipments::*};
-use crate::{
-    CircuitError, PieceStatement, QueryCircuit, Rollup, builder::Tamper,
-    piece::outputs::build_outputs,
-};
+use crate::generator::Tamper;
 
 fn build_filtered_plan(codes: &[u32]) -> QueryPlan {
     let points = codes.iter().map(|code| (I256::from(*code), 1));
@@ -46,7 +46,9 @@ fn is_accepted(table: &TestTable, plan: &QueryPlan, limit: u32, tamper: Option<T
     let query = table.compile_query(plan).unwrap();
     let statement = build_limited_statement(table, &query, (PORT, limit), None).unwrap();
     let parts = table.read_inputs(&statement, 0);
-    let Ok(piece) = check_outputs(&query, &parts, tamper, |x| build_outputs(x, &statement)) else {
+    let Ok(piece) = check_outputs(query.partials.clone(), &parts, tamper, |x| {
+        build_outputs(x, &statement).unwrap()
+    }) else {
         return false;
     };
     let result = table.check_fused_final(&query, &[piece], 0..0, Cheat::default());

@@ -42,6 +42,23 @@ fn random_plans_are_proved_and_verified() {
 }
 
 #[test]
+fn random_plans_are_proved_in_the_formats_of_earlier_releases() {
+    (0..count_seeds() / 2).into_par_iter().for_each(|seed| {
+        let mut generator = Generator::new(6_000_000 + seed);
+        for format_version in 1..=3 {
+            generator.table.format_version = format_version;
+            let (plan, table) = (generator.generate_plan(), &generator.table);
+            let result = table.check_query(&plan, 3, Cheat::default());
+            let expected = Ok(table.execute_reference(&plan));
+            assert_eq!(result, expected, "seed {seed}, format {format_version}");
+            if seed.is_multiple_of(10) {
+                assert_proved(table, &plan, 3);
+            }
+        }
+    });
+}
+
+#[test]
 fn random_plans_are_proved_on_the_portable_backend() {
     // The backend is chosen once per process.
     let output = Command::new(std::env::current_exe().unwrap())

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tallyhouse_circuit::{
-    builder::{Builder, Circuit, FormatVersion, Role},
+    builder::{Builder, Circuit, Role},
     merge::reveal::build_final,
     partial::OutputTable,
     piece::outputs::build_outputs,
@@ -17,7 +17,7 @@ use tallyhouse_circuit::{
 use tallyhouse_commit::{BatchVerifier, Commitment, CompressedPoint, ProverKey, UnitHint};
 use tallyhouse_field::{Field, Scalar};
 use tallyhouse_plan::{QueryPlan, QueryResult, reference::execute_plan};
-use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, codec};
+use tallyhouse_primitives::{FORMAT_VERSION, Geometry, I256, IntSlice, IntVector, Level, codec};
 use tallyhouse_proof::UnitShape;
 use tallyhouse_prover::{CommittedPage, check_program};
 use tallyhouse_schema::{Dictionaries, EncodedRows, Layout, RowBatch, TableSchema, UnitInfo};
@@ -48,6 +48,7 @@ pub struct TestTable {
     pub rows: Vec<EncodedRows>,
     /// The classes that [`Self::check_pieces`] names in place of the prover's, by label.
     pub forced_classes: Vec<(&'static str, u8)>,
+    pub format_version: u16,
 }
 
 /// How a prover deviates in [`TestTable::check_query`].
@@ -100,6 +101,7 @@ impl TestTable {
             dictionaries,
             rows,
             forced_classes: Vec::new(),
+            format_version: FORMAT_VERSION,
         }
     }
 
@@ -112,6 +114,7 @@ impl TestTable {
     pub fn compile_query(&self, plan: &QueryPlan) -> Result<QueryCircuit, CircuitError> {
         let get_max_code = |column| self.dictionaries.get(&column).map_or(0, |x| x.len());
         QueryCircuit::new(GEOMETRY, plan, &self.schema, get_max_code, None)
+            .map(|query| query.with_format_version(self.format_version))
     }
 
     pub fn execute_reference(&self, plan: &QueryPlan) -> QueryResult {
@@ -288,7 +291,7 @@ pub fn transmit<T: serde::Serialize + serde::de::DeserializeOwned>(message: &T) 
 
 fn create_verifier(prover: &Circuit) -> Builder<'_> {
     let capacity_classes = &prover.capacity_classes;
-    let version = FormatVersion::LATEST;
+    let version = prover.version.get_proved_version();
     Builder::new(
         GEOMETRY,
         Role::Verifier {
@@ -316,16 +319,8 @@ fn check_circuit(
 }
 
 /// Checks the program that `build` adds, and returns its outputs.
-<<<<<<< HEAD:crates/circuit/src/tests/fixture.rs
 pub fn check_outputs(
-    query: &QueryCircuit,
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/circuit/src/tests/fixture.rs
-fn check_outputs(
-    query: &QueryCircuit,
-=======
-fn check_outputs(
     partials: Partials,
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/witness/src/tests/fixture.rs
     parts: &[IntSlice],
     tamper: Option<Tamper>,
     build: impl for<'a> Fn(&'a Builder<'a>) -> Vec<OutputTable>,

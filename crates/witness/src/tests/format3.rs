@@ -1,5 +1,6 @@
 //! Sets of texts, the plans with fixed classes, and limits on their groups.
 
+use tallyhouse_circuit::{MIN_GROUP_LIMIT, piece::outputs::build_outputs};
 use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, StepFunction};
 use tallyhouse_schema::{
     Column, DataType, DayRange, MICROSECONDS_PER_DAY,
@@ -8,11 +9,7 @@ use tallyhouse_schema::{
 };
 
 use super::{fixture::*, shipments::*};
-use crate::{
-    MIN_GROUP_LIMIT,
-    builder::{Builder, Role},
-    piece::outputs::build_outputs,
-};
+use crate::WitnessGenerator;
 
 #[test]
 fn a_function_of_many_texts_matches_the_reference() {
@@ -52,11 +49,12 @@ fn the_shape_under_a_group_limit_does_not_depend_on_the_groups() {
         assert!(query.has_fixed_classes());
         let statement = table.build_statement(&query, 0..80);
         let parts = table.read_inputs(&statement, 0);
-        let mut builder = Builder::new(GEOMETRY, Role::Prover { parts: &parts });
+        let generator = WitnessGenerator::new(&parts);
+        let mut builder = generator.create_builder(GEOMETRY);
         builder.max_group_count = MIN_GROUP_LIMIT;
-        let row_count = build_outputs(&builder, &statement)[0].count_rows();
-        let circuit = builder.finish();
-        (!builder.has_excess_groups.get()).then(|| {
+        let row_count = build_outputs(&builder, &statement).unwrap()[0].count_rows();
+        let circuit = builder.finish().unwrap();
+        (!generator.has_excess_groups.get()).then(|| {
             (
                 row_count,
                 circuit.program.compute_digest(),
@@ -64,10 +62,12 @@ fn the_shape_under_a_group_limit_does_not_depend_on_the_groups() {
             )
         })
     };
-    let few_groups = build_program(160, 3).unwrap();
-    assert_eq!(few_groups.0, MIN_GROUP_LIMIT);
-    assert_eq!(build_program(40_000, 3), Some(few_groups));
-    assert_eq!(build_program(80_000, 3), None);
+    for format_version in [3, 4] {
+        let few_groups = build_program(160, format_version).unwrap();
+        assert_eq!(few_groups.0, MIN_GROUP_LIMIT);
+        assert_eq!(build_program(40_000, format_version), Some(few_groups));
+        assert_eq!(build_program(80_000, format_version), None);
+    }
     assert_eq!(build_program(80_000, 2).unwrap().0, 2 * MIN_GROUP_LIMIT);
 }
 

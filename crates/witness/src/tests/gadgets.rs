@@ -308,7 +308,6 @@ fn look_ups_that_share_a_bus_each_follow_their_input() {
     });
     gadget.assert_rejects_changes([&[1]], &[("entry", &[5]), ("entry", &[8])]);
 }
-<<<<<<< HEAD:crates/circuit/src/gadgets/tests.rs
 
 #[test]
 fn membership_in_a_set_has_one_provable_bit() {
@@ -323,6 +322,3 @@ fn membership_in_a_set_has_one_provable_bit() {
     gadget.assert_rejects_inputs([&[3]], [&[5]]);
     gadget.assert_rejects_inputs([&[5]], [&[9]]);
 }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/circuit/src/gadgets/tests.rs
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/witness/src/tests/gadgets.rs

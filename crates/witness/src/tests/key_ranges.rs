@@ -6,14 +6,7 @@ use rayon::prelude::*;
 use tallyhouse_circuit::*;
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_plan::{AggregateFunction::*, Expr, Fraction, QueryPlan, QueryResult};
-<<<<<<< HEAD:crates/circuit/src/tests/key_ranges.rs
 use tallyhouse_primitives::{I256, IntVector};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/circuit/src/tests/key_ranges.rs
-use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, QueryResult};
-use tallyhouse_primitives::IntVector;
-=======
-use tallyhouse_primitives::IntVector;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/witness/src/tests/key_ranges.rs
 
 use super::{fixture::*, generator::Generator, shipments::*};
 use crate::{
@@ -233,7 +226,6 @@ fn a_cut_cannot_shift_the_ranks_of_a_percentile() {
     let error = check_ranges(&table, &plan, 2, |cuts| cuts[0].row_counts[1] -= 1).unwrap_err();
     assert!(error.contains("on bus"), "{error}");
 }
-<<<<<<< HEAD:crates/circuit/src/tests/key_ranges.rs
 
 #[test]
 fn the_keys_around_a_cut_that_divides_a_group_cannot_be_forged() {
@@ -283,6 +275,3 @@ fn no_count_of_an_interpolated_percentile_can_be_declared_zero() {
         );
     }
 }
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/circuit/src/tests/key_ranges.rs
-=======
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/witness/src/tests/key_ranges.rs

@@ -5,15 +5,10 @@ mod cheating;
 pub(crate) mod claims;
 mod code_limits;
 mod completeness;
-<<<<<<< HEAD:crates/circuit/src/tests/mod.rs
-pub(crate) mod fixture;
+mod divided_audits;
+mod fixture;
 mod format3;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/circuit/src/tests/mod.rs
-mod fixture;
-=======
-mod fixture;
 mod gadgets;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/witness/src/tests/mod.rs
 mod generator;
 mod key_ranges;
 mod large_scans;
@@ -21,13 +16,9 @@ mod merges;
 mod protocol;
 mod range_aliases;
 mod reductions;
+mod released_programs;
 mod secrets;
-<<<<<<< HEAD:crates/circuit/src/tests/mod.rs
-pub(crate) mod shipments;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/circuit/src/tests/mod.rs
+mod shard_audits;
 mod shipments;
-=======
-mod shipments;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/witness/src/tests/mod.rs
 mod statements;
 mod strategies;

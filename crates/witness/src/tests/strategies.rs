@@ -411,14 +411,14 @@ fn a_division_by_a_column_is_never_deferred() {
 }
 
 #[test]
-<<<<<<< HEAD:crates/circuit/src/tests/strategies.rs
 fn cells_that_may_cancel_get_no_codes() {
     let mut table = build_table(14, 1 << 30);
     table.forced_classes = vec![(DEFERRAL, 1), ("coarsening class", 0)];
     let filter = test_between(Expr::Value(PRICE), 5, 1 << 50);
     assert!(!assert_exact(&table, &build_plan(filter, &[(Max, PRICE)])).contains(&"code"));
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/circuit/src/tests/strategies.rs
-=======
+}
+
+#[test]
 fn a_filter_is_committed_in_at_most_64_pages_and_a_false_bit_is_rejected() {
     let filter = test_between(Expr::Value(PORT), 1, 2);
     let plan = QueryPlan {
@@ -435,5 +435,4 @@ fn a_filter_is_committed_in_at_most_64_pages_and_a_false_bit_is_rejected() {
         });
         assert_eq!(outcome.is_err(), is_committed);
     }
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/witness/src/tests/strategies.rs
 }
