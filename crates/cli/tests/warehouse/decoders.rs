@@ -33,26 +33,12 @@ macro_rules! fuzz_calls {
 }
 
 fuzz_calls! {
-<<<<<<< HEAD:crates/cli/tests/warehouse/decoders.rs
-    chain_calls: SubmitRecord, GetHeader, GetStatus, GetClock;
+    chain_calls: SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion;
     ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, CheckPendingChunk, ProbeLink, FetchObject;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/cli/tests/decoders.rs
-    chain_calls: SubmitRecord, GetHeader, GetStatus;
-    ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, FetchObject;
-=======
-    chain_calls: SubmitRecord, GetHeader, GetStatus, GetVersion;
-    ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, FetchObject;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/cli/tests/decoders.rs
     query_calls: AnswerQuery, FetchAnswer, ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts;
-<<<<<<< HEAD:crates/cli/tests/warehouse/decoders.rs
-    payment_calls: LockAccount, PayVoucher, ReportDiscard, ExchangeSubtotals;
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd):crates/cli/tests/decoders.rs
-    payment_calls: LockAccount, PayVoucher;
-=======
     scheduler_calls: SetWaiterCount, ShareDemand;
     audit_calls: DiscloseShards, CompareFingerprints;
-    payment_calls: PayVoucher;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd):crates/cli/tests/decoders.rs
+    payment_calls: LockAccount, PayVoucher, ReportDiscard, ExchangeSubtotals;
     health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;
     sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, GetViewEvidence, ForwardRecord;

@@ -263,7 +263,7 @@ impl Application {
                 node.participation.lock().record_vote(view);
             }
         }
-        self.relays.record_vote(cluster, vote.view().get());
+        self.relays.record_vote(cluster, view);
         self.validator.peer_votes.insert_vote(cluster, &vote);
     }
 
@@ -323,6 +323,7 @@ impl Application {
             if let Some(last) = blocks.last() {
                 candidates.prune_blocks(last.header().view);
                 peer_votes.prune_votes(last.header().view);
+                self.relays.set_format_version(last.header().version);
                 height = last.height();
             }
         }

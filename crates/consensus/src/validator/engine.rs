@@ -326,8 +326,14 @@ pub(super) fn start_simplex(
         forward: ForwardPolicy::Disabled,
     };
     let [votes, certificates, resolver] = channels;
-    let wrap_channel =
-        |channel, (sender, receiver)| (application.relays.wrap_sender(channel, sender), receiver);
+    let wrap_channel = |channel, (sender, receiver)| {
+        (
+            application
+                .relays
+                .wrap_sender(channel, application.timeouts, sender),
+            receiver,
+        )
+    };
     Engine::new(context, config).start(
         wrap_channel(Channel::Votes, votes),
         wrap_channel(Channel::Certificates, certificates),

@@ -22,17 +22,19 @@ use commonware_p2p::{CheckedSender, LimitedSender, Recipients, Sender};
 use commonware_runtime::IoBufs;
 use parking_lot::Mutex;
 use tallyhouse_ledger::Genesis;
-use tallyhouse_primitives::ClusterId;
+use tallyhouse_primitives::{ClusterId, FormatRules};
 
 use super::{
     committee::{Payload, Scheme, SimplexVote},
     elect_leader,
+    timeouts::TimeoutScale,
 };
 
 const RELAY_COUNT: u64 = 3;
 /// A smaller network would save too little to pay for the further hop.
 const MIN_CLUSTER_COUNT: usize = 17;
-/// How long a validator waits for the certificate that makes its message obsolete.
+/// How long a validator waits for the certificate that makes its message obsolete, at the initial
+/// [`TimeoutScale`].
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_millis(150);
 /// The same for a finalization, which only a certificate of the next block makes obsolete.
 const NEXT_BLOCK_TIMEOUT: Duration = Duration::from_millis(400);
@@ -59,9 +61,10 @@ pub(super) struct RelayRouter {
     progress: Mutex<Progress>,
 }
 
-/// The highest views that this validator has seen.
+/// The highest views and the newest format that this validator has seen.
 #[derive(Default)]
 struct Progress {
+    format_version: u16,
     notarized_view: u64,
     finalized_view: u64,
     voted_views: HashMap<ClusterId, u64>,
@@ -71,6 +74,7 @@ struct Progress {
 pub(super) struct RelayedSender<S> {
     inner: S,
     channel: Channel,
+    timeouts: TimeoutScale,
     router: Arc<RelayRouter>,
 }
 
@@ -94,12 +98,28 @@ impl RelayRouter {
         })
     }
 
-    pub fn wrap_sender<S>(self: &Arc<Self>, channel: Channel, inner: S) -> RelayedSender<S> {
+    pub fn wrap_sender<S>(
+        self: &Arc<Self>,
+        channel: Channel,
+        timeouts: TimeoutScale,
+        inner: S,
+    ) -> RelayedSender<S> {
         RelayedSender {
             inner,
             channel,
+            timeouts,
             router: self.clone(),
         }
+    }
+
+    /// Every message is broadcast until this is called with a format that has relays.
+    pub fn set_format_version(&self, format_version: u16) {
+        self.progress.lock().format_version = format_version;
+    }
+
+    fn is_enabled(&self) -> bool {
+        self.keys.len() >= MIN_CLUSTER_COUNT
+            && FormatRules::new(self.progress.lock().format_version).has_vote_relays
     }
 
     pub fn record_vote(&self, signer: ClusterId, view: u64) {
@@ -148,7 +168,7 @@ impl<S> RelayedSender<S> {
     fn parse_message(&self, bytes: IoBufs) -> Option<Message> {
         let cluster_count = self.router.keys.len();
         match self.channel {
-            _ if cluster_count < MIN_CLUSTER_COUNT => None,
+            _ if !self.router.is_enabled() => None,
             Channel::Votes => match SimplexVote::decode(bytes).ok()? {
                 Vote::Notarize(vote) => Some(Message::Notarize(vote.view().get())),
                 Vote::Finalize(vote) => Some(Message::Finalize(vote.view().get())),
@@ -196,10 +216,10 @@ impl<S: Sender<PublicKey = PublicKey>> CheckedSender for PendingSend<'_, S> {
             && let Some(relays) = sender.router.route_message(message)
         {
             recipients = Recipients::Some(relays);
-            let timeout = match message {
+            let timeout = sender.timeouts.scale_delay(match message {
                 Message::Finalization(_) => NEXT_BLOCK_TIMEOUT,
                 _ => CERTIFICATE_TIMEOUT,
-            };
+            });
             let (mut sender, bytes) = (sender.clone(), bytes.clone());
             tokio::spawn(async move {
                 tokio::time::sleep(timeout).await;
@@ -266,6 +286,7 @@ mod tests {
 
     struct Fixture {
         router: Arc<RelayRouter>,
+        timeouts: TimeoutScale,
         recorder: Recorder,
         scheme: Scheme,
         finalization: SimplexFinalization,
@@ -279,8 +300,10 @@ mod tests {
             let own_cluster = elect_leader(&chain.genesis, own_view);
             let router = RelayRouter::new(chain.genesis.clone(), own_cluster, &committee.members);
             router.record_vote(elect_leader(&chain.genesis, VIEW + 1), voted_view);
+            router.set_format_version(chain.state.header().version);
             Self {
                 router,
+                timeouts: TimeoutScale::INITIAL,
                 recorder: Recorder::default(),
                 finalization: committee.import_finalization(&chain.certify_head()),
                 scheme: committee.scheme,
@@ -288,7 +311,9 @@ mod tests {
         }
 
         fn send_bytes(&self, channel: Channel, bytes: impl Into<IoBufs> + Send) {
-            let mut sender = self.router.wrap_sender(channel, self.recorder.clone());
+            let mut sender = self
+                .router
+                .wrap_sender(channel, self.timeouts, self.recorder.clone());
             sender.send(Recipients::All, bytes, true);
         }
 
@@ -364,5 +389,25 @@ mod tests {
         let fixture = Fixture::new(VIEW + 9, VIEW - 2);
         fixture.send_messages(VIEW, 1);
         assert_eq!(fixture.collect_sends().await, [vec![all], vec![]]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn format_3_broadcasts_every_message() {
+        let fixture = Fixture::new(VIEW + 9, VIEW - 1);
+        fixture.router.set_format_version(3);
+        fixture.send_messages(VIEW, 4);
+        assert_eq!(
+            fixture.collect_sends().await,
+            [vec![CLUSTER_COUNT; 4], vec![]]
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_delay_of_a_broadcast_follows_the_timeouts() {
+        let mut fixture = Fixture::new(VIEW + 9, VIEW - 1);
+        fixture.timeouts = TimeoutScale::INITIAL.double_timeouts().unwrap();
+        fixture.send_messages(VIEW, 1);
+        tokio::time::sleep(CERTIFICATE_TIMEOUT * 3 / 2).await;
+        assert_eq!(fixture.collect_sends().await, [[3], [CLUSTER_COUNT]]);
     }
 }

@@ -303,6 +303,25 @@ fn restored_finalize_vote_gets_its_notarization_from_kept_votes() {
 }
 
 #[test]
+fn restored_finalize_vote_that_only_one_relay_kept_gets_its_notarization() {
+    let (fixture, relay_index) = (Fixture::new(6, 1), 1);
+    let finalize = fixture.store_lost_finalize_vote(0..0);
+    let sign_vote = |index| Vote::Notarize(fixture.sign_notarize(index, &fixture.chain.blocks[0]));
+    for index in fixture.list_quorum().skip(1) {
+        let path = fixture.get_directory(index).join("peer-votes.v1");
+        fs::remove_file(&path).unwrap();
+        let votes = PeerVotes::load(path);
+        votes.insert_vote(ClusterId(index as u16), &sign_vote(index));
+        if index == relay_index {
+            votes.insert_vote(ClusterId(0), &sign_vote(0));
+            votes.insert_vote(ClusterId(0), &finalize);
+        }
+        votes.write_file();
+    }
+    fixture.check_resumption();
+}
+
+#[test]
 fn journal_with_a_lone_finalize_vote_gets_its_notarization_from_a_peer() {
     let fixture = Fixture::new(1, 1);
     let finalize = fixture.store_lost_finalize_vote(0..0);

@@ -60,7 +60,12 @@ impl TimeoutScale {
         share.clamp(MIN_VIEW_TIMEOUT, MAX_VIEW_TIMEOUT) * self.view_factor
     }
 
-    fn double_timeouts(self) -> Option<Self> {
+    /// Returns a `delay` within a view, which is given for [`Self::INITIAL`], at this scale.
+    pub fn scale_delay(self, delay: Duration) -> Duration {
+        delay * self.view_factor
+    }
+
+    pub fn double_timeouts(self) -> Option<Self> {
         (self.view_factor < MAX_FACTOR).then_some(Self {
             leader_factor: 2 * self.leader_factor,
             view_factor: 2 * self.view_factor,

@@ -154,7 +154,10 @@ async fn measure_processor(node: Arc<Node>, lane: LaneId) -> Option<Sample> {
         std::hint::black_box(key.commit_runs(&runs));
         queue_time
     };
-    let queue_time = node.executor.run_compute(lane, commit_values).await;
+    let queue_time = node
+        .executor
+        .run_compute(lane, item_count, commit_values)
+        .await;
     Some(Sample {
         item_count,
         duration: start.elapsed(),

@@ -1,6 +1,6 @@
 //! The work of executing a record, in units of one new dictionary value: about 2 µs.
 
-use crate::{Genesis, Operation, Record};
+use crate::{GenerationAction, Genesis, Operation, Record};
 
 /// The limit on the work of one block. It leaves most of a proposal's timeout to a busy machine.
 pub const MAX_BLOCK_WORK: usize = 49_152;
@@ -13,6 +13,7 @@ const TABLE_WORK: usize = 128;
 const ESCROW_WORK: usize = 8;
 const BATCH_WORK: usize = 4;
 const FINGERPRINTS_PER_WORK_UNIT: usize = 8;
+const SEGMENTS_PER_WORK_UNIT: usize = 4;
 
 impl Operation {
     pub fn count_values(&self) -> usize {
@@ -48,7 +49,20 @@ impl Record {
                 .map(|operation| operation.estimate_work(genesis))
                 .sum(),
             Self::Append(certificate) => certificate.message.batches.len() * BATCH_WORK,
-            _ => 0,
+            Self::GenerationChange(certificate) => match &certificate.message.action {
+                GenerationAction::Add(generation) => {
+                    OPERATION_WORK
+                        + generation.id.segments.count_segments() as usize / SEGMENTS_PER_WORK_UNIT
+                }
+                GenerationAction::Remove(_) => OPERATION_WORK,
+            },
+            // The number of records bounds these. The numbering after a backfill has its own limit.
+            Self::Complaint(_)
+            | Self::HolderAttestation(_)
+            | Self::LossReport(_)
+            | Self::ViewBackfill(_)
+            | Self::Settlement(_)
+            | Self::VersionReport(_) => 0,
         };
         work.min(MAX_BLOCK_WORK / 3 * 2)
     }

@@ -136,6 +136,8 @@ define_collections! {
     MetadataRecounts: (), TableId => ();
     /// Sorted by id, and absent if there are none. From format 4 on.
     Generations: TableId, ViewId => Vec<Generation>;
+    /// The tables whose segments the next blocks number. From format 4 on.
+    PendingNumberings: (), TableId => ();
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -180,7 +180,7 @@ impl Executor {
         }
         self.save_unit(table, unit)?;
         match id.level {
-            Level::Segment => self.number_segments(table, views),
+            Level::Segment => self.schedule_numbering(table, views),
             _ => Ok(()),
         }
     }

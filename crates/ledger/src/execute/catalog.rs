@@ -196,6 +196,9 @@ impl Executor {
         // A view outlives the current dictionaries and day bounds, so it must be valid for any.
         let bounds = TableBounds::new(schema, |_| MAX_DICTIONARY_VALUES, None);
         definition.plan.validate(&bounds).map_err(reject_input)?;
+        if definition.plan.outer.is_some() {
+            return Err(reject_input("a view cannot have an outer aggregation"));
+        }
         let id = self
             .state
             .get_table_usage(table)

@@ -6,8 +6,17 @@ use super::Executor;
 use crate::{
     Certificate, Generation, GenerationAction, GenerationChange, MAX_GENERATION_SEGMENTS,
     Rejection, StateReader, TableId, Unit, ViewAttestation, ViewId,
-    state::{content::ManifestLeaf, entry::Generations},
+    state::{
+        content::ManifestLeaf,
+        entry::{Collection, Generations, PendingNumberings},
+        manifest::VIEW_COLUMN_COUNT,
+        reader::EntrySource,
+    },
 };
+
+/// A numbered unit is hashed again, with a leaf and about one branch in each column of the manifest.
+/// A block numbers no further unit after this many hashes.
+const MAX_NUMBERING_HASHES: usize = 1 << 17;
 
 impl Executor {
     fn list_merged_views(&self, table: TableId) -> Vec<ViewId> {
@@ -15,40 +24,55 @@ impl Executor {
         Vec::from_iter(views.filter(|x| x.definition.is_merged).map(|x| x.id))
     }
 
-    /// Numbers the full segments in the order of their days, after a segment has got `attestations`.
+    /// Schedules the numbering of a table's full segments, after one of them has got `attestations`.
     ///
     /// A parallel load seals its segments in any order. They wait until a merged view has been
     /// backfilled for all of them, so that each generation gets a range of days.
-    pub(super) fn number_segments(
+    pub(super) fn schedule_numbering(
         &mut self,
         table: TableId,
         attestations: &[ViewAttestation],
     ) -> Result<(), Rejection> {
-        let (content, max_count) = (
-            self.state.get_content(table)?,
-            MAX_GENERATION_SEGMENTS as usize,
-        );
-        let segments = || (content.unnumbered_segments.iter()).map(|id| &content.units[id]);
+        let content = self.state.get_content(table)?;
+        let segments = &content.unnumbered_segments;
         let is_backfilled = |view: ViewId| {
             let mut loaded =
-                (segments().rev()).take_while(|x| x.id.lane.get_stream_set().is_none());
-            content.unnumbered_segments.len() >= max_count
-                || loaded.all(|unit| unit.find_attestation(view).is_some())
+                (segments.iter().rev()).take_while(|x| x.lane.get_stream_set().is_none());
+            segments.len() >= MAX_GENERATION_SEGMENTS as usize
+                || loaded.all(|id| content.units[id].find_attestation(view).is_some())
         };
         let merged_views = self.list_merged_views(table);
-        if !(attestations.iter()).any(|x| merged_views.contains(&x.view) && is_backfilled(x.view)) {
-            return Ok(());
-        }
-        let first_number = content.numbered_segments.len() as u32;
-        let mut segments = Vec::from_iter(segments().cloned());
-        segments.sort_by_cached_key(|unit| ManifestLeaf::compute_path(unit));
-        for (number, unit) in (first_number..).zip(segments).take(max_count) {
-            self.edit_content(table)?.insert_unit(Arc::new(Unit {
-                number: Some(number),
-                ..Arc::unwrap_or_clone(unit)
-            }));
+        if (attestations.iter()).any(|x| merged_views.contains(&x.view) && is_backfilled(x.view)) {
+            self.state.put::<PendingNumberings>((), table, ());
         }
         Ok(())
+    }
+
+    /// Numbers the segments of the scheduled tables in the order of their days, within the limit of
+    /// one block. It runs after the block's records.
+    pub(super) fn continue_numberings(&mut self) {
+        let (prefix, mut hash_count) = (PendingNumberings::compute_prefix(&()), 0);
+        while hash_count < MAX_NUMBERING_HASHES {
+            let next = (self.state.list_entries(&prefix)).find_map(PendingNumberings::match_entry);
+            let Some((&table, ())) = next else { return };
+            if let Some(content) = self.state.tables.get_mut(&table) {
+                let ids = content.unnumbered_segments.iter();
+                let mut segments = Vec::from_iter(ids.map(|id| content.units[id].clone()));
+                segments.sort_by_cached_key(|unit| ManifestLeaf::compute_path(unit));
+                for unit in segments {
+                    if hash_count >= MAX_NUMBERING_HASHES {
+                        return;
+                    }
+                    hash_count += 2 * (usize::from(content.vector_count) + VIEW_COLUMN_COUNT);
+                    content.insert_unit(Arc::new(Unit {
+                        number: Some(content.numbered_segments.len() as u32),
+                        ..Arc::unwrap_or_clone(unit)
+                    }));
+                    self.changed_tables.insert(table);
+                }
+            }
+            self.state.remove::<PendingNumberings>(&(), &table);
+        }
     }
 
     pub(super) fn apply_generation_change(

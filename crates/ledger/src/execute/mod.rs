@@ -274,7 +274,8 @@ impl Executor {
         Ok(())
     }
 
-    fn finish_block(self, view: u64, records: &[Record]) -> State {
+    fn finish_block(mut self, view: u64, records: &[Record]) -> State {
+        self.continue_numberings();
         let mut state = self.state;
         for table in self.changed_tables {
             if let (Ok(content), Some(head)) =

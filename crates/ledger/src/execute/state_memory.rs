@@ -13,7 +13,10 @@ use crate::{
     Account, Grant, GrantUpdate, Grantee, MAX_TRANSACTION_VALUES, Operation, Privilege, Rejection,
     State, StateReader, TableId,
     internal::check_limit,
-    state::entry::{Accounts, Entry, Grants, NodeVersions, TableDefinitions},
+    state::{
+        entry::{Accounts, Collection, Entry, Generations, Grants, NodeVersions, TableDefinitions},
+        reader::EntrySource,
+    },
 };
 
 /// The bounds on the share of the memory budget up to which tables may grow.
@@ -42,6 +45,7 @@ const VECTOR_LAYOUT_BYTES: usize = 96;
 const UNIT_VECTOR_BYTES: usize = 128;
 /// Includes the entries of its holders and its lane.
 const UNIT_BYTES: usize = 3_072;
+const GENERATION_BYTES: usize = 192;
 const DICTIONARY_BYTES: usize = 4_096;
 /// What a dictionary value takes besides its encoded size.
 const VALUE_BYTES: usize = 64;
@@ -94,9 +98,22 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::Allowances(..)
         | Entry::RunAllocators(..)
         | Entry::Replications(..)
+        | Entry::Generations(..)
         | Entry::ValueFingerprints(..)
         | Entry::ValueReservations(..) => Some(EntryCategory::Catalog),
-        _ => None,
+        Entry::NetworkTotals(..)
+        | Entry::Outcomes(..)
+        | Entry::Lanes(..)
+        | Entry::Holders(..)
+        | Entry::Revenues(..)
+        | Entry::NodeVersions(..)
+        | Entry::Upgrades(..)
+        | Entry::ReservationCounts(..)
+        | Entry::DroppedTables(..)
+        | Entry::NodeLiveness(..)
+        | Entry::SessionCleanups(..)
+        | Entry::MetadataRecounts(..)
+        | Entry::PendingNumberings(..) => None,
     }
 }
 
@@ -179,9 +196,14 @@ impl State {
         let dictionary_sizes =
             (content.dictionaries.values()).map(|x| estimate_dictionary_bytes(x.len() as usize));
         let pages = self.list_value_fingerprints(table).into_values().flatten();
+        let prefix = Generations::compute_prefix(&table);
+        let generations = self
+            .list_entries(&prefix)
+            .filter_map(Generations::match_entry);
         let byte_count = schema.columns().len() * COLUMN_BYTES
             + unit_count.min(1) * vector_count * VECTOR_LAYOUT_BYTES
             + unit_count * (UNIT_BYTES + vector_count * UNIT_VECTOR_BYTES)
+            + generations.map(|(_, x)| x.len()).sum::<usize>() * GENERATION_BYTES
             + dictionary_sizes.sum::<usize>()
             + pages
                 .map(|page| size_of_val(page.as_slice()))

@@ -32,8 +32,8 @@ impl Executor {
         columns.retain(|(_, column)| match column.role {
             Role::Identifier => false,
             Role::Dimension => true,
-            Role::Measure => indexes_measures,
-            Role::Plain | Role::Time => column.data_type.ticks_per_day().is_some(),
+            Role::Measure if indexes_measures => true,
+            Role::Measure | Role::Plain | Role::Time => column.data_type.ticks_per_day().is_some(),
         });
         columns.sort_by_key(|(_, x)| {
             (

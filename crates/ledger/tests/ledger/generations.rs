@@ -2,12 +2,17 @@
 
 use tallyhouse_ledger::{
     internal::{ColumnProof, ShapeNode},
+    testing::build_genesis_config,
     *,
 };
+use tallyhouse_plan::{AggregateFunction, ViewDefinition};
 use tallyhouse_primitives::{Digest, Level, codec};
-use tallyhouse_schema::DayRange;
+use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    upgrades::{install_release, prepare_upgrade},
+};
 
 const VIEW: ViewId = ViewId(0);
 
@@ -16,16 +21,29 @@ fn build_interval(start: u32, end: u32) -> SegmentInterval {
 }
 
 impl Fixture {
+    fn create_merged_view(&mut self) {
+        let operation = Operation::CreateView {
+            table: self.table,
+            name: "merged".into(),
+            definition: ViewDefinition {
+                is_merged: true,
+                ..build_view()
+            },
+        };
+        self.execute_as_owner(operation).unwrap();
+    }
+
+    fn in_format_3() -> Self {
+        Self::from_config(GenesisConfig {
+            version: 3,
+            ..build_genesis_config(10, 2)
+        })
+    }
+
     /// Loads one segment into each of `segment_count` lanes, with days in a shuffled order.
     fn with_loaded_segments(segment_count: u16) -> Self {
-        let (mut fixture, mut definition) = (Self::new(), build_view());
-        definition.is_merged = true;
-        let operation = Operation::CreateView {
-            table: fixture.table,
-            name: "merged".into(),
-            definition,
-        };
-        fixture.execute_as_owner(operation).unwrap();
+        let mut fixture = Self::new();
+        fixture.create_merged_view();
         for index in 0..segment_count {
             let batch = fixture.build_batch(fixture.owner.identity(), SEGMENT_ROWS);
             let mut lane = fixture.get_lane(LaneId::Bulk(index));
@@ -336,4 +354,117 @@ fn a_manifest_has_the_units_between_and_beside_merged_segments() {
         numbers,
         Vec::from_iter([None].into_iter().chain((8..16).map(Some)))
     );
+}
+
+#[test]
+fn format_3_refuses_every_record_that_its_release_cannot_decode() {
+    let mut fixture = Fixture::in_format_3();
+    let table = fixture.table;
+    let mut definitions = [build_view(), build_view()];
+    definitions[0].is_merged = true;
+    definitions[1].plan.aggregates[0].function = AggregateFunction::Average;
+    let views = definitions.map(|definition| Operation::CreateView {
+        table,
+        name: "new".into(),
+        definition,
+    });
+    let replication = Replication {
+        max_read_replicas: 0,
+        replicated_segments: 0,
+    };
+    let tables = [(true, Replication::default()), (false, replication)].map(
+        |(indexes_measures, replication)| Operation::CreateIndexedTable {
+            indexes_measures,
+            name: "new".into(),
+            replication,
+            schema: build_schema(),
+        },
+    );
+    let generation = fixture.build_generation(0, 8);
+    let mut chunk = fixture.build_chunk(&mut fixture.get_lane(STREAM), 1);
+    chunk.lane = LaneId::Generation(generation.id);
+    let change = fixture.build_change(GenerationAction::Add(generation));
+    let Fixture { chain, owner, .. } = &mut fixture;
+    let signers = chain.state.list_coordinators(table).unwrap();
+    let mut records = vec![
+        Record::Append(chain.sign_certificate(&signers[..3], chunk)),
+        Record::GenerationChange(chain.sign_certificate(&signers[..3], change)),
+    ];
+    records.extend(
+        views
+            .into_iter()
+            .chain(tables)
+            .map(|x| Record::Transaction(chain.sign_transaction(owner, vec![x]))),
+    );
+    for record in records {
+        assert_error!(
+            chain.commit_record(record),
+            Rejection::UnsupportedFormat {
+                required: 4,
+                current: 3
+            }
+        );
+    }
+}
+
+#[test]
+fn no_rows_can_be_appended_to_the_lane_of_a_generation() {
+    let mut fixture = Fixture::new();
+    let mut chunk = fixture.build_chunk(&mut fixture.get_lane(STREAM), 1);
+    chunk.lane = LaneId::Generation(fixture.build_generation(0, 8).id);
+    let signers = fixture.get_lane(STREAM).candidates;
+    let record = Record::Append(fixture.chain.sign_certificate(&signers[..3], chunk));
+    assert_error!(
+        fixture.chain.commit_record(record),
+        Rejection::UnknownLane(_)
+    );
+}
+
+#[test]
+fn segments_of_format_3_are_merged_after_the_upgrade() {
+    let mut fixture = Fixture::in_format_3();
+    fixture.append_rows(STREAM, SEGMENT_ROWS);
+    (0..7).for_each(|index| fixture.append_rows(LaneId::Bulk(index), SEGMENT_ROWS));
+    prepare_upgrade(&mut fixture.chain);
+    fixture.create_merged_view();
+    (0..7).for_each(|index| fixture.attest_first_segment(LaneId::Bulk(index)));
+    let mut generation = fixture.build_generation(0, 8);
+    let bounds = fixture
+        .chain
+        .state
+        .bound_segments(fixture.table, generation.id.segments);
+    (generation.days, generation.column_days) = bounds.unwrap();
+    fixture.add_generation(generation).unwrap();
+
+    install_release(&mut fixture.chain, FORMAT_VERSION).unwrap();
+    let (state, mut bytes) = (&fixture.chain.state, Vec::new());
+    state.write_snapshot(&mut bytes).unwrap();
+    let mut decoder = codec::StreamDecoder::new(std::io::Cursor::new(bytes));
+    let base = State::from_genesis(state.genesis().clone());
+    fixture.chain.state = base.read_snapshot(state.header(), &mut decoder).unwrap();
+    assert_eq!(fixture.list_intervals(), [[0, 8]]);
+    assert_eq!(
+        fixture.chain.state.count_numbered_segments(fixture.table),
+        8
+    );
+}
+
+#[test]
+fn the_numbering_of_a_wide_table_continues_over_several_blocks_and_a_snapshot() {
+    let (mut fixture, segment_count) = (Fixture::new(), 200);
+    let columns =
+        (0..128).map(|index| Column::new(format!("c{index}"), DataType::BigInt, Role::Measure));
+    let schema = TableSchema::new(columns.collect()).unwrap();
+    fixture.table = fixture.chain.create_table(&fixture.owner, "wide", schema);
+    (0..segment_count).for_each(|_| fixture.append_rows(STREAM, SEGMENT_ROWS));
+    fixture.create_merged_view();
+    fixture.attest_first_segment(STREAM);
+    let Fixture { chain, table, .. } = &mut fixture;
+    let count_per_block = chain.state.count_numbered_segments(*table);
+    assert!((1..segment_count).contains(&count_per_block));
+    chain.state = State::from_snapshot(chain.genesis.clone(), chain.state.to_snapshot()).unwrap();
+    for _ in 1..segment_count.div_ceil(count_per_block) {
+        chain.commit_records(&[]);
+    }
+    assert_eq!(chain.state.count_numbered_segments(*table), segment_count);
 }

@@ -36,17 +36,7 @@ fn build_chain() -> TestChain {
         };
         chain.execute_operation(&owner, operation).unwrap();
     }
-    for (node, _) in chain.genesis.clone().list_nodes() {
-        let report = VersionReport {
-            version: 3,
-            memory_budget_mib: None,
-            height: chain.state.header().height,
-        };
-        (chain.commit_record(Record::VersionReport(chain.sign_as_node(node, report)))).unwrap();
-    }
-    while Some(chain.state.header().height + 1) < chain.state.get_upgrade_height(3) {
-        chain.commit_records(&[]);
-    }
+    crate::upgrades::prepare_upgrade(&mut chain);
     chain
 }
 

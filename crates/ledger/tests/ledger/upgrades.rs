@@ -36,6 +36,17 @@ fn sign_report(chain: &TestChain, node: NodeId, version: u16) -> Record {
     ))
 }
 
+/// Makes every node report the next format, and stops before the first block of that format.
+pub fn prepare_upgrade(chain: &mut TestChain) {
+    let version = chain.state.header().version + 1;
+    for (node, _) in chain.genesis.clone().list_nodes() {
+        (chain.commit_record(sign_report(chain, node, version))).unwrap();
+    }
+    while Some(chain.state.header().height + 1) < chain.state.get_upgrade_height(version) {
+        chain.commit_records(&[]);
+    }
+}
+
 /// Returns the number of blocks until the upgrade, after the report.
 fn report_version(chain: &mut TestChain, node: NodeId, version: u16) -> Option<u64> {
     chain
