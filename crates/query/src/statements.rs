@@ -10,7 +10,7 @@ use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::{AnswerError, Source, count_result_row_bytes};
 use tallyhouse_views::Cover;
-use tallyhouse_witness::{Cost, FinalStatementExt, QueryCircuitExt, TreeStorage};
+use tallyhouse_witness::{Cost, FinalStatementExt, QueryCircuitExt, TreeStorage, WitnessError};
 
 use crate::{
     admission::AdmittedQuery, messages::ProvedPiece, scheduler::JobCost, units::PieceUnits,

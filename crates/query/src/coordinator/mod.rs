@@ -88,7 +88,10 @@ impl QueryService {
         {
             return Err(RpcError::denied("the request's nonce has been used"));
         }
-        let sale = self.billing.admit_sale(&query, call.voucher)?;
+        if let Some(voucher) = call.voucher {
+            self.billing.accept_voucher(voucher)?;
+        }
+        let sale = self.billing.admit_sale(&query)?;
         self.metrics.answer_requests.inc();
         let query = self.corrupt_query(query).await;
         ticket.end_stage("billing");

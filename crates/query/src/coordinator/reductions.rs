@@ -74,8 +74,11 @@ impl TreeProver {
         let (key, circuit) = (&self.service.prover_key, self.query.compiled.circuit());
         let ((pieces, secrets), mut planned) = (split_outputs(roots), Vec::new());
         let estimate_cost = |statement: &MergeStatement| {
-            let cost = statement.estimate_cost(circuit).ok()?;
-            (cost.memory_bytes <= self.get_max_job_bytes()).then_some(JobCost::from(cost))
+            let cost = self
+                .service
+                .estimate_merge_cost(&self.query, statement)
+                .ok()?;
+            (cost.memory_bytes <= self.get_max_job_bytes()).then_some(cost)
         };
         for &reduction in reductions {
             for count in list_range_counts(job_count.div_ceil(reductions.len() as u64)) {

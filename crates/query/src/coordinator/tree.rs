@@ -150,7 +150,7 @@ impl QueryService {
         let digests = step.list_text_digests(query.compiled.get_max_delivered_rows());
         let reserve_memory = |byte_count| prover.reserve_memory(byte_count);
         let long_texts = self.collect_texts(&query, digests, reserve_memory).await?;
-        Ok(ProvedAnswer::new(&units, &roots, step, long_texts))
+        Ok(ProvedAnswer::new(&manifest_units, &roots, step, long_texts))
     }
 }
 

@@ -183,7 +183,7 @@ impl LoadReport {
             ahead_seconds: sum_backlogs(ahead),
             behind_seconds: sum_backlogs(behind),
             slowdown: self.estimate_slowdown(),
-            memory_seconds: f64::from(self.memory_ms) / 1e3,
+            memory_seconds: f64::from(self.hints.memory_ms) / 1e3,
             is_saturated: sum_shares(&self.ranks) + queued_share > SATURATED_SHARE,
             round_trip_seconds: round_trip.as_secs_f64(),
         }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use tallyhouse_primitives::{Digest, NodeId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{
     Scheduler, Ticket,
