@@ -3,7 +3,7 @@
 use tallyhouse_sql::Datum;
 use tallyhouse_testkit::{Postgres, ReferenceDatabase, SqlSystem, User, compare_outputs};
 
-use crate::common;
+use crate::freight;
 
 /// Unsupported, denied, and too wide for a proof.
 const REFUSALS: [&str; 3] = ["0A000", "42501", "22003"];
@@ -50,8 +50,8 @@ const OUTER_QUERIES: [&str; 25] = [
 #[test]
 fn nested_aggregations_match_postgresql_under_an_aggregate_grant() {
     let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
-    common::create_freight_tables(&mut database, 900, 1);
-    common::create_freight_tables(&mut oracle, 900, 1);
+    freight::create_freight_tables(&mut database, 900, 1);
+    freight::create_freight_tables(&mut oracle, 900, 1);
     let grant = "GRANT AGGREGATE ON shipments TO PUBLIC WITH (min_group_size = 1, all_options = true, \
                  dimension_sets = 'firm, origin_port, port, container_type, commodity, customs_hold')";
     database.run_statement(User::Owner, grant).unwrap();
