@@ -221,7 +221,8 @@ impl QueryCircuit {
     pub fn widen_result(&self) -> Self {
         let mut circuit = self.clone();
         circuit.key_indexes = None;
-        circuit.plan.group_keys = self.keys[..self.partials.group_key_count].to_vec();
+        circuit.plan.group_keys = self.keys.clone();
+        (circuit.plan.group_keys).truncate(self.partials.group_key_count);
         let describe_sum = |(source, sum): (usize, &Expr)| {
             let is_count = self
                 .bounds

@@ -72,6 +72,8 @@ pub trait Solver: Optimizer {
     fn get_part(&self, index: usize) -> IntSlice<'_>;
 
     fn evaluate_wire(&self, wire: Wire) -> IntVector;
+    /// Returns a linear combination on `row_count` rows, reduced modulo the field's order.
+    fn combine_in_field(&self, terms: &[(Wire, I256)], row_count: usize) -> IntVector;
     /// Returns the least and the greatest value.
     fn compute_range(&self, wire: Wire) -> Interval;
     /// Returns how many rows hold each value of `0..length`.

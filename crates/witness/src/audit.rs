@@ -3,24 +3,24 @@
 use std::{
     collections::HashMap,
     hash::{BuildHasher, RandomState},
+    sync::Arc,
 };
 
-use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{
     AuditProof, AuditStatement,
-    builder::{Circuit, CircuitProof, Wire},
+    builder::{CircuitProof, Wire},
     piece::audit::{CONTEXT, InputTable},
     solver::Tuples,
 };
-use tallyhouse_commit::{Commitment, ProverKey};
-use tallyhouse_field::{Field, Scalar, ScalarExt, invert_batch};
+use tallyhouse_commit::ProverKey;
 use tallyhouse_primitives::{I256, IntSlice, IntVector, Level};
 use tallyhouse_proof::check_length;
 use tallyhouse_prover::{CommittedPage, InputUnit};
 
 use crate::{
-    Cost, InputData, WitnessError, WitnessGenerator,
+    Cost, FingerprintOpening, InputData, WitnessError, WitnessGenerator,
     cost::{TEMPORARY_ROW_BYTES, estimate_cost},
+    evaluation::copy_runs,
     generator::Witness,
     wires::WireExt,
 };
@@ -28,40 +28,6 @@ use crate::{
 /// The prover's hashes and hash tables for each row of the unit of a materialized view: 192 bytes,
 /// less the temporary values that every estimate includes.
 const MATCHING_BYTES_PER_ROW: u64 = 192 - TEMPORARY_ROW_BYTES;
-
-/// What opens the commitment to a view's fingerprint. It can test a guess about the rows.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct FingerprintOpening {
-    value: Scalar,
-    pub blinder: Scalar,
-}
-
-impl FingerprintOpening {
-    pub fn compute_commitment(&self, key: &ProverKey) -> Commitment {
-        key.commit_page(&[self.value][..], self.blinder)
-    }
-
-    /// Returns the opening of the difference of the two totals.
-    pub fn subtract_totals(segments: &[Self], shards: &[Self]) -> Self {
-        let subtract_field = |get_field: fn(&Self) -> Scalar| {
-            segments.iter().map(get_field).sum::<Scalar>()
-                - shards.iter().map(get_field).sum::<Scalar>()
-        };
-        Self {
-            value: subtract_field(|x| x.value),
-            blinder: subtract_field(|x| x.blinder),
-        }
-    }
-
-    /// Returns the blinder if the value is zero, and else zero. A requester that mixes the shards of two
-    /// merges of one generation would otherwise get the fingerprint of the rows between their cuts.
-    pub fn disclose_blinder(self) -> Scalar {
-        match self.value == Scalar::from(0) {
-            true => self.blinder,
-            false => Scalar::from(0),
-        }
-    }
-}
 
 /// Estimates for an audit.
 pub trait AuditStatementExt {
@@ -86,6 +52,8 @@ impl AuditStatementExt for AuditStatement {
 pub struct AuditProver {
     pub(crate) source_rows: Vec<i32>,
     source_pages: Vec<CommittedPage>,
+    /// The output of the last substatement, if another must complete its fingerprint.
+    partial_keys: Option<(Arc<IntVector>, Vec<CommittedPage>)>,
     proofs: Vec<CircuitProof>,
     fingerprint: Option<FingerprintOpening>,
 }
@@ -96,6 +64,7 @@ impl AuditProver {
         Self {
             source_rows,
             source_pages: Vec::new(),
+            partial_keys: None,
             proofs: Vec::new(),
             fingerprint: None,
         }
@@ -120,9 +89,14 @@ impl AuditProver {
                 hint: input.hint.clone(),
             },
         ));
-        let pages = self.source_rows.chunks(geometry.row_capacity(Level::Page));
-        for (values, page) in pages.zip(&self.source_pages) {
-            parts.push(IntSlice::I32(values));
+        let page_rows = geometry.row_capacity(Level::Page);
+        let key_pages = self.take_key_pages(page_rows);
+        let source_parts = self.source_rows.chunks(page_rows).map(IntSlice::I32);
+        let key_parts = key_pages
+            .iter()
+            .map(|(values, page)| (values.as_slice(), page));
+        for (values, page) in source_parts.zip(&self.source_pages).chain(key_parts) {
+            parts.push(values);
             units.push((*page).into());
         }
         let generator = WitnessGenerator::new(&parts);
@@ -130,13 +104,37 @@ impl AuditProver {
         statement.build_program(&builder, &self.source_rows)?;
         let circuit = builder.finish()?;
         let (proof, mut outputs) = generator.prove_circuit(&circuit, key, CONTEXT, &units)?;
-        if let Some(value) = generator.find_field_output(&circuit) {
-            let blinder = outputs.remove(0)[0].blinder;
-            self.fingerprint = Some(FingerprintOpening { value, blinder });
+        if statement.challenge.is_some() {
+            let last_output = circuit.program.witnesses.iter().rposition(|x| x.is_output);
+            let (index, pages) = last_output
+                .zip(outputs.pop())
+                .expect("a challenge adds an output");
+            match &generator.witnesses.borrow()[index] {
+                Witness::Int(keys) => self.partial_keys = Some((keys.clone(), pages)),
+                Witness::Field(total) => {
+                    self.fingerprint = Some(FingerprintOpening {
+                        value: total[0],
+                        blinder: pages[0].blinder,
+                    });
+                }
+            }
         }
         self.source_pages.extend(outputs.into_iter().flatten());
         self.proofs.push(proof);
         Ok(())
+    }
+
+    fn take_key_pages(&mut self, page_rows: usize) -> Vec<(IntVector, CommittedPage)> {
+        let Some((keys, pages)) = self.partial_keys.take() else {
+            return Vec::new();
+        };
+        let copy_page = |start| {
+            copy_runs(
+                &[(0, keys.as_slice().slice(start..start + page_rows))],
+                page_rows,
+            )
+        };
+        (0..).step_by(page_rows).map(copy_page).zip(pages).collect()
     }
 
     /// Returns the proof, and the opening of the fingerprint if the statement has a challenge.
@@ -151,42 +149,6 @@ impl AuditProver {
         };
         (proof, self.fingerprint)
     }
-}
-
-impl WitnessGenerator<'_> {
-    /// Returns the first value of the first output of `circuit`, if that holds field elements.
-    fn find_field_output(&self, circuit: &Circuit) -> Option<Scalar> {
-        let index = circuit.program.witnesses.iter().position(|x| x.is_output)?;
-        match &self.witnesses.borrow()[index] {
-            Witness::Field(values) => values.first().copied(),
-            Witness::Int(_) => None,
-        }
-    }
-}
-
-pub(crate) fn compute_fraction_sums(
-    numerator: &[(Wire, I256)],
-    denominator: &[(Wire, I256)],
-    row_count: usize,
-) -> Vec<Scalar> {
-    let combine_terms = |terms: &[(Wire, I256)]| {
-        let mut sums = vec![Scalar::ZERO; row_count];
-        for (wire, coefficient) in terms {
-            let coefficient = Scalar::from_i256(*coefficient);
-            for (sum, value) in sums.iter_mut().zip(wire.evaluate().as_slice().iter()) {
-                *sum += coefficient * Scalar::from_i256(value);
-            }
-        }
-        sums
-    };
-    let (mut sums, mut inverses) = (combine_terms(numerator), combine_terms(denominator));
-    invert_batch(&mut inverses);
-    let mut total = Scalar::ZERO;
-    for (sum, inverse) in sums.iter_mut().zip(inverses).rev() {
-        total += *sum * inverse;
-        *sum = total;
-    }
-    sums
 }
 
 /// Lets the prover match rows by a random 128-bit hash. A collision only makes its proof invalid.

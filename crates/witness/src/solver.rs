@@ -20,6 +20,7 @@ use crate::{
     audit,
     evaluation::{Evaluator, collect_narrowest},
     extremes::solve_extremes,
+    fingerprint::{combine_terms, compute_fraction_sums},
     generator::Witness,
     wires::WireExt,
 };
@@ -39,7 +40,7 @@ impl Solver for WitnessGenerator<'_> {
         denominator: &[(Wire, I256)],
         row_count: usize,
     ) {
-        let sums = audit::compute_fraction_sums(numerator, denominator, row_count);
+        let sums = compute_fraction_sums(numerator, denominator, row_count);
         let total = vec![sums[0]];
         (self.witnesses.borrow_mut()).extend([sums, total].map(Witness::Field));
     }
@@ -67,6 +68,15 @@ impl Solver for WitnessGenerator<'_> {
 
     fn evaluate_wire(&self, wire: Wire) -> IntVector {
         wire.evaluate()
+    }
+
+    fn combine_in_field(&self, terms: &[(Wire, I256)], row_count: usize) -> IntVector {
+        IntVector::Wide(
+            combine_terms(terms, row_count)
+                .iter()
+                .map(Scalar::to_i256)
+                .collect(),
+        )
     }
 
     fn compute_range(&self, wire: Wire) -> Interval {

@@ -13,11 +13,17 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyhouse_opening::{BatchVerifier, Commitment};
 use tallyhouse_plan::{DaysByColumn, Expr, Interval, TableBounds};
-use tallyhouse_primitives::{Digest, Geometry, I256, IntVector, Level, codec::Extension};
+use tallyhouse_primitives::{
+    Digest, Geometry, I256, IntVector, Level, codec::Extension, require_item,
+};
 use tallyhouse_proof::{Column, ProgramError, UnitShape, check_length};
 use tallyhouse_schema::{Dictionaries, Digit, Layout, TableSchema, VectorIndex};
 
-use self::{division::SourceRows, groups::GroupTerms, input_sizes::list_value_bytes};
+use self::{
+    division::{PartialKeys, SourceRows},
+    groups::GroupTerms,
+    input_sizes::list_value_bytes,
+};
 use super::Rollup;
 use crate::{
     CircuitError,
@@ -70,6 +76,7 @@ pub struct AuditedRows {
     /// The memory of one value of each vector of the table.
     value_bytes: BTreeMap<VectorIndex, usize>,
     source_rows: SourceRows,
+    partial_keys: PartialKeys,
     /// A shard has no unit. Only its fingerprint relates its rows to the table's.
     is_shard: bool,
 }
@@ -170,6 +177,7 @@ impl AuditedRows {
             return Self {
                 value_bytes,
                 source_rows: SourceRows::Omitted,
+                partial_keys: PartialKeys::default(),
                 unit_vectors: view_vectors.clone(),
                 view_vectors,
                 groups: None,
@@ -205,6 +213,7 @@ impl AuditedRows {
             groups: Some(groups),
             value_bytes,
             source_rows: SourceRows::Omitted,
+            partial_keys: PartialKeys::default(),
             is_shard: false,
         }
     }
@@ -246,15 +255,23 @@ impl AuditStatement {
     ) -> Result<Option<Commitment>, CircuitError> {
         let substatements = self.divide_vectors(proof.further.len())?;
         let proofs = [&proof.first].into_iter().chain(&proof.further);
-        let mut output_pages = Vec::new();
+        let (mut source_pages, mut fingerprint_pages) = (Vec::new(), Vec::new());
         for (statement, proof) in substatements.iter().zip(proofs) {
             let builder = Builder::new(self.geometry, proof.get_verifier_role());
             statement.build_program(&builder, &[])?;
-            let commitments = [&statement.commitments[..], &output_pages].concat();
-            let outputs = (builder.finish()?).verify(batch, CONTEXT, &commitments, proof)?;
-            output_pages.extend(outputs.into_iter().flatten());
+            let commitments = [
+                &statement.commitments[..],
+                &source_pages,
+                &fingerprint_pages,
+            ]
+            .concat();
+            let mut outputs = (builder.finish()?).verify(batch, CONTEXT, &commitments, proof)?;
+            if self.challenge.is_some() {
+                fingerprint_pages = require_item(outputs.pop())?;
+            }
+            source_pages.extend(outputs.into_iter().flatten());
         }
-        Ok(self.challenge.and(output_pages.pop()))
+        Ok(fingerprint_pages.pop())
     }
 
     pub fn list_input_lengths(&self) -> Vec<usize> {
@@ -348,7 +365,8 @@ impl AuditStatement {
             self.rows.assert_counts(geometry, &view);
         }
         if let Some(challenge) = self.challenge {
-            self.rows.output_fingerprint(&view, challenge);
+            self.rows
+                .output_fingerprint(&view, self.read_partial_key(&view), challenge);
         }
         self.assert_page_bounds(&view);
         if !self.blocks.is_empty() && !view_vectors.is_empty() {

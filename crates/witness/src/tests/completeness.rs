@@ -3,13 +3,14 @@
 use std::process::Command;
 
 use rayon::prelude::*;
-use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan};
+use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, StepFunction};
 
 use super::{
     fixture::{Cheat, TestTable, count_seeds},
     generator::Generator,
     shipments::*,
 };
+use crate::TreeStorage;
 
 #[test]
 fn random_plans_satisfy_their_constraints() {
@@ -117,6 +118,16 @@ fn many_pieces_share_tables_in_the_final_step() {
         }
     }
     assert_proved(&table, &build_plan(PORT_ID, &[Max]), 1);
+}
+
+#[test]
+fn a_compact_tree_proves_zero_tests() {
+    let table = build_table(&[(0..1_000).map(|row| (row % 7, Some(row))).collect()]);
+    let plan = QueryPlan {
+        filter: Expr::Value(PORT_ID).apply_step(StepFunction::from_points(1, [(3.into(), 0)])),
+        ..build_plan(PORT, &[Sum])
+    };
+    TreeStorage::Compact.run_scope(|| assert_proved(&table, &plan, 1));
 }
 
 #[test]

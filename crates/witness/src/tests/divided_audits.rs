@@ -3,7 +3,7 @@
 use tallyhouse_circuit::{AuditProof, AuditStatement, AuditedRows, Rollup};
 use tallyhouse_commit::{BatchVerifier, UnitHint};
 use tallyhouse_plan::Expr;
-use tallyhouse_primitives::{IntVector, Level};
+use tallyhouse_primitives::{Digest, I256, IntVector, Level};
 use tallyhouse_schema::{Dictionaries, Layout};
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
     fixture::*,
     shipments::build_table,
 };
-use crate::{AuditProver, InputData};
+use crate::{AuditProver, FingerprintOpening, InputData};
 
 /// The vectors after the two sort keys, each of which can have a further proof.
 const SEPARABLE_COUNT: usize = 3;
@@ -39,7 +39,11 @@ impl CommittedIndex {
                 0 | 1 => u16::from(PAGES[row / page_rows][vector]),
                 _ => (row * vector) as u16,
             };
-            IntVector::U16(rows.iter().map(|row| read_row(*row as usize)).collect())
+            // The values of vector 3 are as wide as texts.
+            let widen = |value: u16| I256::from(value) << if vector == 3 { 230u32 } else { 0 };
+            IntVector::from_values(&Vec::from_iter(
+                rows.iter().map(|row| widen(read_row(*row as usize))),
+            ))
         };
         let unit_rows = Vec::from_iter(0..4 * page_rows as i32);
         let mut parts = Vec::from_iter(
@@ -73,8 +77,40 @@ impl CommittedIndex {
         Self { statement, inputs }
     }
 
-    /// Proves each substatement with the source rows at its index, and with the first one's commitments.
+    /// Adds a challenge. A shard has the same pages and block, and no unit.
+    fn with_fingerprint(mut self, is_shard: bool) -> Self {
+        let statement = &mut self.statement;
+        statement.challenge = Some(Digest([1; 32]));
+        if is_shard {
+            statement
+                .commitments
+                .drain(..statement.rows.unit_vectors().len());
+            statement.rows = statement.rows.clone().for_shard();
+            self.inputs
+                .drain(..self.inputs.len() - statement.commitments.len());
+        }
+        self
+    }
+
+    /// Returns the opening of the fingerprint that the verifier has accepted.
+    fn prove_fingerprint(&self, proof_count: usize) -> FingerprintOpening {
+        let (proof, opening) = self.prove_with_opening(&vec![&list_source_rows(); proof_count]);
+        let (opening, mut batch) = (opening.unwrap(), BatchVerifier::new(KEY.verifier_key()));
+        let commitment = self.statement.verify_audit(&transmit(&proof), &mut batch);
+        assert_eq!(commitment, Ok(Some(opening.compute_commitment(&KEY))));
+        batch.verify().unwrap();
+        opening
+    }
+
     fn prove_audit(&self, source_rows: &[&Vec<i32>]) -> AuditProof {
+        self.prove_with_opening(source_rows).0
+    }
+
+    /// Proves each substatement with the source rows at its index, and with the first one's commitments.
+    fn prove_with_opening(
+        &self,
+        source_rows: &[&Vec<i32>],
+    ) -> (AuditProof, Option<FingerprintOpening>) {
         let substatements = self
             .statement
             .divide_vectors(source_rows.len() - 1)
@@ -97,7 +133,7 @@ impl CommittedIndex {
             prover.source_rows = rows.to_vec();
             prover.prove_substatement(&KEY, statement, &inputs).unwrap();
         }
-        prover.into_proof().0
+        prover.into_proof()
     }
 
     fn accepts_proof(&self, proof: &AuditProof) -> bool {
@@ -195,4 +231,58 @@ fn the_audit_of_a_materialized_view_cannot_be_divided() {
     };
     fill_commitments(&mut statement);
     assert!(statement.divide_vectors(0).is_ok() && statement.divide_vectors(1).is_err());
+}
+
+#[test]
+fn a_fingerprint_covers_whole_rows_under_every_division() {
+    let build_index =
+        |is_shard| CommittedIndex::new(|_, _| list_source_rows()).with_fingerprint(is_shard);
+    let expected = build_index(false).prove_fingerprint(1).value;
+    for (is_shard, proof_count, key_count) in [
+        (false, 2, 2),
+        (false, 4, 2),
+        (false, 3, 0),
+        (true, 1, 2),
+        (true, 3, 2),
+        (true, 2, 0),
+    ] {
+        let mut index = build_index(is_shard);
+        if key_count == 0 {
+            index.statement.keys.clear();
+            index.statement.page_bounds.fill([I256::ZERO; 2]);
+        }
+        assert_eq!(index.prove_fingerprint(proof_count).value, expected);
+    }
+
+    // Each vector alone is still a permutation of the unit's.
+    let (rows, mut swapped) = (list_source_rows(), list_source_rows());
+    swapped.swap(600, 601);
+    for forged_vector in 2..2 + SEPARABLE_COUNT {
+        let forged = CommittedIndex::new(|vector, _| {
+            [&rows, &swapped][usize::from(vector == forged_vector)].clone()
+        });
+        assert_ne!(
+            forged.with_fingerprint(true).prove_fingerprint(4).value,
+            expected
+        );
+    }
+}
+
+#[test]
+fn each_proof_must_continue_the_partial_keys_of_the_previous_one() {
+    let rows = list_source_rows();
+    let shard = CommittedIndex::new(|_, _| rows.clone()).with_fingerprint(true);
+    let [proof, other] = [(); 2].map(|()| shard.prove_audit(&[&rows; 3]));
+    assert!(shard.accepts_proof(&proof));
+    let changes: [fn(&mut AuditProof, &AuditProof); 4] = [
+        |x, other| x.first = other.first.clone(),
+        |x, other| x.further[0] = other.further[0].clone(),
+        |x, other| x.further[1] = other.further[1].clone(),
+        |x, _| _ = x.further.remove(0),
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let mut changed = proof.clone();
+        change(&mut changed, &other);
+        assert!(!shard.accepts_proof(&changed), "change {index}");
+    }
 }

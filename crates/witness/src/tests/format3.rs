@@ -13,7 +13,7 @@ use crate::WitnessGenerator;
 
 #[test]
 fn a_function_of_many_texts_matches_the_reference() {
-    let table = build_table(&[Vec::from_iter(
+    let mut table = build_table(&[Vec::from_iter(
         (0..60).map(|row| (1, (row > 0).then_some(row))),
     )]);
     for (point_count, value_count) in [(1, 1), (2, 1), (45, 1), (45, 3), (45, 45)] {
@@ -21,9 +21,12 @@ fn a_function_of_many_texts_matches_the_reference() {
         let mut plan = build_plan(PORT, &[Sum]);
         plan.group_keys =
             vec![Expr::Value(LABEL).apply_step(StepFunction::from_points(-2, points))];
-        let answer = table.prove_query(&plan, 1);
-        answer.verify().unwrap();
-        assert_eq!(answer.result, table.execute_reference(&plan));
+        for format_version in 2..=4 {
+            table.format_version = format_version;
+            let answer = table.prove_query(&plan, 1);
+            answer.verify().unwrap();
+            assert_eq!(answer.result, table.execute_reference(&plan));
+        }
     }
 }
 

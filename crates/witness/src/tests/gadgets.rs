@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use tallyhouse_circuit::{
-    builder::{Circuit, Wire},
+    builder::{Circuit, FormatVersion, Wire},
     gadgets::*,
 };
 use tallyhouse_field::{Scalar, ScalarExt};
@@ -41,6 +41,7 @@ impl<const N: usize> Gadget<N> {
     /// Derives witnesses from `inputs`. Each of `changes` replaces the next one with its label.
     fn build_circuit(
         &self,
+        version: FormatVersion,
         inputs: &[IntVector; N],
         changes: &[(&str, IntVector)],
     ) -> (Circuit, Vec<Witness>) {
@@ -55,6 +56,7 @@ impl<const N: usize> Gadget<N> {
         let mut generator = WitnessGenerator::new(&parts);
         generator.tamper = Some(&tamper);
         let builder = generator.create_builder(GEOMETRY);
+        builder.set_version(version);
         let table = builder.add_table("inputs", ROW_COUNT);
         let shape = UnitShape {
             level: Level::Page,
@@ -68,8 +70,21 @@ impl<const N: usize> Gadget<N> {
         (builder.finish().unwrap(), generator.witnesses.take())
     }
 
+    /// Returns whether the witnesses of `solved` hold for `inputs`, on which all versions must agree.
+    fn check_versions(
+        &self,
+        solved: &[IntVector; N],
+        changes: &[(&str, IntVector)],
+        inputs: &[IntVector],
+    ) -> bool {
+        let verdicts = [FormatVersion::V2, FormatVersion::V3, FormatVersion::LATEST]
+            .map(|version| can_satisfy(self.build_circuit(version, solved, changes), inputs));
+        assert_eq!(verdicts, [verdicts[0]; 3]);
+        verdicts[0]
+    }
+
     fn holds_after(&self, inputs: &[IntVector; N], changes: &[(&str, IntVector)]) -> bool {
-        can_satisfy(self.build_circuit(inputs, changes), inputs)
+        self.check_versions(inputs, changes, inputs)
     }
 
     fn holds_for(&self, inputs: [Values; N]) -> bool {
@@ -88,8 +103,7 @@ impl<const N: usize> Gadget<N> {
     #[track_caller]
     fn assert_rejects_inputs(&self, inputs: [Values; N], other_inputs: [Values; N]) {
         assert!(self.holds_for(inputs), "the honest prover was rejected");
-        let circuit = self.build_circuit(&to_vectors(inputs), &[]);
-        assert!(!can_satisfy(circuit, &to_vectors(other_inputs)));
+        assert!(!self.check_versions(&to_vectors(inputs), &[], &to_vectors(other_inputs)));
     }
 }
 

@@ -9,7 +9,7 @@ use tallyhouse_plan::{
     AggregateFunction::{self, *},
     Expr, Fraction, OuterAggregation, QueryPlan, QueryResult,
 };
-use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_primitives::{I256, IntVector, codec};
 
 use super::{
     cheating::{Stage, assert_rejected, perturb_witnesses},
@@ -322,6 +322,70 @@ fn an_inner_group_with_values_cannot_become_null() {
             Stage::Final,
             &[("is_positive", 0, &[1, 1])],
             "is_positive",
+        );
+    }
+}
+
+#[test]
+fn earlier_formats_have_no_reductions_and_no_outer_aggregations() {
+    let (table, plan) = (build_small_table(), build_distinct_plan(DWELL));
+    let (query, statement) = build_only_range(&table, &plan);
+    assert_eq!(statement.check_shape(&query), Ok(()));
+    assert_eq!(codec::find_format_version(&statement), 4);
+    assert!(
+        statement
+            .check_shape(&query.with_format_version(3))
+            .is_err()
+    );
+
+    let mut answer = table.prove_query(&build_nested_plan(), 1);
+    (answer.query, answer.pieces) = (answer.query.with_format_version(3), Vec::new());
+    assert!(
+        answer
+            .verify()
+            .unwrap_err()
+            .contains("no hidden inner groups")
+    );
+}
+
+fn build_only_range(table: &TestTable, plan: &QueryPlan) -> (QueryCircuit, MergeStatement) {
+    let query = table.compile_query(plan).unwrap();
+    let outputs = table.check_pieces(&query, 1, None).unwrap();
+    let ((pieces, secrets), reduction) = (split_outputs(&outputs), query.list_reductions()[0]);
+    let ranges = KeyRanges::for_reduction(&KEY, &query, reduction, &pieces, &secrets, 1);
+    (query, transmit(&ranges.unwrap().statements[0]))
+}
+
+#[test]
+fn the_digest_of_a_reduction_covers_the_outer_plan_and_the_bounds() {
+    let (table, plan) = (build_small_table(), build_nested_plan());
+    let (query, statement) = build_only_range(&table, &plan);
+    let mut other_plan = plan.clone();
+    other_plan.outer.as_mut().unwrap().filter = test_at_least(5, 3);
+    for other in [
+        table.compile_query(&other_plan).unwrap(),
+        QueryCircuit::new(GEOMETRY, &plan, &table.schema, |_| 1_000, None).unwrap(),
+    ] {
+        assert_eq!(statement.check_shape(&other), Ok(()));
+        assert_ne!(
+            statement.compute_digest(&other),
+            statement.compute_digest(&query)
+        );
+    }
+}
+
+/// The table of inner groups has no public limit, which a plan with fixed classes would need.
+#[test]
+fn the_default_grant_allows_no_outer_aggregation() {
+    let table = build_small_table();
+    for key in [PORT, PORT_ID, DAY] {
+        let mut plan = require_size(sum_inner_values(Sum), 10);
+        plan.group_keys = vec![Expr::Value(key)];
+        assert!(!table.compile_query(&plan).unwrap().has_fixed_classes());
+        plan.outer = None;
+        assert_eq!(
+            table.compile_query(&plan).unwrap().has_fixed_classes(),
+            key != PORT_ID
         );
     }
 }

@@ -2,8 +2,9 @@
 
 use tallyhouse_circuit::{piece::outputs::build_outputs, *};
 use tallyhouse_commit::BatchVerifier;
+use tallyhouse_field::Scalar;
 use tallyhouse_plan::{AggregateFunction::Sum, Expr, QueryPlan};
-use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_primitives::{I256, IntVector, codec};
 use tallyhouse_prover::InputUnit;
 
 use super::{fixture::*, shipments::*};
@@ -157,5 +158,33 @@ fn a_large_secret_must_open_its_commitments_too() {
         change(&mut secret);
         let error = check_secret(&KEY, &piece, &secret).unwrap_err();
         assert!(error.to_string().contains("does not open"), "{error}");
+    }
+}
+
+#[test]
+fn only_format_4_packs_the_texts_of_a_secret() {
+    /// The encoding of release 0.3.0.
+    #[derive(serde::Serialize, serde::Deserialize)]
+    enum ReleasedValues {
+        U8(Vec<u8>),
+        U16(Vec<u16>),
+        I32(Vec<i32>),
+        I64(Vec<i64>),
+        Wide(#[serde(with = "codec::wide_integers")] Vec<I256>),
+    }
+    let mut table = build_small_table();
+    for format_version in 1..=4 {
+        table.format_version = format_version;
+        let query = table.compile_query(&build_plan(LABEL, &[])).unwrap();
+        let (piece, secret) = table.check_pieces(&query, 2, None).unwrap().remove(0);
+        assert_eq!(transmit(&secret), secret);
+        let pages = MergeStatement::new(vec![piece]).select_secret(GEOMETRY, &[&secret]);
+        for encoded in [codec::encode(&secret), codec::encode(&pages.unwrap())] {
+            let released = codec::decode::<Vec<(ReleasedValues, Vec<Scalar>)>>(&encoded);
+            assert_eq!(
+                released.is_ok_and(|x| codec::encode(&x) == encoded),
+                format_version < 4
+            );
+        }
     }
 }

@@ -272,6 +272,8 @@ fn sums_over_day_edges_answer_a_range_only_if_the_day_is_a_key() {
     view.add_edge_aggregates(&schema);
     view.aggregates.push(Aggregate::from_column(Max, 0));
     assert!(query.can_read_rollup(&compile_plan(&view).derive_rollup(), &facts));
+    let earlier = query.clone().with_format_version(3);
+    assert!(!earlier.can_read_rollup(&compile_plan(&view).derive_rollup(), &facts));
     view.group_keys.clear();
     assert!(!query.can_read_rollup(&compile_plan(&view).derive_rollup(), &facts));
 }

@@ -5,13 +5,19 @@
 //! The first proof commits to the *source row* of each row of the index, and the others read that
 //! commitment. Each adds it to the key of its bus, against the row indexes of the unit. Those are
 //! distinct, so the source rows are one permutation, by which every vector is copied.
+//!
+//! The key of a fingerprint combines all vectors of a row. Each proof but the last commits to that
+//! combination over its own and the earlier proofs' vectors, and the next reads this *partial key*.
 
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{CheckedSlice, IntVector, Level, require_item};
 use tallyhouse_schema::VectorIndex;
 
 use super::{AuditStatement, AuditedRows, InputTable, KeyRanks, read_inputs};
-use crate::{CircuitError, builder::Wire};
+use crate::{
+    CircuitError,
+    builder::{TableRef, Wire},
+};
 
 /// What the source rows are to a program.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -20,6 +26,14 @@ pub(super) enum SourceRows {
     Output,
     /// Their pages follow [`AuditStatement::commitments`].
     Input,
+}
+
+/// What the partial keys of a fingerprint are to a program.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct PartialKeys {
+    /// Their pages follow [`AuditStatement::commitments`] and those of the source rows.
+    pub is_input: bool,
+    pub is_output: bool,
 }
 
 impl KeyRanks {
@@ -50,20 +64,24 @@ impl AuditStatement {
         let first = Self {
             keys: self.keys.clone(),
             page_bounds: self.page_bounds.clone(),
-            ..self.select_vectors(&key_positions, SourceRows::Output)?
+            ..self.select_vectors(&key_positions, 0, further_count)?
         };
         let further = (0..further_count).map(|index| {
             let [start, end] = [index, index + 1].map(|x| x * others.len() / further_count);
-            self.select_vectors(require_item(others.get(start..end))?, SourceRows::Input)
+            self.select_vectors(
+                require_item(others.get(start..end))?,
+                index + 1,
+                further_count,
+            )
         });
         [Ok(first)].into_iter().chain(further).collect()
     }
 
     /// Returns the largest `further_count` of [`Self::divide_vectors`].
     pub fn count_separable_vectors(&self) -> usize {
-        match self.rows.groups.is_some() || self.rows.is_shard || self.challenge.is_some() {
-            true => 0,
-            false => self.partition_positions().1.len(),
+        match self.rows.groups {
+            Some(_) => 0,
+            None => self.partition_positions().1.len(),
         }
     }
 
@@ -74,12 +92,13 @@ impl AuditStatement {
         (0..vectors.len()).partition(|position| vectors.get(*position).is_some_and(is_key))
     }
 
-    /// Returns the statement without keys about the vectors at `positions`. In an index, the unit and
-    /// each part have the same vectors.
+    /// Returns substatement number `index`, without keys, about the vectors at `positions`. In an index,
+    /// the unit and each part have the same vectors.
     fn select_vectors(
         &self,
         positions: &[usize],
-        source_rows: SourceRows,
+        index: usize,
+        further_count: usize,
     ) -> Result<Self, CircuitError> {
         let vectors = self.rows.view_vectors.try_select(positions)?;
         let parts = self.commitments.chunks(self.rows.view_vectors.len());
@@ -88,17 +107,41 @@ impl AuditStatement {
             geometry: self.geometry,
             unit_level: self.unit_level,
             rows: AuditedRows {
-                unit_vectors: vectors.clone(),
+                unit_vectors: if self.rows.is_shard {
+                    Vec::new()
+                } else {
+                    vectors.clone()
+                },
                 view_vectors: vectors,
-                source_rows,
+                source_rows: match index {
+                    _ if self.rows.is_shard => SourceRows::Omitted,
+                    0 => SourceRows::Output,
+                    _ => SourceRows::Input,
+                },
+                partial_keys: PartialKeys {
+                    is_input: self.challenge.is_some() && index > 0,
+                    is_output: self.challenge.is_some() && index < further_count,
+                },
                 ..self.rows.clone()
             },
             keys: Vec::new(),
             page_bounds: vec![Default::default(); self.page_bounds.len()],
             blocks: self.blocks.clone(),
             commitments: commitments?.concat(),
-            challenge: None,
+            challenge: self.challenge,
         })
+    }
+
+    /// Reads column number `index` of those that earlier substatements have output.
+    fn read_earlier_output<'a>(&self, table: TableRef<'a>, index: usize) -> Wire<'a> {
+        let page_count = self.page_bounds.len();
+        let pages = (self.commitments.len() + index * page_count..).take(page_count);
+        read_inputs(table, Level::Page, &[0], &Vec::from_iter(pages)).get_wire(0)
+    }
+
+    pub(super) fn read_partial_key<'a>(&self, view: &InputTable<'a>) -> Option<Wire<'a>> {
+        let index = usize::from(self.rows.source_rows == SourceRows::Input);
+        (self.rows.partial_keys.is_input).then(|| self.read_earlier_output(view.table, index))
     }
 
     /// Returns the index of each row of `unit` and the source row of each row of `view`, unless the
@@ -123,10 +166,7 @@ impl AuditStatement {
                 wire.mark_output();
                 wire
             }
-            SourceRows::Input => {
-                let pages = (self.commitments.len()..).take(self.page_bounds.len());
-                read_inputs(view.table, Level::Page, &[0], &Vec::from_iter(pages)).get_wire(0)
-            }
+            SourceRows::Input => self.read_earlier_output(view.table, 0),
         };
         Some((
             unit.table.read_index_bits(0, unit.table.row_bits),

@@ -8,22 +8,24 @@ use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{Digest, Geometry, I256, Level};
 
 use super::{AuditedRows, InputTable};
-use crate::builder::Wire;
+use crate::builder::{TableRef, Wire};
 
-/// Returns `wires`, each with a coefficient of 128 bits.
-fn attach_coefficients<'a>(
-    challenge: Digest,
-    label: &str,
-    wires: Vec<Wire<'a>>,
-) -> Vec<(Wire<'a>, I256)> {
-    let derive_coefficient = |index: u32| {
-        let digest = Digest::hash_value("tallyhouse/fingerprint/v2", &(challenge, label, index));
-        I256::from_le_bytes(digest.0) >> 128u32
-    };
-    wires
-        .into_iter()
-        .zip((0..).map(derive_coefficient))
-        .collect()
+/// The bounds of any field element.
+const UNBOUNDED: Interval = Interval {
+    min: I256::MIN,
+    max: I256::MAX,
+};
+
+/// Returns a coefficient of 128 bits.
+fn derive_coefficient(challenge: Digest, label: &str, index: u16) -> I256 {
+    let digest = Digest::hash_value("tallyhouse/fingerprint/v4", &(challenge, label, index));
+    I256::from_le_bytes(digest.0) >> 128u32
+}
+
+fn combine_terms<'a>(table: TableRef<'a>, terms: &[(Wire<'a>, I256)]) -> Wire<'a> {
+    (terms.iter()).fold(table.add_constant(0), |sum, (wire, factor)| {
+        sum + *wire * *factor
+    })
 }
 
 impl AuditedRows {
@@ -34,35 +36,53 @@ impl AuditedRows {
         sums.map(|(_, wire)| *wire).collect()
     }
 
-    /// Outputs one page whose only value is the fingerprint of `view`.
+    /// Outputs one page whose only value is the fingerprint of `view`. In a divided audit, each proof
+    /// adds its vectors to the `partial_key` of the previous one, and all but the last output that sum.
     ///
     /// # Soundness
     ///
     /// The verifier draws `challenge` after the roots of all views that it compares are fixed.
-    pub(super) fn output_fingerprint(&self, view: &InputTable, challenge: Digest) {
+    pub(super) fn output_fingerprint<'a>(
+        &self,
+        view: &InputTable<'a>,
+        partial_key: Option<Wire<'a>>,
+        challenge: Digest,
+    ) {
         let table = view.table;
-        let (mut keys, weights) = match &self.groups {
-            Some(groups) => (view.select_wires(&groups.key_vectors), self.list_sums(view)),
-            None => (
-                view.select_wires(&self.view_vectors),
-                vec![view.read_presence()],
-            ),
+        let (key_vectors, weights) = match &self.groups {
+            Some(groups) => (&groups.key_vectors, self.list_sums(view)),
+            None => (&self.view_vectors, vec![view.read_presence()]),
         };
-        keys.push(table.add_constant(1));
-        let (keys, weights) = (
-            attach_coefficients(challenge, "key", keys),
-            attach_coefficients(challenge, "weight", weights),
-        );
+        // A coefficient follows from its vector, so every division gives the same fingerprint.
+        let to_term = |vector: &_| {
+            (
+                view.get_wire(*vector),
+                derive_coefficient(challenge, "key", *vector),
+            )
+        };
+        let mut keys = Vec::from_iter(key_vectors.iter().map(to_term));
+        keys.extend(partial_key.map(|wire| (wire, I256::ONE)));
+        if self.partial_keys.is_output {
+            let output =
+                table.add_short_witness("partial key", view.row_count, UNBOUNDED, |solver| {
+                    solver.combine_in_field(&keys, view.row_count)
+                });
+            (output - combine_terms(table, &keys)).assert_zero("partial key");
+            return output.mark_output();
+        }
+        keys.push((
+            table.add_constant(1),
+            derive_coefficient(challenge, "offset", 0),
+        ));
+        let coefficients =
+            (0..=u16::MAX).map(|index| derive_coefficient(challenge, "weight", index));
+        let weights = Vec::from_iter(weights.into_iter().zip(coefficients));
         if let Some(solver) = table.builder.get_solver() {
             solver.push_fraction_sums(&weights, &keys, view.row_count);
         }
-        let [suffix_sum, total] = [view.row_count, 1]
-            .map(|count| table.declare_witness(count, Interval::new(I256::MIN, I256::MAX)));
-        let [key, weight] = [keys, weights].map(|terms| {
-            (terms.into_iter()).fold(table.add_constant(0), |sum, (wire, factor)| {
-                sum + wire * factor
-            })
-        });
+        let [suffix_sum, total] =
+            [view.row_count, 1].map(|count| table.declare_witness(count, UNBOUNDED));
+        let [key, weight] = [keys, weights].map(|terms| combine_terms(table, &terms));
         ((suffix_sum - suffix_sum.read_next_row()) * key - weight).assert_zero("fingerprint");
         (table.read_prefix_indicator(1) * suffix_sum - total).assert_zero("fingerprint");
         total.mark_output();

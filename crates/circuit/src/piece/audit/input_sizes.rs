@@ -21,6 +21,9 @@ impl AuditStatement {
         if rows.source_rows != SourceRows::Omitted {
             view_bytes += size_of::<i32>();
         }
+        if rows.partial_keys.is_input {
+            view_bytes += size_of::<I256>();
+        }
         let view_row_count = self.page_bounds.len() * geometry.row_capacity(Level::Page)
             + self.blocks.len() * geometry.row_capacity(Level::Block);
         // The runs of a unit are read, and then joined.
