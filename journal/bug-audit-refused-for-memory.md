@@ -14,6 +14,6 @@ A first version passed only because its test had lost the table's measure when i
 
 **Test.** `test_view_of_a_full_segment_can_be_audited`. `test_index_of_a_wide_table_can_be_audited` printed "Proving needs 467 MiB of memory" without the division. `a_forged_index_fails_its_audit` runs each forgery against one, two and three proofs, including values that are permuted unlike their keys.
 
-**Review.** A second reading as a dishonest prover found no flaw in the division. `circuit/src/piece/audit/tests.rs` now has real proofs by such provers: another permutation in one proof, a proof spliced from another audit, repeated or foreign source rows, a forged page or block of each vector, omitted, repeated and reordered proofs, and a divided materialized view.
+**Review.** A second reading as a dishonest prover found no flaw in the division. `witness/src/tests/divided_audits.rs` now has real proofs by such provers: another permutation in one proof, a proof spliced from another audit, repeated or foreign source rows, a forged page or block of each vector, omitted, repeated and reordered proofs, and a divided materialized view.
 
 **Cost.** None for an audit that fitted before. A divided one repeats the bus for each proof. Its evidence has a field of format 3.

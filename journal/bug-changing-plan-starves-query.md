@@ -21,6 +21,6 @@ A client asks for such pieces only when a statement's plan differs from its earl
 
 **What remains open.** A plan that changes for old rows has no valid old piece. That is a comparison with a subquery whose result the stream changes, a join to a changing small table, and a group key or extreme such as `lower(vessel)`, whose labels are numbered in sorted order. Numbering labels by first use would fix the group keys, but changes the plans of format 3, and was not built.
 
-**Tests.** `a_repeated_query_reuses_its_pieces_after_a_new_dimension_value` failed without the fix. It summed the proved rows, which a hedged job pushed over its limit once, so it now counts the repetitions that prove the table: 3 of 12. `circuit/src/tests/code_limits.rs` has provers that understate a limit, also with a filter that folds to a constant, with forged limbs and over a rollup. `pieces_with_code_limits_give_exact_answers_and_bind_their_limits` changes the limits of a saved answer. Two tests in `warehouse/known_issues.rs` show what remains.
+**Tests.** `a_repeated_query_reuses_its_pieces_after_a_new_dimension_value` failed without the fix. It summed the proved rows, which a hedged job pushed over its limit once, so it now counts the repetitions that prove the table: 3 of 12. `witness/src/tests/code_limits.rs` has provers that understate a limit, also with a filter that folds to a constant, with forged limbs and over a rollup. `pieces_with_code_limits_give_exact_answers_and_bind_their_limits` changes the limits of a saved answer. Two tests in `warehouse/known_issues.rs` show what remains.
 
 **Cost.** The table is proved twice, since the first attempt has no limits, and once more if the plan changes its form, as when the first value fails a filter. On 7 million rows beside a new value every 2 s, a query whose pieces take 12 s finished in 30 s. Such pieces have one more range check a row for each dimension, and only requests with the same first lengths share them.

@@ -8,10 +8,10 @@
 
 | Checks | Tests |
 |---|---|
-| The shapes of pieces and cuts, the kinds of step, source plans | `circuit/src/tests/statements.rs` |
+| The shapes of pieces and cuts, the kinds of step, source plans | `witness/src/tests/statements.rs` |
 | Ranks at a cut, marked digits, deferred divisions, shared look-ups | `a_cut_cannot_shift_…`, `an_unmarked_digit_…`, `a_division_by_a_column_…`, `look_ups_that_share_a_bus_…` |
 | Disclosed trees, keys with a divisor, dictionaries of another version | `views/src/tests.rs` |
-| False witnesses in audits | `circuit/src/piece/audit/tests.rs` |
+| False witnesses in audits | `witness/src/tests/audits.rs` |
 | A merge's openings and order, the suppression flag of ranges, deltas | `proof_trees.rs`, `a_delta_uses_each_known_step_…` |
 
 Its list of 265 mutants is lost. On main, 57 checks of covers, disclosures, key ranges, statements, audits and the proof tree were disabled in turn. A test failed for 50. The other seven, three constraints around a cut and four limits on a cover, now have tests.
