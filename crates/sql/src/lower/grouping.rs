@@ -64,6 +64,15 @@ impl SourcePlanner<'_> {
             Err(error) if error.state == SqlState::LimitExceeded && can_read_rows => self
                 .plan_with_options(source, node, Strategy::EvaluateLocally)
                 .or(Err(error)),
+            Err(error)
+                if self.outer.is_some()
+                    && !matches!(error.state, SqlState::Denied | SqlState::Internal) =>
+            {
+                bail!(
+                    Denied,
+                    "the aggregate grant allows this aggregate of aggregates only over hidden inner groups, which fails: {error}"
+                )
+            }
             result => result,
         }
     }
