@@ -99,3 +99,6 @@ impl JobId for TextsId {
     const MAX_ENCODED_BYTES: usize = 120 << 20;
     type Output = Vec<String>;
 }
+
+#[cfg(test)]
+mod tests;

@@ -372,3 +372,22 @@ impl QueryService {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_are_audited_after_an_error_or_a_panic_but_not_after_a_cancellation() {
+        let outcomes: [std::thread::Result<_>; 4] = [
+            Ok(Ok(())),
+            Ok(Err(RpcError::unavailable("an invalid proof"))),
+            Err(Box::new("an index is out of bounds")),
+            Err(Box::new(TaskCancelled)),
+        ];
+        assert_eq!(
+            outcomes.each_ref().map(may_indicate_damage),
+            [false, true, true, false]
+        );
+    }
+}

@@ -378,3 +378,28 @@ async fn a_scan_with_many_waiters_precedes_cheaper_queries_with_one() {
     println!("slowest waiter {slowest:.2}");
     assert!(slowest < 1.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_job_is_abandoned_even_without_a_spare_core_and_its_holders_are_penalized() {
+    let (network, mut traffic) = (Network::start(LOCAL_ROUND_TRIP), Traffic::new(12));
+    traffic.add_queries(0.0..45.0, 300.0, SELECTIVE);
+    let abandon_job = async {
+        let (nodes, ticket) = (
+            Topology::TEN_MACHINES.list_nodes(),
+            traffic.queries[0].1.build_ticket(),
+        );
+        let scheduler = network.schedulers.lock()[0].clone();
+        // The delay is derived while the network is idle, and ends once it is saturated.
+        (scheduler.abandon_late_job(&ticket, &nodes[8..], Duration::from_secs(3))).await;
+        assert!(
+            nodes[8..]
+                .iter()
+                .all(|node| scheduler.failover.is_penalized(*node))
+        );
+    };
+    tokio::select! {
+        biased;
+        () = abandon_job => {}
+        _ = traffic.replay_queries(&network) => panic!("the job outlasted the overload"),
+    }
+}

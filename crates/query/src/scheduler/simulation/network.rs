@@ -24,7 +24,7 @@ use super::{kernel::Kernel, topology::Topology};
 use crate::{
     cache::ProofCache,
     scheduler::{
-        messages::{GetWorkerLoad, JobId},
+        messages::{GetWorkerLoad, JobId, RunJob},
         *,
     },
 };
@@ -76,6 +76,9 @@ pub struct Network {
     /// Workers refuse jobs from this time on, as after the expiry of a header.
     pub job_expiry: Mutex<Option<Instant>>,
     pub format_rules: Mutex<FormatRules>,
+    /// The methods of the calls that a node of format 3 could not have decoded.
+    pub format_4_methods: Mutex<BTreeSet<&'static str>>,
+    pub schedulers: Mutex<Vec<Arc<Scheduler>>>,
     /// By machine.
     pub cpu_seconds: Mutex<Vec<f64>>,
 }
@@ -103,7 +106,7 @@ struct ScanJob {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct ScanId {
+pub struct ScanId {
     run: u16,
     part: u32,
     cpu_seconds: f64,
@@ -134,6 +137,20 @@ fn build_cost(cpu_seconds: f64) -> JobCost {
     }
 }
 
+fn needs_format_4(method: &str, request: &[u8], response: &[u8]) -> bool {
+    fn has_extension<R: Rpc>(request: &[u8], response: &[u8]) -> bool {
+        let request: R = codec::decode(request).unwrap();
+        let response: Result<R::Response, RpcError> = codec::decode(response).unwrap();
+        codec::find_format_version(&(request, response)) == 4
+    }
+    match method {
+        Answer::METHOD | GetStatus::METHOD => false,
+        GetWorkerLoad::METHOD => has_extension::<GetWorkerLoad>(request, response),
+        ScanId::METHOD => has_extension::<RunJob<ScanId>>(request, response),
+        _ => true,
+    }
+}
+
 impl Transport for Link {
     fn send_request(
         &self,
@@ -145,7 +162,14 @@ impl Transport for Link {
         Box::pin(async move {
             let Self(network, caller) = self;
             network.cross_wire(node).await;
-            let response = (network.routers[&node].dispatch_request(*caller, method, body)).await;
+            let response =
+                (network.routers[&node].dispatch_request(*caller, method, body.clone())).await;
+            if response
+                .as_ref()
+                .is_ok_and(|response| needs_format_4(method, &body, response))
+            {
+                network.format_4_methods.lock().insert(method);
+            }
             network.cross_wire(node).await;
             response
         })
@@ -171,6 +195,8 @@ impl Network {
             omitted_final_share: Mutex::default(),
             job_expiry: Mutex::default(),
             format_rules: FormatRules::LATEST.into(),
+            format_4_methods: Mutex::default(),
+            schedulers: Mutex::default(),
             cpu_seconds: vec![0.0; machine_count].into(),
         });
         for (&id, router) in &network.routers {
@@ -195,6 +221,7 @@ impl Network {
             let siblings = nodes.iter().copied().filter(|x| x.cluster == id.cluster);
             scheduler.share_machine(machine, &Vec::from_iter(siblings));
             scheduler.register_methods(router);
+            network.schedulers.lock().push(scheduler.clone());
             let background_cores = topology.get_background_share(id.cluster) * THREAD_COUNT as f64;
             if id.index == 0 {
                 scheduler
@@ -375,7 +402,7 @@ impl Node {
 }
 
 impl Query {
-    fn build_ticket(&self) -> Ticket {
+    pub fn build_ticket(&self) -> Ticket {
         Ticket::new(Identity([self.key; 32]), TableId(self.table), self.id)
     }
 }
