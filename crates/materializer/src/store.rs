@@ -157,7 +157,7 @@ impl ViewStore {
         self.files.lock().contains_key(&id)
     }
 
-    pub(crate) fn get_file_size(&self, id: Digest) -> Option<u64> {
+    pub fn get_file_size(&self, id: Digest) -> Option<u64> {
         Some(self.files.lock().get(&id)?.byte_count)
     }
 
