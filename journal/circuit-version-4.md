@@ -29,7 +29,7 @@ A model that wrote none of 8de29e5 read its new circuits as a dishonest prover a
 | Fingerprints | A zero key would free a suffix sum, but the rows are committed before the challenge, and padding has the random offset as its key. Only the blinder of a zero difference is disclosed |
 | Precomputed masks | Each seed leaves the pool once, and its page gets a fresh blinder |
 
-Not read: the changes to the packed field and curve arithmetic, the prover's kernels, and the optimizer, on which soundness does not depend unless the verifier shares the arithmetic.
+Not read: the changes to the packed field and curve arithmetic, the prover's kernels, and the optimizer.
 
 **Privacy.** A plan with [fixed classes](bug-classes-show-withheld-rows.md) has no reductions, and a verifier refuses them. An outer aggregation always needs an opt-in, so its classes are never fixed. That matters, because its table of inner groups has no public limit: `the_default_grant_allows_no_outer_aggregation` fails if the default changes. Its proofs name the classes of the inner groups, as other opt-ins do for hidden groups. [Padded groups](bug-padded-groups.md) were never fixed, and apply here too: an inner group that adds nothing counts toward the minimum size.
 
@@ -50,3 +50,5 @@ Not read: the changes to the packed field and curve arithmetic, the prover's ker
 | **Each proof commits to the key's terms so far** | Chosen. Its memory does not depend on the width. A coefficient follows from the vector's index, so nodes with different budgets get equal fingerprints |
 
 Each further proof commits to one more field element a row, which adds 12 KB of commitments for a segment. Its time was not measured. An audit that fits one job pays nothing.
+
+The first test of the partial key changed an input in place of the witness. It passed with the constraint removed, because a range check rejected the change too.

@@ -15,8 +15,6 @@ use crate::{CircuitError, builder::FormatVersion, gadgets::Direction};
 pub struct QueryCircuit {
     pub geometry: Geometry,
     pub version: FormatVersion,
-    /// They follow from the same format as `version`.
-    #[serde(skip)]
     pub rules: FormatRules,
     pub schema: TableSchema,
     /// It follows from `schema`.
@@ -184,15 +182,11 @@ impl QueryCircuit {
 
     /// Selects the programs of a table with `format_version`, in place of the latest.
     pub fn with_format_version(self, format_version: u16) -> Self {
-        let version = match format_version {
-            1 => FormatVersion::V1,
-            2 => FormatVersion::V2,
-            3 => FormatVersion::V3,
-            _ => FormatVersion::LATEST,
-        };
+        let rules = FormatRules::new(format_version);
+        let version = FormatVersion::from_rules(rules);
         Self {
             version,
-            rules: FormatRules::new(format_version),
+            rules,
             has_fixed_classes: is_allowed_by_default(&self.plan, &self.schema, version),
             ..self
         }

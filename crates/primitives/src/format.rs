@@ -11,7 +11,7 @@ macro_rules! define_format_rules {
         ///
         /// Blocks follow the format of their header. Plans, circuits and answers follow that of
         /// the table's head, so that a saved answer is verified as it was proved.
-        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize)]
         #[non_exhaustive]
         pub struct FormatRules {
             $($($(#[$documentation])* pub $flag: bool,)*)*
@@ -30,6 +30,14 @@ macro_rules! define_format_rules {
 }
 
 define_format_rules! {
+    2 => {
+        /// Circuits have version 2: they can defer functions, truncate arguments and name widths.
+        has_scan_strategies,
+    }
+    3 => {
+        /// Circuits have version 3: a table with fixed classes can have a limit on its groups.
+        has_public_group_limits,
+    }
     4 => {
         // The ledger and the nodes' messages.
 
@@ -56,5 +64,7 @@ define_format_rules! {
         has_reductions,
         /// Time bounds at the edge of a day use the sums that views store for those edges.
         has_day_edges,
+        /// Circuits have version 4: an equality needs no inverse, and short filters are committed.
+        has_zero_tests,
     }
 }

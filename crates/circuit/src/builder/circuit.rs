@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 use tallyhouse_opening::{BatchVerifier, Commitment};
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{CheckedSlice, Geometry, InvariantError, Level};
+use tallyhouse_primitives::{CheckedSlice, FormatRules, Geometry, InvariantError, Level};
 use tallyhouse_proof::{Column, Program, Proof, VectorId, check_length};
 
 use super::Role;
@@ -44,7 +44,19 @@ pub enum FormatVersion {
 }
 
 impl FormatVersion {
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::from_rules(FormatRules::LATEST);
+
+    pub const fn from_rules(rules: FormatRules) -> Self {
+        if rules.has_zero_tests {
+            Self::V4
+        } else if rules.has_public_group_limits {
+            Self::V3
+        } else if rules.has_scan_strategies {
+            Self::V2
+        } else {
+            Self::V1
+        }
+    }
 
     /// Returns the version of a new proof for a table of this one. No prover builds format 1.
     pub fn get_proved_version(self) -> Self {

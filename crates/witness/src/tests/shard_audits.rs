@@ -151,16 +151,13 @@ fn the_proof_names_no_class_that_would_bound_the_counts_of_a_view() {
 #[test]
 fn a_partial_key_follows_from_the_rows() {
     let first = build_statement().divide_vectors(1).unwrap().remove(0);
-    let holds_for =
-        |pages| Assignment::new(&first, &select_keys(PAGES), None).holds_for(&select_keys(pages));
-    assert!(holds_for(PAGES));
-    // The second key has the same quotient, so no other witness differs.
-    assert!(!holds_for([[1, 16, 7], PAGES[1]]));
-}
-
-fn select_keys(pages: Pages) -> Vec<IntVector> {
-    expand_pages(pages)
-        .chunks(3)
-        .flat_map(|page| page[..2].to_vec())
-        .collect()
+    let vectors = expand_pages(PAGES);
+    let keys = Vec::from_iter(vectors.chunks(3).flat_map(|page| page[..2].to_vec()));
+    let swap_rows = |label: &'static str, values: &mut Vec<I256>| {
+        if label == "partial key" {
+            values.reverse();
+        }
+    };
+    assert!(Assignment::new(&first, &keys, None).holds_for(&keys));
+    assert!(!Assignment::new(&first, &keys, Some(&swap_rows)).holds_for(&keys));
 }
