@@ -2,7 +2,6 @@
 
 use tallyhouse_ledger::{
     AggregateTerms, Grant, Grantee, Operation, Privilege, Record, State, StateReader, TableId,
-    VersionReport,
     testing::{TestChain, build_genesis_config, derive_user_key},
 };
 use tallyhouse_plan::{AggregatePolicy, Expr};
