@@ -10,7 +10,7 @@ use tallyhouse_sql::{
 use tokio::time::Instant;
 
 use crate::{
-    ClientError, Profile, QueryResponse, Response, Session,
+    ClientError, Profile, QueryResponse, Response, Session, StatementScope,
     caches::QueryCaches,
     delivery::DeliveryGate,
     listing::Listing,
@@ -163,13 +163,15 @@ impl Client {
                 max_read_replicas,
                 replicated_segments,
             } => {
-                let table = self.find_table(&table, deadline).await?.id;
+                let (header, table) = self.find_table_with_header(&table, deadline).await?;
                 let operation = tallyhouse_ledger::Operation::SetReplication {
-                    table,
+                    table: table.id,
                     max_read_replicas,
                     replicated_segments,
                 };
-                self.execute_operations(vec![operation], deadline).await?;
+                let scope = StatementScope::Table(table.id);
+                self.execute_operations(header, scope, vec![operation], deadline)
+                    .await?;
                 return Ok(Response::from_tag("ALTER TABLE"));
             }
             Statement::Grant(grant) => return self.grant_privileges(&grant, deadline).await,

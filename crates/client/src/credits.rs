@@ -13,6 +13,11 @@ use crate::{
     listing::{Listing, to_integer, to_text},
 };
 
+/// Returns NULL for a cumulative total that has saturated, since its value is then unknown.
+fn convert_total(total: u64) -> Datum {
+    to_integer(Some(total).filter(|total| *total < u64::MAX))
+}
+
 impl Client {
     /// Returns the balance and cumulative totals of `key`. Payments count once they are settled.
     pub async fn show_account(
@@ -25,17 +30,16 @@ impl Client {
                 state.get_account(key)
             })
             .await?;
+        let holdings = [account.balance, account.escrowed, account.deposited].map(to_integer);
         let totals = [
-            account.balance,
-            account.escrowed,
-            account.deposited,
             account.received,
             account.sent,
             account.spent,
             account.operator_revenue,
             account.contributor_revenue,
         ];
-        Ok(Listing::Account.build_response([totals.map(to_integer).to_vec()]))
+        let row = holdings.into_iter().chain(totals.map(convert_total));
+        Ok(Listing::Account.build_response([row.collect()]))
     }
 
     /// Agrees to pay up to `price` credits for each answer from the table `name`. A profile's
@@ -75,7 +79,7 @@ impl Client {
             vec![
                 to_text("buyer"),
                 to_text(buyer),
-                to_integer(purchases.answer_count),
+                convert_total(purchases.answer_count),
                 to_integer(purchases.amount),
                 settled_at,
             ]

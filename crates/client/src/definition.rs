@@ -14,7 +14,7 @@ use tallyhouse_views::ViewLayout;
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, Response,
+    Client, ClientError, Response, StatementScope,
     catalog::resolve_name,
     error::DUPLICATE_TABLE_SQLSTATE,
     query::{Attempt, RemoteCatalog},
@@ -73,9 +73,18 @@ impl Client {
         name: &TableName,
         deadline: Instant,
     ) -> Result<Table, ClientError> {
+        Ok(self.find_table_with_header(name, deadline).await?.1)
+    }
+
+    /// As [`Self::find_table`], and returns a header that is newer than this call.
+    pub(crate) async fn find_table_with_header(
+        &self,
+        name: &TableName,
+        deadline: Instant,
+    ) -> Result<(Header, Table), ClientError> {
         let name = resolve_name(name, self.namespace());
-        let (_, table) = self.read_current_table(&name, deadline).await?;
-        table.ok_or_else(|| report_unknown_table(&name))
+        let (header, table) = self.read_current_table(&name, deadline).await?;
+        Ok((header, table.ok_or_else(|| report_unknown_table(&name))?))
     }
 
     /// Returns a header that is newer than this call, and the table that `name` has in its state.
@@ -91,13 +100,56 @@ impl Client {
         Ok((*read.header(), read.value))
     }
 
+    /// `header` is newer than the statement's start.
     pub(crate) async fn execute_operations(
         &self,
+        header: Header,
+        scope: StatementScope<'_>,
         operations: Vec<Operation>,
         deadline: Instant,
     ) -> Result<(), ClientError> {
-        let header = self.session().execute_transaction(operations, deadline);
+        let header = (self.session()).execute_statement_after(header, scope, operations, deadline);
         self.record_statement(header.await?.height, deadline).await
+    }
+
+    /// Executes `operation`, which creates or drops the relation `name`.
+    async fn change_relation(
+        &self,
+        name: &str,
+        operation: Operation,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        let header = self.session().read_current_header(deadline).await?;
+        self.execute_operations(
+            header,
+            StatementScope::Name(name),
+            vec![operation],
+            deadline,
+        )
+        .await
+    }
+
+    /// Runs `try_drop`. If `if_exists` is set and `name` is unknown, it also excludes that an
+    /// interrupted `CREATE` takes effect later.
+    async fn drop_relation<F: Future<Output = Result<(), ClientError>>>(
+        &self,
+        name: &TableName,
+        if_exists: bool,
+        deadline: Instant,
+        try_drop: impl Fn() -> F,
+    ) -> Result<(), ClientError> {
+        match try_drop().await {
+            Err(error) if if_exists && error.sqlstate == UNKNOWN_TABLE_SQLSTATE => {
+                let scope = StatementScope::Name(&name.name);
+                (self
+                    .session()
+                    .execute_statement(scope, Vec::new(), deadline))
+                .await?;
+                // The `CREATE` may have executed since the first attempt.
+                ignore_error(try_drop().await, UNKNOWN_TABLE_SQLSTATE, true)
+            }
+            result => result,
+        }
     }
 
     /// Makes later queries include a statement that took effect at or before `height`.
@@ -144,7 +196,7 @@ impl Client {
             schema,
         };
         ignore_error(
-            self.execute_operations(vec![operation], deadline).await,
+            self.change_relation(&name.name, operation, deadline).await,
             DUPLICATE_TABLE_SQLSTATE,
             if_not_exists,
         )?;
@@ -157,10 +209,22 @@ impl Client {
         if_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
+        let try_drop = || self.try_drop_table(name, deadline);
+        (self.drop_relation(name, if_exists, deadline, try_drop)).await?;
+        Ok(Response::from_tag("DROP TABLE"))
+    }
+
+    async fn try_drop_table(&self, name: &TableName, deadline: Instant) -> Result<(), ClientError> {
         let drop_table = async {
-            let table = self.find_table(name, deadline).await?.id;
-            self.execute_operations(vec![Operation::DropTable { table }], deadline)
-                .await
+            let (header, table) = self.find_table_with_header(name, deadline).await?;
+            let operations = vec![Operation::DropTable { table: table.id }];
+            self.execute_operations(
+                header,
+                StatementScope::Name(&name.name),
+                operations,
+                deadline,
+            )
+            .await
         };
         let result = drop_table.await;
         if (result.as_ref()).is_err_and(|error| error.sqlstate == UNKNOWN_TABLE_SQLSTATE)
@@ -168,8 +232,7 @@ impl Client {
         {
             return Err(report_wrong_kind(name, get_kind_name(view.kind)));
         }
-        ignore_error(result, UNKNOWN_TABLE_SQLSTATE, if_exists)?;
-        Ok(Response::from_tag("DROP TABLE"))
+        result
     }
 
     pub(crate) async fn insert_rows(
@@ -201,7 +264,7 @@ impl Client {
         grantees: &[Grantee],
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let table = self.find_table(name, deadline).await?.id;
+        let (header, Table { id: table, .. }) = self.find_table_with_header(name, deadline).await?;
         let operations = grantees.iter().flat_map(|grantee| {
             privileges.iter().map(|privilege| Operation::Revoke {
                 table,
@@ -209,8 +272,13 @@ impl Client {
                 privilege: *privilege,
             })
         });
-        self.execute_operations(operations.collect(), deadline)
-            .await?;
+        self.execute_operations(
+            header,
+            StatementScope::Table(table),
+            operations.collect(),
+            deadline,
+        )
+        .await?;
         Ok(Response::from_tag("REVOKE"))
     }
 
@@ -292,10 +360,10 @@ impl Client {
             .map_err(|error| ClientError::invalid(format!("cannot create {name:?}: {error}")))?;
         let operation = Operation::CreateView {
             table: table.id,
-            name,
+            name: name.clone(),
             definition,
         };
-        let result = self.execute_operations(vec![operation], deadline).await;
+        let result = self.change_relation(&name, operation, deadline).await;
         ignore_error(result, DUPLICATE_TABLE_SQLSTATE, if_not_exists)
     }
 
@@ -327,6 +395,20 @@ impl Client {
         if_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
+        let try_drop = || self.try_drop_view(kind, view, deadline);
+        (self.drop_relation(view, if_exists, deadline, try_drop)).await?;
+        Ok(Response::from_tag(match kind {
+            ViewKind::Materialized => "DROP MATERIALIZED VIEW",
+            ViewKind::Index => "DROP INDEX",
+        }))
+    }
+
+    async fn try_drop_view(
+        &self,
+        kind: ViewKind,
+        view: &TableName,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
         let kind_name = get_kind_name(kind);
         let found = self.find_view_definition(view, deadline).await?;
         let name = resolve_name(view, self.namespace());
@@ -335,25 +417,19 @@ impl Client {
         }
         match found {
             Some((_, actual)) if actual.kind != kind => {
-                return Err(report_wrong_kind(view, get_kind_name(actual.kind)));
+                Err(report_wrong_kind(view, get_kind_name(actual.kind)))
             }
             Some((table, _)) => {
                 let operation = Operation::DropView {
                     table,
                     name: name.name,
                 };
-                let result = self.execute_operations(vec![operation], deadline).await;
-                ignore_error(result, UNKNOWN_TABLE_SQLSTATE, if_exists)?
+                self.change_relation(&view.name, operation, deadline).await
             }
-            None if if_exists => {}
             None => {
                 let message = format!("{kind_name} {:?} does not exist", view.name);
-                return Err(ClientError::invalid(message).with_sqlstate(UNKNOWN_TABLE_SQLSTATE));
+                Err(ClientError::invalid(message).with_sqlstate(UNKNOWN_TABLE_SQLSTATE))
             }
         }
-        Ok(Response::from_tag(match kind {
-            ViewKind::Materialized => "DROP MATERIALIZED VIEW",
-            ViewKind::Index => "DROP INDEX",
-        }))
     }
 }

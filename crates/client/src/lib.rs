@@ -34,7 +34,7 @@ pub use high_water::Advance;
 pub use insert_buffer::InsertBuffer;
 pub use response::{QueryResponse, Response, TableCommitment};
 pub use saved::SavedAnswer;
-pub use session::{Session, StateRead, retry_until};
+pub use session::{Session, StateRead, retry_until, statement::StatementScope};
 pub use tables::{TableSnapshot, UNKNOWN_TABLE_SQLSTATE};
 pub use tallyhouse_rpc::{credentials::read_genesis_file, messages::state::HeaderChoice};
 pub use tallyhouse_sql as sql;

@@ -103,10 +103,22 @@ impl Listing {
             .collect()
     }
 
+    /// A `bigint` column becomes `numeric` if one of its values is 2^63 or more.
     pub fn build_response(self, rows: impl IntoIterator<Item = Vec<Datum>>) -> QueryResponse {
+        let (mut columns, mut rows) = (self.list_columns(), Vec::from_iter(rows));
+        for (index, column) in columns.iter_mut().enumerate() {
+            if (rows.iter()).any(|row| matches!(row[index], Datum::Numeric(_))) {
+                column.sql_type = SqlType::Numeric;
+                for row in &mut rows {
+                    if let Datum::Integer(value) = row[index] {
+                        row[index] = Datum::Numeric(value.into());
+                    }
+                }
+            }
+        }
         let output = QueryOutput {
-            columns: self.list_columns(),
-            rows: rows.into_iter().collect(),
+            columns,
+            rows,
             ..QueryOutput::default()
         };
         QueryResponse {
@@ -121,9 +133,7 @@ pub(crate) fn to_text(value: impl ToString) -> Datum {
 }
 
 pub(crate) fn to_integer(value: impl Into<Option<u64>>) -> Datum {
-    value.into().map_or(Datum::Null, |value| {
-        Datum::Integer(value.try_into().unwrap_or(i64::MAX))
-    })
+    value.into().map_or(Datum::Null, Datum::from)
 }
 
 fn describe_column(column: &Column) -> Vec<Datum> {

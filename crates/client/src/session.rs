@@ -1,5 +1,6 @@
 //! One identity's connection to a network: verified state reads and transactions.
 
+pub(crate) mod statement;
 mod transaction;
 
 use std::{

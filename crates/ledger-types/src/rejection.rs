@@ -106,6 +106,8 @@ pub enum Rejection {
     ValuesReserved,
     #[error("the table or the grantee has too many reservations of dictionary capacity")]
     TooManyValueReservations,
+    #[error("a later statement of the same key has executed")]
+    Superseded,
 }
 
 impl Rejection {

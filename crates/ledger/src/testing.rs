@@ -142,6 +142,7 @@ impl TestChain {
         self.transaction_count += 1;
         let transaction = Transaction {
             nonce: self.transaction_count.to_le_bytes(),
+            order: None,
             expires_at_ms: self.next_timestamp_ms + 60_000,
             operations,
         };

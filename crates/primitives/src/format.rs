@@ -41,6 +41,8 @@ define_format_rules! {
         has_initial_replication,
         /// Validators send their votes through relays.
         has_vote_relays,
+        /// A transaction can name its order among the signer's statements, and fails after a later one.
+        has_statement_order,
 
         // Plans, circuits and answers.
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use tallyhouse_client::{Client, parse_table_name};
+use tallyhouse_client::{Client, StatementScope, parse_table_name};
 use tallyhouse_ledger::{Header, Operation};
 use tallyhouse_primitives::Identity;
 use tokio::time::Instant;
@@ -138,9 +138,10 @@ impl Arguments {
                 ));
             }
         };
-        let transaction = client
-            .session()
-            .execute_transaction(vec![operation], deadline);
+        let transaction =
+            client
+                .session()
+                .execute_statement(StatementScope::Balance, vec![operation], deadline);
         Ok(Some(transaction.await?))
     }
 

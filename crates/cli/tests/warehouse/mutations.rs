@@ -142,6 +142,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
     send_mutations(pool, validator, GetCandidate { digest, view: 1 }).await;
     let record = Record::Transaction(session.sign(Transaction {
         nonce: [0; 16],
+        order: None,
         expires_at_ms: session.clock().now_ms() + 60_000,
         operations: vec![Operation::ClaimRevenue { table }],
     }));

@@ -3,6 +3,7 @@
 //! Both outlive their table, but its name does not. A name therefore stands for its current table
 //! and for every dropped table of its namespace.
 
+use futures::future::try_join_all;
 use tallyhouse_ledger::{
     Escrow, Header, MAX_OPERATIONS, Operation, ProvenState, StateQuery, StateReader, TableId,
 };
@@ -10,9 +11,11 @@ use tallyhouse_sql::TableName;
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, ErrorKind, HeaderChoice, catalog::resolve_name, retry_until,
-    tables::report_unknown_table,
+    Client, ClientError, ErrorKind, HeaderChoice, StatementScope, catalog::resolve_name,
+    retry_until, tables::report_unknown_table,
 };
+
+const MAX_CONCURRENT_STATEMENTS: usize = 32;
 
 /// The signer's credits in one table.
 struct TableCredits {
@@ -110,9 +113,15 @@ impl Client {
                 }
             }
         }
-        for tables in selected.chunks(MAX_OPERATIONS) {
-            let operations = tables.iter().copied().map(build_operation).collect();
-            header = session.execute_transaction(operations, deadline).await?;
+        let start_header = header;
+        for tables in selected.chunks(MAX_CONCURRENT_STATEMENTS) {
+            let statements = tables.iter().map(|&table| {
+                let (scope, operations) =
+                    (StatementScope::Credits(table), vec![build_operation(table)]);
+                session.execute_statement_after(start_header, scope, operations, deadline)
+            });
+            let headers = try_join_all(statements).await?.into_iter();
+            header = headers.max_by_key(|x| x.height).unwrap_or(header);
         }
         Ok(header)
     }

@@ -7,10 +7,33 @@ use tallyhouse_ledger::{
 use tallyhouse_sql::GrantStatement;
 use tokio::time::Instant;
 
-use crate::{
-    Client, ClientError, HeaderChoice, Response, catalog::resolve_name, retry_until,
-    tables::report_unknown_table,
-};
+use crate::{Client, ClientError, HeaderChoice, Response, StatementScope, retry_until};
+
+/// Keeps a new price or budget within the type of its column in `SHOW GRANTS`.
+fn check_new_amounts(
+    terms: &AggregateTerms,
+    current: Option<&AggregateTerms>,
+) -> Result<(), ClientError> {
+    let amounts = [
+        ("price", Some(terms.price), current.map(|x| x.price)),
+        (
+            "query_budget",
+            terms.query_budget,
+            current.and_then(|x| x.query_budget),
+        ),
+    ];
+    for (name, amount, current_amount) in amounts {
+        if let Some(value) = amount.filter(|x| i64::try_from(*x).is_err())
+            && amount != current_amount
+        {
+            return Err(ClientError::invalid(format!(
+                "{name} is {value}, expected at most {}",
+                i64::MAX
+            )));
+        }
+    }
+    Ok(())
+}
 
 /// Returns the operations and the notice of `statement`. `current` has the terms of each grantee.
 fn build_operations(
@@ -24,6 +47,7 @@ fn build_operations(
     for (&grantee, current) in statement.grantees.iter().zip(current) {
         for grant in statement.to_grants(schema, current.as_ref())? {
             if let Grant::Aggregate(terms) = &grant {
+                check_new_amounts(terms, current.as_ref())?;
                 notice = notice.or(GrantStatement::describe_exposure(&terms.policy, schema));
             }
             operations.push(match grant {
@@ -53,21 +77,25 @@ impl Client {
         statement: &GrantStatement,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let (session, name) = (
-            self.session(),
-            resolve_name(&statement.table, self.namespace()),
-        );
-        let (mut header, table) = self.read_current_table(&name, deadline).await?;
-        let table = table.ok_or_else(|| report_unknown_table(&name))?;
+        let session = self.session();
+        let (mut header, table) = self
+            .find_table_with_header(&statement.table, deadline)
+            .await?;
         loop {
             let current = self
                 .read_terms(table.id, &statement.grantees, &header, deadline)
                 .await?;
             let (operations, notice) =
                 build_operations(statement, &table, &current, header.version)?;
+            let order = StatementScope::Table(table.id).build_order(&header);
             let result;
-            (header, result) = session.commit_transaction(operations, deadline).await?;
-            if !matches!(result, Err(Rejection::GrantChanged(_))) {
+            (header, result) = session
+                .commit_with_order(order, operations, deadline)
+                .await?;
+            if !matches!(
+                result,
+                Err(Rejection::GrantChanged(_) | Rejection::Superseded)
+            ) {
                 result?;
                 self.record_statement(header.height, deadline).await?;
                 return Ok(Response::Command {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{
     Header, OUTCOME_RETENTION_MS, Operation, Outcome, Record, Rejection, StateQuery, StateReader,
-    Transaction, TransactionId,
+    StatementOrder, Transaction, TransactionId,
 };
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::{compute_link_time, messages::chain::SubmitRecord};
@@ -85,6 +85,17 @@ impl Session {
         operations: Vec<Operation>,
         deadline: Instant,
     ) -> Result<(Header, Result<(), Rejection>), ClientError> {
+        self.commit_with_order(None, operations, deadline).await
+    }
+
+    /// As [`Self::commit_transaction`]. The result is [`Rejection::Superseded`] if a transaction with
+    /// a later `order` has executed.
+    pub(crate) async fn commit_with_order(
+        &self,
+        order: Option<StatementOrder>,
+        operations: Vec<Operation>,
+        deadline: Instant,
+    ) -> Result<(Header, Result<(), Rejection>), ClientError> {
         let (refusal, mut chain_time_ms) = (Mutex::new(None), 0);
         loop {
             let lifetime = deadline
@@ -94,6 +105,7 @@ impl Session {
             let expires_at_ms = now_ms + lifetime.as_millis() as u64;
             let signed = self.sign(Transaction {
                 nonce: rand::random(),
+                order,
                 expires_at_ms,
                 operations: operations.clone(),
             });

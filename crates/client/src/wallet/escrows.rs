@@ -4,14 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_ledger::{
-    AggregateTerms, Escrow, Operation, Rejection, StateQuery, StateReader, TableId,
+    AggregateTerms, Escrow, Header, Operation, Rejection, StateQuery, StateReader, TableId,
 };
 use tallyhouse_primitives::{ClusterId, NodeId};
 use tallyhouse_rpc::messages::chain::GetHeader;
 use tokio::time::Instant;
 
 use super::{Funds, Surplus, Wallet};
-use crate::{ClientError, ErrorKind, retry_until};
+use crate::{ClientError, ErrorKind, StatementScope, retry_until};
 
 /// A table's escrows together are filled for this many answers. Each is refilled in the background
 /// at half of its share.
@@ -246,12 +246,13 @@ impl Wallet {
         probes.into_iter().map(|(node, _)| node).collect()
     }
 
+    /// Reads the escrows of `table`, and returns the header and the balance.
     pub(super) async fn read_funds(
         &self,
         table: TableId,
         min_height: u64,
         deadline: Instant,
-    ) -> Result<u64, ClientError> {
+    ) -> Result<(Header, u64), ClientError> {
         let (session, buyer) = (&self.session, self.session.identity());
         let read = retry_until(deadline, || {
             let queries = vec![
@@ -270,22 +271,20 @@ impl Wallet {
             )
         });
         let read = read.await?;
-        let format_version = read.header().version;
-        let (height, (balance, escrows)) = (read.header().height, read.value);
+        let (header, (balance, escrows)) = (*read.header(), read.value);
         self.funds.lock().insert(
             table,
             Funds {
                 balance,
                 escrows: escrows.into_iter().collect(),
-                height,
-                format_version,
+                height: header.height,
                 read_at: Instant::now(),
                 is_outdated: false,
                 is_insufficient: false,
             },
         );
         self.surpluses.lock().remove(&table);
-        Ok(balance)
+        Ok((header, balance))
     }
 
     async fn refill_escrows(
@@ -301,7 +300,7 @@ impl Wallet {
     }
 
     /// Spreads the balance over the escrows that are low. Returns `false` if another transaction has
-    /// lowered the balance meanwhile.
+    /// lowered the balance or changed the escrows meanwhile.
     async fn try_refill_escrows(
         &self,
         table: TableId,
@@ -311,7 +310,7 @@ impl Wallet {
         deadline: Instant,
     ) -> Result<bool, ClientError> {
         let refused_funds = (self.funds.lock().get(&table).cloned()).filter(|x| x.is_insufficient);
-        let initial_balance = self
+        let (header, initial_balance) = self
             .read_funds(table, self.get_funds_height(table), deadline)
             .await?;
         let mut balance = initial_balance;
@@ -392,18 +391,20 @@ impl Wallet {
             return Ok(true);
         }
         // Concurrent refills for other tables must not each take half of the same balance.
-        if (self.funds.lock().get(&table)).is_some_and(|funds| funds.format_version >= 3) {
+        if header.version >= 3 {
             // After a concurrent settlement more is moved than was planned, which could exceed a budget.
             let minimum = budget.map_or(balance.min(initial_balance - balance), |_| balance);
             operations.push(Operation::RequireBalance { minimum });
         }
+        // A refill that outlives its process must not reopen escrows that were closed since.
+        let order = StatementScope::Credits(table).build_order(&header);
         let (header, result) = self
             .session
-            .commit_transaction(operations, deadline)
+            .commit_with_order(order, operations, deadline)
             .await?;
         self.read_funds(table, header.height, deadline).await?;
         match result {
-            Err(Rejection::InsufficientBalance { .. }) => Ok(false),
+            Err(Rejection::InsufficientBalance { .. } | Rejection::Superseded) => Ok(false),
             result => Ok(result.map(|()| true)?),
         }
     }

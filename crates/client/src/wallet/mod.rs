@@ -30,7 +30,6 @@ struct Funds {
     balance: u64,
     escrows: HashMap<ClusterId, Escrow>,
     height: u64,
-    format_version: u16,
     read_at: Instant,
     /// Whether a coordinator has refused this key since, so that the escrows may have changed.
     is_outdated: bool,

@@ -3,6 +3,8 @@
 mod dropped_tables;
 mod fixture;
 mod grants;
+mod interruptions;
+mod large_amounts;
 mod load_work;
 mod outages;
 mod recovery;

@@ -297,6 +297,7 @@ pub(super) mod tests {
         let record = Record::Transaction(Signed {
             message: Transaction {
                 nonce: (nonce as u128).to_le_bytes(),
+                order: None,
                 expires_at_ms: 0,
                 operations: Vec::new(),
             },

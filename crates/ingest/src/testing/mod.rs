@@ -248,6 +248,11 @@ impl TestNetwork {
         self.latest.clone()
     }
 
+    /// Removes the submitted records that no block has included.
+    pub fn take_pending_records(&self) -> Vec<Record> {
+        std::mem::take(&mut self.links.lock().records)
+    }
+
     fn finalize_block(&mut self) {
         let mut records = std::mem::take(&mut self.links.lock().records);
         // Resubmissions pile up while the chain is stopped.

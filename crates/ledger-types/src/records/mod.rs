@@ -20,7 +20,7 @@ pub use repair::{Complaint, HolderAttestation, LossReport, MAX_VOTE_LIFETIME_BLO
 pub use transaction::{
     AggregateTerms, Grant, GrantUpdate, Grantee, MAX_OPERATIONS, MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_LIFETIME_MS, OUTCOME_RETENTION_MS, Operation, Privilege, ReservationRequest,
-    Transaction, TransactionId,
+    StatementOrder, Transaction, TransactionId,
 };
 pub use version::VersionReport;
 pub use voucher::{EscrowId, Voucher};

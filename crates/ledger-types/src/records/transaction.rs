@@ -21,9 +21,23 @@ pub const OUTCOME_RETENTION_MS: u64 = 300_000;
 pub struct Transaction {
     /// A random value, so that processes that share a key need no coordination.
     pub nonce: [u8; 16],
+    #[serde(with = "Extension::<4>")]
+    pub order: Option<StatementOrder>,
     /// No block with this or a later timestamp includes the transaction.
     pub expires_at_ms: u64,
     pub operations: Vec<Operation>,
+}
+
+/// Keeps a transaction that its client has abandoned from executing after a later statement.
+///
+/// The transaction fails if one with the same signer and `scope` and a greater `observed_height` has
+/// executed, whatever the result of that one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementOrder {
+    /// Identifies what the statement changes. The ledger only compares it.
+    pub scope: Digest,
+    /// The height of a header that was final before the transaction was signed.
+    pub observed_height: u64,
 }
 
 /// The digest of a transaction and its signer, under which the state keeps its outcome.

@@ -16,7 +16,7 @@ pub struct Totals {
     pub issued: u64,
     pub redeemed: u64,
     pub created_table_count: u64,
-    /// The transaction outcomes that the state retains.
+    /// The transaction outcomes and statement fences that the state retains.
     pub outcome_count: u64,
 }
 

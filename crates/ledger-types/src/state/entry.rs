@@ -134,6 +134,16 @@ define_collections! {
     ValueFingerprints: TableId, (ValueReservationId, u16) => FingerprintPage;
     /// The tables whose metadata still has its size of format 2. From format 3 on.
     MetadataRecounts: (), TableId => ();
+    /// Grouped by signer and keyed by scope. From format 4 on.
+    StatementFences: Identity, Digest => StatementFence;
+}
+
+/// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementFence {
+    pub observed_height: u64,
+    /// The time by which all earlier transactions have expired.
+    pub expires_at_ms: u64,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +173,7 @@ impl Entry {
             Self::Sessions(_, (_, session), _) | Self::Reservations(_, (_, session), _) => {
                 (session.expires_at_ms, crate::SESSION_RETENTION_MS)
             }
+            Self::StatementFences(_, _, fence) => (fence.expires_at_ms, 0),
             _ => return None,
         };
         expires_at_ms.checked_add(retention_ms)

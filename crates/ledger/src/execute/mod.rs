@@ -13,6 +13,7 @@ mod runs;
 mod selection;
 mod session_cleanup;
 pub(crate) mod state_memory;
+mod statement_order;
 mod transaction;
 mod upgrade;
 mod value_reservations;
@@ -209,7 +210,7 @@ impl Executor {
                 Some(&Entry::Reservations(table, _, Reservation { grantee, .. })) => {
                     state.update::<ReservationCounts>(table, grantee, |count| *count -= 1);
                 }
-                Some(Entry::Outcomes(..)) => {
+                Some(Entry::Outcomes(..) | Entry::StatementFences(..)) => {
                     state.update::<NetworkTotals>((), (), |totals| totals.outcome_count -= 1)
                 }
                 _ => {}

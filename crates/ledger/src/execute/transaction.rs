@@ -20,12 +20,16 @@ impl Executor {
         signed: &Signed<Transaction>,
     ) -> Result<(), Rejection> {
         let Transaction {
+            order,
             expires_at_ms,
             ref operations,
             ..
         } = signed.message;
         let id = self.admit_transaction(signed)?;
+        // The fence stays if an operation fails, since `IF NOT EXISTS` reports that as a success.
+        let order_result = order.map_or(Ok(()), |order| self.advance_fence(signed.signer, order));
         let result = self.run_atomically(|executor| {
+            order_result?;
             if executor.version >= 3 {
                 check_limit(
                     "the transaction's dictionary values",

@@ -28,6 +28,7 @@ fn an_oversized_transaction_of_an_old_client_fits_beside_an_append_but_not_twice
     let values = (0..60_000).map(Value::Integer).collect();
     let transaction = Transaction {
         nonce: Default::default(),
+        order: None,
         expires_at_ms: 0,
         operations: vec![Operation::RegisterValues {
             table,

@@ -240,7 +240,7 @@ fn describe_commitment(answer: &QueryResponse, commitment: Option<&TableCommitme
         ("signed_at", Datum::TimestampTz(get_number(|commitment| commitment.signed_at_ms) * 1_000)),
         ("has_suppressed_groups", Boolean(answer.output.has_suppressed_groups)),
         ("has_withheld_values", Boolean(answer.output.has_withheld_values)),
-        ("price", Integer(answer.price as i64)),
+        ("price", answer.price.into()),
         ("proof_bytes", Integer(answer.proof_bytes as i64)),
     ]
 }

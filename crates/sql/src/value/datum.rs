@@ -207,6 +207,13 @@ impl Datum {
     }
 }
 
+/// A `bigint` if the value fits, and otherwise a `numeric`, like an integer literal.
+impl From<u64> for Datum {
+    fn from(value: u64) -> Self {
+        i64::try_from(value).map_or_else(|_| Self::Numeric(value.into()), Self::Integer)
+    }
+}
+
 impl From<&str> for Datum {
     fn from(text: &str) -> Self {
         Self::Text(text.into())

@@ -1,0 +1,76 @@
+//! Statements that an interrupted earlier one cannot override. See
+//! `journal/bug-interrupted-grant-follows-revoke.md`.
+
+use serde::Serialize;
+use tallyhouse_ledger::{FormatRules, Header, Operation, Rejection, StatementOrder, TableId};
+use tallyhouse_primitives::Digest;
+use tokio::time::Instant;
+
+use crate::{ClientError, Session, retry_until};
+
+/// What a statement changes. One key's statements are ordered within each scope. Clients of all
+/// releases must agree on its digest, so new variants go last.
+#[derive(Debug, Clone, Copy, Serialize)]
+pub enum StatementScope<'a> {
+    /// Whether a table, an index or a view has this name.
+    Name(&'a str),
+    /// A table's grants and options.
+    Table(TableId),
+    /// The signer's escrows and revenue of a table.
+    Credits(TableId),
+    /// The credits that the signer sends, deposits, issues or redeems.
+    Balance,
+}
+
+impl StatementScope<'_> {
+    /// Returns the order of a transaction that is signed after `observed` became final.
+    pub(crate) fn build_order(self, observed: &Header) -> Option<StatementOrder> {
+        let order = StatementOrder {
+            scope: Digest::hash_value("tallyhouse/statement-scope/v1", &self),
+            observed_height: observed.height,
+        };
+        (FormatRules::new(observed.version).has_statement_order).then_some(order)
+    }
+}
+
+impl Session {
+    /// As [`Self::execute_transaction`]. Once the ledger has decided it, no transaction of `scope`
+    /// that this key signed before this call takes effect, from whichever machine.
+    pub async fn execute_statement(
+        &self,
+        scope: StatementScope<'_>,
+        operations: Vec<Operation>,
+        deadline: Instant,
+    ) -> Result<Header, ClientError> {
+        let header = self.read_current_header(deadline).await?;
+        self.execute_statement_after(header, scope, operations, deadline)
+            .await
+    }
+
+    /// Returns a header that is newer than this call.
+    pub(crate) async fn read_current_header(
+        &self,
+        deadline: Instant,
+    ) -> Result<Header, ClientError> {
+        let choice = self.choose_current_header(false, deadline).await;
+        let attempt = || self.read_state(choice, Vec::new(), |_| ());
+        Ok(*retry_until(deadline, attempt).await?.header())
+    }
+
+    /// As [`Self::execute_statement`], given a `header` that is newer than the statement's start.
+    pub(crate) async fn execute_statement_after(
+        &self,
+        mut header: Header,
+        scope: StatementScope<'_>,
+        operations: Vec<Operation>,
+        deadline: Instant,
+    ) -> Result<Header, ClientError> {
+        loop {
+            let order = scope.build_order(&header);
+            match (self.commit_with_order(order, operations.clone(), deadline)).await? {
+                (newer_header, Err(Rejection::Superseded)) => header = newer_header,
+                (header, result) => return Ok(result.map(|()| header)?),
+            }
+        }
+    }
+}
