@@ -10,7 +10,7 @@ use tallyhouse_sql::{
 use tokio::time::Instant;
 
 use crate::{
-    ClientError, Profile, QueryResponse, Response, Session,
+    ClientError, Profile, QueryResponse, Response, Session, StatementScope,
     caches::QueryCaches,
     delivery::DeliveryGate,
     listing::Listing,
@@ -161,13 +161,15 @@ impl Client {
                 return self.drop_table(&table, if_exists, deadline).await;
             }
             Statement::AlterTable { table, replication } => {
-                let table = self.find_table(&table, deadline).await?.id;
+                let (header, table) = self.find_table_with_header(&table, deadline).await?;
                 let operation = tallyhouse_ledger::Operation::SetReplication {
-                    table,
+                    table: table.id,
                     max_read_replicas: replication.max_read_replicas,
                     replicated_segments: replication.replicated_segments,
                 };
-                self.execute_operations(vec![operation], deadline).await?;
+                let scope = StatementScope::Table(table.id);
+                self.execute_operations(header, scope, vec![operation], deadline)
+                    .await?;
                 return Ok(Response::from_tag("ALTER TABLE"));
             }
             Statement::Grant(grant) => return self.grant_privileges(&grant, deadline).await,

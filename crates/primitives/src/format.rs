@@ -53,6 +53,8 @@ define_format_rules! {
         has_vote_relays,
         /// Requests and jobs carry a query's weight, and load reports describe the node's machine.
         has_scheduling_hints,
+        /// A transaction can name its order among the signer's statements, and fails after a later one.
+        has_statement_order,
 
         // Plans, circuits and answers.
 

@@ -138,6 +138,16 @@ define_collections! {
     Generations: TableId, ViewId => Vec<Generation>;
     /// The tables whose segments the next blocks number. From format 4 on.
     PendingNumberings: (), TableId => ();
+    /// Grouped by signer and keyed by scope. From format 4 on.
+    StatementFences: Identity, Digest => StatementFence;
+}
+
+/// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatementFence {
+    pub observed_height: u64,
+    /// The time by which all earlier transactions have expired.
+    pub expires_at_ms: u64,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +177,7 @@ impl Entry {
             Self::Sessions(_, (_, session), _) | Self::Reservations(_, (_, session), _) => {
                 (session.expires_at_ms, crate::SESSION_RETENTION_MS)
             }
+            Self::StatementFences(_, _, fence) => (fence.expires_at_ms, 0),
             _ => return None,
         };
         expires_at_ms.checked_add(retention_ms)
