@@ -8,7 +8,7 @@ import pytest
 
 from network import Network, User, run_network
 
-CORES_PER_WORKER = 8
+CORES_PER_WORKER = 3
 
 
 def pytest_xdist_auto_num_workers() -> int:
