@@ -83,5 +83,5 @@ redb was declared and never used, and is removed. All stores are plain files.
 | A portal runs once | pgwire leaves a portal without rows in its initial state, so a second `Execute` repeated an `INSERT` | Fixed: the portal is removed |
 | A prepared statement is one statement | PostgreSQL refuses several. The proxy took `BEGIN; INSERT …` as `BEGIN`, and dropped the insert silently | Fixed: error 42601 |
 | A failed login ends the connection | pgwire accepts queries after a startup error that is not `FATAL` | Held, because all of its SCRAM errors are fatal. Now forced |
-| Format codes, binary values, row limits and NUL bytes are validated | pgwire leaves them to the handler | Holds |
+| Format codes, binary values, row limits and NUL bytes are validated | pgwire leaves them to the handler | Recorded as holding, but [it did not](bug-proxy-differs-on-the-wire.md) |
 | A failed transaction refuses statements, and `SET LOCAL` ends with it | PostgreSQL does both | Differs: there are no transactions, so statements still run and the setting persists |

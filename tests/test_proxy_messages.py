@@ -58,8 +58,7 @@ def test_no_query_runs_before_authentication(owner: User) -> None:
     with owner.run_proxy() as uri:
         for attempt in attempts:
             tags = {tag for tag, _ in exchange_messages(uri, *attempt, query)}
-            # The library sends ReadyForQuery after a fatal error too, and then closes.
-            assert {b"R"} <= tags <= {b"R", b"E", b"Z"}, attempt
+            assert {b"R"} <= tags <= {b"R", b"E"}, attempt
 
 
 def test_a_portal_writes_once_and_holds_one_command(owner: User) -> None:

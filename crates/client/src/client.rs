@@ -235,7 +235,9 @@ impl Client {
     ) -> Result<Description, ClientError> {
         let (deadline, types) = (Instant::now() + options.timeout, &options.parameter_types);
         let columns = match &parse_statement(sql)? {
-            statement @ (Statement::Query(query) | Statement::CreateView { query, .. }) => {
+            statement @ (Statement::Query(query)
+            | Statement::Explain(query)
+            | Statement::CreateView { query, .. }) => {
                 let describe = |catalog: Arc<RemoteCatalog<'a>>| async move {
                     query.describe(catalog.as_ref(), types).await
                 };
@@ -244,6 +246,9 @@ impl Client {
                     .await?;
                 if matches!(statement, Statement::CreateView { .. }) {
                     description.columns.clear();
+                } else if matches!(statement, Statement::Explain(_)) {
+                    description.columns = Listing::Plan.list_columns();
+                    description.uses_time_zone = false;
                 }
                 return Ok(description);
             }
@@ -259,7 +264,6 @@ impl Client {
                 let table = self.find_table(&insert.table, deadline).await?;
                 return Ok(insert.describe(&table.definition.schema, types)?);
             }
-            Statement::Explain(_) => Listing::Plan.list_columns(),
             Statement::ShowTables => Listing::Tables.list_columns(),
             Statement::Describe(_) => Listing::Columns.list_columns(),
             Statement::ShowViews(_) => Listing::Views.list_columns(),

@@ -5,6 +5,7 @@ use tallyhouse_client::sql::{SqlError, SqlState};
 
 use crate::{
     connection::{Request, get_token_text},
+    prepared::Cleanup,
     settings::{DEFAULT_READ_ONLY, READ_ONLY},
 };
 
@@ -24,6 +25,9 @@ pub(crate) fn parse_session_command(tokens: &[Token]) -> Result<Option<Request>,
     {
         words.remove(1);
     }
+    // A quoted word is a name or a value, and never a keyword.
+    let ends_with_keyword =
+        matches!(tokens.last(), Some(Token::Word(word)) if word.quote_style.is_none());
     let build_setter = |name: &str, value: Option<String>| Request::Set {
         name: name.to_owned(),
         value,
@@ -33,7 +37,7 @@ pub(crate) fn parse_session_command(tokens: &[Token]) -> Result<Option<Request>,
         let value = parse_value(&tokens[tokens.len() - value.len()..])?;
         Ok::<_, SqlError>(build_setter(
             name,
-            Some(value).filter(|value| value != "default"),
+            Some(value).filter(|value| value != "default" || !ends_with_keyword),
         ))
     };
     let parse_mode_setter = |name: &str, modes: &[&str]| {
@@ -44,6 +48,11 @@ pub(crate) fn parse_session_command(tokens: &[Token]) -> Result<Option<Request>,
     };
     Ok(Some(match &words[..] {
         ["begin", modes @ ..] | ["start", "transaction", modes @ ..] => Request::Begin {
+            tag: if words[0] == "begin" {
+                "BEGIN"
+            } else {
+                "START TRANSACTION"
+            },
             is_read_only: parse_access_mode(modes)?,
         },
         ["commit" | "end"] | ["commit" | "end", "and", "no", "chain"] => Request::Commit,
@@ -54,7 +63,12 @@ pub(crate) fn parse_session_command(tokens: &[Token]) -> Result<Option<Request>,
         ["savepoint", name] => Request::Savepoint((*name).to_owned()),
         ["release", name] | ["release", "savepoint", name] => Request::Release((*name).to_owned()),
         ["unlisten", _] => Request::Ignored("UNLISTEN"),
-        ["close", "all"] => Request::CloseAll,
+        ["close", "all"] if ends_with_keyword => {
+            Request::Cleanup("CLOSE CURSOR ALL", Cleanup::OtherPortals)
+        }
+        ["close", name] if !name.is_empty() => {
+            Request::Cleanup("CLOSE CURSOR", Cleanup::Portal((*name).to_owned()))
+        }
         ["set", "transaction", "snapshot", _] => Request::Ignored("SET"),
         ["set", "transaction", modes @ ..] => parse_mode_setter(READ_ONLY, modes)?,
         ["set", "characteristics", "as", "transaction", modes @ ..] => {
@@ -63,8 +77,18 @@ pub(crate) fn parse_session_command(tokens: &[Token]) -> Result<Option<Request>,
         ["set", "time", "zone", value @ ..] => parse_setter("timezone", value)?,
         ["set", "names", value @ ..] => parse_setter("client_encoding", value)?,
         ["set", name, "=" | "to", value @ ..] => parse_setter(name, value)?,
-        ["reset" | "discard", name] => build_setter(name, None),
-        ["deallocate", name] => Request::Deallocate((*name != "all").then(|| (*name).to_owned())),
+        ["reset", "time", "zone"] => Request::Reset("timezone".to_owned()),
+        ["reset", name] => Request::Reset((*name).to_owned()),
+        ["discard", "all"] => Request::DiscardAll,
+        ["discard", "plans"] => Request::Ignored("DISCARD PLANS"),
+        ["discard", "sequences"] => Request::Ignored("DISCARD SEQUENCES"),
+        ["discard", "temp" | "temporary"] => Request::Ignored("DISCARD TEMP"),
+        ["deallocate", "all"] if ends_with_keyword => {
+            Request::Cleanup("DEALLOCATE ALL", Cleanup::NamedStatements)
+        }
+        ["deallocate", name] if !name.is_empty() => {
+            Request::Cleanup("DEALLOCATE", Cleanup::Statement((*name).to_owned()))
+        }
         ["show", "time", "zone"] => Request::Show("timezone".to_owned()),
         ["show", "transaction", "isolation", "level"] => {
             Request::Show("transaction_isolation".to_owned())

@@ -1,10 +1,6 @@
 //! The state of one connection, and the statements that the proxy answers itself.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use pgwire::{
@@ -25,11 +21,12 @@ use crate::{
     catalog::{CatalogQuery, CatalogState, TableDescription},
     command::parse_session_command,
     copy::{CopyFormat, parse_copy},
+    error::{build_error, build_warning},
+    prepared::Cleanup,
     settings::Settings,
     transaction::Transaction,
 };
 
-const MAX_STATEMENT_NAMES: usize = 10_000;
 pub(crate) const CHANGED_COLUMNS_ERROR: &str =
     "the result's columns changed since the statement was prepared";
 
@@ -41,6 +38,7 @@ pub(crate) enum Request {
     /// `COPY (query) TO STDOUT`.
     Copy(Arc<Request>, CopyFormat),
     Begin {
+        tag: &'static str,
         is_read_only: Option<bool>,
     },
     Commit,
@@ -48,7 +46,6 @@ pub(crate) enum Request {
     Savepoint(String),
     Release(String),
     RollbackTo(String),
-    CloseAll,
     /// `None` restores the default.
     Set {
         name: String,
@@ -56,7 +53,10 @@ pub(crate) enum Request {
         is_local: bool,
     },
     Show(String),
-    Deallocate(Option<String>),
+    Reset(String),
+    DiscardAll,
+    /// `CLOSE` or `DEALLOCATE`, and its command tag.
+    Cleanup(&'static str, Cleanup),
     /// A statement without effect, and its command tag.
     Ignored(&'static str),
 }
@@ -72,10 +72,8 @@ pub(crate) enum Effect {
 pub(crate) enum Outcome {
     Rows(QueryOutput),
     Command(String),
-    /// The tag of a command that closes every portal.
-    PortalsClosed(&'static str),
-    /// Of one prepared statement, or of all.
-    Deallocation(Option<String>),
+    /// The tag of a command, and the statements and portals that it drops.
+    Cleanup(&'static str, Cleanup),
 }
 
 pub(crate) struct Connection {
@@ -102,7 +100,6 @@ struct State {
     /// The rows of the pipelines directly before it that had only successful `INSERT`s, since the last
     /// other statement. JDBC splits one batch into such pipelines.
     earlier_row_count: u64,
-    statement_names: BTreeSet<String>,
 }
 
 impl State {
@@ -135,6 +132,18 @@ impl Effect {
 }
 
 impl Request {
+    /// Returns whether the result has a row description.
+    pub fn returns_rows(&self) -> bool {
+        matches!(
+            self,
+            Self::Statement(_, Effect::Nothing) | Self::Catalog(_) | Self::Show(_)
+        )
+    }
+
+    pub fn ends_transaction(&self) -> bool {
+        matches!(self, Self::Commit | Self::Rollback | Self::DiscardAll)
+    }
+
     pub fn parse(sql: &str) -> Result<Self, ClientError> {
         let effect = match parse_statement(sql) {
             Err(error) if error.state == SqlState::LimitExceeded => return Err(error.into()),
@@ -203,7 +212,6 @@ impl Connection {
             has_stale_statement: false,
             saved_row_count: 0,
             earlier_row_count: 0,
-            statement_names: BTreeSet::new(),
         };
         Self {
             client,
@@ -226,16 +234,26 @@ impl Connection {
         self.state.lock().process_id = process_id;
     }
 
-    /// Remembers `name` for `DEALLOCATE ALL`.
-    pub fn record_statement_name(&self, name: &str) {
-        let names = &mut self.state.lock().statement_names;
-        if names.len() < MAX_STATEMENT_NAMES {
-            names.insert(name.to_owned());
+    /// Fails in a failed transaction, unless `request` is a query or ends the failure.
+    pub fn check_request(&self, request: &Request) -> Result<(), ClientError> {
+        use Request::*;
+        if self.get_transaction_status() != TransactionStatus::Error
+            || request.returns_rows()
+            || matches!(request, Copy(..) | Commit | Rollback | RollbackTo(_))
+        {
+            return Ok(());
         }
+        let message =
+            "current transaction is aborted, so it runs only queries; end it with ROLLBACK";
+        Err(build_error("25P02", message))
     }
 
-    pub fn take_statement_names(&self) -> BTreeSet<String> {
-        std::mem::take(&mut self.state.lock().statement_names)
+    pub fn begin_implicit_block(&self) {
+        self.state.lock().transaction.begin_implicit_block();
+    }
+
+    pub fn get_latest_savepoint_id(&self) -> u64 {
+        self.state.lock().transaction.get_latest_savepoint_id()
     }
 
     fn get_settings(&self) -> Settings {
@@ -261,7 +279,7 @@ impl Connection {
                 };
                 return self.client.describe(sql, &options).await;
             }
-            Request::Catalog(query) => return Ok(query.description.clone()),
+            Request::Catalog(query) => return query.describe(&parameter_types),
             Request::Show(name) => describe_setting(name),
             _ => Vec::new(),
         };
@@ -400,13 +418,31 @@ impl Connection {
         state.transaction.end_implicit_transaction();
     }
 
+    /// Returns a warning if `request` has no effect in the transaction's state.
+    fn find_transaction_warning(&self, request: &Request) -> Option<ErrorInfo> {
+        let transaction = &self.state.lock().transaction;
+        let is_idle = transaction.get_status() == TransactionStatus::Idle;
+        let (sqlstate, message) = match request {
+            Request::Begin { .. } if !is_idle => ("25001", "a transaction block is already open"),
+            Request::Commit | Request::Rollback if is_idle => {
+                ("25P01", "no transaction block is open")
+            }
+            Request::Set { is_local: true, .. } if !transaction.is_in_block() => (
+                "25P01",
+                "SET LOCAL has no effect outside a transaction block",
+            ),
+            _ => return None,
+        };
+        Some(build_warning(sqlstate, message))
+    }
+
     /// Returns the outcome, and a warning for the user.
     pub async fn execute_request(
         &self,
         request: &Request,
         parameters: Vec<Datum>,
         prepared: Option<&Description>,
-    ) -> Result<(Outcome, Option<String>), ClientError> {
+    ) -> Result<(Outcome, Option<ErrorInfo>), ClientError> {
         let types = prepared.map_or(&[][..], |description| &description.parameter_types);
         let settings = self.get_settings();
         let options = StatementOptions {
@@ -418,6 +454,7 @@ impl Connection {
         if !matches!(request, Request::Statement(_, Effect::Rows { .. })) {
             self.end_batch();
         }
+        let warning = self.find_transaction_warning(request);
         let outcome = match request {
             Request::Statement(sql, effect) => {
                 if *effect != Effect::Nothing {
@@ -433,21 +470,29 @@ impl Connection {
                 Outcome::Command("INSERT 0 1".to_owned())
             }
             Request::Catalog(query) => {
-                Outcome::Rows(self.execute_catalog_query(query.clone(), options).await?)
+                let columns = match prepared {
+                    Some(description) => description.columns.clone(),
+                    None => query.describe(&[])?.columns,
+                };
+                Outcome::Rows(
+                    self.execute_catalog_query(query.clone(), columns, options)
+                        .await?,
+                )
             }
             Request::Copy(query, _) => {
                 return Box::pin(self.execute_request(query, options.parameters, None)).await;
             }
-            Request::Begin { is_read_only } => {
+            Request::Begin { tag, is_read_only } => {
                 self.state.lock().transaction.begin_block(*is_read_only)?;
-                Outcome::Command("BEGIN".to_owned())
+                Outcome::Command((*tag).to_owned())
             }
             Request::Commit => {
-                Outcome::PortalsClosed(self.state.lock().transaction.commit_block()?)
+                let tag = self.state.lock().transaction.commit_block()?;
+                Outcome::Cleanup(tag, Cleanup::AllPortals)
             }
             Request::Rollback => {
                 self.state.lock().transaction.roll_back_block()?;
-                Outcome::PortalsClosed("ROLLBACK")
+                Outcome::Cleanup("ROLLBACK", Cleanup::AllPortals)
             }
             Request::Savepoint(name) => {
                 self.state.lock().transaction.create_savepoint(name)?;
@@ -458,10 +503,17 @@ impl Connection {
                 Outcome::Command("RELEASE".to_owned())
             }
             Request::RollbackTo(name) => {
-                self.state.lock().transaction.roll_back_to_savepoint(name)?;
-                Outcome::Command("ROLLBACK".to_owned())
+                let id = self.state.lock().transaction.roll_back_to_savepoint(name)?;
+                Outcome::Cleanup("ROLLBACK", Cleanup::PortalsSince(id))
             }
-            Request::CloseAll => Outcome::PortalsClosed("CLOSE CURSOR ALL"),
+            Request::Reset(name) => {
+                self.state.lock().transaction.set_value(name, None, false)?;
+                Outcome::Command("RESET".to_owned())
+            }
+            Request::DiscardAll => {
+                self.state.lock().transaction.discard_settings()?;
+                Outcome::Cleanup("DISCARD ALL", Cleanup::NamedStatementsAndAllPortals)
+            }
             Request::Set {
                 name,
                 value,
@@ -479,15 +531,16 @@ impl Connection {
                     ..QueryOutput::default()
                 })
             }
-            Request::Deallocate(name) => Outcome::Deallocation(name.clone()),
+            Request::Cleanup(tag, cleanup) => Outcome::Cleanup(tag, cleanup.clone()),
             Request::Ignored(tag) => Outcome::Command((*tag).to_owned()),
         };
-        Ok((outcome, None))
+        Ok((outcome, warning))
     }
 
     async fn execute_catalog_query(
         &self,
         query: Arc<CatalogQuery>,
+        columns: Vec<OutputColumn>,
         options: StatementOptions,
     ) -> Result<QueryOutput, ClientError> {
         let deadline = Instant::now() + options.timeout;
@@ -524,7 +577,7 @@ impl Connection {
                 parameters: options.parameters,
             }
         };
-        Client::run_local_work(deadline, move || query.execute(&catalog)).await?
+        Client::run_local_work(deadline, move || query.execute(&catalog, columns)).await?
     }
 
     async fn execute_statement(
@@ -533,7 +586,7 @@ impl Connection {
         effect: &Effect,
         mut options: StatementOptions,
         prepared: Option<&Description>,
-    ) -> Result<(Outcome, Option<String>), ClientError> {
+    ) -> Result<(Outcome, Option<ErrorInfo>), ClientError> {
         if let Some(description) = prepared.filter(|description| {
             !description.columns.is_empty() && self.state.lock().has_stale_statement
         }) {
@@ -567,6 +620,7 @@ impl Connection {
             (Effect::Definitions, Err(error)) => error.is_retryable(),
         };
         state.transaction.record_writes(may_have_written.into());
+        let to_warning = |message: String| build_warning("01000", &message);
         match result? {
             Response::Rows(mut response) => {
                 let warnings = response
@@ -586,7 +640,7 @@ impl Connection {
                         ..*response
                     };
                 }
-                Ok((Outcome::Rows(output), warning))
+                Ok((Outcome::Rows(output), warning.map(to_warning)))
             }
             Response::Command {
                 tag,
@@ -598,7 +652,7 @@ impl Connection {
                     Outcome::Command(
                         row_count.map_or(tag.to_owned(), |count| format!("{tag} 0 {count}")),
                     ),
-                    notice,
+                    notice.map(to_warning),
                 ))
             }
         }

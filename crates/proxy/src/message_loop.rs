@@ -1,5 +1,5 @@
 //! Reads and dispatches the messages of one connection. The library's own loop can neither delay
-//! replies nor refuse SQL that is not UTF-8.
+//! replies nor refuse SQL that is not UTF-8, and its statements and portals outlive PostgreSQL's.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -7,14 +7,15 @@ use bytes::BytesMut;
 use futures::SinkExt;
 use pgwire::{
     api::{
-        ClientInfo, ClientPortalStore, DEFAULT_NAME, NoopHandler, PgWireConnectionState,
-        store::PortalStore,
+        ClientInfo, ConnectionHandle, PgWireConnectionState, auth::StartupHandler,
+        cancel::CancelHandler, query::send_ready_for_query,
     },
     error::{ErrorInfo, PgWireError, PgWireResult},
-    messages::{PgWireFrontendMessage as Message, response::TransactionStatus},
-    tokio::server::{
-        MaybeTls, PgWireMessageServerCodec, negotiate_tls, process_error, process_message,
+    messages::{
+        PgWireBackendMessage as Reply, PgWireFrontendMessage as Message, extendedquery::Parse,
+        response::TransactionStatus,
     },
+    tokio::server::{MaybeTls, negotiate_tls},
 };
 use tallyhouse_client::ClientError;
 use tokio::{
@@ -25,10 +26,8 @@ use tokio::{
 use tokio_util::codec::{Decoder, Framed};
 
 use crate::{
-    connection::Request,
-    protocol::{PreparedStatement, convert_error, listen_for_cancellation},
-    reply_writer::ReplyWriter,
-    server::Handlers,
+    connection::Request, error::convert_error, prepared::PortalState, protocol::Socket,
+    reply_writer::ReplyWriter, server::Handlers,
 };
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,7 +36,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 struct MessageLoop {
     reader: ReadHalf<MaybeTls>,
     input: BytesMut,
-    socket: Framed<ReplyWriter, PgWireMessageServerCodec<PreparedStatement>>,
+    socket: Socket,
     handlers: Handlers,
 }
 
@@ -62,8 +61,13 @@ pub(crate) async fn serve_socket(stream: TcpStream, handlers: Handlers) -> io::R
         };
         match next {
             None | Some((Message::Terminate(_), _)) => return Ok(()),
-            Some((message @ Message::CancelRequest(_), _)) => {
-                return Ok(messages.dispatch_message(message).await?);
+            Some((Message::CancelRequest(request), _)) => {
+                messages
+                    .handlers
+                    .cancellation
+                    .on_cancel_request(request)
+                    .await;
+                return Ok(());
             }
             Some((message, encoding_error)) => {
                 messages.handle_message(message, encoding_error).await?
@@ -72,22 +76,38 @@ pub(crate) async fn serve_socket(stream: TcpStream, handlers: Handlers) -> io::R
     }
 }
 
-/// Returns an error if `input` starts with a whole Query or Parse message whose SQL is not UTF-8.
+/// Completes at the first cancel request for `socket` after it is polled.
+fn listen_for_cancellation(socket: &Socket) -> impl Future<Output = ()> + use<> {
+    let handle = socket.session_extensions().get::<Arc<ConnectionHandle>>();
+    async move {
+        match handle {
+            Some(handle) if handle.start_query().await.await.is_ok() => {}
+            _ => std::future::pending().await,
+        }
+    }
+}
+
+/// Returns an error if `input` starts with a whole Query, Parse or Bind message whose SQL or names
+/// are not UTF-8.
 fn find_encoding_error(input: &[u8]) -> Option<ClientError> {
     let (tag, rest) = input.split_first()?;
     let body = rest.get(4..u32::from_be_bytes(*rest.first_chunk()?) as usize)?;
-    let mut strings = body.split(|byte| *byte == 0);
-    let sql = match tag {
-        b'Q' => strings.next()?,
-        b'P' => strings.nth(1)?,
+    let labels: &[&str] = match tag {
+        b'Q' => &["SQL"],
+        b'P' => &["statement name", "SQL"],
+        b'B' => &["portal name", "statement name"],
         _ => return None,
     };
-    let offset = str::from_utf8(sql).err()?.valid_up_to();
-    let message = format!(
-        "the SQL is not UTF-8: it has the byte {:#04x} at offset {offset}",
-        sql[offset]
-    );
-    Some(ClientError::invalid(message).with_sqlstate("22021"))
+    body.split(|byte| *byte == 0)
+        .zip(labels)
+        .find_map(|(bytes, label)| {
+            let offset = str::from_utf8(bytes).err()?.valid_up_to();
+            let message = format!(
+                "the {label} is not UTF-8: it has the byte {:#04x} at offset {offset}",
+                bytes[offset]
+            );
+            Some(ClientError::invalid(message).with_sqlstate("22021"))
+        })
 }
 
 impl MessageLoop {
@@ -117,14 +137,16 @@ impl MessageLoop {
     }
 
     /// Returns the request that `message` executes, if its row will be buffered.
-    fn find_buffered_request(&self, message: &Message) -> Option<Request> {
+    fn find_buffered_request(&mut self, message: &Message) -> Option<Request> {
         let Message::Execute(execute) = message else {
             return None;
         };
-        let name = execute.name.as_deref().unwrap_or(DEFAULT_NAME);
-        let portal = self.socket.portal_store().get_portal(name)?;
-        let request = &portal.value()?.statement.statement.request;
-        (self.is_ready() && self.handlers.queries.0.is_buffered(request)).then(|| request.clone())
+        let (is_ready, queries) = (self.is_ready(), &mut self.handlers.queries);
+        let name = execute.name.as_deref().unwrap_or_default();
+        let portal = queries.objects.get_portal(name).ok()?;
+        let request = portal.statement.request.as_ref()?;
+        let is_bound = matches!(portal.state, PortalState::Bound(_));
+        (is_ready && is_bound && queries.connection.is_buffered(request)).then(|| request.clone())
     }
 
     async fn handle_message(
@@ -132,7 +154,18 @@ impl MessageLoop {
         message: Message,
         encoding_error: Option<ClientError>,
     ) -> io::Result<()> {
-        let connection = self.handlers.queries.0.clone();
+        if self.is_starting() {
+            return match self
+                .handlers
+                .startup
+                .on_startup(&mut self.socket, message)
+                .await
+            {
+                Ok(()) => Ok(()),
+                Err(error) => self.send_error(error, false).await,
+            };
+        }
+        let connection = self.handlers.queries.connection.clone();
         let keeps_buffer = match self.find_buffered_request(&message) {
             Some(request) => connection.has_buffer_space(&request).await,
             None => matches!(
@@ -153,12 +186,26 @@ impl MessageLoop {
             connection.set_buffering(false);
         }
         let is_execution = matches!(message, Message::Execute(_));
-        let ends_pipeline = matches!(message, Message::Query(_) | Message::Sync(_));
+        let ends_pipeline = match message {
+            Message::Query(_) => self.is_ready(),
+            _ => matches!(message, Message::Sync(_)),
+        };
         let is_extended = message.is_extended_query();
         let has_sql = matches!(message, Message::Query(_) | Message::Parse(_));
-        let result = match encoding_error.filter(|_| self.is_ready()) {
+        let result = match encoding_error {
+            _ if !self.is_ready() => Ok(()),
             Some(error) => Err(convert_error(error)),
-            None => self.dispatch_message(message).await,
+            None => {
+                // This precedes everything that can fail, a cancellation included.
+                if let Message::Query(_) | Message::Parse(Parse { name: None, .. }) = message {
+                    self.handlers.queries.objects.close_statement("");
+                }
+                tokio::select! {
+                    biased;
+                    () = listen_for_cancellation(&self.socket) => Err(PgWireError::QueryCanceled),
+                    result = self.dispatch_message(message) => result,
+                }
+            }
         };
         if let Err(error) = result {
             // The failure of an earlier `INSERT` comes first, and skips this message.
@@ -179,28 +226,30 @@ impl MessageLoop {
                 connection.end_batch();
             }
             if connection.get_transaction_status() == TransactionStatus::Idle {
-                self.socket.portal_store().clear_portals();
+                self.handlers.queries.objects.close_all_portals();
             }
+            self.socket.set_state(PgWireConnectionState::ReadyForQuery);
+            send_ready_for_query(&mut self.socket, connection.get_transaction_status()).await?;
         }
-        Ok(())
+        self.socket.flush().await
     }
 
     async fn dispatch_message(&mut self, message: Message) -> PgWireResult<()> {
-        let Handlers {
-            startup,
-            queries,
-            cancellation,
-        } = &self.handlers;
-        process_message(
-            message,
-            &mut self.socket,
-            startup.clone(),
-            queries.clone(),
-            queries.clone(),
-            Arc::new(NoopHandler),
-            cancellation.clone(),
-        )
-        .await
+        let (queries, socket) = (&mut self.handlers.queries, &mut self.socket);
+        let replies = match message {
+            Message::Query(query) => return queries.handle_query(socket, &query.query).await,
+            Message::Execute(execute) => return queries.handle_execute(socket, &execute).await,
+            Message::Parse(parse) => queries.handle_parse(parse).await,
+            Message::Bind(bind) => queries.handle_bind(&bind),
+            Message::Describe(describe) => queries.handle_describe(&describe),
+            Message::Close(close) => queries.handle_close(&close),
+            // The caller handles Sync and Flush. PostgreSQL ignores COPY data outside a COPY too.
+            _ => return Ok(()),
+        };
+        for reply in replies.map_err(convert_error)? {
+            socket.feed(reply).await?;
+        }
+        Ok(())
     }
 
     /// Completes the buffered `INSERT`s up to the first that is not saved, and returns its error.
@@ -219,7 +268,7 @@ impl MessageLoop {
         let (saved_count, result) = self
             .handlers
             .queries
-            .0
+            .connection
             .save_buffered_rows(cancellation)
             .await;
         self.socket.get_mut().release_replies(saved_count).await?;
@@ -228,16 +277,17 @@ impl MessageLoop {
 
     /// Fails after a fatal `error`, so that no later message is read.
     async fn send_error(&mut self, error: PgWireError, awaits_sync: bool) -> io::Result<()> {
-        let (connection, is_fatal) = (&self.handlers.queries.0, error.is_fatal());
+        let (connection, is_fatal) = (&self.handlers.queries.connection, error.is_fatal());
         let info = ErrorInfo::from(error);
         connection.record_error(&info);
-        let error = PgWireError::UserError(Box::new(info));
-        self.socket
-            .set_transaction_status(connection.get_transaction_status());
-        process_error(&mut self.socket, error, awaits_sync).await?;
+        self.socket.send(Reply::ErrorResponse(info.into())).await?;
+        if awaits_sync {
+            self.socket.set_state(PgWireConnectionState::AwaitingSync);
+        }
         if !is_fatal {
             return Ok(());
         }
+        self.socket.close().await?;
         // Closing a socket with unread input resets it, which can discard the error.
         let mut sink = tokio::io::sink();
         let drain = tokio::io::copy(&mut self.reader, &mut sink);

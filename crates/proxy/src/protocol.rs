@@ -1,411 +1,294 @@
-//! The simple and the extended query protocol.
+//! The messages of the simple and the extended query protocol. Each handler makes its checks in
+//! PostgreSQL's order, so that a message with two faults gets the same error.
 
-use std::{fmt::Debug, sync::Arc};
+use std::sync::Arc;
 
-use async_trait::async_trait;
-use futures::{Sink, SinkExt, StreamExt, stream};
+use futures::SinkExt;
 use pgwire::{
     api::{
-        ClientInfo, ClientPortalStore, ConnectionHandle, DEFAULT_NAME, Type,
+        ClientInfo,
         copy::send_copy_out_response,
-        portal::{Format, Portal},
-        query::{
-            ExtendedQueryHandler, SimpleQueryHandler, send_execution_response, send_query_response,
-            send_ready_for_query,
-        },
-        results::{FieldFormat, FieldInfo, QueryResponse, Response, Tag},
-        stmt::QueryParser,
-        store::PortalStore,
+        results::{FieldFormat, FieldInfo},
     },
-    error::{ErrorInfo, PgWireError, PgWireResult},
+    error::PgWireResult,
     messages::{
-        PgWireBackendMessage,
-        data::{NoData, ParameterDescription},
-        extendedquery::{Describe, Execute, Sync as SyncMessage, TARGET_TYPE_BYTE_STATEMENT},
+        PgWireBackendMessage as Reply,
+        data::{NoData, ParameterDescription, RowDescription},
+        extendedquery::{
+            Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
+            PortalSuspended, TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
+        },
+        response::{CommandComplete, EmptyQueryResponse},
     },
+    tokio::server::PgWireMessageServerCodec,
 };
 use tallyhouse_client::{
     ClientError,
-    sql::{Datum, Description, OutputColumn, SqlType, split_statements},
+    sql::{Datum, Description, QueryOutput, SqlType, split_statements},
 };
+use tokio_util::codec::Framed;
 
 use crate::{
-    connection::{CHANGED_COLUMNS_ERROR, Connection, Outcome, Request, check_prepared_columns},
-    values::{decode_parameter, encode_row, to_sql_type, to_wire_type},
+    connection::{Connection, Outcome, Request, check_prepared_columns},
+    error::{PROTOCOL_VIOLATION, build_error, convert_error},
+    parameters::resolve_declared_type,
+    prepared::{PortalState, PreparedObjects, PreparedStatement, describe_columns},
+    reply_writer::ReplyWriter,
+    values::{encode_row, to_wire_type},
 };
 
-/// The library reserves memory for the requested number of rows, so larger requests fetch all.
-const MAX_FETCH_ROWS: i32 = 1 << 22;
+pub(crate) type Socket = Framed<ReplyWriter, PgWireMessageServerCodec<()>>;
 
-pub(crate) struct QueryHandler(pub Arc<Connection>);
-
-#[derive(Clone)]
-pub(crate) struct PreparedStatement {
-    pub request: Request,
-    description: Description,
+pub(crate) struct QueryHandler {
+    pub connection: Arc<Connection>,
+    pub objects: PreparedObjects,
 }
 
-fn build_error_info(severity: &str, sqlstate: &str, message: &str) -> ErrorInfo {
-    ErrorInfo::new(
-        severity.to_owned(),
-        sqlstate.to_owned(),
-        message.replace('\0', "\\0"),
-    )
+fn build_row_description(fields: &[FieldInfo]) -> Reply {
+    Reply::RowDescription(RowDescription::new(fields.iter().map(Into::into).collect()))
 }
 
-pub(crate) fn convert_error(error: impl Into<ClientError>) -> PgWireError {
-    let error = error.into();
-    let mut info = build_error_info("ERROR", error.sqlstate, &error.message);
-    // Drivers prepare a cached statement again if its error names this routine of PostgreSQL.
-    info.routine =
-        (error.message == CHANGED_COLUMNS_ERROR).then(|| "RevalidateCachedQuery".to_owned());
-    PgWireError::UserError(Box::new(info))
-}
-
-/// Completes at the first cancel request for `socket` after it is polled. The library listens only
-/// during a Query or an Execute.
-pub(crate) fn listen_for_cancellation<C: ClientInfo>(
-    socket: &C,
-) -> impl Future<Output = ()> + use<C> {
-    let handle = socket.session_extensions().get::<Arc<ConnectionHandle>>();
-    async move {
-        match handle {
-            Some(handle) if handle.start_query().await.await.is_ok() => {}
-            _ => std::future::pending().await,
-        }
+fn describe_result(statement: &PreparedStatement, fields: &[FieldInfo]) -> Reply {
+    match statement.returns_rows() {
+        true => build_row_description(fields),
+        false => Reply::NoData(NoData::new()),
     }
 }
 
-fn report_protocol_violation(message: String) -> PgWireError {
-    convert_error(ClientError::invalid(message).with_sqlstate("08P01"))
-}
-
-fn list_formats(format: &Format, count: usize) -> PgWireResult<Vec<FieldFormat>> {
-    match format {
-        Format::Individual(codes) if codes.len() != count => {
-            Err(report_protocol_violation(format!(
-                "the message has {} format codes, expected {count}",
-                codes.len()
-            )))
-        }
-        _ => Ok((0..count).map(|index| format.format_for(index)).collect()),
-    }
-}
-
-fn describe_columns(columns: &[OutputColumn], format: &Format) -> PgWireResult<Vec<FieldInfo>> {
-    let describe_column = |(column, format): (&OutputColumn, _)| {
-        let (wire_type, size) = to_wire_type(column.sql_type);
-        let modifier = column.numeric_modifier.map_or(-1, |(precision, scale)| {
-            (precision << 16 | scale) as i32 + 4
-        });
-        FieldInfo::new(column.name.clone(), None, None, wire_type, format)
-            .with_type_size(size)
-            .with_type_modifier(modifier)
-    };
-    Ok(columns
-        .iter()
-        .zip(list_formats(format, columns.len())?)
-        .map(describe_column)
-        .collect())
-}
-
-fn decode_parameters(portal: &Portal<PreparedStatement>) -> PgWireResult<Vec<Datum>> {
-    let (declared_types, types) = (
-        &portal.statement.parameter_types,
-        &portal.statement.statement.description.parameter_types,
+fn report_invalid_target(target_type: u8) -> ClientError {
+    let message = format!(
+        "the target type is {:?}, expected 'S' or 'P'",
+        target_type as char
     );
-    let (expected, actual) = (
-        types.len().max(declared_types.len()),
-        portal.parameters.len(),
-    );
-    if actual != expected {
-        return Err(report_protocol_violation(format!(
-            "the message has {actual} parameters, expected {expected}"
-        )));
+    build_error(PROTOCOL_VIOLATION, message)
+}
+
+async fn send_empty_response(socket: &mut Socket) -> PgWireResult<()> {
+    let reply = Reply::EmptyQueryResponse(EmptyQueryResponse::new());
+    Ok(socket.feed(reply).await?)
+}
+
+/// Sends up to `max_row_count` of the `rows` of `request`. As in PostgreSQL, reaching that limit
+/// suspends the portal even if no row is left.
+async fn send_rows(
+    socket: &mut Socket,
+    request: &Request,
+    fields: &[FieldInfo],
+    rows: &mut std::vec::IntoIter<Vec<Datum>>,
+    max_row_count: usize,
+) -> PgWireResult<()> {
+    let row_count = rows.len().min(max_row_count);
+    for row in rows.take(row_count) {
+        socket
+            .feed(Reply::DataRow(encode_row(&row, fields)))
+            .await?;
     }
-    let decode = |(index, format): (usize, FieldFormat)| {
-        let inferred_type = || to_wire_type(types.get(index).copied().unwrap_or(SqlType::Text)).0;
-        let wire_type = declared_types
-            .get(index)
-            .cloned()
-            .flatten()
-            .unwrap_or_else(inferred_type);
-        decode_parameter(portal.parameters[index].as_deref(), &wire_type, format).map_err(|error| {
-            convert_error(ClientError {
-                message: format!("parameter ${}: {error}", index + 1),
-                ..error
-            })
-        })
+    let completion = match request {
+        _ if row_count == max_row_count => Reply::PortalSuspended(PortalSuspended::new()),
+        Request::Show(_) => Reply::CommandComplete(CommandComplete::new("SHOW".to_owned())),
+        _ => Reply::CommandComplete(CommandComplete::new(format!("SELECT {row_count}"))),
     };
-    list_formats(&portal.parameter_format, actual)?
-        .into_iter()
-        .enumerate()
-        .map(decode)
-        .collect()
+    Ok(socket.feed(completion).await?)
 }
 
 impl QueryHandler {
-    /// Runs `request`, sends its warning, and returns its response. `prepared` has the description
-    /// that the client has seen.
-    async fn run_request<C>(
-        &self,
-        socket: &mut C,
+    /// Sends each result before the next statement runs, so that a later error does not hide it.
+    pub async fn handle_query(&mut self, socket: &mut Socket, script: &str) -> PgWireResult<()> {
+        let statements = split_statements(script).map_err(convert_error)?;
+        let requests: Result<Vec<_>, _> = statements.into_iter().map(Request::parse).collect();
+        let requests = requests.map_err(convert_error)?;
+        if requests.is_empty() {
+            return send_empty_response(socket).await;
+        }
+        for request in &requests {
+            self.connection
+                .check_request(request)
+                .map_err(convert_error)?;
+            if requests.len() > 1 {
+                self.connection.begin_implicit_block();
+            }
+            self.objects.close_portal("");
+            if let Some(output) = self
+                .run_request(socket, request, Vec::new(), None, "")
+                .await?
+            {
+                let fields = describe_columns(&output.columns, &[]).map_err(convert_error)?;
+                socket.feed(build_row_description(&fields)).await?;
+                let mut rows = output.rows.into_iter();
+                send_rows(socket, request, &fields, &mut rows, usize::MAX).await?;
+            }
+            socket.flush().await?;
+        }
+        Ok(())
+    }
+
+    pub async fn handle_parse(&mut self, message: Parse) -> Result<Vec<Reply>, ClientError> {
+        let name = message.name.unwrap_or_default();
+        let request = match split_statements(&message.query)?[..] {
+            [] => None,
+            [sql] => Some(Request::parse(sql)?),
+            ref commands => {
+                let count = commands.len();
+                let message = format!("a prepared statement has {count} commands, expected 1");
+                return Err(build_error("42601", message));
+            }
+        };
+        let declared_types = message.type_oids.into_iter().map(resolve_declared_type);
+        let declared_types = declared_types.collect::<Result<Vec<_>, _>>()?;
+        let (sql_types, mut wire_types): (Vec<_>, Vec<_>) =
+            declared_types.into_iter().map(Option::unzip).unzip();
+        let description = match &request {
+            Some(request) => {
+                self.connection.check_request(request)?;
+                self.connection.describe_request(request, sql_types).await?
+            }
+            None => Description::default(),
+        };
+        let inferred_types = &description.parameter_types;
+        wire_types.resize(wire_types.len().max(inferred_types.len()), None);
+        let parameter_types = wire_types.into_iter().enumerate().map(|(index, declared)| {
+            declared.unwrap_or(to_wire_type(*inferred_types.get(index).unwrap_or(&SqlType::Text)).0)
+        });
+        let statement = PreparedStatement {
+            parameter_types: parameter_types.collect(),
+            request,
+            description,
+        };
+        self.objects.add_statement(name, statement)?;
+        Ok(vec![Reply::ParseComplete(ParseComplete::new())])
+    }
+
+    pub fn handle_bind(&mut self, message: &Bind) -> Result<Vec<Reply>, ClientError> {
+        let name = message.statement_name.as_deref().unwrap_or_default();
+        let statement = self.objects.get_statement(name)?.clone();
+        if let Some(request) = &statement.request {
+            self.connection.check_request(request)?;
+        }
+        let savepoint_id = self.connection.get_latest_savepoint_id();
+        self.objects.bind_portal(statement, message, savepoint_id)?;
+        Ok(vec![Reply::BindComplete(BindComplete::new())])
+    }
+
+    pub fn handle_describe(&mut self, message: &Describe) -> Result<Vec<Reply>, ClientError> {
+        let name = message.name.as_deref().unwrap_or_default();
+        match message.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => {
+                let statement = self.objects.get_statement(name)?;
+                let oids = statement.parameter_types.iter().map(|x| x.oid()).collect();
+                let fields = describe_columns(&statement.description.columns, &[])?;
+                Ok(vec![
+                    Reply::ParameterDescription(ParameterDescription::new(oids)),
+                    describe_result(statement, &fields),
+                ])
+            }
+            TARGET_TYPE_BYTE_PORTAL => {
+                let portal = self.objects.get_portal(name)?;
+                Ok(vec![describe_result(&portal.statement, &portal.fields)])
+            }
+            other => Err(report_invalid_target(other)),
+        }
+    }
+
+    pub fn handle_close(&mut self, message: &Close) -> Result<Vec<Reply>, ClientError> {
+        let name = message.name.as_deref().unwrap_or_default();
+        match message.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => self.objects.close_statement(name),
+            TARGET_TYPE_BYTE_PORTAL => self.objects.close_portal(name),
+            other => return Err(report_invalid_target(other)),
+        }
+        Ok(vec![Reply::CloseComplete(CloseComplete::new())])
+    }
+
+    pub async fn handle_execute(
+        &mut self,
+        socket: &mut Socket,
+        message: &Execute,
+    ) -> PgWireResult<()> {
+        let name = message.name.as_deref().unwrap_or_default();
+        let portal = self.objects.get_portal(name).map_err(convert_error)?;
+        let statement = portal.statement.clone();
+        let Some(request) = &statement.request else {
+            return send_empty_response(socket).await;
+        };
+        self.connection
+            .check_request(request)
+            .map_err(convert_error)?;
+        // An error or a cancellation leaves the portal finished.
+        let rows = match std::mem::replace(&mut portal.state, PortalState::Finished) {
+            PortalState::Bound(parameters) => {
+                let prepared = Some(&statement.description);
+                let output = self
+                    .run_request(socket, request, parameters, prepared, name)
+                    .await?;
+                output.map(|output| output.rows.into_iter())
+            }
+            PortalState::Fetching(rows) => Some(rows),
+            PortalState::Finished => {
+                let message =
+                    format!("portal {name:?} has completed or failed, and cannot run again");
+                return Err(convert_error(build_error("55000", message)));
+            }
+        };
+        let max_row_count = match message.max_rows {
+            count @ 1.. => count as usize,
+            _ => usize::MAX,
+        };
+        if !request.ends_transaction() {
+            self.connection.begin_implicit_block();
+        }
+        if let Some(mut rows) = rows {
+            let portal = self.objects.get_portal(name).map_err(convert_error)?;
+            send_rows(socket, request, &portal.fields, &mut rows, max_row_count).await?;
+            portal.state = PortalState::Fetching(rows);
+        }
+        Ok(())
+    }
+
+    /// Runs `request` in the portal `portal_name`. Returns its rows if it has a row description,
+    /// and otherwise sends its completion. `prepared` is the description that the client has seen.
+    async fn run_request(
+        &mut self,
+        socket: &mut Socket,
         request: &Request,
         parameters: Vec<Datum>,
         prepared: Option<&Description>,
-        format: &Format,
-    ) -> PgWireResult<Response>
-    where
-        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
-        C::PortalStore: PortalStore,
-        PgWireError: From<C::Error>,
-    {
-        self.0.set_process_id(socket.pid_and_secret_key().0);
-        self.0
-            .check_time_zone(request, prepared, &parameters)
-            .await
-            .map_err(convert_error)?;
-        let (outcome, warning) = self
-            .0
-            .execute_request(request, parameters, prepared)
-            .await
-            .map_err(convert_error)?;
-        if let Some(warning) = warning {
-            socket
-                .feed(PgWireBackendMessage::NoticeResponse(
-                    build_error_info("WARNING", "01000", &warning).into(),
-                ))
+        portal_name: &str,
+    ) -> PgWireResult<Option<QueryOutput>> {
+        let connection = &self.connection;
+        connection.set_process_id(socket.pid_and_secret_key().0);
+        let execution = async {
+            connection
+                .check_time_zone(request, prepared, &parameters)
                 .await?;
+            connection
+                .execute_request(request, parameters, prepared)
+                .await
+        };
+        let (outcome, warning) = execution.await.map_err(convert_error)?;
+        if let Some(warning) = warning {
+            socket.feed(Reply::NoticeResponse(warning.into())).await?;
         }
-        Ok(match outcome {
+        let tag = match outcome {
             Outcome::Rows(output) if let Request::Copy(_, format) = request => {
-                let fields = describe_columns(&output.columns, &Format::UnifiedBinary)?;
-                Response::CopyOut(format.clone().build_response(fields, output.rows))
+                let fields = describe_columns(&output.columns, &[FieldFormat::Binary.value()]);
+                let response =
+                    (format.clone()).build_response(fields.map_err(convert_error)?, output.rows);
+                send_copy_out_response(socket, response).await?;
+                return Ok(None);
             }
             Outcome::Rows(output) => {
                 check_prepared_columns(prepared, &output).map_err(convert_error)?;
-                let fields = Arc::new(describe_columns(&output.columns, format)?);
-                let row_fields = fields.clone();
-                let rows = output
-                    .rows
-                    .into_iter()
-                    .map(move |row| Ok(encode_row(&row, &row_fields)));
-                Response::Query(QueryResponse::new(fields, stream::iter(rows)))
+                return Ok(Some(output));
             }
-            Outcome::Command(tag) => Response::Execution(Tag::new(&tag)),
-            Outcome::PortalsClosed(tag) => {
-                socket.portal_store().clear_portals();
-                Response::Execution(Tag::new(tag))
+            Outcome::Command(tag) => tag,
+            Outcome::Cleanup(tag, cleanup) => {
+                (self.objects.apply_cleanup(&cleanup, portal_name)).map_err(convert_error)?;
+                tag.to_owned()
             }
-            Outcome::Deallocation(name) => {
-                match name {
-                    Some(name) => socket.portal_store().rm_statement(&name),
-                    None => self
-                        .0
-                        .take_statement_names()
-                        .iter()
-                        .for_each(|name| socket.portal_store().rm_statement(name)),
-                }
-                Response::Execution(Tag::new("DEALLOCATE"))
-            }
-        })
-    }
-}
-
-#[async_trait]
-impl SimpleQueryHandler for QueryHandler {
-    /// Sends each result before the next statement runs, so that a later error does not hide it.
-    async fn do_query<C>(&self, socket: &mut C, script: &str) -> PgWireResult<Vec<Response>>
-    where
-        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
-        C::PortalStore: PortalStore,
-        C::Error: Debug,
-        PgWireError: From<C::Error>,
-    {
-        let statements = split_statements(script).map_err(convert_error)?;
-        let requests = statements
-            .iter()
-            .map(|sql| Request::parse(sql))
-            .collect::<Result<Vec<_>, _>>()
-            .map_err(convert_error)?;
-        for request in &requests {
-            let response = self
-                .run_request(socket, request, Vec::new(), None, &Format::UnifiedText)
-                .await?;
-            socket.set_transaction_status(self.0.get_transaction_status());
-            match response {
-                Response::Query(rows) => send_query_response(socket, rows, true).await?,
-                Response::CopyOut(rows) => send_copy_out_response(socket, rows).await?,
-                Response::Execution(tag) => send_execution_response(socket, tag).await?,
-                _ => {}
-            }
-        }
-        Ok(Vec::from_iter(
-            requests.is_empty().then_some(Response::EmptyQuery),
-        ))
-    }
-}
-
-#[async_trait]
-impl QueryParser for Connection {
-    type Statement = PreparedStatement;
-
-    async fn parse_sql<C>(
-        &self,
-        socket: &C,
-        sql: &str,
-        types: &[Option<Type>],
-    ) -> PgWireResult<Option<PreparedStatement>>
-    where
-        C: ClientInfo + Unpin + Send + Sync,
-    {
-        match split_statements(sql).map_err(convert_error)?.len() {
-            0 => return Ok(None),
-            1 => {}
-            count => {
-                let message = format!("a prepared statement has {count} commands, expected 1");
-                return Err(convert_error(
-                    ClientError::invalid(message).with_sqlstate("42601"),
-                ));
-            }
-        }
-        let request = Request::parse(sql).map_err(convert_error)?;
-        let types = types
-            .iter()
-            .map(|wire_type| wire_type.as_ref().map_or(Ok(None), to_sql_type));
-        let types = types.collect::<Result<_, _>>().map_err(convert_error)?;
-        let description = tokio::select! {
-            biased;
-            () = listen_for_cancellation(socket) => return Err(PgWireError::QueryCanceled),
-            result = self.describe_request(&request, types) => result.map_err(convert_error)?,
         };
-        Ok(Some(PreparedStatement {
-            request,
-            description,
-        }))
-    }
-
-    fn get_parameter_types(&self, statement: &PreparedStatement) -> PgWireResult<Vec<Type>> {
-        Ok(statement
-            .description
-            .parameter_types
-            .iter()
-            .map(|sql_type| to_wire_type(*sql_type).0)
-            .collect())
-    }
-
-    fn get_result_schema(
-        &self,
-        statement: &PreparedStatement,
-        format: Option<&Format>,
-    ) -> PgWireResult<Vec<FieldInfo>> {
-        describe_columns(
-            &statement.description.columns,
-            format.unwrap_or(&Format::UnifiedText),
-        )
-    }
-}
-
-#[async_trait]
-impl ExtendedQueryHandler for QueryHandler {
-    type Statement = PreparedStatement;
-    type QueryParser = Connection;
-
-    fn query_parser(&self) -> Arc<Connection> {
-        self.0.clone()
-    }
-
-    /// For a statement with parameters but no columns, the library sends an empty RowDescription
-    /// instead of NoData. JDBC takes that for a result.
-    async fn on_describe<C>(&self, socket: &mut C, message: Describe) -> PgWireResult<()>
-    where
-        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
-        C::PortalStore: PortalStore<Statement = PreparedStatement>,
-        C::Error: Debug,
-        PgWireError: From<C::Error>,
-    {
-        let name = message.name.as_deref().unwrap_or(DEFAULT_NAME);
-        if message.target_type == TARGET_TYPE_BYTE_STATEMENT
-            && let Some(entry) = socket.portal_store().get_statement(name)
-            && let Some(stored) = entry.value()
-            && stored.statement.description.columns.is_empty()
-        {
-            let types = self.do_describe_statement(socket, stored).await?.parameters;
-            let description = ParameterDescription::new(types.iter().map(Type::oid).collect());
-            socket
-                .feed(PgWireBackendMessage::ParameterDescription(description))
-                .await?;
-            return Ok(socket
-                .send(PgWireBackendMessage::NoData(NoData::new()))
-                .await?);
-        }
-        self._on_describe(socket, message).await
-    }
-
-    async fn on_sync<C>(&self, socket: &mut C, _: SyncMessage) -> PgWireResult<()>
-    where
-        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
-        C::PortalStore: PortalStore<Statement = PreparedStatement>,
-        C::Error: Debug,
-        PgWireError: From<C::Error>,
-    {
-        let status = self.0.get_transaction_status();
-        socket.set_transaction_status(status);
-        send_ready_for_query(socket, status).await
-    }
-
-    async fn on_execute<C>(&self, socket: &mut C, mut message: Execute) -> PgWireResult<()>
-    where
-        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
-        C::PortalStore: PortalStore<Statement = PreparedStatement>,
-        C::Error: Debug,
-        PgWireError: From<C::Error>,
-    {
-        if !(0..=MAX_FETCH_ROWS).contains(&message.max_rows) {
-            message.max_rows = 0;
-        }
-        self._on_execute(socket, message).await
-    }
-
-    async fn do_query<C>(
-        &self,
-        socket: &mut C,
-        portal: &Portal<PreparedStatement>,
-        max_rows: usize,
-    ) -> PgWireResult<Response>
-    where
-        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
-        C::PortalStore: PortalStore<Statement = PreparedStatement>,
-        C::Error: Debug,
-        PgWireError: From<C::Error>,
-    {
-        let PreparedStatement {
-            request,
-            description,
-        } = &portal.statement.statement;
-        self.0.record_statement_name(&portal.statement.id);
-        if description.columns.is_empty() {
-            // The library would run a portal without rows again at each Execute.
-            socket.portal_store().rm_portal(&portal.name);
-        }
-        let parameters = decode_parameters(portal)?;
-        let format = &portal.result_column_format;
-        let response = self.run_request(socket, request, parameters, Some(description), format);
-        let mut result = match response.await? {
-            Response::Query(result) if max_rows == 0 => result,
-            other => return Ok(other),
-        };
-        // The library would encode all rows before it sends the first.
-        portal
-            .start(QueryResponse::new(result.row_schema(), stream::empty()))
-            .await;
-        let mut row_count = 0;
-        while let Some(row) = result.data_rows().next().await {
-            socket.feed(PgWireBackendMessage::DataRow(row?)).await?;
-            row_count += 1;
-        }
-        Ok(Response::Execution(
-            Tag::new(result.command_tag()).with_rows(row_count),
-        ))
+        socket
+            .feed(Reply::CommandComplete(CommandComplete::new(tag)))
+            .await?;
+        Ok(None)
     }
 }

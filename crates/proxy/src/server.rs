@@ -28,10 +28,8 @@ use tokio::{
 };
 
 use crate::{
-    connection::Connection,
-    message_loop::serve_socket,
-    protocol::{QueryHandler, convert_error},
-    settings::SERVER_VERSION,
+    connection::Connection, error::convert_error, message_loop::serve_socket,
+    protocol::QueryHandler, settings::SERVER_VERSION,
 };
 
 const MAX_CONNECTIONS: usize = 256;
@@ -70,9 +68,9 @@ pub(crate) struct Startup {
 
 /// The handlers of one connection.
 pub(crate) struct Handlers {
-    pub startup: Arc<Startup>,
-    pub queries: Arc<QueryHandler>,
-    pub cancellation: Arc<DefaultCancelHandler>,
+    pub startup: Startup,
+    pub queries: QueryHandler,
+    pub cancellation: DefaultCancelHandler,
 }
 
 impl Proxy {
@@ -130,13 +128,16 @@ impl Proxy {
         };
         let connection = Arc::new(Connection::new(self.client.clone(), self.timeout));
         Handlers {
-            startup: Arc::new(Startup {
+            startup: Startup {
                 connection: connection.clone(),
                 authenticator,
                 permit: self.permits.clone().try_acquire_owned().ok(),
-            }),
-            queries: Arc::new(QueryHandler(connection)),
-            cancellation: Arc::new(DefaultCancelHandler::new(self.connections.clone())),
+            },
+            queries: QueryHandler {
+                connection,
+                objects: Default::default(),
+            },
+            cancellation: DefaultCancelHandler::new(self.connections.clone()),
         }
     }
 }
@@ -189,7 +190,7 @@ impl StartupHandler for Startup {
             Authenticator::Password(handler) => handler.on_startup(socket, message).await,
             Authenticator::Trust(handler) => handler.on_startup(socket, message).await,
         };
-        // After any lesser error the library accepts queries, authenticated or not.
+        // After any lesser error the message loop accepts queries, authenticated or not.
         result.map_err(|error| {
             let mut info = ErrorInfo::from(error);
             info.severity = "FATAL".to_owned();

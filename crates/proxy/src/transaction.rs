@@ -3,7 +3,10 @@
 use pgwire::{error::ErrorInfo, messages::response::TransactionStatus};
 use tallyhouse_client::ClientError;
 
-use crate::settings::{READ_ONLY, Settings};
+use crate::{
+    error::build_error,
+    settings::{READ_ONLY, Settings},
+};
 
 const MAX_SAVEPOINTS: usize = 10_000;
 
@@ -12,10 +15,20 @@ const MAX_SAVEPOINTS: usize = 10_000;
 pub(crate) struct Transaction {
     status: TransactionStatus,
     start: Snapshot,
-    savepoints: Vec<(String, Snapshot)>,
+    savepoints: Vec<Savepoint>,
+    /// IDs increase from 1, and are not reused after a release.
+    latest_savepoint_id: u64,
+    /// Whether the transaction is that of a script or pipeline with several statements.
+    is_implicit_block: bool,
     current: Snapshot,
     /// The error that failed the block. Drivers raise that of their `ROLLBACK` in its place.
     failure: Option<String>,
+}
+
+struct Savepoint {
+    id: u64,
+    name: String,
+    snapshot: Snapshot,
 }
 
 #[derive(Clone)]
@@ -38,6 +51,8 @@ impl Transaction {
             status: TransactionStatus::Idle,
             start: current.clone(),
             savepoints: Vec::new(),
+            latest_savepoint_id: 0,
+            is_implicit_block: false,
             current,
             failure: None,
         }
@@ -45,6 +60,30 @@ impl Transaction {
 
     pub fn get_status(&self) -> TransactionStatus {
         self.status
+    }
+
+    pub fn get_latest_savepoint_id(&self) -> u64 {
+        self.latest_savepoint_id
+    }
+
+    pub fn begin_implicit_block(&mut self) {
+        self.is_implicit_block = true;
+    }
+
+    /// Returns whether an explicit or implicit block is open.
+    pub fn is_in_block(&self) -> bool {
+        self.is_implicit_block || self.status != TransactionStatus::Idle
+    }
+
+    /// Resets all settings, and commits.
+    pub fn discard_settings(&mut self) -> Result<(), ClientError> {
+        if self.is_in_block() {
+            let message = "DISCARD ALL cannot run inside a transaction block, script or pipeline";
+            return Err(build_error("25001", message));
+        }
+        self.set_value("all", None, false)?;
+        self.start_next_transaction();
+        Ok(())
     }
 
     pub fn get_settings(&self) -> &Settings {
@@ -64,13 +103,7 @@ impl Transaction {
         self.current.session_settings.set_value(name, value)
     }
 
-    /// Fails if the transaction has failed or is read-only.
     pub fn check_writable(&self) -> Result<(), ClientError> {
-        if self.status == TransactionStatus::Error {
-            let message =
-                "current transaction is aborted, so it runs no write; end it with ROLLBACK";
-            return Err(ClientError::invalid(message).with_sqlstate("25P02"));
-        }
         if self.current.settings.is_read_only() {
             let message = "cannot write in a read-only transaction";
             return Err(ClientError::invalid(message).with_sqlstate("25006"));
@@ -82,9 +115,14 @@ impl Transaction {
         self.current.write_count += statement_count;
     }
 
+    /// Fails a block. Outside one, it restores the settings.
     pub fn record_error(&mut self, error: &ErrorInfo) {
-        if self.status == TransactionStatus::Transaction {
-            self.failure = Some(format!("{}: {}", error.code, error.message));
+        match self.status {
+            TransactionStatus::Idle => *self = Self::new(self.start.session_settings.clone()),
+            TransactionStatus::Transaction => {
+                self.failure = Some(format!("{}: {}", error.code, error.message))
+            }
+            TransactionStatus::Error => {}
         }
         self.status = self.status.to_error_state();
     }
@@ -119,21 +157,28 @@ impl Transaction {
         }
     }
 
+    fn check_explicit_block(&self) -> Result<(), ClientError> {
+        match self.status {
+            TransactionStatus::Idle => Err(build_error(
+                "25P01",
+                "a savepoint needs a transaction block",
+            )),
+            TransactionStatus::Transaction | TransactionStatus::Error => Ok(()),
+        }
+    }
+
     pub fn create_savepoint(&mut self, name: &str) -> Result<(), ClientError> {
-        if self.status == TransactionStatus::Idle {
-            let message = "SAVEPOINT needs a transaction block";
-            return Err(ClientError::invalid(message).with_sqlstate("25P01"));
-        }
-        // Rolling back to it would hide the failure.
-        if self.status == TransactionStatus::Error {
-            return self.check_writable();
-        }
+        self.check_explicit_block()?;
         // Some drivers set one for each statement and release none.
         if self.savepoints.len() == MAX_SAVEPOINTS {
             self.savepoints.remove(0);
         }
-        self.savepoints
-            .push((name.to_owned(), self.current.clone()));
+        self.latest_savepoint_id += 1;
+        self.savepoints.push(Savepoint {
+            id: self.latest_savepoint_id,
+            name: name.to_owned(),
+            snapshot: self.current.clone(),
+        });
         Ok(())
     }
 
@@ -142,17 +187,19 @@ impl Transaction {
         Ok(())
     }
 
-    pub fn roll_back_to_savepoint(&mut self, name: &str) -> Result<(), ClientError> {
+    /// Returns the savepoint's ID.
+    pub fn roll_back_to_savepoint(&mut self, name: &str) -> Result<u64, ClientError> {
         let index = self.find_savepoint(name)?;
         self.savepoints.truncate(index + 1);
-        let snapshot = self.savepoints[index].1.clone();
+        let snapshot = self.savepoints[index].snapshot.clone();
         self.restore_snapshot(snapshot, &format!("after the savepoint {name:?}"))?;
         (self.status, self.failure) = (TransactionStatus::Transaction, None);
-        Ok(())
+        Ok(self.savepoints[index].id)
     }
 
     fn find_savepoint(&self, name: &str) -> Result<usize, ClientError> {
-        let index = self.savepoints.iter().rposition(|entry| entry.0 == name);
+        self.check_explicit_block()?;
+        let index = self.savepoints.iter().rposition(|entry| entry.name == name);
         index.ok_or_else(|| {
             ClientError::invalid(format!("savepoint {name:?} does not exist"))
                 .with_sqlstate("3B001")

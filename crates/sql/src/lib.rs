@@ -27,7 +27,7 @@ pub use catalog::{
 pub use error::{SqlError, SqlState};
 pub use local::PartialOperation;
 pub use lower::MAX_FULL_READ_ROWS;
-pub use output::{Description, Explanation, OutputColumn, QueryOutput};
+pub use output::{Description, Explanation, OutputColumn, ParameterUses, QueryOutput};
 pub use query::AssumedResult;
 pub use statement::{
     GrantStatement, IndexKey, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,

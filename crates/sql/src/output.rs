@@ -1,5 +1,7 @@
 //! The results of queries, and their conversion to Arrow.
 
+use std::collections::BTreeMap;
+
 use std::sync::Arc;
 
 use arrow::{
@@ -33,8 +35,20 @@ pub struct Description {
     pub columns: Vec<OutputColumn>,
     /// Whether an expression or a literal is evaluated in the session's time zone, which is UTC.
     pub uses_time_zone: bool,
-    /// The indexes of the `timestamptz` parameters of which only the date is used.
-    pub date_parameters: Vec<usize>,
+    /// By the parameter's index.
+    pub parameter_uses: BTreeMap<usize, ParameterUses>,
+}
+
+/// The occurrences of one parameter in a statement.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ParameterUses {
+    pub total_count: usize,
+    /// The casts from `timestamptz` to `date`.
+    pub date_count: usize,
+    /// The conversions from `double precision` to `text` or `numeric`.
+    pub decimal_count: usize,
+    /// The result columns that are the parameter itself.
+    pub output_count: usize,
 }
 
 impl Description {
@@ -43,7 +57,11 @@ impl Description {
         let uses_zone = |(index, (value, target)): (usize, (&Datum, &SqlType))| {
             // A local time has the same date in every zone, and an instant does not.
             let is_local = crate::value::calendar::lacks_zone(value, *target);
-            !value.is_null() && is_local != self.date_parameters.contains(&index)
+            let is_date = self
+                .parameter_uses
+                .get(&index)
+                .is_some_and(|uses| uses.date_count > 0);
+            !value.is_null() && is_local != is_date
         };
         self.uses_time_zone
             || (parameters.iter().zip(&self.parameter_types).enumerate()).any(uses_zone)

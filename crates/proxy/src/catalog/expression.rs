@@ -19,9 +19,10 @@ use super::{
     array::{format_array, parse_array},
     from::{Row, Scope},
     functions::ObjectKind,
+    inference::{build_sample, parse_parameter_index, select_common_sample},
     report_unsupported,
 };
-use crate::settings::Settings;
+use crate::{error::build_error, settings::Settings};
 
 #[rustfmt::skip]
 const AGGREGATES: [&str; 9] = ["array_agg", "bool_and", "bool_or", "count", "json_agg", "max", "min", "string_agg", "sum"];
@@ -185,10 +186,11 @@ impl Interpreter<'_> {
     pub(super) fn accepts(&self, condition: Option<&Expr>, scope: &Scope) -> Result<bool> {
         check_cancellation()?;
         match condition {
-            Some(condition) if !self.is_sample => {
-                Ok(self.evaluate(condition, scope)? == Datum::Boolean(true))
+            // A sample passes, but its evaluation infers the types of parameters.
+            Some(condition) => {
+                Ok(self.evaluate(condition, scope)? == Datum::Boolean(true) || self.is_sample)
             }
-            _ => Ok(true),
+            None => Ok(true),
         }
     }
 
@@ -233,6 +235,16 @@ impl Interpreter<'_> {
                 op: UnaryOperator::Minus,
                 expr,
             } => call_function("-", &[Datum::Integer(0), evaluate(expr)?])?,
+            Expr::BinaryOp { left, op, right }
+                if self.is_sample && *op != BinaryOperator::StringConcat =>
+            {
+                let samples = self.sample_operands([&**left, right], scope)?;
+                apply_operator(settings, &samples[0], op, &samples[1])?
+            }
+            Expr::InList { expr, list, .. } if self.is_sample => {
+                self.sample_operands(list.iter().chain([&**expr]), scope)?;
+                Datum::Boolean(true)
+            }
             Expr::BinaryOp { left, op, right } => match (evaluate(left)?, op) {
                 (left @ Datum::Boolean(false), BinaryOperator::And)
                 | (left @ Datum::Boolean(true), BinaryOperator::Or) => left,
@@ -313,6 +325,15 @@ impl Interpreter<'_> {
                     .as_deref()
                     .map_or(Ok(Datum::Boolean(true)), evaluate)?;
                 let results = conditions.iter().map(|branch| &branch.result);
+                if self.is_sample {
+                    for branch in conditions {
+                        self.infer_parameter_type(&branch.condition, expected.get_type());
+                        evaluate(&branch.condition)?;
+                    }
+                    let samples =
+                        self.sample_operands(results.chain(else_result.as_deref()), scope)?;
+                    return Ok(select_common_sample(samples));
+                }
                 let convert = |value| {
                     self.convert_to_common_type(
                         value,
@@ -405,9 +426,12 @@ impl Interpreter<'_> {
     }
 
     fn cast_value(&self, value: &Datum, sql_type: SqlType) -> Result<Datum> {
-        // A sample has no parameters, and NULL would not show its type.
-        if self.is_sample && sql_type == SqlType::TimestampTz {
-            return Ok(Datum::TimestampTz(0));
+        // A NULL sample is taken for a text.
+        if self.is_sample
+            && sql_type != SqlType::Text
+            && !value.cast(sql_type).is_ok_and(|sample| !sample.is_null())
+        {
+            return build_sample(sql_type);
         }
         (self.state.settings).check_zone_use(|| cast_uses_zone(value, sql_type))?;
         Ok(value.cast(sql_type)?)
@@ -458,6 +482,13 @@ impl Interpreter<'_> {
         } else {
             Self::evaluate
         };
+        let parameter_type = match bind_type(target) {
+            Ok(bound) => bound.sql_type,
+            // The binary format of an `oid` has 4 bytes.
+            Err(_) if name.ends_with("oid") => SqlType::Integer,
+            Err(_) => sql_type,
+        };
+        self.infer_parameter_type(operand, parameter_type);
         let value = self.cast_value(&evaluate(self, operand, scope)?, sql_type)?;
         match modifier.filter(|_| !value.is_null()) {
             None => Ok(value),
@@ -474,13 +505,16 @@ impl Interpreter<'_> {
             ast::Value::Boolean(boolean) => Datum::Boolean(*boolean),
             ast::Value::Number(text, _) => Datum::from(text.as_str()).cast(SqlType::BigInt)?,
             ast::Value::Placeholder(name) => {
-                let index = name
-                    .get(1..)
-                    .and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
-                index
-                    .and_then(|index| self.state.parameters.get(index))
-                    .cloned()
-                    .unwrap_or(Datum::Null)
+                let index = parse_parameter_index(name);
+                match index.and_then(|index| self.parameter_types.borrow().get(index).copied()) {
+                    // No text is a valid sample for every use, such as an array or a table name.
+                    Some(SqlType::Text) => Datum::Null,
+                    Some(sql_type) => build_sample(sql_type)?,
+                    None => (index.and_then(|index| self.state.parameters.get(index).cloned()))
+                        .ok_or_else(|| {
+                            build_error("42P02", format!("there is no parameter {name}"))
+                        })?,
+                }
             }
             _ => literal
                 .clone()
@@ -523,6 +557,12 @@ impl Interpreter<'_> {
                 _ => None,
             });
             return match name.as_str() {
+                "coalesce" | "nullif" if self.is_sample => {
+                    let sample = select_common_sample(arguments);
+                    branches
+                        .for_each(|branch| self.infer_parameter_type(branch, sample.get_type()));
+                    Ok(sample)
+                }
                 "coalesce" | "nullif" => {
                     self.convert_to_common_type(value, branches, &arguments, scope)
                 }

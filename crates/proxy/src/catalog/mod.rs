@@ -8,6 +8,7 @@ mod array;
 mod expression;
 mod from;
 mod functions;
+mod inference;
 mod relation_names;
 mod relations;
 mod select;
@@ -16,13 +17,13 @@ mod table_references;
 use std::{
     cell::RefCell,
     collections::{HashMap, HashSet},
-    time::{Duration, UNIX_EPOCH},
+    time::UNIX_EPOCH,
 };
 
 use sqlparser::{ast, tokenizer::Token};
 use tallyhouse_client::{
     ClientError, QueryResponse, parse_table_name,
-    sql::{Datum, Description, OutputColumn, QueryOutput, SqlType, TableName, parse_query_syntax},
+    sql::{Datum, OutputColumn, QueryOutput, SqlType, TableName, parse_query_syntax},
 };
 
 pub(crate) use self::relations::TableDescription;
@@ -59,7 +60,7 @@ pub(crate) struct CatalogState {
 
 pub(crate) struct CatalogQuery {
     syntax: Box<ast::Query>,
-    pub description: Description,
+    parameter_count: usize,
     pub reads_tables: bool,
     pub reads_grants: bool,
     /// The string literals, if the query can convert a name to a `regclass`.
@@ -71,6 +72,8 @@ struct Interpreter<'a> {
     /// Set to infer the result's types: every relation has one sample row, no row is filtered out,
     /// and an expression that fails is NULL.
     is_sample: bool,
+    /// The types that a run over samples has inferred so far.
+    parameter_types: &'a RefCell<Vec<SqlType>>,
     /// The relations that have been built, by name.
     relations: RefCell<HashMap<String, Frame>>,
     now_microseconds: i64,
@@ -113,8 +116,8 @@ impl CatalogQuery {
         if tokens.len() > MAX_TOKENS {
             return Err(report_unsupported(format!("more than {MAX_TOKENS} tokens")));
         }
-        let parameter_numbers = tokens.iter().filter_map(|token| match token {
-            Token::Placeholder(name) => name.get(1..)?.parse::<u16>().ok(),
+        let parameter_indexes = tokens.iter().filter_map(|token| match token {
+            Token::Placeholder(name) => inference::parse_parameter_index(name),
             _ => None,
         });
         let syntax = parse_query_syntax(sql)?;
@@ -129,11 +132,7 @@ impl CatalogQuery {
         let has_regclass = words.iter().any(|word| word.ends_with("regclass"));
         Ok(Some(Self {
             name_literals: has_regclass.then(|| literals.collect()),
-            description: Description {
-                parameter_types: vec![SqlType::Text; parameter_numbers.max().unwrap_or(0).into()],
-                columns: infer_columns(&syntax)?,
-                ..Description::default()
-            },
+            parameter_count: parameter_indexes.max().map_or(0, |index| index + 1),
             reads_tables: words
                 .iter()
                 .any(|word| TABLE_WORDS.contains(&word.as_str())),
@@ -155,13 +154,13 @@ impl CatalogQuery {
         names.filter(|name| name.namespace.is_some()).collect()
     }
 
-    pub fn execute(&self, state: &CatalogState) -> Result<QueryOutput> {
-        let columns = self.description.columns.clone();
+    /// `columns` are those of [`Self::describe`].
+    pub fn execute(&self, state: &CatalogState, columns: Vec<OutputColumn>) -> Result<QueryOutput> {
         let convert_value = |(value, column): (&Datum, &OutputColumn)| match column.sql_type {
             SqlType::Text if !value.is_null() => Ok(value.to_string().into()),
             sql_type => Ok(value.cast(sql_type)?),
         };
-        let frame = run_statement(&self.syntax, state, false)?;
+        let frame = run_statement(&self.syntax, state, None)?;
         let rows =
             (frame.rows.iter()).map(|row| row.iter().zip(&columns).map(convert_value).collect());
         Ok(QueryOutput {
@@ -172,40 +171,18 @@ impl CatalogQuery {
     }
 }
 
-fn run_statement(syntax: &ast::Query, state: &CatalogState, is_sample: bool) -> Result<Frame> {
+/// With `parameter_types`, it runs over samples.
+fn run_statement(
+    syntax: &ast::Query,
+    state: &CatalogState,
+    parameter_types: Option<&RefCell<Vec<SqlType>>>,
+) -> Result<Frame> {
     Interpreter {
         state,
-        is_sample,
+        is_sample: parameter_types.is_some(),
+        parameter_types: parameter_types.unwrap_or(&RefCell::default()),
         relations: RefCell::default(),
         now_microseconds: UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
     }
     .run_query(syntax, &Scope::default())
-}
-
-fn infer_columns(syntax: &ast::Query) -> Result<Vec<OutputColumn>> {
-    let state = CatalogState {
-        tables: Vec::new(),
-        qualified_tables: Vec::new(),
-        last_answer: QueryResponse::default(),
-        settings: Settings::new(Duration::ZERO),
-        parameters: Vec::new(),
-        process_id: 0,
-    };
-    let frame = run_statement(syntax, &state, true)?;
-    let describe_column = |(index, column): (usize, &from::Column)| OutputColumn {
-        name: column.name.clone(),
-        numeric_modifier: None,
-        sql_type: match frame.rows.first().map(|row| &row[index]) {
-            Some(Datum::Boolean(_)) => SqlType::Boolean,
-            Some(Datum::Integer(_)) => SqlType::BigInt,
-            Some(Datum::TimestampTz(_)) => SqlType::TimestampTz,
-            _ => SqlType::Text,
-        },
-    };
-    Ok(frame
-        .columns
-        .iter()
-        .enumerate()
-        .map(describe_column)
-        .collect())
 }

@@ -16,6 +16,7 @@ use super::{
     Interpreter, Result,
     expression::get_last_name,
     from::{Frame, Row, Scope},
+    inference::select_common_sample,
     report_unsupported,
 };
 
@@ -148,6 +149,15 @@ impl Interpreter<'_> {
         };
         let mut frame = self.run_body(&query.body, order, &scope)?;
         let (offset, limit) = match (&query.limit_clause, &query.fetch) {
+            (Some(LimitClause::LimitOffset { limit, offset, .. }), _) if self.is_sample => {
+                for count in limit
+                    .iter()
+                    .chain(offset.iter().map(|offset| &offset.value))
+                {
+                    self.infer_parameter_type(count, SqlType::BigInt);
+                }
+                (0, 1)
+            }
             _ if self.is_sample => (0, 1),
             (None, None) => (0, usize::MAX),
             (Some(LimitClause::LimitOffset { limit, offset, .. }), None) => (
@@ -194,6 +204,12 @@ impl Interpreter<'_> {
                     ));
                 }
                 left.rows.extend(right.rows);
+                if self.is_sample {
+                    let select_sample = |index: usize| {
+                        select_common_sample(left.rows.iter().map(|row| row[index].clone()))
+                    };
+                    left.rows = vec![(0..left.columns.len()).map(select_sample).collect()];
+                }
                 if *set_quantifier != SetQuantifier::All {
                     remove_duplicates(&mut left);
                 }

@@ -64,7 +64,7 @@ pub struct Binder<'a> {
     /// Set when a literal without a zone becomes a `timestamptz`.
     has_local_literal: bool,
     parameter_types: Vec<SqlType>,
-    parameter_uses: BTreeMap<usize, parameters::ParameterUses>,
+    parameter_uses: BTreeMap<usize, crate::ParameterUses>,
     /// The enclosing `SELECT`s, innermost last.
     scopes: Vec<Scope<'a>>,
     /// The visible common table expressions, each with the number of scopes that enclose it.
@@ -162,6 +162,7 @@ impl<'a> Binder<'a> {
         let table = self.bind_query(query);
         self.check_namespaces()?;
         let Table { relation, columns } = self.materialize(table?)?;
+        self.count_output_parameters(query);
         let modifiers = infer_modifiers(&relation);
         let describe = |column: ScopeColumn| OutputColumn {
             name: column.name[..column.name.floor_char_boundary(MAX_NAME_BYTES)].into(),
@@ -305,11 +306,7 @@ impl<'a> Binder<'a> {
                 _ => {}
             }
         }
-        if let (Operator::Parameter(index), SqlType::TimestampTz, SqlType::Date) =
-            (&value.operator, value.sql_type, target)
-        {
-            self.parameter_uses.entry(*index).or_default().date_count += 1;
-        }
+        self.count_conversion(&value, target);
         if !value.sql_type.can_cast_to(target) {
             bail!(
                 TypeMismatch,

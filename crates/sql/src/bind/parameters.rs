@@ -1,26 +1,23 @@
-//! Inference of parameter types.
+//! The types and uses of parameters.
 //!
 //! The first use that PostgreSQL analyzes fixes the type of a parameter. The binder's own order
 //! differs, and determines the order of a plan's aggregates. An earlier pass therefore binds the
 //! statement in PostgreSQL's order, and keeps only the types.
 
-use sqlparser::ast::{self, Distinct, NamedWindowExpr, WindowType};
+use sqlparser::ast::{self, Distinct, Expr, NamedWindowExpr, SelectItem, WindowType};
 
-use super::{Binder, ScopeColumn, Table};
-use crate::{Description, OutputColumn, SqlType, error::Result, logical::Relation};
+use super::{Binder, ScopeColumn, Table, expression::strip_parentheses};
+use crate::{
+    Description, OutputColumn, SqlType,
+    error::Result,
+    logical::{ModifierRule, Operator, Relation, Scalar},
+};
 
 /// The state of the pass that infers the types.
 #[derive(Default)]
 pub(super) struct Inference {
     /// The columns of each entry of `Binder::common_tables`.
     pub common_columns: Vec<Vec<ScopeColumn>>,
-}
-
-#[derive(Default)]
-pub(super) struct ParameterUses {
-    pub total_count: usize,
-    /// The casts from `timestamptz` to `date`.
-    pub date_count: usize,
 }
 
 impl<'a> Binder<'a> {
@@ -34,10 +31,47 @@ impl<'a> Binder<'a> {
         Description {
             parameter_types: self.list_parameter_types(),
             columns,
-            date_parameters: date_uses.clone().map(|(index, _)| *index).collect(),
+            parameter_uses: self.parameter_uses.clone(),
             uses_time_zone: uses_time_zone
                 || self.has_local_literal
                 || date_uses.any(|(_, uses)| uses.date_count != uses.total_count),
+        }
+    }
+
+    /// Counts the conversion to `target` of each parameter that can be the result of `value`.
+    pub(super) fn count_conversion(&mut self, value: &Scalar, target: SqlType) {
+        use SqlType::{Date, Double, Numeric, Text, TimestampTz};
+        match (&value.operator, value.sql_type, target) {
+            (Operator::Parameter(index), TimestampTz, Date) => {
+                self.parameter_uses.entry(*index).or_default().date_count += 1;
+            }
+            // A cast to `double precision` has widened a `real` before this conversion.
+            _ if value.modifier_rule == ModifierRule::Removed => {}
+            (Operator::Parameter(index), Double, Text | Numeric) => {
+                self.parameter_uses.entry(*index).or_default().decimal_count += 1;
+            }
+            (Operator::Case | Operator::Coalesce | Operator::Extreme(_), Double, _) => {
+                for operand in &value.operands {
+                    self.count_conversion(operand, target);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn count_output_parameters(&mut self, query: &ast::Query) {
+        let select = query.body.as_select();
+        for item in select.iter().flat_map(|select| &select.projection) {
+            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+                && let Expr::Value(literal) = strip_parentheses(expr)
+                && let ast::Value::Placeholder(name) = &literal.value
+                && let Ok(number @ 1..) = name.trim_start_matches('$').parse::<usize>()
+            {
+                self.parameter_uses
+                    .entry(number - 1)
+                    .or_default()
+                    .output_count += 1;
+            }
         }
     }
 

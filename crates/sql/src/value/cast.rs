@@ -132,6 +132,10 @@ fn parse_text(text: &str, target: SqlType) -> Result<Datum> {
     };
     match parsed {
         Some(datum) => datum.into_cast(target),
+        None if target == SqlType::Interval => bail!(
+            InvalidDatetime,
+            "invalid input syntax for type {target}: {text:?}"
+        ),
         None => bail!(
             InvalidText,
             "invalid input syntax for type {target}: {text:?}"

@@ -1,0 +1,244 @@
+//! Decodes the parameters of a Bind message, with PostgreSQL's SQLSTATE for each malformed value.
+
+use pgwire::api::{Type, results::FieldFormat};
+use tallyhouse_client::{
+    ClientError,
+    sql::{Datum, ParameterUses, SqlType, TimeInterval},
+};
+use tallyhouse_schema::{DataType, Value};
+
+use crate::{
+    error::{PROTOCOL_VIOLATION, build_error},
+    values::{EPOCH_DAY, EPOCH_MICROSECONDS, NEGATIVE_SIGN, WIRE_TYPES},
+};
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+const MAX_NAME_BYTES: usize = 63;
+const MAX_NUMERIC_SCALE: i16 = 0x3fff;
+/// The sign words of the `numeric` values NaN, infinity and -infinity.
+const NON_FINITE_SIGNS: [u16; 3] = [0xc000, 0xd000, 0xf000];
+
+fn find_type(oid: u32) -> Result<(SqlType, Type)> {
+    let entry = WIRE_TYPES.into_iter().find(|entry| entry.1.oid() == oid);
+    entry.map(|entry| (entry.0, entry.1)).ok_or_else(|| {
+        let name = Type::from_oid(oid).map_or(format!("OID {oid}"), |known| known.to_string());
+        build_error(
+            "0A000",
+            format!("parameters of type {name} are not supported"),
+        )
+    })
+}
+
+/// Returns `None` if `oid` leaves the type to be inferred.
+pub(crate) fn resolve_declared_type(oid: u32) -> Result<Option<(SqlType, Type)>> {
+    let is_declared = oid != 0 && oid != Type::UNKNOWN.oid();
+    is_declared.then(|| find_type(oid)).transpose()
+}
+
+pub(crate) fn decode_parameter(
+    bytes: &[u8],
+    wire_type: &Type,
+    format: FieldFormat,
+    uses: ParameterUses,
+) -> Result<Datum> {
+    let (sql_type, _) = find_type(wire_type.oid())?;
+    if format == FieldFormat::Binary && sql_type != SqlType::Text {
+        let mut reader = BinaryReader {
+            bytes,
+            offset: 0,
+            wire_type,
+        };
+        let datum = reader.read_value(sql_type, uses)?;
+        return match reader.offset == bytes.len() {
+            true => Ok(datum),
+            false => Err(reader.report_invalid(format!(
+                "{} bytes, expected {}",
+                bytes.len(),
+                reader.offset
+            ))),
+        };
+    }
+    let text = decode_text(bytes)?;
+    Ok(match *wire_type {
+        Type::FLOAT4 => convert_real(parse_real(text)?, uses)?,
+        // The padding is not part of the value.
+        Type::BPCHAR => select_by_use(
+            uses,
+            uses.output_count,
+            text.into(),
+            text.trim_end_matches(' ').into(),
+        )?,
+        Type::NAME if format == FieldFormat::Binary && text.len() > MAX_NAME_BYTES => {
+            let message = format!(
+                "the name has {} bytes; the limit is {MAX_NAME_BYTES}",
+                text.len()
+            );
+            return Err(build_error("42622", message));
+        }
+        Type::NAME => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
+        // Only the text shows whether the value depends on the session's time zone.
+        Type::TIMESTAMPTZ => Datum::from(text).cast(sql_type).map(|_| text.into())?,
+        _ => Datum::from(text).cast(sql_type)?,
+    })
+}
+
+fn decode_text(bytes: &[u8]) -> Result<&str> {
+    let offset = match str::from_utf8(bytes) {
+        Ok(text) if let Some(offset) = text.find('\0') => offset,
+        Ok(text) => return Ok(text),
+        Err(error) => error.valid_up_to(),
+    };
+    let message = format!(
+        "the text has the byte {:#04x} at offset {offset}, expected UTF-8 without NUL",
+        bytes[offset]
+    );
+    Err(build_error("22021", message))
+}
+
+fn report_non_finite() -> ClientError {
+    build_error("0A000", "NaN and infinite values are not supported")
+}
+
+fn parse_real(text: &str) -> Result<f32> {
+    let is_zero = matches!(Datum::from(text).cast(SqlType::Double)?, Datum::Double(0.0));
+    // Narrowing the double would round twice.
+    let real = text.trim_ascii().parse::<f32>().ok();
+    real.filter(|real| real.is_finite() && is_zero == (*real == 0.0))
+        .ok_or_else(|| build_error("22003", format!("{text:?} is out of range for type real")))
+}
+
+/// Returns the double that stands for `real`. Computations need its exact value. Printing that
+/// would add digits, so a result column, a text and a `numeric` get its shortest decimal.
+fn convert_real(real: f32, uses: ParameterUses) -> Result<Datum> {
+    if !real.is_finite() {
+        return Err(report_non_finite());
+    }
+    let shortest = Datum::from(real.to_string()).cast(SqlType::Double)?;
+    let printed_count = uses.output_count + uses.decimal_count;
+    select_by_use(uses, printed_count, shortest, Datum::Double(real.into()))
+}
+
+/// Selects the value of a parameter whose type the SQL engine lacks. `printed_count` of its `uses`
+/// need `printed`, and the others need `operand`.
+fn select_by_use(
+    uses: ParameterUses,
+    printed_count: usize,
+    printed: Datum,
+    operand: Datum,
+) -> Result<Datum> {
+    match printed_count {
+        0 => Ok(operand),
+        _ if printed_count >= uses.total_count || printed == operand => Ok(printed),
+        _ => Err(build_error(
+            "0A000",
+            format!(
+                "the statement needs its value both as '{printed}' and as '{operand}'; use two parameters"
+            ),
+        )),
+    }
+}
+
+struct BinaryReader<'a> {
+    bytes: &'a [u8],
+    offset: usize,
+    wire_type: &'a Type,
+}
+
+impl BinaryReader<'_> {
+    fn report_invalid(&self, fault: String) -> ClientError {
+        build_error(
+            "22P03",
+            format!("the binary {} has {fault}", self.wire_type),
+        )
+    }
+
+    fn read_bytes<const COUNT: usize>(&mut self) -> Result<[u8; COUNT]> {
+        let Some(chunk) = self.bytes[self.offset..].first_chunk() else {
+            let (actual, expected) = (self.bytes.len(), self.offset + COUNT);
+            let error =
+                self.report_invalid(format!("{actual} bytes, expected at least {expected}"));
+            return Err(error.with_sqlstate(PROTOCOL_VIOLATION));
+        };
+        self.offset += COUNT;
+        Ok(*chunk)
+    }
+
+    fn read_value(&mut self, sql_type: SqlType, uses: ParameterUses) -> Result<Datum> {
+        let build_datetime = |value: i64, epoch: i64, data_type| {
+            Datum::from_value(
+                &Value::Integer(i128::from(value) + i128::from(epoch)),
+                data_type,
+            )
+        };
+        Ok(match sql_type {
+            SqlType::Boolean => Datum::Boolean(self.read_bytes()? != [0]),
+            SqlType::SmallInt => Datum::Integer(i16::from_be_bytes(self.read_bytes()?).into()),
+            SqlType::Integer => Datum::Integer(i32::from_be_bytes(self.read_bytes()?).into()),
+            SqlType::BigInt => Datum::Integer(i64::from_be_bytes(self.read_bytes()?)),
+            SqlType::Numeric => Datum::from(self.read_numeric()?).cast(sql_type)?,
+            SqlType::Double if *self.wire_type == Type::FLOAT4 => {
+                convert_real(f32::from_be_bytes(self.read_bytes()?), uses)?
+            }
+            SqlType::Double => match f64::from_be_bytes(self.read_bytes()?) {
+                number if number.is_finite() => Datum::Double(number),
+                _ => return Err(report_non_finite()),
+            },
+            SqlType::Date => {
+                let day = i32::from_be_bytes(self.read_bytes()?);
+                build_datetime(day.into(), EPOCH_DAY.into(), DataType::Date)?
+            }
+            SqlType::Timestamp | SqlType::TimestampTz => {
+                let time = i64::from_be_bytes(self.read_bytes()?);
+                build_datetime(time, EPOCH_MICROSECONDS, DataType::Timestamp)?.cast(sql_type)?
+            }
+            SqlType::Interval => match (
+                i64::from_be_bytes(self.read_bytes()?),
+                i32::from_be_bytes(self.read_bytes()?),
+                i32::from_be_bytes(self.read_bytes()?),
+            ) {
+                (i64::MIN, i32::MIN, i32::MIN) | (i64::MAX, i32::MAX, i32::MAX) => {
+                    return Err(report_non_finite());
+                }
+                (microseconds, days, months) => Datum::Interval(TimeInterval {
+                    microseconds,
+                    days,
+                    months,
+                }),
+            },
+            SqlType::Text | SqlType::Unknown => unreachable!("{sql_type} has no binary encoding"),
+        })
+    }
+
+    /// Returns the text of the number. Digits beyond its scale are truncated, as in PostgreSQL.
+    fn read_numeric(&mut self) -> Result<String> {
+        let digit_count = u16::from_be_bytes(self.read_bytes()?);
+        let weight = i32::from(i16::from_be_bytes(self.read_bytes()?));
+        let sign = match i16::from_be_bytes(self.read_bytes()?) {
+            0 => "",
+            NEGATIVE_SIGN => "-",
+            word if NON_FINITE_SIGNS.contains(&(word as u16)) => return Err(report_non_finite()),
+            word => return Err(self.report_invalid(format!("the invalid sign {word:#06x}"))),
+        };
+        let scale = match i16::from_be_bytes(self.read_bytes()?) {
+            scale @ 0..=MAX_NUMERIC_SCALE => scale as usize,
+            scale => return Err(self.report_invalid(format!("the invalid scale {scale}"))),
+        };
+        let digits = (0..digit_count).map(|_| match i16::from_be_bytes(self.read_bytes()?) {
+            digit @ 0..10_000 => Ok(digit),
+            digit => Err(self.report_invalid(format!("the digit {digit}, expected 0 to 9999"))),
+        });
+        let digits = digits.collect::<Result<Vec<_>>>()?;
+        let format_digit = |power: i32| {
+            let index = usize::try_from(weight - power).ok();
+            format!(
+                "{:04}",
+                index.and_then(|index| digits.get(index)).unwrap_or(&0)
+            )
+        };
+        let whole = String::from_iter((0..=weight.max(0)).rev().map(format_digit));
+        let fraction =
+            String::from_iter((1..=scale.div_ceil(4) as i32).map(|power| format_digit(-power)));
+        Ok(format!("{sign}{whole}.{}", &fraction[..scale]))
+    }
+}
