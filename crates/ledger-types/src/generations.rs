@@ -6,10 +6,10 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Digest, Geometry, Level, NodeId, Signable};
+use tallyhouse_primitives::{Digest, Geometry, Level, Signable};
 use tallyhouse_schema::{ColumnDays, DayRange};
 
-use crate::{Genesis, LaneId, Replication, TableId, UnitId, ViewId};
+use crate::{LaneId, TableId, UnitId, ViewId};
 
 /// The segments of a generation are an aligned power of two within these limits.
 pub const MIN_GENERATION_SEGMENTS: u32 = 8;
@@ -165,24 +165,6 @@ impl UnitId {
         };
         let index = (self.first_row >> geometry.row_bits(Level::Segment)) as u32;
         (generation.get_shard_id(geometry, index) == self).then_some((generation, index))
-    }
-}
-
-impl Genesis {
-    /// Returns the nodes that derive and hold the generations of a table. `replication` allows each
-    /// of them to be a coordinator. The candidates of the stream are omitted if enough others remain.
-    pub fn list_merge_nodes(&self, table: TableId, replication: Replication) -> Vec<NodeId> {
-        if replication.replicated_segments == 0 {
-            return Vec::new();
-        }
-        let candidate_count = self.candidate_count();
-        let replica_count = usize::from(replication.max_read_replicas).min(2 * candidate_count);
-        let mut nodes = self.list_lane_order(table, LaneId::Stream(0));
-        nodes.truncate(candidate_count + replica_count);
-        if nodes.len() == 3 * candidate_count {
-            return nodes.into_iter().skip(candidate_count).collect();
-        }
-        nodes
     }
 }
 

@@ -61,9 +61,24 @@ impl State {
         self.list_assigned_nodes(segment).contains(&node) || self.is_read_replica(segment, node)
     }
 
-    /// Returns the nodes that derive and hold the generations of `table`.
+    /// Returns the nodes that derive and hold the generations of `table`: its coordinators once it is
+    /// large. The candidates also ingest, so they are omitted if enough read replicas are active.
     pub fn list_merge_nodes(&self, table: TableId) -> Vec<NodeId> {
-        (self.genesis()).list_merge_nodes(table, self.get_replication(table))
+        let (genesis, replication) = (self.genesis(), self.get_replication(table));
+        let candidates = match self.get_lane(table, LaneId::Stream(0)) {
+            Ok(lane) if replication.replicated_segments > 0 => lane.candidates,
+            _ => return Vec::new(),
+        };
+        let replicas = genesis.list_read_replicas(table, u64::MAX, &candidates, replication);
+        let is_active = |node: &&NodeId| {
+            self.get_liveness()
+                .is_none_or(|x| !x.inactive_nodes.contains(node))
+        };
+        let active_count = replicas.iter().filter(is_active).count();
+        match replicas.len() == 2 * candidates.len() && active_count >= candidates.len() {
+            true => replicas,
+            false => [candidates, replicas].concat(),
+        }
     }
 
     pub fn count_numbered_segments(&self, table: TableId) -> u32 {

@@ -1,5 +1,7 @@
 //! Segment numbers, generation records, and manifests that omit merged segments.
 
+use std::collections::BTreeSet;
+
 use tallyhouse_ledger::{
     internal::{ColumnProof, ShapeNode},
     testing::build_genesis_config,
@@ -317,15 +319,14 @@ fn a_generation_needs_a_quorum_a_merged_view_and_the_bounds_of_every_column() {
     let change = fixture.build_change(GenerationAction::Add(valid.clone()));
     let record = Record::GenerationChange(fixture.chain.sign_certificate(&signers[..2], change));
     assert!(fixture.chain.commit_record(record).is_err());
-    let mut replication = fixture.chain.state.get_replication(table);
-    replication.replicated_segments = 0;
-    assert!(
-        fixture
-            .chain
-            .genesis
-            .list_merge_nodes(table, replication)
-            .is_empty()
-    );
+    let operation = Operation::SetReplication {
+        table,
+        max_read_replicas: None,
+        replicated_segments: Some(0),
+    };
+    let mut chain = fixture.chain.clone();
+    chain.execute_operation(&fixture.owner, operation).unwrap();
+    assert!(chain.state.list_merge_nodes(table).is_empty());
 
     fixture.add_generation(valid).unwrap();
     fixture
@@ -467,4 +468,42 @@ fn the_numbering_of_a_wide_table_continues_over_several_blocks_and_a_snapshot() 
         chain.commit_records(&[]);
     }
     assert_eq!(chain.state.count_numbered_segments(*table), segment_count);
+}
+
+#[test]
+fn enough_merge_nodes_stay_active_after_the_first_ones_are_lost() {
+    // With 7 clusters the candidates merge, and with 20 only the read replicas do.
+    for cluster_count in [7, 20] {
+        let mut config = testing::build_genesis_config(cluster_count, 2);
+        config.max_faulty_clusters = 2;
+        let mut chain = testing::TestChain::from_config(config);
+        let columns = vec![Column::new("x", DataType::Integer, Role::Measure)];
+        let table = chain.create_table(
+            &testing::derive_user_key(0),
+            "t",
+            TableSchema::new(columns).unwrap(),
+        );
+        let lost_nodes = chain.state.list_merge_nodes(table);
+        while chain.state.get_liveness().is_none() {
+            let report = VersionReport {
+                version: FORMAT_VERSION,
+                height: chain.state.header().height,
+                memory_budget_mib: Default::default(),
+            };
+            let due_nodes = (chain.genesis.list_nodes().map(|(node, _)| node)).filter(|x| {
+                !lost_nodes.contains(x) && chain.state.is_heartbeat_due(*x, report.height)
+            });
+            let heartbeats =
+                due_nodes.map(|x| Record::VersionReport(chain.sign_as_node(x, report)));
+            chain.commit_records(&Vec::from_iter(heartbeats));
+        }
+        chain.commit_records(&[]);
+        let nodes = chain.state.list_merge_nodes(table);
+        let active_count = nodes.iter().filter(|x| !lost_nodes.contains(x)).count();
+        assert_eq!(active_count, chain.genesis.candidate_count());
+        assert_eq!(
+            BTreeSet::from_iter(nodes.iter().map(|x| x.cluster)).len(),
+            nodes.len()
+        );
+    }
 }
