@@ -7,12 +7,14 @@ use parking_lot::Mutex;
 use tallyhouse_circuit::Rollup;
 use tallyhouse_ledger::{State, StateReader, Table, TableId, Unit, ViewAttestation, ViewId};
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::{Layout, TableSchema, VectorIndex};
+use tallyhouse_schema::{Encoding, Layout, TableSchema, VectorIndex};
 use tallyhouse_views::{ViewLayout, is_comparable_number};
 
 use crate::PartTree;
 
 const MAX_CACHED_VIEWS: u64 = 16_384;
+/// A text that is not a dimension has 32 bytes, and a digit has 2.
+const TEXT_WEIGHT: usize = 16;
 
 /// The most that queries have asked of a view since the node started.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +36,8 @@ pub struct PreparedView {
     pub(crate) table_layout: Arc<Layout>,
     /// The vectors of each part, in the order of its commitments.
     pub(crate) vectors: Vec<VectorIndex>,
+    /// The number of `vectors`, in which a text counts as [`TEXT_WEIGHT`].
+    pub(crate) row_weight: usize,
     /// Whether the first key is a number, date or timestamp, of which queries select long ranges.
     pub(crate) has_range_key: bool,
     demand: Mutex<Demand>,
@@ -52,10 +56,16 @@ impl PreparedView {
         table_layout: Arc<Layout>,
     ) -> Self {
         let first_column = (layout.get_keys().first()).and_then(|x| schema.get_column(x.column));
+        let vectors = layout.list_vectors(&table_layout);
+        let texts = table_layout
+            .columns()
+            .iter()
+            .filter(|x| matches!(x.encoding, Encoding::Text(vector) if vectors.contains(&vector)));
         Self {
             id,
             layout_digest: layout.compute_digest(),
-            vectors: layout.list_vectors(&table_layout),
+            row_weight: vectors.len() + (TEXT_WEIGHT - 1) * texts.count(),
+            vectors,
             has_range_key: first_column
                 .is_some_and(|x| is_comparable_number(x) || x.data_type.ticks_per_day().is_some()),
             layout,

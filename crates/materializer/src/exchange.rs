@@ -103,16 +103,18 @@ pub(crate) struct Exchange {
 }
 
 /// Adds three round trips to `timeout`, since a new connection takes two more.
+pub(crate) fn add_round_trips(pool: &Pool, node: NodeId, timeout: Duration) -> Duration {
+    let round_trip = pool.get_round_trip(node).unwrap_or(MAX_ROUND_TRIP);
+    timeout + 3 * round_trip.min(MAX_ROUND_TRIP)
+}
+
 pub(crate) async fn call_node<R: Rpc>(
     pool: &Pool,
     node: NodeId,
     request: &R,
     timeout: Duration,
 ) -> Result<R::Response, RpcError> {
-    let round_trip = pool
-        .get_round_trip(node)
-        .map_or(MAX_ROUND_TRIP, |x| x.min(MAX_ROUND_TRIP));
-    pool.call(node, request, timeout + 3 * round_trip).await
+    (pool.call(node, request, add_round_trips(pool, node, timeout))).await
 }
 
 impl Materializer {
@@ -299,47 +301,11 @@ fn list_sources(state: &State, task: &ViewTask) -> Vec<NodeId> {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
-    use futures::future::BoxFuture;
     use tallyhouse_ledger::LaneId;
     use tallyhouse_primitives::{ClusterId, codec};
-    use tallyhouse_rpc::{BodyObserver, Transport};
 
     use super::*;
-
-    /// Sends each reply at 2 Mbit/s, for `transfer_seconds`.
-    struct SlowLink {
-        transfer_seconds: u64,
-    }
-
-    impl Transport for SlowLink {
-        fn send_request(
-            &self,
-            _: NodeId,
-            _: &'static str,
-            _: Bytes,
-            _: usize,
-        ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
-            Box::pin(std::future::pending())
-        }
-
-        fn send_observed_request(
-            &self,
-            _: NodeId,
-            _: &'static str,
-            _: Bytes,
-            _: usize,
-            mut observer: BodyObserver,
-        ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
-            Box::pin(async move {
-                for _ in 0..self.transfer_seconds * 10 {
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                    observer.record_frame(25_000);
-                }
-                Ok(codec::encode(&Ok::<_, RpcError>(CommitmentsReply::Pending)).into())
-            })
-        }
-    }
+    use crate::slow_link::SlowLink;
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_reply_is_awaited_only_after_more_than_f_clusters_have_failed() {
@@ -348,7 +314,11 @@ mod tests {
             ([0, 0, 0], 20, [false; 3]),
             ([0, 1, 2], 200, [false; 3]),
         ] {
-            let pool = Pool::from_transport(Arc::new(SlowLink { transfer_seconds }));
+            let response = codec::encode(&Ok::<_, RpcError>(CommitmentsReply::Pending)).into();
+            let pool = Pool::from_transport(Arc::new(SlowLink {
+                transfer_seconds,
+                response,
+            }));
             let (mut exchange, mut actual) = (Exchange::new(false), Vec::new());
             for (cluster, index) in clusters.map(ClusterId).into_iter().zip(0..) {
                 let request = GetViewCommitments {

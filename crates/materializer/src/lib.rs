@@ -24,6 +24,8 @@ mod rows;
 mod selection;
 mod separators;
 mod service;
+#[cfg(test)]
+mod slow_link;
 mod sorting;
 mod store;
 mod tracker;

@@ -31,6 +31,10 @@ use crate::{LoadedPart, PartTree, PreparedView, ViewData, data::StoredPart};
 /// The memory of a [`ViewFile`]: digests, a separator and a section for each part.
 const CACHED_BYTES_PER_PART: usize = 256;
 const CACHED_BYTES_PER_FILE: usize = 1_024;
+/// The division of [`Consumer::ViewCache`].
+const FILE_CACHE_PERCENT: u64 = 65;
+const BLOCK_CACHE_PERCENT: u64 = 10;
+pub(crate) const DIRECTORY_CACHE_PERCENT: u64 = 100 - FILE_CACHE_PERCENT - BLOCK_CACHE_PERCENT;
 
 pub struct ViewStore {
     directory: PathBuf,
@@ -130,10 +134,10 @@ impl ViewStore {
         let store = Self {
             directory,
             files: Mutex::default(),
-            cache: memory.build_partial_cache(Consumer::ViewCache, 90, count_bytes),
+            cache: memory.build_partial_cache(Consumer::ViewCache, FILE_CACHE_PERCENT, count_bytes),
             blocks: memory.build_partial_cache(
                 Consumer::ViewCache,
-                10,
+                BLOCK_CACHE_PERCENT,
                 |_, x: &Arc<SegmentBlocks>| x.commitments.iter().map(|x| size_of_val(&x[..])).sum(),
             ),
             stored_bytes: Gauge::default(),

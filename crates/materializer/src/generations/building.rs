@@ -18,14 +18,15 @@ use super::{
     directory::MergeFile,
     run_on_pool,
     schedule::{ScheduledMerge, Source},
-    transfer::{ReadMergeFile, try_nodes},
+    transfer::ReadMergeFile,
 };
 use crate::{Materializer, PreparedView, ViewCommitments};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 4;
 const MAX_COMMITMENT_BYTES: usize = 32 << 20;
-/// The memory of a derivation, for each value and each sort key of an input row.
-const BYTES_PER_VALUE: usize = 3;
+/// The memory of a derivation for an input row: by its weight, and for each sum and sort key.
+const BYTES_PER_WEIGHT: usize = 3;
+const BYTES_PER_SUM: usize = 6;
 const BYTES_PER_KEY: usize = 20;
 
 /// A merge whose generation is not in the state yet.
@@ -87,33 +88,35 @@ impl Merge {
             .get()
             .expect("the other tasks of a merge start after its plan")
     }
+}
 
-    /// As [`try_nodes`], and asks the nodes that have failed in this merge last.
+impl Materializer {
+    /// As [`Peers::try_nodes`](super::Peers::try_nodes), and asks the nodes that have failed in `merge` last.
     async fn try_sources<T, F: Future<Output = Result<T, RpcError>>>(
         &self,
+        merge: &Merge,
         nodes: Vec<NodeId>,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, RpcError> {
         let (failed, others) =
-            (nodes.into_iter()).partition(|x| self.progress.lock().failed_nodes.contains(x));
+            (nodes.into_iter()).partition(|x| merge.progress.lock().failed_nodes.contains(x));
         let attempt = |node| {
             let result = attempt(node);
             async move {
                 result.await.inspect_err(|error| {
                     if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::Overloaded) {
-                        self.progress.lock().failed_nodes.insert(node);
+                        merge.progress.lock().failed_nodes.insert(node);
                     }
                 })
             }
         };
-        match try_nodes(others, &attempt).await {
-            Err(error) => try_nodes(failed, &attempt).await.or(Err(error)),
+        let peers = &self.generations.peers;
+        match peers.try_nodes(others, &attempt).await {
+            Err(error) => peers.try_nodes(failed, &attempt).await.or(Err(error)),
             success => success,
         }
     }
-}
 
-impl Materializer {
     pub(super) async fn plan_merge(self: &Arc<Self>, merge: Arc<Merge>) -> Result<(), RpcError> {
         let downloads = Vec::from_iter(merge.sources.iter().map(|x| self.read_outline(&merge, x)));
         let outlines: Vec<_> = stream::iter(downloads)
@@ -157,9 +160,12 @@ impl Materializer {
             (reply.build_outline(unit, &merge.view))
                 .ok_or_else(|| self.reject_forgery(node, "tree"))
         };
-        merge
-            .try_sources(self.list_page_sources(merge.table, unit), download_tree)
-            .await
+        self.try_sources(
+            merge,
+            self.list_page_sources(merge.table, unit),
+            download_tree,
+        )
+        .await
     }
 
     /// Returns the unchecked pages of `run`, and the node that sent them.
@@ -177,8 +183,12 @@ impl Materializer {
             );
             Ok((node, pages.await?))
         };
-        let result = merge
-            .try_sources(self.list_page_sources(merge.table, &run.unit), download)
+        let result = self
+            .try_sources(
+                merge,
+                self.list_page_sources(merge.table, &run.unit),
+                download,
+            )
             .await;
         result.inspect_err(|_| self.record_read(merge, run, false))
     }
@@ -243,7 +253,7 @@ impl Materializer {
         let signers =
             (self.generations.inventory).list_nodes(merge_id, |x| x.signed_shards.contains(&index));
         let download = |node| self.download_file(node, request, MAX_COMMITMENT_BYTES);
-        codec::decode(&merge.try_sources(signers, download).await.ok()?).ok()
+        codec::decode(&self.try_sources(merge, signers, download).await.ok()?).ok()
     }
 
     /// Derives, stores and signs the shard at `index`.
@@ -259,9 +269,11 @@ impl Materializer {
             .iter()
             .map(|x| x.pages.len())
             .sum();
-        let row_bytes = BYTES_PER_VALUE * view.vectors.len()
+        let sum_count = view.layout.get_rollup().map_or(0, |x| x.summands.len());
+        let row_bytes = BYTES_PER_WEIGHT * view.row_weight
+            + BYTES_PER_SUM * sum_count
             + BYTES_PER_KEY * (view.layout.get_keys().len() + 1);
-        let _reservation = self
+        let _reservation = (self.generations.task_memory)
             .reserve_memory(row_bytes * (input_pages << geometry.page_bits))
             .await?;
         let start = Instant::now();

@@ -15,7 +15,8 @@ use tallyhouse_rpc::{Rpc, RpcError};
 use super::{Directory, ShardSummary, building::Merge, run_on_pool};
 use crate::Materializer;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// While a node has not sent its signatures, the others are asked again at this interval.
+const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// A node signs a change that expires within twice this many blocks.
 const CHANGE_LIFETIME_BLOCKS: u64 = 100;
 
@@ -44,6 +45,10 @@ impl Rpc for ListShardSignatures {
     const MAX_CONCURRENT_REQUESTS: usize = 256;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = Vec<SignedShard>;
+
+    fn get_download_bytes(&self) -> usize {
+        Self::MAX_RESPONSE_BYTES
+    }
 }
 
 /// Returns the node's signature, if it has come to the same action by itself.
@@ -145,52 +150,32 @@ impl Materializer {
             .collect())
     }
 
-    /// Sends `request` to each merge node of `table`, and yields the responses as they arrive.
-    fn call_merge_nodes<'a, R: Rpc>(
-        &'a self,
-        table: TableId,
-        request: &'a R,
-    ) -> FuturesUnordered<impl Future<Output = (NodeId, Result<R::Response, RpcError>)> + use<'a, R>>
-    {
-        let nodes = self
-            .context
-            .chain
-            .get_latest()
-            .state
-            .list_merge_nodes(table);
-        let call_node = |node| async move {
-            (
-                node,
-                self.context.pool.call(node, request, CALL_TIMEOUT).await,
-            )
-        };
-        nodes.into_iter().map(call_node).collect()
-    }
-
-    /// Assembles the directory of `merge` from `f + 2` signatures on each shard.
-    pub(super) async fn collect_shards(
-        self: &Arc<Self>,
-        merge: Arc<Merge>,
-    ) -> Result<(), RpcError> {
+    /// Returns `f + 2` equal votes on each shard. It fails once every node has answered or timed out.
+    /// Until then further nodes derive the uncertified shards, so a slow response delays no merge.
+    async fn collect_votes(&self, merge: &Arc<Merge>) -> Result<ShardVotes, RpcError> {
         let (genesis, shard_count) = (&self.context.genesis, merge.get_plan().count_shards());
         let mut votes = ShardVotes {
             quorum: genesis.append_quorum(),
             shards: vec![Vec::new(); shard_count as usize],
         };
-        let request = ListShardSignatures(merge.generation.merge_id);
-        let mut responses = self.call_merge_nodes(merge.table, &request);
-        while let uncertified = votes.list_uncertified()
-            && !uncertified.is_empty()
-        {
-            let Some((node, response)) = responses.next().await else {
-                let message = format!("{} shards lack f + 2 equal signatures", uncertified.len());
-                merge.progress.lock().uncertified_shards = uncertified;
-                return Err(RpcError::unavailable(message));
-            };
-            let (genesis, merge) = (genesis.clone(), merge.clone());
+        let request = &ListShardSignatures(merge.generation.merge_id);
+        let call_node = |node, delay| async move {
+            tokio::time::sleep(delay).await;
+            (node, self.generations.peers.call_node(node, request).await)
+        };
+        let mut unanswered_nodes =
+            (self.context.chain.get_latest().state).list_merge_nodes(merge.table);
+        let mut responses = FuturesUnordered::from_iter(
+            unanswered_nodes
+                .iter()
+                .map(|node| call_node(*node, Duration::ZERO)),
+        );
+        while let Some((node, response)) = responses.next().await {
+            let (genesis, voted_merge) = (genesis.clone(), merge.clone());
             let add_votes = move || {
                 for shard in response.into_iter().flatten().take(shard_count as usize) {
-                    let attestation = ShardAttestation::new(&merge, shard.index, &shard.summary);
+                    let attestation =
+                        ShardAttestation::new(&voted_merge, shard.index, &shard.summary);
                     if genesis
                         .verify_node_signature(node, &attestation, &shard.signature)
                         .is_ok()
@@ -201,7 +186,33 @@ impl Materializer {
                 Ok(votes)
             };
             votes = run_on_pool(&self.generations.transfer_threads, add_votes).await?;
+            let uncertified = votes.list_uncertified();
+            if uncertified.is_empty() {
+                return Ok(votes);
+            }
+            let is_repeated = !unanswered_nodes.contains(&node);
+            unanswered_nodes.retain(|other| *other != node);
+            if is_repeated || unanswered_nodes.is_empty() {
+                merge.progress.lock().uncertified_shards = uncertified;
+            }
+            if unanswered_nodes.is_empty() {
+                break;
+            }
+            responses.push(call_node(node, POLL_INTERVAL));
         }
+        let count = votes.list_uncertified().len();
+        Err(RpcError::unavailable(format!(
+            "{count} shards lack f + 2 equal signatures"
+        )))
+    }
+
+    /// Assembles the directory of `merge` from `f + 2` signatures on each shard.
+    pub(super) async fn collect_shards(
+        self: &Arc<Self>,
+        merge: Arc<Merge>,
+    ) -> Result<(), RpcError> {
+        let (genesis, shard_count) = (&self.context.genesis, merge.get_plan().count_shards());
+        let votes = self.collect_votes(&merge).await?;
         let (service, geometry) = (self.clone(), genesis.geometry());
         run_on_pool(&self.generations.transfer_threads, move || {
             let shards = (0..shard_count).filter_map(|index| votes.find_certified(index).cloned());
@@ -247,8 +258,11 @@ impl Materializer {
             expires_at_height,
             action,
         };
-        let (request, mut signatures) = (SignGenerationChange(message.clone()), Vec::new());
-        let mut responses = self.call_merge_nodes(table, &request);
+        let (request, mut signatures) = (&SignGenerationChange(message.clone()), Vec::new());
+        let call_node =
+            |node| async move { (node, self.generations.peers.call_node(node, request).await) };
+        let nodes = chain.get_latest().state.list_merge_nodes(table);
+        let mut responses = FuturesUnordered::from_iter(nodes.into_iter().map(call_node));
         while signatures.len() < genesis.append_quorum() {
             let (node, response) = responses.next().await.ok_or_else(|| {
                 RpcError::unavailable(format!("{} nodes signed, expected f + 2", signatures.len()))

@@ -218,6 +218,7 @@ impl Compactor {
             });
         }
         let (inventory, mut duties) = (&generations.inventory.take_snapshot(), Duties::default());
+        let can_add_directory = !generations.directories.is_full();
         for (table, merge_nodes) in tables {
             let (Some(table), first_action) =
                 (&state.get_table(table), duties.approved_actions.len())
@@ -234,6 +235,7 @@ impl Compactor {
                     table,
                     view,
                     nodes,
+                    can_add_directory,
                 };
                 pass.add_duties(&mut duties);
             }
@@ -269,10 +271,8 @@ impl Compactor {
             .retain(|(merge_id, _), _| duties.availabilities.contains_key(merge_id));
         // A query at a recent header may still name a removed generation, as long as its files last.
         let files = &self.service.files;
-        generations
-            .directories
-            .write()
-            .retain(|merge_id, x| is_known(merge_id) || files.has_file(x.file_id));
+        (generations.directories)
+            .retain_directories(|x| is_known(&x.generation.merge_id) || files.has_file(x.file_id));
         let digests = BTreeSet::from_iter(
             duties
                 .approved_actions

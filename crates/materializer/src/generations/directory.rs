@@ -13,6 +13,8 @@ use crate::{PartTree, PreparedView, compute_file_id};
 
 /// Bounds the memory for a forged directory. A segment yields at most 32 shards.
 const MAX_SHARD_COUNT: usize = 32 * MAX_GENERATION_SEGMENTS as usize;
+/// The memory of a shard besides its separators: its summary, unit, and nodes in the search trees.
+const BYTES_PER_SHARD: usize = 1_024;
 
 /// The files that a merge yields.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -109,6 +111,14 @@ impl Directory {
             .filter(|x| x.1.len() <= MAX_SHARD_COUNT)?;
         let directory = Self::from_content(geometry, view, generation.clone(), content);
         (directory.generation == *generation).then_some(directory)
+    }
+
+    pub(super) fn count_bytes(&self) -> usize {
+        let shard_bytes = self
+            .shards
+            .iter()
+            .map(|x| BYTES_PER_SHARD + x.separators.len());
+        size_of::<Self>() + shard_bytes.sum::<usize>()
     }
 
     pub fn encode_file(&self) -> Vec<u8> {

@@ -60,6 +60,7 @@ pub(super) struct ViewPass<'a> {
     pub view: Arc<PreparedView>,
     /// The table's merge nodes, in the view's order.
     pub nodes: Vec<NodeId>,
+    pub can_add_directory: bool,
 }
 
 impl ViewPass<'_> {
@@ -172,7 +173,9 @@ impl ViewPass<'_> {
         };
         let has_directory = self.keep_file(generation, MergeFile::Directory);
         let Some(directory) = self.service.get_directory(generation) else {
-            duties.tasks.push(Task::LoadDirectory(recorded));
+            if self.can_add_directory {
+                duties.tasks.push(Task::LoadDirectory(recorded));
+            }
             duties.backlog += 1;
             return match reports.values().any(|files| files.has_directory) {
                 true => Availability::Remote,
@@ -215,7 +218,10 @@ impl ViewPass<'_> {
     fn visit_merge(&self, merge: &Arc<Merge>, duties: &mut Duties) {
         let generation = &merge.generation;
         let Some(plan) = merge.plan.get() else {
-            return duties.tasks.push(Task::PlanMerge(merge.clone()));
+            if self.can_add_directory {
+                duties.tasks.push(Task::PlanMerge(merge.clone()));
+            }
+            return;
         };
         let (reports, progress) = (
             self.inventory.list_files(generation.merge_id, &self.nodes),

@@ -12,7 +12,7 @@ use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{Rpc, RpcError};
 use tokio::sync::{Notify, watch};
 
-use crate::Materializer;
+use crate::{Materializer, exchange::call_node};
 
 /// A node answers after this time even if its report has not changed.
 const MAX_POLL_TIME: Duration = Duration::from_secs(8);
@@ -44,6 +44,10 @@ impl Rpc for WatchInventory {
     const MAX_RESPONSE_BYTES: usize = 8 << 20;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = Option<(Digest, Arc<Report>)>;
+
+    fn get_download_bytes(&self) -> usize {
+        Self::MAX_RESPONSE_BYTES
+    }
 }
 
 struct Peer {
@@ -179,11 +183,8 @@ impl Materializer {
             <(Digest, Arc<Report>)>::default(),
         );
         loop {
-            let response = (self
-                .context
-                .pool
-                .call(node, &WatchInventory(known.0), POLL_TIMEOUT))
-            .await;
+            let request = WatchInventory(known.0);
+            let response = call_node(&self.context.pool, node, &request, POLL_TIMEOUT).await;
             let Ok(change) = response else {
                 inventory.update_peer(node, |peer| peer.report = None);
                 tokio::time::sleep(RECONNECT_INTERVAL).await;

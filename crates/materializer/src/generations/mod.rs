@@ -16,8 +16,10 @@ mod cuts;
 mod directory;
 mod duties;
 mod inventory;
+mod memory;
 mod misbehavior;
 mod pages;
+mod peers;
 mod placement;
 mod schedule;
 mod shard;
@@ -30,7 +32,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use rayon::ThreadPool;
 use tallyhouse_ledger::{Generation, GenerationAction, State, StateReader, TableId, Unit, UnitId};
@@ -38,7 +40,13 @@ use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{RpcError, ServiceContext};
 use tallyhouse_runtime::configure_thread_pool;
 
-use self::{building::Merge, compactor::Compactor, inventory::Inventory};
+use self::{
+    building::Merge,
+    compactor::Compactor,
+    inventory::Inventory,
+    memory::{Directories, TaskMemory},
+    peers::Peers,
+};
 pub use self::{
     cuts::{MergePlan, PageRun, SourceOutline},
     directory::{Directory, ShardSummary},
@@ -53,8 +61,10 @@ const FORGERY_BACKOFF: Duration = Duration::from_secs(600);
 /// A node's part in the generations of all tables.
 pub(crate) struct Generations {
     inventory: Inventory,
-    /// By merge id, as is the next map.
-    directories: RwLock<HashMap<Digest, Arc<Directory>>>,
+    peers: Peers,
+    directories: Directories,
+    task_memory: TaskMemory,
+    /// By merge id.
     pending_merges: Mutex<HashMap<Digest, Arc<Merge>>>,
     /// The changes that this node signs if it is asked to.
     approved_actions: Mutex<Vec<(TableId, GenerationAction)>>,
@@ -81,7 +91,9 @@ impl Generations {
         };
         let generations = Self {
             inventory: Inventory::new(context.node),
-            directories: RwLock::default(),
+            peers: Peers::new(context.pool.clone()),
+            directories: Directories::new(context.memory.clone()),
+            task_memory: TaskMemory::new(context.memory.clone()),
             pending_merges: Mutex::default(),
             approved_actions: Mutex::default(),
             read_failures: Mutex::default(),
@@ -131,12 +143,7 @@ impl Materializer {
     }
 
     pub fn get_directory(&self, generation: &Generation) -> Option<Arc<Directory>> {
-        let directory = self
-            .generations
-            .directories
-            .read()
-            .get(&generation.merge_id)
-            .cloned();
+        let directory = (self.generations.directories).get_directory(generation.merge_id);
         directory.filter(|directory| directory.generation == *generation)
     }
 

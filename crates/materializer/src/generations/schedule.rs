@@ -13,8 +13,8 @@ use tallyhouse_primitives::{Digest, Geometry, Level};
 
 use crate::PreparedView;
 
-/// A view with more vectors than this has shorter shards, so that they fit the same memory.
-const MAX_FULL_SHARD_VECTORS: usize = 48;
+/// A view with a greater `row_weight` has shorter shards, so that they fit the same memory.
+const MAX_FULL_SHARD_WEIGHT: usize = 48;
 /// A shard reads about two pages of each source beyond its own rows. It has this many pages for each
 /// source, which limits that overhead to a quarter.
 const MIN_PAGES_PER_SOURCE: usize = 8;
@@ -42,7 +42,7 @@ pub(super) struct Schedule {
 /// Returns the number of input pages of a shard.
 pub(super) fn count_shard_pages(geometry: Geometry, view: &PreparedView) -> usize {
     let segment_pages = geometry.row_capacity(Level::Segment) >> geometry.page_bits;
-    (segment_pages * MAX_FULL_SHARD_VECTORS / view.vectors.len())
+    (segment_pages * MAX_FULL_SHARD_WEIGHT / view.row_weight)
         .clamp(geometry.fanout(), segment_pages)
 }
 

@@ -1,18 +1,12 @@
 //! Serving and downloading the input pages of merges, and the files of generations.
 
-use std::{
-    ops::Range,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{Generation, State, StateReader, TableId, Unit, UnitId, ViewId};
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::{ErrorKind, Rpc, RpcError};
-use tallyhouse_runtime::{Consumer, Reservation};
+use tallyhouse_rpc::{Rpc, RpcError};
 
 use super::{
     Directory, OpenedPages,
@@ -21,10 +15,8 @@ use super::{
 };
 use crate::{Materializer, PreparedView, ViewReader};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(15);
-const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The pages of one call times their vectors, unless it has only one page.
-const MAX_CALL_VECTORS: usize = 512;
+/// The pages of one call times [`PreparedView::row_weight`], unless it has only one page.
+const MAX_CALL_WEIGHT: usize = 512;
 const MAX_CHUNK_BYTES: usize = 2 << 20;
 const MAX_DIRECTORY_BYTES: usize = 64 << 20;
 
@@ -43,6 +35,10 @@ impl Rpc for OpenPages {
     const MAX_CONCURRENT_REQUESTS: usize = 16;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = OpenedPages;
+
+    fn get_download_bytes(&self) -> usize {
+        Self::MAX_RESPONSE_BYTES
+    }
 }
 
 /// Returns a chunk of a file, which is shorter than the others if it is the last. Only the table's
@@ -62,6 +58,10 @@ impl Rpc for ReadMergeFile {
     const MAX_CONCURRENT_REQUESTS: usize = 16;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = Bytes;
+
+    fn get_download_bytes(&self) -> usize {
+        Self::MAX_RESPONSE_BYTES
+    }
 }
 
 /// A generation in the state, with its table and view.
@@ -73,33 +73,7 @@ pub(super) struct RecordedGeneration {
 }
 
 fn count_pages_per_call(view: &PreparedView) -> usize {
-    (MAX_CALL_VECTORS / view.vectors.len()).max(1)
-}
-
-/// Returns the first success of `attempt`, over `nodes` in a random order. Those that are overloaded
-/// are asked again.
-pub(super) async fn try_nodes<T, F: Future<Output = Result<T, RpcError>>>(
-    mut nodes: Vec<NodeId>,
-    attempt: impl Fn(NodeId) -> F,
-) -> Result<T, RpcError> {
-    nodes.shuffle(&mut rand::rng());
-    let (start, mut last_error) = (
-        Instant::now(),
-        RpcError::not_found("no node reports the file"),
-    );
-    while !nodes.is_empty() {
-        for node in std::mem::take(&mut nodes) {
-            match attempt(node).await {
-                Ok(value) => return Ok(value),
-                Err(error) => last_error = error,
-            }
-            if last_error.kind == ErrorKind::Overloaded && start.elapsed() < CALL_TIMEOUT {
-                nodes.push(node);
-            }
-        }
-        tokio::time::sleep(OVERLOAD_RETRY_DELAY).await;
-    }
-    Err(last_error)
+    (MAX_CALL_WEIGHT / view.row_weight).max(1)
 }
 
 impl RecordedGeneration {
@@ -256,7 +230,7 @@ impl Materializer {
                 unit,
                 pages: pages.start..end,
             };
-            let reply = self.context.pool.call(node, &request, CALL_TIMEOUT).await?;
+            let reply = self.generations.peers.call_node(node, &request).await?;
             earlier_pages.extend(reply.pages.into_iter().take(request.pages.len()));
             pages.start = end;
             if pages.is_empty() {
@@ -278,24 +252,13 @@ impl Materializer {
         let mut bytes = Vec::new();
         loop {
             request.offset = bytes.len();
-            let chunk = self.context.pool.call(node, &request, CALL_TIMEOUT).await?;
+            let chunk = self.generations.peers.call_node(node, &request).await?;
             self.generations.downloaded_bytes.inc_by(chunk.len() as u64);
             bytes.extend_from_slice(&chunk);
             if chunk.len() < MAX_CHUNK_BYTES || bytes.len() >= max_byte_count {
                 return Ok(bytes);
             }
         }
-    }
-
-    /// Waits for the memory of one task. Two tasks always fit.
-    pub(super) async fn reserve_memory(&self, byte_count: usize) -> Result<Reservation, RpcError> {
-        let (memory, consumer) = (&self.context.memory, Consumer::ViewDerivation);
-        Ok(memory
-            .reserve(
-                consumer,
-                (memory.get_limit(consumer) / 2).min(byte_count as u64),
-            )
-            .await?)
     }
 
     pub(super) fn reject_forgery(&self, node: NodeId, item: &str) -> RpcError {
@@ -335,25 +298,24 @@ impl Materializer {
         let install_file = &install_file;
         let holders =
             (self.generations.inventory).list_nodes(request.merge_id, |x| x.has_directory);
-        try_nodes(holders, |node| async move {
-            let bytes = self
-                .download_file(node, request, MAX_DIRECTORY_BYTES)
-                .await?;
-            (install_file(Some(bytes)).await?).ok_or_else(|| self.reject_forgery(node, "directory"))
-        })
-        .await
+        let peers = &self.generations.peers;
+        peers
+            .try_nodes(holders, |node| async move {
+                let bytes = self
+                    .download_file(node, request, MAX_DIRECTORY_BYTES)
+                    .await?;
+                (install_file(Some(bytes)).await?)
+                    .ok_or_else(|| self.reject_forgery(node, "directory"))
+            })
+            .await
     }
 
     /// Blocks on the disk.
     pub(super) fn insert_directory(&self, directory: Directory) -> Result<(), RpcError> {
-        let merge_id = directory.generation.merge_id;
         self.files
             .write_bytes(directory.file_id, &directory.encode_file())
             .map_err(RpcError::internal)?;
-        self.generations
-            .directories
-            .write()
-            .insert(merge_id, directory.into());
+        self.generations.directories.insert_directory(directory)?;
         Ok(())
     }
 
@@ -375,25 +337,30 @@ impl Materializer {
                 .compute_file_id(request.merge_id, &recorded.view),
             shard.file_digest,
         );
-        let _reservation = self.reserve_memory(2 * shard.byte_count).await?;
-        try_nodes(
-            self.list_shard_holders(&directory, index),
-            |node| async move {
-                let (service, bytes) = (
-                    self.clone(),
-                    self.download_file(node, request, shard.byte_count).await?,
-                );
-                run_on_pool(&self.generations.transfer_threads, move || {
-                    match hash_file(&bytes) == file_digest {
-                        true => {
-                            (service.files.write_bytes(file_id, &bytes)).map_err(RpcError::internal)
+        let _reservation = self
+            .generations
+            .task_memory
+            .reserve_memory(2 * shard.byte_count)
+            .await?;
+        let peers = &self.generations.peers;
+        peers
+            .try_nodes(
+                self.list_shard_holders(&directory, index),
+                |node| async move {
+                    let (service, bytes) = (
+                        self.clone(),
+                        self.download_file(node, request, shard.byte_count).await?,
+                    );
+                    run_on_pool(&self.generations.transfer_threads, move || {
+                        match hash_file(&bytes) == file_digest {
+                            true => (service.files.write_bytes(file_id, &bytes))
+                                .map_err(RpcError::internal),
+                            false => Err(service.reject_forgery(node, "shard")),
                         }
-                        false => Err(service.reject_forgery(node, "shard")),
-                    }
-                })
-                .await
-            },
-        )
-        .await
+                    })
+                    .await
+                },
+            )
+            .await
     }
 }

@@ -333,20 +333,6 @@ fn an_inherited_cover_has_every_block_exactly_once() {
     }
 }
 
-fn create_table() -> Table {
-    let columns = vec![
-        Column::new("size", DataType::Integer, Role::Dimension),
-        Column::new("day", DataType::Date, Role::Time),
-    ];
-    let mut chain = TestChain::new(4, 1);
-    let id = chain.create_table(
-        &derive_user_key(0),
-        "calls",
-        TableSchema::new(columns).unwrap(),
-    );
-    chain.state.get_table(id).unwrap()
-}
-
 #[test]
 fn a_key_stands_for_all_its_values_and_a_dictionary_only_for_its_version() {
     let table = create_table();
@@ -371,52 +357,6 @@ fn a_key_stands_for_all_its_values_and_a_dictionary_only_for_its_version() {
             filter.for_view(&keys, &NO_DAYS).selects(&range),
             day / 10 == 1
         );
-    }
-}
-
-fn build_layout() -> ViewLayout {
-    ViewLayout {
-        order: SortOrder::Keys(KEYS.into()),
-        rows: ViewRows::Permuted(VECTORS.into()),
-    }
-}
-
-const VECTORS: [u16; 3] = [0, 1, 2];
-
-#[test]
-fn a_disclosure_has_exactly_the_parts_and_trees_of_its_root() {
-    let (tree, layout) = (build_tree(13, 0, 1), build_layout());
-    let list_commitments = |id: PartId| {
-        let first_byte = id.first_page as u8 + 100 * u8::from(id.level == Level::Block);
-        Vec::from([0, 1, 2].map(|vector| CompressedPoint([first_byte + vector; 48])))
-    };
-    let honest = tree.disclose_trees(
-        2,
-        tree.list_parts()
-            .into_iter()
-            .map(list_commitments)
-            .collect(),
-    );
-    let root = tree.compute_root(layout.compute_digest());
-    let changes: [&dyn Fn(&mut TreeDisclosure); 5] = [
-        &|x| {
-            // The first tree moves into the secret start of the chain.
-            x.content_digest = cover::extend_chain(x.content_digest, &tree.roots[0]);
-            x.salts.remove(0);
-        },
-        &|x| x.finer_roots.push(LAYOUT),
-        &|x| x.commitments.push(x.commitments[0].clone()),
-        &|x| x.commitments[0].push(CompressedPoint::IDENTITY),
-        &|x| {
-            x.blocks.reverse();
-            x.commitments.swap(13, 14);
-        },
-    ];
-    for (index, change) in changes.into_iter().enumerate() {
-        let mut trees = honest.clone();
-        change(&mut trees);
-        let verdict = trees.verify_trees(GEOMETRY, &layout, &VECTORS, 2, root);
-        assert_eq!(verdict, Err(CoverError::Malformed), "change {index}");
     }
 }
 

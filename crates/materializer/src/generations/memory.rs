@@ -1,0 +1,162 @@
+//! The shares of the node's memory pool that generations use.
+
+use std::{collections::HashMap, sync::Arc};
+
+use parking_lot::RwLock;
+use tallyhouse_primitives::Digest;
+use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reservation};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::Directory;
+use crate::store::DIRECTORY_CACHE_PERCENT;
+
+/// The directories that a node has in memory, by merge id.
+pub(super) struct Directories {
+    memory: MemoryPool,
+    entries: RwLock<HashMap<Digest, DirectoryEntry>>,
+}
+
+struct DirectoryEntry {
+    directory: Arc<Directory>,
+    byte_count: u64,
+    _reservation: Reservation,
+}
+
+/// Admits the tasks that hold rows. They wait for other nodes and for idle processors, so together they
+/// leave half of [`Consumer::ViewDerivation`] to the views that queries wait for.
+pub(super) struct TaskMemory {
+    memory: MemoryPool,
+    max_kib: u32,
+    free_kib: Semaphore,
+}
+
+impl Directories {
+    pub fn new(memory: MemoryPool) -> Self {
+        Self {
+            memory,
+            entries: RwLock::default(),
+        }
+    }
+
+    /// Returns whether the node should start no task that adds a directory. Queries read the
+    /// segments of a generation whose directory it lacks.
+    pub fn is_full(&self) -> bool {
+        let byte_count: u64 = self.entries.read().values().map(|x| x.byte_count).sum();
+        byte_count >= self.memory.get_limit(Consumer::ViewCache) / 100 * DIRECTORY_CACHE_PERCENT
+    }
+
+    pub fn get_directory(&self, merge_id: Digest) -> Option<Arc<Directory>> {
+        Some(self.entries.read().get(&merge_id)?.directory.clone())
+    }
+
+    pub fn insert_directory(&self, directory: Directory) -> Result<(), MemoryError> {
+        let (merge_id, byte_count) = (
+            directory.generation.merge_id,
+            directory.count_bytes() as u64,
+        );
+        let entry = DirectoryEntry {
+            directory: directory.into(),
+            byte_count,
+            _reservation: self.memory.try_reserve(Consumer::ViewCache, byte_count)?,
+        };
+        self.entries.write().insert(merge_id, entry);
+        Ok(())
+    }
+
+    pub fn retain_directories(&self, is_needed: impl Fn(&Directory) -> bool) {
+        self.entries
+            .write()
+            .retain(|_, entry| is_needed(&entry.directory));
+    }
+}
+
+impl TaskMemory {
+    pub fn new(memory: MemoryPool) -> Self {
+        let max_kib = (memory.get_limit(Consumer::ViewDerivation) / 2 / 1_024)
+            .try_into()
+            .unwrap_or(u32::MAX);
+        Self {
+            memory,
+            max_kib,
+            free_kib: Semaphore::new(max_kib as usize),
+        }
+    }
+
+    /// Waits for the memory of one task. One that needs more than all tasks have runs alone.
+    pub async fn reserve_memory(
+        &self,
+        byte_count: usize,
+    ) -> Result<(Reservation, SemaphorePermit<'_>), MemoryError> {
+        let kib_count = byte_count.div_ceil(1_024).min(self.max_kib as usize) as u32;
+        let permit =
+            (self.free_kib.acquire_many(kib_count).await).expect("the semaphore stays open");
+        let reservation =
+            (self.memory).reserve(Consumer::ViewDerivation, u64::from(kib_count) * 1_024);
+        Ok((reservation.await?, permit))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tallyhouse_ledger::{Generation, GenerationId, SegmentInterval, ViewId};
+    use tallyhouse_primitives::Geometry;
+    use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
+    use tallyhouse_views::{Separator, SortOrder, ViewLayout, ViewRows};
+
+    use super::*;
+    use crate::{
+        PreparedView,
+        generations::{MergePlan, ShardSummary},
+    };
+
+    fn build_directory(index: u8) -> Directory {
+        let columns = vec![Column::new("size", DataType::Integer, Role::Dimension)];
+        let layout = ViewLayout {
+            order: SortOrder::Keys(Vec::new()),
+            rows: ViewRows::Permuted(vec![0]),
+        };
+        let view = PreparedView::new(ViewId(0), layout, &TableSchema::new(columns).unwrap());
+        let generation = Generation {
+            id: GenerationId {
+                segments: SegmentInterval { start: 0, end: 8 },
+                view: view.id,
+            },
+            merge_id: Digest([index; 32]),
+            root: Digest::default(),
+            page_count: 0,
+            column_days: Default::default(),
+            days: DayRange::EMPTY,
+        };
+        let shard = ShardSummary::new(Digest::default(), Separator::default(), &[], &[]);
+        let plan = MergePlan::new(Geometry::DEFAULT, &view, &[]);
+        Directory::new(Geometry::DEFAULT, &view, generation, &plan, vec![shard; 8])
+    }
+
+    #[test]
+    fn directories_fill_their_share_of_the_pool_and_release_it() {
+        let memory = MemoryPool::new(10_000_000);
+        let directories = Directories::new(memory.clone());
+        for index in (0..=u8::MAX).take_while(|_| !directories.is_full()) {
+            directories
+                .insert_directory(build_directory(index))
+                .unwrap();
+        }
+        assert!((100_000..110_000).contains(&memory.get_used_bytes(Consumer::ViewCache)));
+        directories.retain_directories(|_| false);
+        assert!(!directories.is_full() && memory.get_used_bytes(Consumer::ViewCache) == 0);
+    }
+
+    #[tokio::test]
+    async fn tasks_never_take_the_memory_of_other_derivations() {
+        let memory = MemoryPool::new(1 << 30);
+        let tasks = TaskMemory::new(memory.clone());
+        let first = tasks.reserve_memory(1 << 30).await.unwrap();
+        let mut second = Box::pin(tasks.reserve_memory(1 << 30));
+        assert!((&mut second).now_or_never().is_none());
+        let derivation = memory.reserve(Consumer::ViewDerivation, 64 << 20);
+        assert!(matches!(derivation.now_or_never(), Some(Ok(_))));
+        drop(first);
+        assert!(second.await.is_ok());
+    }
+}
