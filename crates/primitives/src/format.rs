@@ -33,10 +33,20 @@ define_format_rules! {
     2 => {
         /// Circuits have version 2: they can defer functions, truncate arguments and name widths.
         has_scan_strategies,
+        /// Views have search trees, and the facts of each unit or part specialize its scan.
+        has_search_trees,
     }
     3 => {
         /// Circuits have version 3: a table with fixed classes can have a limit on its groups.
         has_public_group_limits,
+        /// A piece can prove limits on its dictionary codes.
+        has_code_limits,
+        /// A sample has a rounded size, and delivers no more rows than were requested.
+        has_rounded_samples,
+        /// Separators are shown only if the grant would show the rows that share them.
+        has_separator_suppression,
+        /// The audit of an index can have several proofs.
+        has_divided_audits,
     }
     4 => {
         // The ledger and the nodes' messages.

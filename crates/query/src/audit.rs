@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tallyhouse_circuit::AuditStatement;
 use tallyhouse_ledger::{Rejection, State, StateReader, Table, Unit};
 use tallyhouse_materializer::{PreparedView, ViewData, ViewReader, compute_file_id};
-use tallyhouse_primitives::{Digest, IntVector, NodeId, Signed, codec};
+use tallyhouse_primitives::{Digest, FormatRules, IntVector, NodeId, Signed, codec};
 use tallyhouse_rpc::{
     Misbehavior, RpcError,
     messages::audit::{AuditView, ViewAuditRequest},
@@ -41,7 +41,7 @@ struct AuditTask {
     unit: Arc<Unit>,
     view: Arc<PreparedView>,
     audit: UnitAudit,
-    format_version: u16,
+    rules: FormatRules,
 }
 
 impl QueryService {
@@ -169,7 +169,7 @@ impl QueryService {
                 unit,
                 view,
                 audit,
-                format_version: state.header().version,
+                rules: FormatRules::new(state.header().version),
             })
         };
         build_task().ok_or_else(|| {
@@ -216,9 +216,9 @@ impl AuditTask {
         let statement = self.load_view()?.2;
         let max_bytes = (self.service.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
         // Clients of earlier formats cannot decode further proofs.
-        let max_count = match self.format_version {
-            3.. => statement.count_separable_vectors(),
-            _ => 0,
+        let max_count = match self.rules.has_divided_audits {
+            true => statement.count_separable_vectors(),
+            false => 0,
         };
         let mut further_count = 0;
         loop {

@@ -5,7 +5,7 @@ use tallyhouse_circuit::{AuditProof, AuditStatement, AuditedRows, CircuitError, 
 use tallyhouse_ledger_types::{Access, Table};
 use tallyhouse_opening::{BatchVerifier, Commitment, VerifierKey};
 use tallyhouse_plan::Suppression;
-use tallyhouse_primitives::{Digest, Geometry, I256, Level, codec};
+use tallyhouse_primitives::{Digest, FormatRules, Geometry, I256, Level, codec};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, TableSchema, Value};
 use tallyhouse_views::{
     CoverError, KeyRange, NULL_KEY, Separator, SortKey, TreeDisclosure, ViewLayout,
@@ -70,7 +70,8 @@ impl KeyDomain {
 /// geometry. They need not have any contributor. Before format 3, nodes and clients ignore this.
 pub fn allows_separators(suppression: Suppression, table: &Table) -> bool {
     let row_count = Separator::get_min_row_count(Geometry::DEFAULT);
-    table.head.get_format_version() < 3 || suppression.shows_group(row_count as u64, 0)
+    !FormatRules::new(table.head.get_format_version()).has_separator_suppression
+        || suppression.shows_group(row_count as u64, 0)
 }
 
 /// Returns how many leading `keys` the grant in `access` lets its holder count rows by, without a

@@ -165,7 +165,7 @@ impl CompiledQuery {
     pub fn get_max_delivered_rows(&self) -> usize {
         let sample_size = self
             .get_sample_size()
-            .filter(|_| self.table.head.get_format_version() >= 3);
+            .filter(|_| self.get_format_rules().has_rounded_samples);
         sample_size.map_or(usize::MAX, |count| count as usize)
     }
 
@@ -173,13 +173,12 @@ impl CompiledQuery {
     /// [sample](Expr::RowSample) the first of the lowest levels that have enough rows.
     pub fn retain_covered_units<T>(&self, units: &mut Vec<T>, get_info: impl Fn(&T) -> UnitInfo) {
         let head = &self.table.head;
-        let Some(mut missing_count) =
-            self.get_sample_size()
-                .and_then(|count| match head.get_format_version() {
-                    ..3 => Some(count),
-                    _ => round_sample_size(count, head.row_count),
-                })
-        else {
+        let Some(mut missing_count) = self.get_sample_size().and_then(|count| {
+            match self.get_format_rules().has_rounded_samples {
+                false => Some(count),
+                true => round_sample_size(count, head.row_count),
+            }
+        }) else {
             return;
         };
         let mut sample = Vec::from_iter(std::mem::take(units).into_iter().enumerate());

@@ -109,10 +109,10 @@ impl CompiledQuery {
                 actual: covers.len(),
             });
         }
-        if !code_limits.is_empty() && self.table().head.get_format_version() < 3 {
+        if !code_limits.is_empty() && !self.get_format_rules().has_code_limits {
             return Err(CircuitError::MalformedProof("code limits need format 3").into());
         }
-        let is_format1 = self.table().head.get_format_version() == 1;
+        let is_format1 = !self.get_format_rules().has_search_trees;
         let (circuit, geometry) = (self.circuit(), self.circuit().geometry());
         // Format 1 describes each origin in `infos`, and later formats in `row_sets`.
         let (mut infos, mut row_sets, mut origins) = (Vec::new(), Vec::new(), Vec::<Origin>::new());
