@@ -34,6 +34,8 @@ const MAX_NODE_COUNT: usize = 4_096;
 pub struct NetworkOptions {
     pub cluster_count: u16,
     pub nodes_per_cluster: u16,
+    /// By default a tenth of the clusters, and at least 1.
+    pub max_faulty_clusters: Option<u16>,
     pub geometry: Geometry,
     pub parameters: Parameters,
     pub threads_per_node: Option<NonZeroUsize>,
@@ -45,6 +47,7 @@ impl Default for NetworkOptions {
         Self {
             cluster_count: 4,
             nodes_per_cluster: 2,
+            max_faulty_clusters: None,
             geometry: Geometry::DEFAULT,
             parameters: Parameters::default(),
             threads_per_node: None,
@@ -124,7 +127,7 @@ pub(crate) fn write_bundle(
     let funded = [owner, writer, buyer, treasury.clone()];
     let spec = GenesisSpec {
         treasury,
-        max_faulty_clusters: None,
+        max_faulty_clusters: options.max_faulty_clusters,
         balances: funded.map(|identity| (identity, INITIAL_BALANCE)).into(),
         parameters: options.parameters.clone(),
         clusters,

@@ -1,12 +1,6 @@
 //! Audits of views that their holders have forged, committed to and attested.
 
-<<<<<<< HEAD
-use tallyhouse_circuit::{AuditProver, InputData, Rollup};
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-use tallyhouse_circuit::{InputData, Rollup};
-=======
 use tallyhouse_circuit::Rollup;
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
 use tallyhouse_commit::{Commitment, ProverKey, RowRun, UnitHint, derive_blinder};
 use tallyhouse_materializer::PartTree;
 use tallyhouse_plan::Expr;
@@ -16,7 +10,7 @@ use tallyhouse_verifier::{AuditEvidence, UnitAudit, verify_fingerprints};
 use tallyhouse_views::{
     KeyRange, OpenedVectors, PartId, Separator, SortKey, SortOrder, ViewLayout, ViewRows,
 };
-use tallyhouse_witness::{AuditStatementExt, FingerprintOpening, InputData};
+use tallyhouse_witness::{AuditProver, FingerprintOpening, InputData};
 
 const GEOMETRY: Geometry = Geometry::SMALLEST;
 const PAGE_ROWS: usize = 256;
@@ -58,7 +52,6 @@ fn commit_vector(key: &ProverKey, values: Vec<i64>) -> (Commitment, UnitHint, Ve
 }
 
 impl TestView {
-<<<<<<< HEAD
     /// Matches each row with an unused row of the unit: an equal one, or else one with its code.
     fn list_source_rows(&self) -> Vec<i32> {
         let mut unused = Vec::from_iter((0..).zip(list_unit_rows()));
@@ -70,18 +63,26 @@ impl TestView {
     }
 
     fn passes_audit(&self, key: &ProverKey, further_count: usize) -> bool {
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-    fn passes_audit(&self, key: &ProverKey) -> bool {
-=======
-    fn passes_audit(&self, key: &ProverKey) -> bool {
-        self.run_audit(key, None, None).is_some()
+        self.run_audit(key, further_count, None, None).is_some()
     }
 
     /// Returns whether `self`, as the only shard within `range`, passes for a generation of `segment`.
-    fn passes_as_shard(&self, key: &ProverKey, segment: &Self, range: KeyRange) -> bool {
+    fn passes_as_shard(
+        &self,
+        key: &ProverKey,
+        further_count: usize,
+        segment: &Self,
+        range: KeyRange,
+    ) -> bool {
         let challenge = Some(Digest([3; 32]));
-        let (commitment, opening) = segment.run_audit(key, challenge, None).unwrap().unwrap();
-        (self.run_audit(key, challenge, Some(range)).flatten()).is_some_and(|shard| {
+        let (commitment, opening) = segment
+            .run_audit(key, further_count, challenge, None)
+            .unwrap()
+            .unwrap();
+        (self
+            .run_audit(key, further_count, challenge, Some(range))
+            .flatten())
+        .is_some_and(|shard| {
             let difference = FingerprintOpening::subtract_totals(&[opening], &[shard.1]);
             // A dishonest node sends the true blinder in either case.
             let blinder = codec::encode(&difference.blinder);
@@ -100,10 +101,10 @@ impl TestView {
     fn run_audit(
         &self,
         key: &ProverKey,
+        further_count: usize,
         challenge: Option<Digest>,
         shard_range: Option<KeyRange>,
     ) -> Option<Option<(Commitment, FingerprintOpening)>> {
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
         let schema = TableSchema::new(vec![
             Column::new("size", DataType::Integer, Role::Dimension),
             Column::new("dwell", DataType::Integer, Role::Measure),
@@ -185,7 +186,6 @@ impl TestView {
         };
         let trees = tree.disclose_trees(1, commitments);
         let statement = audit.build_statement(&trees).unwrap();
-<<<<<<< HEAD
         let mut prover = AuditProver::new(self.list_source_rows());
         for substatement in statement.divide_vectors(further_count).unwrap() {
             let rows = &substatement.rows;
@@ -201,34 +201,7 @@ impl TestView {
                 });
             (prover.prove_substatement(key, &substatement, &Vec::from_iter(inputs))).unwrap();
         }
-        let proof = prover.into_proof();
-||||||| parent of 8de29e5 (Keep the work that CI refused after 0940dcd)
-        let unit_inputs = statement
-            .rows
-            .unit_vectors()
-            .iter()
-            .map(|x| &unit[usize::from(*x)]);
-        let inputs = Vec::from_iter(unit_inputs.chain(parts.iter().flatten()).map(
-            |(_, hint, values)| InputData {
-                runs: vec![(0, IntSlice::I64(values))],
-                hint: hint.clone(),
-            },
-        ));
-        let proof = statement.prove_audit(key, &inputs).unwrap();
-=======
-        let unit_inputs = statement
-            .rows
-            .unit_vectors()
-            .iter()
-            .map(|x| &unit[usize::from(*x)]);
-        let inputs = Vec::from_iter(unit_inputs.chain(parts.iter().flatten()).map(
-            |(_, hint, values)| InputData {
-                runs: vec![(0, IntSlice::I64(values))],
-                hint: hint.clone(),
-            },
-        ));
-        let (proof, opening) = statement.prove_audit(key, &inputs).unwrap();
->>>>>>> 8de29e5 (Keep the work that CI refused after 0940dcd)
+        let (proof, opening) = prover.into_proof();
         let evidence = codec::encode(&AuditEvidence { trees, proof });
         // Only the batch of openings reads the last point.
         let mut false_opening = evidence.clone();
@@ -384,17 +357,21 @@ fn a_generation_that_differs_from_its_segments_fails_its_audit() {
             (x.rows[8][3], x.rows[9][3]) = (1, -1)
         }),
     ];
-    for (segment, forgeries) in [(&index, index_forgeries), (&totals, total_forgeries)] {
+    for (segment, forgeries, further_count) in [
+        (&index, index_forgeries, 0),
+        (&index, index_forgeries, 2),
+        (&totals, total_forgeries, 0),
+    ] {
         let mut reordered = segment.clone();
         reordered.rows.swap(0, 2);
-        assert!(reordered.passes_as_shard(&key, segment, KeyRange::FULL));
+        assert!(reordered.passes_as_shard(&key, further_count, segment, KeyRange::FULL));
         let narrow_range = Separator::from_row(&[10], |_| true).to_range();
-        assert!(!reordered.passes_as_shard(&key, segment, narrow_range));
+        assert!(!reordered.passes_as_shard(&key, further_count, segment, narrow_range));
         for (label, forge_shard) in forgeries {
             let mut shard = segment.clone();
             forge_shard(&mut shard);
             assert!(
-                !shard.passes_as_shard(&key, segment, KeyRange::FULL),
+                !shard.passes_as_shard(&key, further_count, segment, KeyRange::FULL),
                 "{label}"
             );
         }

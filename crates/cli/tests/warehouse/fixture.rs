@@ -58,7 +58,9 @@ impl Drop for Fixture {
             assert!(!is_rejected, "a client rejected a reply of node {node}");
             let log = std::fs::read_to_string(self.network.get_log_path(node)).unwrap();
             let rejection = log.lines().find(|line| {
-                line.contains("rejected a piece") || line.contains("rejected the commitments")
+                ["a piece", "the commitments", "data of a generation"]
+                    .iter()
+                    .any(|item| line.contains(&format!("rejected {item}")))
             });
             assert_eq!(rejection, None, "in the log of node {node}");
         }

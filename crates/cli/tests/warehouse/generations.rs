@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use serde::{Deserialize, Serialize};
 use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_ledger::{LaneId, TableId, UnitId, ViewId};
-use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction};
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction, Suppression};
 use tallyhouse_primitives::{I256, Level, NodeId, codec};
 use tallyhouse_rpc::{ErrorKind, Rpc};
 use tallyhouse_verifier::Answer;
@@ -34,10 +34,22 @@ async fn wait_until(description: &str, condition: impl AsyncFn() -> bool) {
     }
 }
 
+fn build_rare_port_plan() -> QueryPlan {
+    let at_port = Expr::Value(1).apply_step(StepFunction::from_points(0, [(I256::new(4), 1)]));
+    QueryPlan {
+        filter: at_port,
+        aggregates: vec![Aggregate::from_column(AggregateFunction::CountDistinct, 3)],
+        group_keys: Vec::new(),
+        outer: None,
+        suppression: None,
+    }
+}
+
 impl Fixture {
-    async fn start_with_merged_views() -> Self {
+    async fn start_with_merged_views(max_faulty_clusters: u16) -> Self {
         let options = NetworkOptions {
-            cluster_count: 6,
+            cluster_count: (3 * max_faulty_clusters + 1).max(6),
+            max_faulty_clusters: Some(max_faulty_clusters),
             nodes_per_cluster: 1,
             ..NetworkOptions::default()
         };
@@ -76,14 +88,7 @@ impl Fixture {
 
     /// Returns the answer to a query that only the index can narrow, with its size in bytes.
     async fn request_rare_port(&self) -> (Answer, usize) {
-        let at_port = Expr::Value(1).apply_step(StepFunction::from_points(0, [(I256::new(4), 1)]));
-        let plan = QueryPlan {
-            filter: at_port,
-            aggregates: vec![Aggregate::from_column(AggregateFunction::CountDistinct, 3)],
-            group_keys: Vec::new(),
-            outer: None,
-            suppression: None,
-        };
+        let plan = build_rare_port_plan();
         let (.., reply) = self.send_plan(&self.owner, &plan).await.unwrap();
         (codec::decode(&reply.answer).unwrap(), reply.answer.len())
     }
@@ -110,7 +115,7 @@ impl Fixture {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_do_not_grow_with_the_segments_that_are_merged() {
-    let fixture = Fixture::start_with_merged_views().await;
+    let fixture = Fixture::start_with_merged_views(1).await;
     let (owner, nodes, mut byte_counts) =
         (&fixture.owner, fixture.network.list_nodes(), Vec::new());
     for (rows, segment_count) in [
@@ -149,6 +154,31 @@ async fn answers_do_not_grow_with_the_segments_that_are_merged() {
         "{listing:?}"
     );
 
+    // The separators of a shard are shared by 256 rows, and not checked against a stricter rule.
+    for (min_group_size, expected) in [(256, true), (257, false)] {
+        fixture
+            .grant_aggregate(&format!("min_group_size = {min_group_size}"))
+            .await;
+        let plan = QueryPlan {
+            aggregates: vec![Aggregate::COUNT_ROWS],
+            suppression: Some(Suppression {
+                min_group_size,
+                contributors: None,
+            }),
+            ..build_rare_port_plan()
+        };
+        // It also claims the dimension.
+        query_lines(
+            &fixture.buyer,
+            "SELECT count(*) FROM calls WHERE port = 'AAA'",
+        )
+        .await;
+        let (.., reply) = fixture.send_plan(&fixture.buyer, &plan).await.unwrap();
+        let answer: Answer = codec::decode(&reply.answer).unwrap();
+        assert!(answer.result.rows.is_empty());
+        assert_eq!(answer.generations.is_some(), expected);
+    }
+
     let table = fixture.read_table(owner).await;
     let candidates = fixture.list_coordinators(&table);
     let replica = nodes.iter().find(|node| !candidates.contains(node));
@@ -177,11 +207,23 @@ async fn answers_do_not_grow_with_the_segments_that_are_merged() {
 #[cfg(feature = "byzantine")]
 #[tokio::test(flavor = "multi_thread")]
 async fn generations_are_exact_while_a_node_forges_pages_shards_and_proofs() {
-    let fixture = Fixture::start_with_merged_views().await;
-    let faulty = fixture.list_coordinators(&*fixture.read_table(&fixture.owner).await)[1];
+    assert_exact_generations_with_forgers(1).await;
+}
+
+#[cfg(feature = "byzantine")]
+#[tokio::test(flavor = "multi_thread")]
+async fn generations_are_exact_while_two_clusters_send_the_same_forgeries() {
+    assert_exact_generations_with_forgers(2).await;
+}
+
+#[cfg(feature = "byzantine")]
+async fn assert_exact_generations_with_forgers(forger_count: u16) {
+    let fixture = Fixture::start_with_merged_views(forger_count).await;
+    let coordinators = fixture.list_coordinators(&*fixture.read_table(&fixture.owner).await);
+    let faulty = &coordinators[1..=forger_count.into()];
     let mut others = fixture.network.list_nodes();
-    others.retain(|node| *node != faulty);
-    fixture.set_misbehavior(&[faulty], tallyhouse_rpc::Misbehavior::WrongResult);
+    others.retain(|node| !faulty.contains(node));
+    fixture.set_misbehavior(faulty, tallyhouse_rpc::Misbehavior::WrongResult);
     fixture.append_rows(0..16 * SEGMENT_ROWS + 9).await;
     fixture.wait_for_generations(&[16], &others).await;
     assert!(fixture.request_rare_port().await.0.generations.is_some());
@@ -203,7 +245,7 @@ async fn generations_are_exact_while_a_node_forges_pages_shards_and_proofs() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_shards_cost_no_answer_and_are_derived_again() {
-    let mut fixture = Fixture::start_with_merged_views().await;
+    let mut fixture = Fixture::start_with_merged_views(1).await;
     let (mut nodes, row_count) = (fixture.network.list_nodes(), 8 * SEGMENT_ROWS + 9);
     fixture.append_rows(0..row_count).await;
     fixture.wait_for_generations(&[8], &nodes).await;

@@ -10,8 +10,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_circuit::{InputId, PieceStatement, verify_piece};
 use tallyhouse_commit::{BatchVerifier, ProverKey};
 use tallyhouse_ledger::{
-    Access, BatchInfo, LaneId, Operation, Record, SegmentSet, SessionId, StateReader, Table, Unit,
-    ViewAttestation, ViewBackfill, ViewId,
+    Access, BatchInfo, FORMAT_VERSION, LaneId, Operation, Record, SegmentSet, SessionId,
+    StateReader, Table, Unit, ViewAttestation, ViewBackfill, ViewId,
     testing::{TestChain, build_genesis_config, derive_user_key},
 };
 use tallyhouse_materializer::{
@@ -260,8 +260,16 @@ impl Fixture {
     }
 
     pub fn create_table(is_nullable: bool) -> Self {
+        Self::create_table_in_format(is_nullable, FORMAT_VERSION, list_definitions())
+    }
+
+    pub fn create_table_in_format(
+        is_nullable: bool,
+        format_version: u16,
+        definitions: Vec<ViewDefinition>,
+    ) -> Self {
         let mut config = build_genesis_config(4, 1);
-        config.geometry = GEOMETRY;
+        (config.version, config.geometry) = (format_version, GEOMETRY);
         let (mut chain, owner) = (TestChain::from_config(config), derive_user_key(0));
         let schema = build_schema(is_nullable);
         let table = chain.create_table(&owner, "calls", schema.clone());
@@ -279,7 +287,7 @@ impl Fixture {
             chain.execute_operation(&owner, operation).unwrap();
         }
         let mut views = Vec::new();
-        for (id, mut definition) in (0..).zip(list_definitions()) {
+        for (id, mut definition) in (0..).zip(definitions) {
             definition.is_merged = true;
             let layout = ViewLayout::new(GEOMETRY, &schema, &definition).unwrap();
             views.push(Arc::new(PreparedView::new(ViewId(id), layout, &schema)));
@@ -324,7 +332,6 @@ impl Fixture {
                 schema,
                 dictionaries,
                 anchor_day: FIRST_DAY as i32,
-                table_days: tallyhouse_schema::DayRange::EMPTY,
             },
             seed: [7; 32],
             batches: &[(writer, rows.clone())],
@@ -497,7 +504,13 @@ impl Fixture {
         plan: &QueryPlan,
         choose_view: impl FnMut(&[usize]) -> Option<usize>,
     ) -> (Answer, PieceStatement) {
-        self.prove_shards(plan, SegmentSet::default(), &[], choose_view)
+        self.prove_shards(plan, SegmentSet::default(), &[], |_| true, choose_view)
+    }
+
+    /// Proves `plan` over the rows of the manifest's units whose indexes `is_read` accepts.
+    pub fn prove_subset(&self, plan: &QueryPlan, is_read: impl Fn(u32) -> bool) -> Answer {
+        self.prove_shards(plan, SegmentSet::default(), &[], is_read, |_| None)
+            .0
     }
 
     pub fn get_reader(&self) -> ViewReader<'_> {
@@ -514,6 +527,7 @@ impl Fixture {
         plan: &QueryPlan,
         merged_segments: SegmentSet,
         shards: &[Arc<Unit>],
+        is_read: impl Fn(u32) -> bool,
         mut choose_view: impl FnMut(&[usize]) -> Option<usize>,
     ) -> (Answer, PieceStatement) {
         let query = self.compile_query(plan);
@@ -525,7 +539,10 @@ impl Fixture {
             (Vec::new(), Vec::new(), Vec::new(), BTreeMap::new());
         let reader = self.get_reader();
         let selected = self.chain.state.list_selected_units(&manifest_query);
-        for unit in selected.unwrap().into_iter().chain(shards) {
+        let selected = (0..).zip(selected.unwrap().into_iter().chain(shards));
+        let (unit_indexes, selected): (Vec<u32>, Vec<_>) =
+            selected.filter(|(index, _)| is_read(*index)).unzip();
+        for unit in selected {
             let facts = (query.filter())
                 .describe_unit(&query.list_column_days(unit.days, &unit.column_days));
             let candidates =
@@ -591,7 +608,7 @@ impl Fixture {
                 .collect(),
             pieces: Vec::from_iter(pieces.first().map(|_| Piece {
                 code_limits: Default::default(),
-                unit_indexes: (0..units.len() as u32).collect(),
+                unit_indexes,
                 covers,
                 proof,
             })),

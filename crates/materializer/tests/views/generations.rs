@@ -7,16 +7,20 @@ use std::{
 
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tallyhouse_ledger::{
-    Generation, GenerationAction, GenerationChange, GenerationId, ProofError, Record,
-    SegmentInterval, SegmentSet, StateQuery, Unit, ViewId,
+    AggregateTerms, Generation, GenerationAction, GenerationChange, GenerationId, Grant, Grantee,
+    Operation, ProofError, Record, SegmentInterval, SegmentSet, StateQuery, StateReader, Unit,
+    ViewId, testing::derive_user_key,
 };
 use tallyhouse_materializer::{
     PreparedView,
     generations::{
         CheckedRuns, Directory, MergePlan, OpenedPages, PageRun, ShardDerivation, SourceOutline,
     },
+    list_usable_views,
 };
-use tallyhouse_plan::{Aggregate, Expr, QueryPlan};
+use tallyhouse_plan::{
+    Aggregate, AggregatePolicy, ContributorMinimum, Expr, QueryPlan, Suppression,
+};
 use tallyhouse_primitives::{Digest, I256, IntSlice, Level, codec};
 use tallyhouse_storage::PackedVector;
 use tallyhouse_verifier::{Answer, AnswerError, GenerationProof};
@@ -210,8 +214,13 @@ impl MergedTable {
             start: 0,
             end: merged_count,
         }]);
-        let (mut answer, _) =
-            fixture.prove_shards(plan, segments.unwrap(), &shards, |x| x.last().copied());
+        let (mut answer, _) = fixture.prove_shards(
+            plan,
+            segments.unwrap(),
+            &shards,
+            |_| true,
+            |x| x.last().copied(),
+        );
         let reads = Vec::from_iter(covers.iter().map(|x| StateQuery::Generations {
             table,
             view: x.id.view,
@@ -468,4 +477,74 @@ fn answers_that_count_a_row_twice_or_never_are_rejected() {
         matches!(result, Err(AnswerError::SampledGeneration)),
         "{result:?}"
     );
+}
+
+#[test]
+fn a_shard_shows_no_separator_whose_rows_the_grant_could_withhold() {
+    let (fixture, buyer) = (&TABLE.fixture, derive_user_key(1).identity());
+    let (table, mut chain) = (fixture.table.id, fixture.chain.clone());
+    let at_port = test_codes(PORT, [3]);
+    let two_firms = Some(ContributorMinimum {
+        column: FIRM,
+        min_count: 2,
+    });
+    // The last element tells whether the shard is read with separators, if it is read.
+    for (min_group_size, contributors, view, filter, expected) in [
+        (256, None, BY_PORT, &at_port, Some(true)),
+        (257, None, BY_PORT, &at_port, None),
+        (10, two_firms, BY_PORT, &at_port, None),
+        (10, two_firms, WITHOUT_DAYS, &at_port, None),
+        (10, two_firms, WITHOUT_DAYS, &Expr::TRUE, Some(false)),
+    ] {
+        let suppression = Suppression {
+            min_group_size,
+            contributors,
+        };
+        let operation = Operation::Grant {
+            table,
+            grantee: Grantee::Key(buyer),
+            grant: Grant::Aggregate(AggregateTerms {
+                policy: AggregatePolicy {
+                    suppression,
+                    dimension_sets: vec![[PORT, FIRM, HOLD].into()],
+                    ..AggregatePolicy::default()
+                },
+                price: 0,
+                query_budget: None,
+            }),
+        };
+        chain
+            .execute_operation(&derive_user_key(0), operation)
+            .unwrap();
+        let query = fixture.compile_query(&QueryPlan {
+            suppression: Some(suppression),
+            ..count_rows(filter.clone())
+        });
+        let access = chain.state.get_access(table, buyer);
+        let views = list_usable_views(fixture.views.clone(), &query, access.as_ref());
+        let usable = views.iter().find(|x| x.view.id.0 == view).unwrap();
+        let shard = &TABLE.get_directory(view, 0..16).list_units()[0];
+        assert_eq!(usable.find_attestation(shard).is_some(), expected.is_some());
+
+        let days = query.list_column_days(shard.days, &shard.column_days);
+        let filter = query
+            .filter()
+            .for_view(usable.view.layout.get_keys(), &days);
+        let (reader, dictionaries) = (
+            fixture.get_reader(),
+            chain.state.get_dictionaries(table).unwrap(),
+        );
+        let cover =
+            (reader.select_parts(shard, usable, &filter, dictionaries, usize::MAX)).map(|x| {
+                reader
+                    .load_parts(x)
+                    .unwrap()
+                    .prove_cover(&filter, |_, _| true)
+            });
+        assert_eq!(
+            cover.map(|x| x.count_keys() > 0),
+            expected,
+            "{suppression:?}"
+        );
+    }
 }

@@ -2,8 +2,10 @@
 
 mod answers;
 mod exchange;
+mod extremes;
 mod fixture;
 mod forgeries;
+mod formats;
 mod generations;
 mod measures;
 mod separators;

@@ -264,7 +264,9 @@ fn suppression_reads_no_sample_and_an_outer_key_is_no_text() {
         "labels",
         TableSchema::new(columns).unwrap(),
     );
-    let table = chain.state.get_table(id).unwrap();
+    let mut table = chain.state.get_table(id).unwrap();
+    // A small table is read whole.
+    table.head.row_count = 1 << 20;
     let row = ResultRow {
         keys: vec![encode_text(&"x".repeat(40))],
         cells: Vec::new(),
@@ -280,7 +282,7 @@ fn suppression_reads_no_sample_and_an_outer_key_is_no_text() {
         );
         query.retain_covered_units(&mut units, |()| UnitInfo {
             level: Level::Page,
-            row_count: 1,
+            row_count: 4_096,
             days: DayRange::EMPTY,
         });
         (units.len(), query.iter_text_digests(&result).count())
