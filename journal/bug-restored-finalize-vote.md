@@ -19,5 +19,5 @@ are repaired the same way.
 **Cost.** A new call, `GetViewEvidence`. If no running peer has it, or has the evidence and the block,
 the validator waits for one, or for a finalization. Voting would then contradict its finalize vote.
 
-**Peers of 0.2.0** lack that call, so a wiped validator among them waited without end. It now also reads the
-certificates that they repeat on the mesh: `restored_finalize_vote_gets_its_notarization_from_a_peer_of_format_2`.
+**Peers of 0.2.0** lack that call, so a wiped validator among them waited without end. Release 0.3.0 also read the
+certificates that they repeat on the mesh. Later releases have no such peers.

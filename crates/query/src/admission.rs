@@ -154,10 +154,6 @@ impl QueryService {
             encoded_request: OnceLock::new(),
         };
         if let Some(requested) = missing_use {
-            // Workers of format 2 prove nothing ahead of the claim.
-            if query.block.header().version < 3 {
-                return Err(deny_unclaimed_use(requested));
-            }
             // Pieces have unsuppressed groups, so only a coordinator that may read the rows anyway
             // receives them ahead of the claim.
             if !query.can_coordinator_read_rows()? {

@@ -84,13 +84,11 @@ impl Client {
             HeaderChoice::from_min_height(header.height),
             Vec::from_iter(current),
         );
-        if header.version >= 3 {
-            let read_dropped = || {
-                let queries = vec![StateQuery::DroppedTables(name.namespace)];
-                session.read_state(choice, queries, |x| x.list_dropped_tables(name.namespace))
-            };
-            tables.extend(retry_until(deadline, read_dropped).await?.value);
-        }
+        let read_dropped = || {
+            let queries = vec![StateQuery::DroppedTables(name.namespace)];
+            session.read_state(choice, queries, |x| x.list_dropped_tables(name.namespace))
+        };
+        tables.extend(retry_until(deadline, read_dropped).await?.value);
         let (mut selected, mut fallback) = (Vec::new(), current);
         for tables in tables.chunks(MAX_OPERATIONS) {
             for credits in retry_until(deadline, || self.read_credits(tables, choice)).await? {

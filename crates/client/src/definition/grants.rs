@@ -116,15 +116,8 @@ impl Client {
         deadline: Instant,
     ) -> Result<Vec<Option<AggregateTerms>>, ClientError> {
         let build_query = |&grantee| StateQuery::AggregateTerms { table, grantee };
-        let queries = match header.version {
-            ..3 => vec![StateQuery::Grants(table)],
-            _ => grantees.iter().map(build_query).collect(),
-        };
+        let queries = Vec::from_iter(grantees.iter().map(build_query));
         let read = |state: &ProvenState<'_>| {
-            // The proof of an empty list does not cover look-ups of single keys.
-            if header.version < 3 && state.list_grants(table).is_empty() {
-                return vec![None; grantees.len()];
-            }
             let get_terms = |&grantee| state.get_aggregate_terms(table, grantee).cloned();
             grantees.iter().map(get_terms).collect()
         };

@@ -34,7 +34,7 @@ use super::{
     dialing::track_peers,
     elector::ShuffledRotations,
     journal,
-    mesh::{Connections, PING_INTERVAL, SharedReceiver, connect_validators},
+    mesh::{Connections, PING_INTERVAL, connect_validators},
     relay::{Channel, RelayRouter},
     replication::replicate_records,
     storage_root::StorageRoot,
@@ -179,14 +179,8 @@ async fn run_simplex(
     connections: &Connections,
 ) -> anyhow::Result<()> {
     let validator = application.validator.clone();
-    let (node, [_, (_, certificates), _]) = (&validator.node, &connections.engine_channels);
-    finish_restored_view(
-        context.child("finish"),
-        &validator,
-        &application.pool,
-        certificates,
-    )
-    .await?;
+    let node = &validator.node;
+    finish_restored_view(context.child("finish"), &validator, &application.pool).await?;
     node.submitter
         .set_local_sink(Some(connections.mesh.clone()));
     loop {
@@ -249,7 +243,6 @@ async fn finish_restored_view(
     context: Context,
     validator: &Validator,
     pool: &Pool,
-    certificates: &SharedReceiver,
 ) -> anyhow::Result<()> {
     let (replica, scheme) = (&validator.node.replica, &validator.committee.scheme);
     let genesis = &replica.genesis;
@@ -263,7 +256,7 @@ async fn finish_restored_view(
     );
     tokio::select! {
         _ = replica.wait_until(|header| header.view >= view) => {}
-        artifacts = fetch_exit_artifacts(validator, pool, certificates.clone(), view) => {
+        artifacts = fetch_exit_artifacts(validator, pool, view) => {
             journal::append_artifacts(context.child("exit"), genesis, scheme, &artifacts).await?;
         }
     }

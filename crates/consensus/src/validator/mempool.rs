@@ -48,14 +48,14 @@ pub(super) struct Pending {
 }
 
 impl CheckedRecord {
-    pub fn new(record: Record, digest: Digest, format_version: u16) -> Arc<Self> {
+    pub fn new(record: Record, digest: Digest) -> Arc<Self> {
         let byte_count = codec::encode(&record).len();
         let is_user = is_user_source(&record.get_source());
         Arc::new(Self {
             record,
             digest,
             byte_count,
-            is_announced: format_version >= 3 && is_user && byte_count > MAX_BROADCAST_BYTES,
+            is_announced: is_user && byte_count > MAX_BROADCAST_BYTES,
             cost_bytes: byte_count.max(MIN_COST_BYTES),
         })
     }
@@ -305,7 +305,7 @@ pub(super) mod tests {
             signature: Signature([0; 64]),
         });
         let digest = record.compute_digest();
-        CheckedRecord::new(record, digest, 3)
+        CheckedRecord::new(record, digest)
     }
 
     fn select_records(mempool: &Mempool) -> Vec<Arc<CheckedRecord>> {
@@ -359,7 +359,7 @@ pub(super) mod tests {
         });
         let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
         let chunk = chain.build_synthetic_chunk(&mut lane, batches.collect(), |_| DayRange::EMPTY);
-        let entry = CheckedRecord::new(chain.certify_chunk(chunk), Digest::default(), 3);
+        let entry = CheckedRecord::new(chain.certify_chunk(chunk), Digest::default());
         assert!(entry.byte_count > 32 << 10);
         assert!(!entry.is_announced);
     }

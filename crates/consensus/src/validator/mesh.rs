@@ -85,7 +85,6 @@ pub(super) struct Mesh {
     block_sender: Mutex<Sender>,
     /// Indexed by [`is_user_source`], so that users cannot exhaust the quota of nodes' records.
     record_senders: [Mutex<Sender>; 2],
-    /// Unused before format 3, since older validators lack its channel.
     announcement_sender: Mutex<Sender>,
 }
 
@@ -258,8 +257,7 @@ pub(super) fn check_record(
     if !is_checked {
         record.check(&validator.node.config.genesis)?;
     }
-    let format_version = validator.node.replica.get_header().version;
-    Ok(CheckedRecord::new(record, digest, format_version))
+    Ok(CheckedRecord::new(record, digest))
 }
 
 /// Adds `entry` to the mempool, and returns it if it is due for a broadcast.

@@ -15,12 +15,8 @@ use tallyhouse_ledger::{
         TestChain, build_genesis_config, derive_node_key, derive_user_key, derive_validator_key,
     },
 };
-use tallyhouse_primitives::{ClusterId, Identity, NodeId, codec};
-use tallyhouse_rpc::{
-    Clock, Pool, Router, Rpc, RpcError,
-    messages::sync::{GetBlocks, GetCandidate, GetRecoveryReport},
-    serve_router,
-};
+use tallyhouse_primitives::{ClusterId, Identity};
+use tallyhouse_rpc::{Clock, Pool, Router, serve_router};
 use tempfile::TempDir;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 
@@ -45,8 +41,6 @@ struct Fixture {
     chain: TestChain,
     schemes: Vec<Scheme>,
     directory: TempDir,
-    /// If false, validators refuse that call as those of format 2 do.
-    serves_view_evidence: bool,
 }
 
 fn build_proposal(block: &Block) -> Proposal<Payload> {
@@ -99,7 +93,6 @@ impl Fixture {
             chain,
             schemes,
             directory: TempDir::new().unwrap(),
-            serves_view_evidence: true,
         }
     }
 
@@ -195,7 +188,6 @@ impl Fixture {
                     genesis,
                     ClusterId(index as u16),
                     self.get_directory(index),
-                    self.serves_view_evidence,
                     &mut tasks,
                 )
                 .await,
@@ -212,28 +204,10 @@ impl Fixture {
     }
 }
 
-/// Returns a router with those calls of `router` that a recovering validator of format 2 uses.
-fn build_format_2_router(router: &Router) -> Router {
-    async fn forward_request<R: Rpc>(
-        router: Router,
-        peer: Option<NodeId>,
-        request: R,
-    ) -> Result<R::Response, RpcError> {
-        let response = router.dispatch_request(peer, R::METHOD, codec::encode(&request).into());
-        codec::decode(&response.await?).unwrap()
-    }
-    let subset = Router::default();
-    subset.register_method(router, forward_request::<GetRecoveryReport>);
-    subset.register_method(router, forward_request::<GetCandidate>);
-    subset.register_method(router, forward_request::<GetBlocks>);
-    subset
-}
-
 async fn start_validator(
     genesis: &Arc<Genesis>,
     cluster: ClusterId,
     directory: PathBuf,
-    serves_view_evidence: bool,
     tasks: &mut JoinSet<anyhow::Result<()>>,
 ) -> Consensus {
     let (node, addresses) = (
@@ -248,10 +222,7 @@ async fn start_validator(
         listener,
         genesis.clone(),
         key.clone(),
-        match serves_view_evidence {
-            true => router.clone(),
-            false => build_format_2_router(&router),
-        },
+        router.clone(),
     ));
     let config = ConsensusConfig {
         genesis: genesis.clone(),
@@ -326,15 +297,6 @@ fn journal_with_a_lone_finalize_vote_gets_its_notarization_from_a_peer() {
     let fixture = Fixture::new(1, 1);
     let finalize = fixture.store_lost_finalize_vote(0..0);
     fixture.store_journal(0, &[finalize.into()]);
-    fixture.store_journal(1, &fixture.certify_block(1..4, &fixture.chain.blocks[0]));
-    fixture.check_resumption();
-}
-
-#[test]
-fn restored_finalize_vote_gets_its_notarization_from_a_peer_of_format_2() {
-    let mut fixture = Fixture::new(1, 1);
-    fixture.serves_view_evidence = false;
-    fixture.store_lost_finalize_vote(0..0);
     fixture.store_journal(1, &fixture.certify_block(1..4, &fixture.chain.blocks[0]));
     fixture.check_resumption();
 }

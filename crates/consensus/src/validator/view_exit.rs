@@ -15,7 +15,6 @@ use commonware_consensus::{
     simplex::types::{Artifact, Attributable, Certificate, Notarization, Notarize, Proposal, Vote},
 };
 use commonware_cryptography::certificate::Verifier as _;
-use commonware_p2p::Receiver as _;
 use commonware_parallel::Sequential;
 use commonware_utils::{Participant, non_empty};
 use futures::{StreamExt, future, stream};
@@ -29,19 +28,16 @@ use super::{
     Validator,
     candidates::BlockId,
     committee::{EPOCH, Payload, Scheme, SimplexArtifact, SimplexCertificate, SimplexVote},
-    mesh::SharedReceiver,
 };
 use crate::peers::list_other_validators;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Waits for the journal entries that take the engine past `view`. Peers without
-/// [`GetViewEvidence`] still repeat their last certificate on the mesh's channel `certificates`.
+/// Waits for the journal entries that take the engine past `view`.
 pub(super) async fn fetch_exit_artifacts(
     validator: &Validator,
     pool: &Pool,
-    certificates: SharedReceiver,
     view: u64,
 ) -> Vec<SimplexArtifact> {
     let config = &validator.node.config;
@@ -51,21 +47,13 @@ pub(super) async fn fetch_exit_artifacts(
             .filter_map(move |peer| poll_evidence(pool, peer, view))
             .boxed()
     });
-    let broadcasts = stream::unfold(certificates, |mut certificates| async {
-        let (_, message) = certificates.recv().await.ok()?;
-        let evidence = ViewEvidence {
-            certificate: Some(Bytes::copy_from_slice(message.as_ref())),
-            notarize_votes: Vec::new(),
-        };
-        Some((evidence, certificates))
-    });
     let mut collector = EvidenceCollector {
         validator,
         view,
         notarize_votes: HashMap::new(),
         certified_views: HashSet::new(),
     };
-    let mut artifacts = stream::select(stream::select_all(responses), broadcasts)
+    let mut artifacts = stream::select_all(responses)
         .flat_map(|evidence| stream::iter(collector.add_evidence(evidence)))
         .map(|certificate| build_artifacts(validator, pool, certificate))
         // One notarized block may be unavailable while a later certificate is usable.
