@@ -1,7 +1,9 @@
 """Networks and answers that earlier releases stored still open, whole."""
 
+import csv
 import fcntl
 import json
+import re
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+import format_placement
 from format_corpus import (
     QUERIES,
     extract_archive,
@@ -29,6 +32,7 @@ from format_fixture import (
     get_dwell,
 )
 from network import Network, User, run_network, wait_until
+from test_operations import read_status
 
 FORMAT_VERSIONS = (1, 2, 3)
 
@@ -131,3 +135,30 @@ def test_used_network_keeps_its_accounts_and_answers(version: int, tmp_path: Pat
     with run_stored_network(tmp_path):
         assert owner.query_rows(count_rows) == [[row_count + 2_300]]
         assert owner.query_rows(f"{count_rows} WHERE booked_on >= '2024-04-01'") == [[2_300]]
+
+
+def test_large_network_keeps_its_placement_and_merges_its_segments(tmp_path: Path) -> None:
+    extract_archive("format-3-placement", tmp_path)
+    extract_archive("format-1", tmp_path, "./network/prover.key")
+    stored_count, row_count = format_placement.ROW_COUNT, format_placement.ROW_COUNT + 1_100
+
+    def count_merged_segments() -> int:
+        views = csv.DictReader(
+            owner.run_sql("SHOW VIEWS ON shipments", "--format=csv").stdout.splitlines()
+        )
+        return sum(int(view["merged_segments"] or 0) for view in views)
+
+    with run_stored_network(tmp_path) as network:
+        owner = network.owner
+        assert owner.query_rows(SUM_BY_PORT) == compute_sums(stored_count)
+        wait_until(lambda: re.search(r"runs format (?!3)\d+$", read_status(network).stdout, re.M))
+        owner.run_sql(
+            "CREATE MATERIALIZED VIEW sums AS "
+            "SELECT port, count(dwell), sum(dwell) FROM shipments GROUP BY 1"
+        )
+        wait_until(lambda: count_merged_segments() == 8)
+        format_placement.load_rows(network, range(stored_count, row_count), tmp_path / "rows.csv")
+        assert owner.query_rows(SUM_BY_PORT) == compute_sums(row_count)
+    with run_stored_network(tmp_path):
+        assert owner.query_rows(SUM_BY_PORT) == compute_sums(row_count)
+        assert owner.query_rows("SELECT count(*) FROM shipments WHERE dwell >= 0") == [[row_count]]
