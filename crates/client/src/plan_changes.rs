@@ -25,7 +25,7 @@ pub(crate) struct FirstPlans(VecDeque<FirstPlan>);
 /// Returns the lengths of the dictionaries whose growth can change `plan`, if nodes accept code limits.
 pub(crate) fn list_dictionary_lengths(table: &Table, plan: &QueryPlan) -> CodeLimits {
     let mut columns = plan.list_lookup_columns(&table.definition.schema);
-    columns.retain(|_| table.head.get_format_version() >= 3);
+    columns.retain(|_| table.head.get_rules().has_code_limits);
     let get_length = |column| (column, table.head.get_dictionary(column).length);
     columns.into_iter().map(get_length).collect()
 }

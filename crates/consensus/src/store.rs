@@ -341,7 +341,7 @@ fn replay_block(replica: &Replica, block: Block, certified: CertifiedHeader) -> 
             state: Arc::new(state),
         }),
         // The state root of format 1 covers the texts of rejections. No upgraded peer can help.
-        Err(_) if block.header.version == 1 => {
+        Err(_) if !block.header.get_rules().has_unsigned_rejection_texts => {
             return Err(io::Error::other(format!(
                 "the format 1 block at height {height} executes differently in this release; run \
                  release 0.1.0 for 10 more minutes without statements or loads, and upgrade again"

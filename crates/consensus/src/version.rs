@@ -40,7 +40,9 @@ pub(crate) async fn report_version(node: Arc<Node>) -> anyhow::Result<()> {
                 tracing::warn!("{error}");
             }
         }
-        if state.header().version > 1 && state.get_node_version(config.node) != version {
+        if state.header().get_rules().has_version_reports
+            && state.get_node_version(config.node) != version
+        {
             let report = VersionReport {
                 version,
                 memory_budget_mib: None,

@@ -3,7 +3,7 @@
 use tallyhouse_ledger::{
     BatchInfo, LaneId, MAX_CHUNK_BATCHES, Rejection, SessionId, State, StateReader, TableId,
 };
-use tallyhouse_primitives::{I256, Identity};
+use tallyhouse_primitives::{FormatRules, I256, Identity};
 use tallyhouse_rpc::{
     RpcError,
     messages::ingest::{Batch, build_session_id},
@@ -26,7 +26,8 @@ fn check_reservation(
     lane: LaneId,
     info: &BatchInfo,
 ) -> Result<(), RpcError> {
-    let needs_reservation = state.genesis().config().version == 1
+    let needs_reservation = !FormatRules::new(state.genesis().config().version)
+        .has_lane_reservations
         && matches!(lane, LaneId::Bulk(_))
         && info.session.expires_at_ms == SessionId::NEVER_EXPIRES
         && state

@@ -151,7 +151,7 @@ impl Genesis {
     /// Returns `order`, which has one node of every cluster, followed by all other nodes. They
     /// replace a lost node when no other cluster can.
     pub fn extend_order(&self, mut order: Vec<NodeId>, format_version: u16) -> Vec<NodeId> {
-        if format_version < 3 {
+        if !FormatRules::new(format_version).has_complete_repair {
             return order;
         }
         for NodeId { cluster, index } in order.clone() {

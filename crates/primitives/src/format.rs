@@ -29,14 +29,88 @@ macro_rules! define_format_rules {
     };
 }
 
+impl FormatRules {
+    /// Returns the first format in which `get_flag` holds.
+    pub fn find_first_version(get_flag: impl Fn(Self) -> bool) -> u16 {
+        let version = (1..FORMAT_VERSION).find(|version| get_flag(Self::new(*version)));
+        version.unwrap_or(FORMAT_VERSION)
+    }
+}
+
 define_format_rules! {
     2 => {
+        // The ledger and the nodes' messages.
+
+        /// Nodes report their newest format, and table heads name theirs.
+        has_version_reports,
+        /// A load reserves its lanes, and streamed segments are placed in numbered runs.
+        has_lane_reservations,
+        /// Tables have default indexes.
+        has_default_indexes,
+        /// Coordinators copy a table's newest segments.
+        has_read_replicas,
+        /// A segment inherits the views of its blocks.
+        has_inherited_views,
+        /// The state root omits the texts of rejections.
+        has_unsigned_rejection_texts,
+
+        // Plans, circuits and answers.
+
+        /// A `LIMIT` without an order is proved over a sample of the units.
+        has_row_samples,
+        /// A query that can have no rows has no plan.
+        omits_empty_plans,
+        /// A plan has no numeric cast that can overflow.
+        has_checked_casts,
+        /// A plan has no interval or scaled number whose printed form it would change.
+        has_lossless_keys,
+        /// A plan can use packed join keys, epoch buckets and the bounds of any date column.
+        has_derived_expressions,
         /// Circuits have version 2: they can defer functions, truncate arguments and name widths.
         has_scan_strategies,
         /// Views have search trees, and the facts of each unit or part specialize its scan.
         has_search_trees,
     }
     3 => {
+        // The ledger and the nodes' messages.
+
+        /// Nodes send heartbeats, and the ledger replaces inactive ones.
+        has_heartbeats,
+        /// A holder that was reported lost is replaced even if it returns, by any node.
+        has_complete_repair,
+        /// The work of a block and the values of a transaction are limited.
+        has_work_limits,
+        /// The state and each table's metadata are limited by their estimated memory.
+        has_memory_limits,
+        /// Empty transactions are read barriers, and have their own limit.
+        has_read_barriers,
+        /// A grant can be changed on the condition of its current terms.
+        has_grant_updates,
+        /// A key's own claim holds even if the allowance of PUBLIC cannot be extended to it.
+        has_independent_claims,
+        /// A transaction can require a minimum balance.
+        has_balance_conditions,
+        /// A write can reserve dictionary capacity.
+        has_value_reservations,
+        /// The state lists each namespace's dropped tables.
+        has_dropped_table_lists,
+        /// Table heads have an `isolated_row_count`.
+        has_isolated_row_counts,
+
+        // Plans, circuits and answers.
+
+        /// Parameters, `IN` lists, casts and namespaces are bound as in PostgreSQL.
+        has_postgres_binding,
+        /// The copies of a shared subquery read their rows with one plan.
+        has_shared_row_reads,
+        /// Interval aggregates and group keys keep the fields and rounding of PostgreSQL.
+        has_exact_intervals,
+        /// A sum of quotients rounds that of each row.
+        has_row_quotients,
+        /// Plans can have shifted time buckets, zoned bounds and calendars of many years.
+        has_extended_time_buckets,
+        /// Only the rows and groups that PostgreSQL evaluates raise an error.
+        has_exact_errors,
         /// Circuits have version 3: a table with fixed classes can have a limit on its groups.
         has_public_group_limits,
         /// A piece can prove limits on its dictionary codes.

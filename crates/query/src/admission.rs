@@ -187,7 +187,7 @@ fn compute_stable_plan_id(
         return Ok(None);
     }
     let columns = plan.list_lookup_columns(&table.definition.schema);
-    if table.head.get_format_version() < 3 || !first_lengths.keys().eq(&columns) {
+    if !table.head.get_rules().has_code_limits || !first_lengths.keys().eq(&columns) {
         return Err(RpcError::invalid(format!(
             "first_dictionary_lengths needs format 3, and must name the columns {columns:?}"
         )));

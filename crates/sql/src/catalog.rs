@@ -192,10 +192,6 @@ impl TableInfo {
         tallyhouse_primitives::FormatRules::new(self.format_version)
     }
 
-    pub(crate) fn has_format_3_plans(&self) -> bool {
-        self.format_version >= 3
-    }
-
     pub(crate) fn compute_bounds(&self) -> TableBounds {
         let get_max_code = |column| self.dictionaries.get(&column).map_or(0, Dictionary::len);
         TableBounds::new(&self.schema, get_max_code, None)

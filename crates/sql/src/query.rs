@@ -192,7 +192,7 @@ impl Query {
             binder
         };
         let mut inference = create_binder(declared_types);
-        let types = match self.sql.contains('$') && inference.has_format_3_plans() {
+        let types = match self.sql.contains('$') && inference.get_rules().has_postgres_binding {
             true => inference.infer_parameter_types(&self.syntax),
             false => Ok(declared_types.to_vec()),
         };

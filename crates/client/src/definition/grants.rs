@@ -4,6 +4,7 @@ use tallyhouse_ledger::{
     AggregateTerms, Grant, GrantUpdate, Grantee, Header, Operation, ProvenState, Rejection,
     StateQuery, StateReader, Table, TableId,
 };
+use tallyhouse_primitives::FormatRules;
 use tallyhouse_sql::GrantStatement;
 use tokio::time::Instant;
 
@@ -51,7 +52,7 @@ fn build_operations(
                 notice = notice.or(GrantStatement::describe_exposure(&terms.policy, schema));
             }
             operations.push(match grant {
-                Grant::Aggregate(terms) if format_version >= 3 => {
+                Grant::Aggregate(terms) if FormatRules::new(format_version).has_grant_updates => {
                     Operation::UpdateGrant(GrantUpdate {
                         table,
                         grantee,

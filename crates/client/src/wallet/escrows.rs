@@ -391,7 +391,7 @@ impl Wallet {
             return Ok(true);
         }
         // Concurrent refills for other tables must not each take half of the same balance.
-        if header.version >= 3 {
+        if header.get_rules().has_balance_conditions {
             // After a concurrent settlement more is moved than was planned, which could exceed a budget.
             let minimum = budget.map_or(balance.min(initial_balance - balance), |_| balance);
             operations.push(Operation::RequireBalance { minimum });

@@ -56,7 +56,7 @@ impl TableEncoder {
         values: &DimensionValues,
         snapshot: &TableSnapshot,
     ) -> Result<bool, ClientError> {
-        if values.0.is_empty() || snapshot.header().version < 3 {
+        if values.0.is_empty() || !snapshot.header().get_rules().has_value_reservations {
             return Ok(false);
         }
         let quota =

@@ -6,7 +6,7 @@ use tallyhouse_ledger::{
     LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, ReservationRequest, SessionId,
     StateQuery, StateReader, TableName,
 };
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, FormatRules};
 use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{DayRange, RowBatch, TableSchema, Value};
 use tokio::time::Instant;
@@ -141,7 +141,7 @@ impl LoadPlacer {
         };
         let header = client.choose_recent_header(false, min_height);
         let read = client.read_state(header, queries, find_parts).await?;
-        if read.header().version == 1 {
+        if !read.header().get_rules().has_lane_reservations {
             return Err(ClientError::unavailable(
                 "the network has not migrated from format 1 yet",
             ));
@@ -177,7 +177,7 @@ impl LoadPlacer {
             self.encoder.client.genesis(),
             self.encoder.client.key().to_seed(),
         );
-        if genesis.config().version > 1 || !self.is_resumable {
+        if FormatRules::new(genesis.config().version).has_lane_reservations || !self.is_resumable {
             return Vec::new();
         }
         let group_size = u64::from(genesis.parameters().run_length);

@@ -289,7 +289,7 @@ impl TableEncoder {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
             let is_reserving = can_reserve
-                && snapshot.header().version >= 3
+                && snapshot.header().get_rules().has_value_reservations
                 && operations.len() < MAX_OPERATIONS
                 && (later_count > 0 || registration.reserved_at.is_some() || is_blocked);
             if is_reserving {

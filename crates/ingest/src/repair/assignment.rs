@@ -35,7 +35,7 @@ impl Assignment {
         let lane = state.get_lane(segment.table, segment.lane).ok()?;
         let units = state.list_segment_units(segment);
         // Heartbeats keep the candidates of an unused lane alive, so it needs no audits.
-        let has_heartbeats = state.header().version >= 3;
+        let has_heartbeats = state.header().get_rules().has_heartbeats;
         let is_unused = match lane.id {
             LaneId::Stream(0) => false,
             LaneId::Bulk(_) => has_heartbeats || lane.epoch == 0,

@@ -1,7 +1,7 @@
 //! Headers and blocks.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, FormatRules};
 
 use crate::{Genesis, MAX_BLOCK_WORK, Record, Rejection};
 
@@ -71,6 +71,10 @@ pub enum BlockError {
 }
 
 impl Header {
+    pub fn get_rules(&self) -> FormatRules {
+        FormatRules::new(self.version)
+    }
+
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("tallyhouse/header/v1", self)
     }
@@ -108,7 +112,7 @@ impl Block {
             });
         }
         let work = self.records.iter().map(|x| x.estimate_work(genesis)).sum();
-        if work > MAX_BLOCK_WORK && self.header.version >= 3 {
+        if work > MAX_BLOCK_WORK && self.header.get_rules().has_work_limits {
             return Err(BlockError::TooMuchWork(work));
         }
         for (index, record) in self.records.iter().enumerate() {

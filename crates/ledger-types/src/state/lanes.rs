@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{ClusterId, Digest, Geometry, Level, NodeId, codec::Extension};
+use tallyhouse_primitives::{
+    ClusterId, Digest, FormatRules, Geometry, Level, NodeId, codec::Extension,
+};
 
 use crate::{BatchInfo, Genesis, LaneId, Rejection, SegmentId, TableId};
 
@@ -188,7 +190,9 @@ impl SegmentHolders {
         format_version: u16,
     ) -> Vec<NodeId> {
         let mut replicas = self.select_replica_set(genesis, lane, segment, format_version);
-        if format_version >= 3 && lane.get_open_segment(genesis.geometry()) != segment {
+        if FormatRules::new(format_version).has_complete_repair
+            && lane.get_open_segment(genesis.geometry()) != segment
+        {
             let unreported_count = replicas.partition_point(|node| !self.lost.contains(node));
             replicas.truncate(unreported_count.max(genesis.append_quorum()));
         }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::ViewDefinition;
-use tallyhouse_primitives::{Digest, codec::Extension};
+use tallyhouse_primitives::{Digest, FormatRules, codec::Extension};
 use tallyhouse_schema::{ColumnDays, ColumnIndex, DayRange, Dictionary, TableSchema, Value};
 
 use crate::{ProofError, TableId, TableName, ViewId};
@@ -120,6 +120,10 @@ impl TableHead {
     /// Returns the format by whose rules queries on this version are planned and proved.
     pub fn get_format_version(&self) -> u16 {
         self.format_version.unwrap_or(1)
+    }
+
+    pub fn get_rules(&self) -> FormatRules {
+        FormatRules::new(self.get_format_version())
     }
 
     pub fn get_dictionary(&self, column: ColumnIndex) -> DictionaryHead {

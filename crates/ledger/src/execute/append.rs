@@ -80,7 +80,10 @@ impl Executor {
         for segment in segments {
             let is_sealed = segment != lane.get_open_segment(geometry);
             let mut number = None;
-            if self.version >= 2 && is_sealed && segment.lane.get_stream_set().is_some() {
+            if self.get_rules().has_lane_reservations
+                && is_sealed
+                && segment.lane.get_stream_set().is_some()
+            {
                 self.state.update::<RunAllocators>((), table, |allocator| {
                     number = number_stream_segment(allocator, &self.genesis);
                 });

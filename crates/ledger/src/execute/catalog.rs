@@ -34,7 +34,7 @@ impl Executor {
         usage.metadata_bytes = usage.metadata_bytes - removed_bytes + added_bytes;
         self.state.put::<TableUsages>((), table, usage);
         // The recount of format 3 can leave a table above its quota.
-        if added_bytes <= removed_bytes && self.version >= 3 {
+        if added_bytes <= removed_bytes && self.get_rules().has_memory_limits {
             return Ok(());
         }
         usage.check_metadata_bytes(self.genesis.parameters())
@@ -149,11 +149,12 @@ impl Executor {
             account.table_count -= 1;
         });
         self.delete_permanent_sessions(table);
+        let has_dropped_table_lists = self.get_rules().has_dropped_table_lists;
         let state = &mut self.state;
         for view in state.list_views(table) {
             state.remove::<ViewNames>(&signer, &view.name);
         }
-        if self.version >= 3 {
+        if has_dropped_table_lists {
             state.put::<DroppedTables>(signer, table, ());
         }
         state.tables.remove(&table);
@@ -257,7 +258,7 @@ impl Executor {
         }
         let key = (grantee, grant.privilege());
         let replaced = self.state.get::<Grants>(&table, &key);
-        if self.version >= 3 {
+        if self.get_rules().has_memory_limits {
             check_grant_size(grant, replaced)?;
         }
         let old_bytes = replaced.map(|grant| count_grant_bytes(grant, self.version));

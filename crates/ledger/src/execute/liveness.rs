@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{FormatRules, NodeId};
 
 use super::Executor;
 use crate::{
@@ -30,14 +30,15 @@ impl State {
 
     /// Returns whether a heartbeat that `node` signs at `height` would be accepted.
     pub fn is_heartbeat_due(&self, node: NodeId, height: u64) -> bool {
-        self.header.version >= 3
+        self.header.get_rules().has_heartbeats
             && height >= self.get_heartbeat_height(node) + self.genesis.compute_heartbeat_interval()
     }
 
     /// Returns the height of the last heartbeat of `node`, or else that at which heartbeats began.
     fn get_heartbeat_height(&self, node: NodeId) -> u64 {
         let reported = self.get::<NodeVersions>(&(), &node).map(|x| x.height);
-        reported.max(self.get_upgrade_height(3)).unwrap_or(0)
+        let version = FormatRules::find_first_version(|rules| rules.has_heartbeats);
+        reported.max(self.get_upgrade_height(version)).unwrap_or(0)
     }
 }
 

@@ -4,7 +4,7 @@
 //! counts an estimate of that memory too. The sizes are constants because all nodes must agree.
 
 use tallyhouse_plan::{AggregatePolicy, Expr};
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{FormatRules, codec};
 
 use super::Executor;
 use crate::{
@@ -71,8 +71,8 @@ impl Executor {
         grantee: Grantee,
         terms: &AggregateTerms,
     ) -> bool {
-        let current =
-            (self.state.get_aggregate_terms(table, grantee)).filter(|_| self.version >= 3);
+        let current = (self.state.get_aggregate_terms(table, grantee))
+            .filter(|_| self.get_rules().has_memory_limits);
         current.is_some_and(|current| {
             sum_expression_bytes(&terms.policy) <= sum_expression_bytes(&current.policy)
                 && sum_column_set_bytes(&terms.policy)
@@ -83,19 +83,19 @@ impl Executor {
 
 pub(super) fn count_grant_bytes(grant: &Grant, format_version: u16) -> u64 {
     let encoded_bytes = codec::encode(grant).len() as u64;
-    match format_version {
-        ..3 => encoded_bytes,
-        _ => encoded_bytes + estimate_policy_bytes(grant),
+    match FormatRules::new(format_version).has_memory_limits {
+        false => encoded_bytes,
+        true => encoded_bytes + estimate_policy_bytes(grant),
     }
 }
 
 pub(super) fn count_view_bytes(view: &View, format_version: u16) -> u64 {
     let encoded_bytes = codec::encode(view).len() as u64;
     let expressions = view.definition.plan.iter_expressions();
-    match format_version {
+    match FormatRules::new(format_version).has_memory_limits {
         _ if view.id.is_default_index() => 0,
-        ..3 => encoded_bytes,
-        _ => encoded_bytes + expressions.map(estimate_expression_bytes).sum::<usize>() as u64,
+        false => encoded_bytes,
+        true => encoded_bytes + expressions.map(estimate_expression_bytes).sum::<usize>() as u64,
     }
 }
 

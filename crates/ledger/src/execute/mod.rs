@@ -22,7 +22,7 @@ mod views;
 
 use std::sync::Arc;
 
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{FormatRules, codec};
 
 use self::{
     selection::{BlockCapacity, sort_records},
@@ -122,9 +122,11 @@ impl State {
     /// No signature is verified. Either the block is final, or the caller runs
     /// [`Block::check_records`] and checks `view` and `timestamp_ms` against consensus and its clock.
     pub fn apply_block(&self, block: &Block) -> Result<State, BlockError> {
-        let version = match (self.header.version, block.header.version) {
-            (1, 1) => 1,
-            _ => self.choose_next_version(),
+        // Without version reports, the proposer's release decides when the next format starts.
+        let is_unscheduled = !self.header.get_rules().has_version_reports;
+        let version = match is_unscheduled && block.header.version == self.header.version {
+            true => self.header.version,
+            false => self.choose_next_version(),
         };
         let mut executor = Executor::start_block(self, version, block.header.timestamp_ms)?;
         for record in &block.records {
@@ -170,6 +172,10 @@ impl Executor {
         }
     }
 
+    fn get_rules(&self) -> FormatRules {
+        FormatRules::new(self.version)
+    }
+
     fn start_block(parent: &State, version: u16, timestamp_ms: u64) -> Result<Self, BlockError> {
         if timestamp_ms <= parent.header.timestamp_ms {
             return Err(BlockError::TimestampNotIncreasing {
@@ -186,9 +192,14 @@ impl Executor {
             executor.migrate_state();
         }
         executor.delete_expired_entries();
-        if version >= 3 {
+        let rules = executor.get_rules();
+        if rules.has_heartbeats {
             executor.update_liveness();
+        }
+        if rules.has_work_limits {
             executor.continue_session_cleanups();
+        }
+        if rules.has_memory_limits {
             executor.continue_metadata_recounts();
         }
         Ok(executor)
@@ -277,7 +288,7 @@ impl Executor {
 
     fn finish_block(mut self, view: u64, records: &[Record]) -> State {
         self.continue_numberings();
-        let mut state = self.state;
+        let (rules, mut state) = (self.get_rules(), self.state);
         for table in self.changed_tables {
             if let (Ok(content), Some(head)) =
                 (state.get_content(table), state.get_table_head(table))
@@ -288,7 +299,7 @@ impl Executor {
                     head.version + 1,
                     head.compute_digest(),
                 );
-                if self.version >= 3 {
+                if rules.has_isolated_row_counts {
                     next.isolated_row_count =
                         isolated_rows::count_isolated_rows(&state, head, next.row_count);
                 }

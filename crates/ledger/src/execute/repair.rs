@@ -93,7 +93,9 @@ impl Executor {
         if !replica_set.contains(&node) && !holders.lost.contains(&node) {
             return Err(Rejection::NotAssigned { node, segment });
         }
-        if self.version < 3 || lane.get_open_segment(self.genesis.geometry()) == segment {
+        if !self.get_rules().has_complete_repair
+            || lane.get_open_segment(self.genesis.geometry()) == segment
+        {
             holders.lost.retain(|lost| *lost != node);
         } else if !replica_set.contains(&node)
             && holders.nodes.iter().any(|x| x.cluster == node.cluster)
@@ -158,7 +160,7 @@ impl Executor {
             let mut lane = self.state.get_lane(segment.table, segment.lane)?;
             if lane.get_open_segment(self.genesis.geometry()) == segment {
                 self.replace_candidates(&mut lane, &[node], &holders.lost);
-            } else if self.version >= 3 {
+            } else if self.get_rules().has_complete_repair {
                 self.release_holders(&mut holders, &lane, segment);
             }
         }

@@ -12,9 +12,9 @@ const MAX_DELETED_SESSIONS_PER_BLOCK: usize = 1_024;
 impl Executor {
     /// Leaves the sessions beyond this block's limit to [`Self::continue_session_cleanups`].
     pub(super) fn delete_permanent_sessions(&mut self, table: TableId) {
-        let max_count = match self.version {
-            ..3 => usize::MAX,
-            _ => MAX_DELETED_SESSIONS_PER_BLOCK - self.deleted_session_count,
+        let max_count = match self.get_rules().has_work_limits {
+            false => usize::MAX,
+            true => MAX_DELETED_SESSIONS_PER_BLOCK - self.deleted_session_count,
         };
         let state = &mut self.state;
         let leaves = state.entries.list_items(&Sessions::compute_prefix(&table));

@@ -113,6 +113,7 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::NodeLiveness(..)
         | Entry::SessionCleanups(..)
         | Entry::MetadataRecounts(..)
+        | Entry::StatementFences(..)
         | Entry::PendingNumberings(..) => None,
     }
 }
@@ -267,7 +268,7 @@ impl Executor {
         key: Identity,
         privilege: Privilege,
     ) -> Result<(), Rejection> {
-        if self.version < 3 {
+        if !self.get_rules().has_memory_limits {
             return Ok(());
         }
         let get_budget_bytes = || self.memory.get_budget_bytes();
@@ -295,7 +296,7 @@ impl Executor {
 
     /// Follows the funding of an account or an escrow that held no credits.
     pub(super) fn check_payment_capacity(&self) -> Result<(), Rejection> {
-        if self.version < 3 {
+        if !self.get_rules().has_memory_limits {
             return Ok(());
         }
         let payment_bytes = self.state.estimate_entry_bytes(EntryCategory::Payment);
@@ -309,7 +310,7 @@ impl Executor {
     /// Deletes the account of `key` if it is empty and too many are, so that one credit cannot leave
     /// an account behind at each of any number of keys.
     pub(super) fn prune_account(&mut self, key: Identity) {
-        if self.version >= 3
+        if self.get_rules().has_memory_limits
             && is_account_empty(&self.state.get_account(key))
             && self.state.estimate_entry_bytes(EntryCategory::EmptyAccount)
                 > self.memory.compute_share(EMPTY_ACCOUNT_PERCENT)
@@ -324,7 +325,7 @@ impl Executor {
         signer: Identity,
         operations: &[Operation],
     ) -> Result<(), Rejection> {
-        if self.version < 3 {
+        if !self.get_rules().has_memory_limits {
             return (operations.iter()).try_for_each(|x| self.apply_operation(signer, x));
         }
         let margin_percent = match operations.first() {

@@ -30,7 +30,7 @@ impl Executor {
         let order_result = order.map_or(Ok(()), |order| self.advance_fence(signed.signer, order));
         let result = self.run_atomically(|executor| {
             order_result?;
-            if executor.version >= 3 {
+            if executor.get_rules().has_work_limits {
                 check_limit(
                     "the transaction's dictionary values",
                     operations
@@ -48,7 +48,7 @@ impl Executor {
             Outcome {
                 height: self.height,
                 expires_at_ms,
-                has_unsigned_text: self.version >= 2 && result.is_err(),
+                has_unsigned_text: self.get_rules().has_unsigned_rejection_texts && result.is_err(),
                 result: result.map_err(|error| self.restore_signed_text(error)),
             },
         );
@@ -82,7 +82,8 @@ impl Executor {
         let credits = account.balance + account.deposited + account.escrowed;
         let base_limit = u64::from(self.genesis.parameters().max_unfunded_outcomes);
         // An empty transaction is a read barrier, which a client can replace by waiting.
-        let limit = match signed.message.operations.is_empty() && self.version >= 3 {
+        let limit = match signed.message.operations.is_empty() && self.get_rules().has_read_barriers
+        {
             true => base_limit / 2,
             false => base_limit + credits.min(base_limit),
         };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{FormatRules, NodeId};
 
 use super::Executor;
 use crate::{
@@ -32,7 +32,9 @@ impl State {
         let (version, height) = (self.header.version, self.header.height + 1);
         match self.get_upgrade_height(version + 1) {
             // Format 1 has no version reports. All of its nodes restart together.
-            _ if version == 1 => self.genesis.supported_version().min(2),
+            _ if !self.header.get_rules().has_version_reports => {
+                self.genesis.supported_version().min(version + 1)
+            }
             Some(first_height) if first_height <= height => version + 1,
             _ => version,
         }
@@ -44,9 +46,13 @@ impl Executor {
     /// covers the text.
     pub(super) fn restore_signed_text(&self, rejection: Rejection) -> Rejection {
         match rejection {
-            Rejection::PolicyViolation(text) if self.version == 1 => Rejection::PolicyViolation(
-                text.replacen(" or on the NULLs of several columns", "", 1),
-            ),
+            Rejection::PolicyViolation(text) if !self.get_rules().has_unsigned_rejection_texts => {
+                Rejection::PolicyViolation(text.replacen(
+                    " or on the NULLs of several columns",
+                    "",
+                    1,
+                ))
+            }
             other => other,
         }
     }
@@ -94,15 +100,19 @@ impl Executor {
     pub(super) fn migrate_state(&mut self) {
         let height = self.height;
         (self.state).update::<Upgrades>((), self.version, |x| x.first_height = height);
+        let (old, new) = (self.state.header.get_rules(), self.get_rules());
+        let is_added = |get_flag: fn(FormatRules) -> bool| get_flag(new) && !get_flag(old);
         for (table, mut content) in self.state.tables.clone() {
-            if self.version == 2 {
-                self.create_default_indexes(table, false);
+            if is_added(|rules| rules.has_read_replicas) {
                 // Copies would show rows to more operators before the owner could object.
                 let replication = Replication {
                     max_read_replicas: 0,
                     replicated_segments: 0,
                 };
                 self.state.put::<Replications>((), table, replication);
+            }
+            if is_added(|rules| rules.has_default_indexes) {
+                self.create_default_indexes(table, false);
                 // The definitions stay, and holders attest the views again in their new layout.
                 for unit in content
                     .units
@@ -116,13 +126,13 @@ impl Executor {
                     }));
                 }
             }
-            if self.version == 3 {
+            if is_added(|rules| rules.has_memory_limits) {
                 self.state.put::<MetadataRecounts>((), table, ());
             }
             self.state.tables.insert(table, content);
             self.changed_tables.insert(table);
         }
-        if self.version == 3 {
+        if is_added(|rules| rules.has_dropped_table_lists) {
             for (table, revenue) in self.state.list::<Revenues>(&()) {
                 if self.state.is_table_dropped(table) {
                     self.state.put::<DroppedTables>(revenue.owner, table, ());
@@ -135,7 +145,8 @@ impl Executor {
     /// Rejects a chunk that was proposed in format 1 and withheld. A resumed load may have sent its
     /// rows again, in another lane.
     pub(super) fn check_chunk_format(&self, chunk: &ChunkHeader) -> Result<(), Rejection> {
-        match self.state.get_upgrade_height(2) {
+        let version = FormatRules::find_first_version(|rules| rules.has_lane_reservations);
+        match self.state.get_upgrade_height(version) {
             Some(height) if chunk.expires_at_height < height + FORMAT_1_CHUNK_LIFETIME_BLOCKS => {
                 Err(Rejection::InvalidInput(format!(
                     "the chunk was proposed before the upgrade at height {height}"

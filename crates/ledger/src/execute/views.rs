@@ -74,8 +74,9 @@ impl Executor {
             let content = self.state.get_content(table)?;
             let replaced = content.list_units_from(unit.id, unit.row_count.into());
             let blocks = Vec::from_iter(replaced.take_while(|x| x.id.level == Level::Block));
-            let chain = (unit.find_attestation(ViewId::BLOCK_CHAIN))
-                .filter(|_| self.version >= 2 && unit.id.level == Level::Segment);
+            let chain = (unit.find_attestation(ViewId::BLOCK_CHAIN)).filter(|_| {
+                self.get_rules().has_inherited_views && unit.id.level == Level::Segment
+            });
             let inherit = |view: ViewId| {
                 let attestations = (blocks.iter())
                     .map_while(|block| block.find_attestation(view).filter(|x| x.page_count > 0));

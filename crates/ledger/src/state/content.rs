@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyhouse_primitives::{Digest, Level};
+use tallyhouse_primitives::{Digest, FormatRules, Level};
 use tallyhouse_schema::{DayRange, Dictionaries, Layout, TableSchema};
 
 use super::{
@@ -90,7 +90,9 @@ impl TableContent {
         let dictionaries = self.dictionaries.iter();
         TableHead {
             table,
-            format_version: (format_version > 1).then_some(format_version),
+            format_version: FormatRules::new(format_version)
+                .has_version_reports
+                .then_some(format_version),
             version,
             previous,
             isolated_row_count: 0,

@@ -159,7 +159,7 @@ impl<'a> Binder<'a> {
             .collect::<Result<Vec<_>>>()?;
         let is_additive = |value: &Scalar| value.sql_type.is_number() || value.sql_type == Interval;
         let widen = |value: &Scalar| value.clone().cast(value.sql_type.max(Numeric));
-        let keeps_digits = self.has_format_3_plans();
+        let keeps_digits = self.get_rules().has_postgres_binding;
         let convert_to_numeric = |value: &Scalar| match strip_double_cast(value).clone() {
             value if value.sql_type == Double && keeps_digits => {
                 Scalar::call(Function::ExpandDouble, [value], Numeric)
@@ -353,7 +353,7 @@ impl<'a> Binder<'a> {
         let half = Scalar::from_datum(Datum::Double(0.5), SqlType::Double);
         let needs_median = Scalar::all([
             are_null.clone(),
-            Scalar::from_boolean(self.has_format_3_plans()),
+            Scalar::from_boolean(self.get_rules().has_postgres_binding),
         ]);
         let median = add_percentile(self, half.only_if(needs_median))?;
         let has_no_values = Scalar::all([are_null, median.test(Operator::IsNull)]);

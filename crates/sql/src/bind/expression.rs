@@ -332,7 +332,7 @@ impl<'a> Binder<'a> {
                     *operator == UnaryOperator::Minus,
                 );
                 match value.sql_type {
-                    SqlType::Interval if is_negated && !self.has_format_1_plans() => {
+                    SqlType::Interval if is_negated && self.get_rules().has_lossless_keys => {
                         let zero = Scalar::from_datum(
                             Datum::Interval(Default::default()),
                             SqlType::Interval,
@@ -437,7 +437,7 @@ impl<'a> Binder<'a> {
         is_negated: bool,
     ) -> Result<Scalar> {
         let mut values = self.bind_expressions([operand].into_iter().chain(list))?;
-        if !self.has_format_3_plans() {
+        if !self.get_rules().has_postgres_binding {
             values = self.unify(values)?.0;
         }
         let operand = values.remove(0);
@@ -466,7 +466,7 @@ impl<'a> Binder<'a> {
                 constants.insert(*column);
             }
         }
-        if !self.has_format_3_plans() {
+        if !self.get_rules().has_postgres_binding {
             constants.clear();
         }
         let is_constant = |value: &Scalar| value.list_columns().is_subset(&constants);

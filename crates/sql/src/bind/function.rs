@@ -56,7 +56,7 @@ impl<'a> Binder<'a> {
                 // PostgreSQL takes this for a cast only if the untyped argument is a literal.
                 if value.sql_type == SqlType::Unknown
                     && value.as_literal().is_none()
-                    && self.has_format_3_plans()
+                    && self.get_rules().has_postgres_binding
                 {
                     value = self.convert(value, SqlType::TimestampTz)?;
                 }
@@ -65,7 +65,7 @@ impl<'a> Binder<'a> {
             ("date_part", 2) => {
                 // Unlike `extract`, this takes a date for its midnight.
                 if operands[1].sql_type == SqlType::Date
-                    && self.has_format_3_plans()
+                    && self.get_rules().has_postgres_binding
                     && let Some(Datum::Text(name)) = operands[0].as_literal()
                     && let Ok(Field::Second | Field::Minute | Field::Hour) = Field::parse(name)
                 {

@@ -21,7 +21,7 @@ use std::{
 };
 
 use sqlparser::ast;
-use tallyhouse_primitives::Identity;
+use tallyhouse_primitives::{FormatRules, Identity};
 use tallyhouse_schema::{DataType, TableSchema};
 
 pub use constant_zone::{call_uses_zone, cast_uses_zone};
@@ -216,7 +216,7 @@ impl<'a> Binder<'a> {
     fn check_namespaces(&mut self) -> Result<()> {
         let error = self.namespace_error.take();
         error
-            .filter(|_| self.has_format_3_plans())
+            .filter(|_| self.get_rules().has_postgres_binding)
             .map_or(Ok(()), Err)
     }
 
@@ -229,13 +229,10 @@ impl<'a> Binder<'a> {
             .collect()
     }
 
-    /// Returns whether all of `tables` are planned by the rules of format 3.
-    pub fn has_format_3_plans(&self) -> bool {
-        self.tables.values().all(|table| table.has_format_3_plans())
-    }
-
-    fn has_format_1_plans(&self) -> bool {
-        self.tables.values().any(|table| table.format_version == 1)
+    /// Returns the rules of the oldest format among `tables`.
+    pub fn get_rules(&self) -> FormatRules {
+        let versions = self.tables.values().map(|table| table.format_version);
+        versions.min().map_or(FormatRules::LATEST, FormatRules::new)
     }
 
     fn define_columns(&mut self, schema: &TableSchema) -> (Vec<ColumnId>, Vec<ScopeColumn>) {

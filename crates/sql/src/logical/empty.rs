@@ -9,7 +9,7 @@ pub fn remove_empty_relations(relation: &mut Relation) {
 }
 
 fn remove_empty_relation(relation: &mut Relation) {
-    if is_always_empty(relation) && !reads_format_1(relation) {
+    if is_always_empty(relation) && !needs_empty_plans(relation) {
         let columns = relation.list_columns();
         *relation = Relation::new(
             Node::Values {
@@ -50,7 +50,7 @@ fn is_always_empty(relation: &Relation) -> bool {
 }
 
 /// A saved answer of format 1 has proofs even for a query without rows.
-fn reads_format_1(relation: &Relation) -> bool {
-    matches!(&relation.node, Node::Scan(scan) if scan.table.format_version == 1)
-        || relation.inputs.iter().any(reads_format_1)
+fn needs_empty_plans(relation: &Relation) -> bool {
+    matches!(&relation.node, Node::Scan(scan) if !scan.table.get_rules().omits_empty_plans)
+        || relation.inputs.iter().any(needs_empty_plans)
 }

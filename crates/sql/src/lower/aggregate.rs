@@ -180,7 +180,7 @@ impl RequestBuilder<'_> {
                 is_continuous: true,
                 is_descending,
             } if call.argument.sql_type == SqlType::Interval
-                && self.lowerer.table.has_format_3_plans() =>
+                && self.lowerer.table.get_rules().has_exact_intervals =>
             {
                 self.add_interval_percentile(call, fraction, *is_descending, filter)
             }
@@ -269,7 +269,7 @@ impl RequestBuilder<'_> {
         };
         let branches = self.lowerer.list_branches(core)?;
         let needs_row_quotients = self.lowerer.needs_row_quotients(call, &branches);
-        if needs_row_quotients && self.lowerer.table.has_format_3_plans() {
+        if needs_row_quotients && self.lowerer.table.get_rules().has_row_quotients {
             return self.add_sum(&call.argument, filter, is_squared, sql_type);
         }
         // Plans of earlier formats cannot change. Beside rounded rows, their quotient is rounded too.
@@ -381,7 +381,7 @@ impl RequestBuilder<'_> {
                 > Some(Datum::Double(0.0))
         };
         if call.kind != AggregateKind::Count
-            && self.lowerer.has_format_2_forms()
+            && self.lowerer.has_derived_expressions()
             && factors
                 .iter()
                 .any(|(function, _)| *function == Function::Divide)

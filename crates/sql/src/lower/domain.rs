@@ -277,7 +277,9 @@ impl Lowerer<'_> {
         let (index, column) = self.find_column(id)?;
         match column.role {
             Role::Time => Some(self.table.days),
-            Role::Plain if self.has_format_2_forms() => self.table.other_days.get(&index).copied(),
+            Role::Plain if self.has_derived_expressions() => {
+                self.table.other_days.get(&index).copied()
+            }
             _ => None,
         }
     }
@@ -288,7 +290,7 @@ impl Lowerer<'_> {
             .list_columns()
             .into_iter()
             .filter_map(|id| self.get_day_range(id));
-        self.table.has_format_3_plans()
+        self.table.get_rules().has_extended_time_buckets
             && ranges.any(|days| {
                 i64::from(days.last) - i64::from(days.first) + 2 * 366 > MAX_TIME_BUCKETS
             })

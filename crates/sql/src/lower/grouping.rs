@@ -90,7 +90,9 @@ impl SourcePlanner<'_> {
             _ => false,
         };
         if self.outer.is_some()
-            || !(has_intervals && may_be_too_large && source.scan.table.has_format_3_plans())
+            || !(has_intervals
+                && may_be_too_large
+                && source.scan.table.get_rules().has_exact_intervals)
         {
             return result;
         }

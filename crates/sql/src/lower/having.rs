@@ -1,7 +1,7 @@
 //! Conditions on groups, which PostgreSQL applies before it evaluates their other columns.
 
 use super::{
-    outer_join::{can_fail, has_format_3_plans},
+    outer_join::{can_fail, has_exact_errors},
     source::is_source,
 };
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
 /// If `relation` is a filter, moves its conditions below the aggregates and projections that can fail.
 /// A group that they exclude then raises no error.
 pub fn push_group_conditions(relation: &mut Relation) {
-    if has_format_3_plans(relation)
+    if has_exact_errors(relation)
         && !is_source(relation)
         && let Node::Filter(conjuncts) = &mut relation.node
     {

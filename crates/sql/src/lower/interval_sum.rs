@@ -25,7 +25,8 @@ const DAY_CARRY: TimeInterval = TimeInterval {
 
 impl RequestBuilder<'_> {
     fn needs_interval_fields(&self, call: &AggregateCall) -> bool {
-        call.precision == Precision::IntervalFields && self.lowerer.table.has_format_3_plans()
+        call.precision == Precision::IntervalFields
+            && self.lowerer.table.get_rules().has_exact_intervals
     }
 
     /// Adds a `Sum` or `SumField` of intervals. Hours carry into days, unless `call` needs the fields
@@ -48,7 +49,7 @@ impl RequestBuilder<'_> {
         } else {
             // An average rounds each field. With whole days for each row, it rounds only once.
             let mut unit = day.clone();
-            if self.lowerer.table.has_format_3_plans() {
+            if self.lowerer.table.get_rules().has_exact_intervals {
                 let count = self.add_counts(split_factors(&call.argument).0, filter)?;
                 unit = unit.combine(Multiply, count.cast(SqlType::Numeric));
             }
@@ -119,7 +120,7 @@ impl RequestBuilder<'_> {
     fn try_add_day_sum(&mut self, call: &AggregateCall, filter: Expr) -> Option<Scalar> {
         let lowerer = self.lowerer;
         if call.precision != Precision::IntervalRounding
-            || !lowerer.table.has_format_3_plans()
+            || !lowerer.table.get_rules().has_exact_intervals
             || !lowerer.uses_interval_rounding
         {
             return None;

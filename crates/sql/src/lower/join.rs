@@ -40,7 +40,7 @@ impl Lowerer<'_> {
                 .filter_map(|x| x.split_equality(&side_columns)),
         );
 
-        let can_pack = equalities.len() > 1 && self.has_format_2_forms();
+        let can_pack = equalities.len() > 1 && self.has_derived_expressions();
         match self.attach_by_one_key(side, conjuncts, marker) {
             result
                 if can_pack

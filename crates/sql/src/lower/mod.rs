@@ -133,8 +133,9 @@ impl<'a> Lowerer<'a> {
 
     /// Returns whether expressions may be proved for which format 1 had finer groups under `SELECT`
     /// access, and an error under an aggregate grant.
-    fn has_format_2_forms(&self) -> bool {
-        self.uses_table_state && (self.table.format_version > 1 || self.get_policy().is_some())
+    fn has_derived_expressions(&self) -> bool {
+        self.uses_table_state
+            && (self.table.get_rules().has_derived_expressions || self.get_policy().is_some())
     }
 
     fn find_column(&self, id: ColumnId) -> Option<(ColumnIndex, &'a Column)> {

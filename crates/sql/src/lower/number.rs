@@ -183,7 +183,7 @@ impl Lowerer<'_> {
             },
             (Function::Add, [start, offset])
                 if self.get_policy().is_some()
-                    && self.table.has_format_3_plans()
+                    && self.table.get_rules().has_extended_time_buckets
                     && let Some((time, stride)) = match_time_bucket(start, offset) =>
             {
                 lower(time)?.map_value(|time| divide_floor(time, stride) * Expr::Constant(stride))
@@ -280,7 +280,7 @@ impl Lowerer<'_> {
             (Function::FitNumeric { precision, scale }, [operand]) => {
                 let number = self.lower_rounding(operand, scale.into(), RoundingMode::HalfUp)?;
                 // A plan cannot fail on one row, so a cast that can overflow is left to the client.
-                if self.table.format_version > 1 {
+                if self.table.get_rules().has_checked_casts {
                     let range = self.bounds.bound_expression(&number.value)?;
                     let digit_count = numeric::from_scaled(range.max.max(-range.min), 0).digits();
                     if digit_count > precision.into() {
@@ -320,7 +320,8 @@ impl Lowerer<'_> {
             (Function::Extract(Field::Day), [operand])
                 if let Some((Function::Subtract, [_, start])) = operand.as_call()
                     && start.sql_type.is_timestamp()
-                    && (self.has_format_2_forms() || self.table.has_format_3_plans()) =>
+                    && (self.has_derived_expressions()
+                        || self.table.get_rules().has_extended_time_buckets) =>
             {
                 let duration = lower(operand)?;
                 Number {

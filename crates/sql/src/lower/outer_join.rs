@@ -37,7 +37,7 @@ pub fn aggregate_nullable_side(relation: &mut Relation, allocator: &mut ColumnId
     let Node::Project(outputs) = &large.node else {
         return;
     };
-    let defers_errors = has_format_3_plans(large);
+    let defers_errors = has_exact_errors(large);
     let columns = ColumnSet::from_iter(large.list_columns());
     let mut calls = vec![(
         allocator.allocate(),
@@ -115,10 +115,10 @@ fn is_null_without_match(scalar: &Scalar, columns: &ColumnSet) -> bool {
     }
 }
 
-pub(super) fn has_format_3_plans(relation: &Relation) -> bool {
+pub(super) fn has_exact_errors(relation: &Relation) -> bool {
     match &relation.node {
-        Node::Scan(scan) => scan.table.has_format_3_plans(),
-        _ => relation.inputs.iter().all(has_format_3_plans),
+        Node::Scan(scan) => scan.table.get_rules().has_exact_errors,
+        _ => relation.inputs.iter().all(has_exact_errors),
     }
 }
 

@@ -313,7 +313,7 @@ fn find_sample_size(relation: &Relation) -> Option<u32> {
         return None;
     };
     let (table, row_count) = (&scan.table, u32::try_from(row_count.max(0)).ok()?);
-    if table.format_version < 2 || table.access != Access::Select {
+    if !table.get_rules().has_row_samples || table.access != Access::Select {
         return None;
     }
     // From format 3 on, an answer has the long texts of only as many rows as its plan names.
@@ -322,7 +322,7 @@ fn find_sample_size(relation: &Relation) -> Option<u32> {
         .columns()
         .iter()
         .any(|x| matches!(x.encoding, Encoding::Text(_)));
-    match table.format_version >= 3 && has_long_texts {
+    match table.get_rules().has_rounded_samples && has_long_texts {
         true => Some(row_count).filter(|count| *count <= MAX_SAMPLE_ROWS),
         false => round_sample_size(row_count, table.row_count),
     }

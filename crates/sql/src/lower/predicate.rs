@@ -79,10 +79,14 @@ impl Lowerer<'_> {
                 Err(self.refuse(scalar))
             }
             Operator::Call(Function::ParseTime) => Err(self.refuse(scalar)),
-            Operator::Call(Function::FitNumeric { .. }) if self.table.format_version > 1 => {
+            Operator::Call(Function::FitNumeric { .. })
+                if self.table.get_rules().has_checked_casts =>
+            {
                 Ok(self.lower_number(scalar)?.validity)
             }
-            Operator::Call(_) if self.table.has_format_3_plans() && !self.is_total_call(scalar) => {
+            Operator::Call(_)
+                if self.table.get_rules().has_exact_errors && !self.is_total_call(scalar) =>
+            {
                 Err(self.refuse(scalar))
             }
             Operator::Call(_) => Ok(Expr::all(lower_operands()?)),

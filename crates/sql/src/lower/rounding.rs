@@ -39,7 +39,7 @@ impl Lowerer<'_> {
         let common = num_integer::gcd(factor, full_divisor);
         let dividend = number.value * Expr::Constant(factor / common);
         // An epoch divided by an integer rounds down like the exact quotient until the year 2600.
-        let is_epoch_bucket = self.has_format_2_forms()
+        let is_epoch_bucket = self.has_derived_expressions()
             && (mode, digits, divisor_scale) == (RoundingMode::Floor, 0, 0)
             && operand
                 .operands

@@ -19,7 +19,11 @@ impl Lowerer<'_> {
     /// Returns the predicate that `scalar` is `expected`, if it is such a comparison.
     pub(super) fn lower_zoned_bound(&self, scalar: &Scalar, expected: bool) -> Option<Expr> {
         let (comparison, local, bound) = match scalar.as_call()? {
-            _ if self.get_policy().is_none() || !self.table.has_format_3_plans() => return None,
+            _ if self.get_policy().is_none()
+                || !self.table.get_rules().has_extended_time_buckets =>
+            {
+                return None;
+            }
             (Function::Compare(comparison), [left, right]) => match right.as_literal() {
                 Some(bound) => (comparison, left, bound),
                 None => (comparison.swap_operands(), right, left.as_literal()?),
