@@ -1,11 +1,6 @@
-//! What a client keeps from earlier answers, and the verification of a reply with it.
+//! What a client keeps from earlier answers.
 
-use std::{
-    collections::HashMap,
-    hash::Hash,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, hash::Hash, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use moka::{
@@ -15,13 +10,13 @@ use moka::{
 use parking_lot::Mutex;
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Header, Replication, TableId, TableName};
+use tallyhouse_ledger::{Replication, TableId, TableName};
 use tallyhouse_plan::{CodeLimits, QueryPlan};
-use tallyhouse_primitives::{Digest, NodeId, codec};
+use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_sql::PlanOutput;
-use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache, verify_decoded_answer};
+use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache};
 
-use crate::{ClientError, catalog::PlanAnswer, plan_changes::FirstPlans, remote::PurchaseQueue};
+use crate::{pending_requests::PendingRequests, plan_changes::FirstPlans, remote::PurchaseQueue};
 
 /// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
 /// round of replacements.
@@ -48,6 +43,7 @@ pub(crate) struct PlanRequest {
 pub(crate) struct QueryCaches {
     pub verifier_key: VerifierKey,
     pieces: Cache<Digest, VerifiedPiece>,
+    final_steps: Cache<Digest, ()>,
     /// The pieces of the last answer to each plan, and that answer's size in bytes.
     known_pieces: Cache<Digest, (Arc<KnownPieces>, u32)>,
     /// Free answers by plan and table version, such as the rows of a joined table.
@@ -58,6 +54,7 @@ pub(crate) struct QueryCaches {
     pub release_tables: Cache<TableName, ()>,
     /// By statement and table.
     pub first_plans: Cache<(Digest, TableId), Arc<Mutex<FirstPlans>>>,
+    pub pending_requests: PendingRequests,
     pub purchase_queues: Mutex<HashMap<NodeId, Arc<PurchaseQueue>>>,
 }
 
@@ -78,6 +75,8 @@ impl QueryCaches {
             first_plans: build_lru_cache(MAX_CACHED_STATEMENTS).build(),
             purchase_queues: Mutex::default(),
             pieces: build_lru_cache(MAX_CACHED_PIECES).build(),
+            final_steps: build_lru_cache(MAX_CACHED_PIECES).build(),
+            pending_requests: PendingRequests::default(),
             known_pieces: build_lru_cache(MAX_KNOWN_PIECE_BYTES)
                 .weigher(|_, (_, byte_count)| *byte_count)
                 .build(),
@@ -97,42 +96,9 @@ impl QueryCaches {
         self.known_pieces.get(&plan_id).unwrap_or_default().0
     }
 
-    /// Restores the pieces that `reply` omits, verifies the answer, and keeps its pieces.
-    pub fn verify_reply(
-        &self,
-        header: &Header,
-        request: &PlanRequest,
-        reply: &[u8],
-    ) -> Result<PlanAnswer, ClientError> {
-        let start = Instant::now();
-        let restored = request.known_pieces.restore_answer(&request.query, reply);
-        let mut restored = restored.map_err(ClientError::verification)?;
-        if restored.source_plan != request.source_plan {
-            return Err(ClientError::verification(
-                "the answer's source_plan differs from that of the request",
-            ));
-        }
-        verify_decoded_answer(&self.verifier_key, header, &request.query, &restored, self)
-            .map_err(ClientError::verification)?;
-        let encoded = Bytes::from(codec::encode(&restored));
-        restored
-            .result
-            .rows
-            .truncate(request.query.get_max_delivered_rows());
-        let pieces = Arc::new(KnownPieces::new(restored.pieces, restored.merges));
-        let byte_count = encoded.len().try_into().unwrap_or(u32::MAX);
-        self.known_pieces
-            .insert(request.plan_id, (pieces, byte_count));
-        Ok(PlanAnswer {
-            received_bytes: reply.len(),
-            verify_time: start.elapsed(),
-            output: Arc::new(PlanOutput {
-                result: restored.result,
-                long_texts: restored.long_texts,
-            }),
-            encoded,
-            charge: None,
-        })
+    pub fn insert_known_pieces(&self, plan_id: Digest, pieces: KnownPieces, byte_count: usize) {
+        let weight = byte_count.try_into().unwrap_or(u32::MAX);
+        self.known_pieces.insert(plan_id, (pieces.into(), weight));
     }
 }
 
@@ -143,5 +109,13 @@ impl PieceCache for QueryCaches {
 
     fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
         self.pieces.insert(key, piece);
+    }
+
+    fn has_final_step(&self, key: &Digest) -> bool {
+        self.final_steps.contains_key(key)
+    }
+
+    fn insert_final_step(&self, key: Digest) {
+        self.final_steps.insert(key, ());
     }
 }

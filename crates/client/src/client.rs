@@ -16,6 +16,7 @@ use crate::{
     listing::Listing,
     price_limit::PriceLimit,
     query::{Attempt, RemoteCatalog},
+    verification::ReplyVerifier,
     wallet::Wallet,
     write::WriterCache,
 };
@@ -42,6 +43,7 @@ pub struct Client {
     namespace: Identity,
     pub(crate) price_limit: PriceLimit,
     pub(crate) caches: Arc<QueryCaches>,
+    pub(crate) verifier: Arc<ReplyVerifier>,
     pub(crate) wallet: Arc<Wallet>,
     pub(crate) delivery_gate: Arc<DeliveryGate>,
     pub(crate) writers: WriterCache,
@@ -72,12 +74,14 @@ impl Client {
     /// Unqualified table names resolve in `namespace`.
     pub fn new(session: Arc<Session>, namespace: Identity) -> Result<Self, ClientError> {
         let verifier_key = decode_verifier_key(session.genesis()).map_err(ClientError::invalid)?;
+        let caches = Arc::new(QueryCaches::new(verifier_key));
         Ok(Self {
+            verifier: ReplyVerifier::new(caches.clone(), session.work_queue.clone()).into(),
             wallet: Arc::new(Wallet::new(session.clone())),
             price_limit: PriceLimit::new(session.clone()),
             session,
             namespace,
-            caches: Arc::new(QueryCaches::new(verifier_key)),
+            caches,
             delivery_gate: Arc::default(),
 
             writers: WriterCache::default(),

@@ -61,8 +61,8 @@ pub(crate) struct Delivery {
     start: Instant,
     is_retry: AtomicBool,
     snapshots: Mutex<Vec<Arc<SharedSnapshot>>>,
-    holds: Mutex<Vec<Hold>>,
-    reservations: Mutex<Vec<Hold>>,
+    holds: Mutex<Vec<Arc<Hold>>>,
+    reservations: Mutex<Vec<Arc<Hold>>>,
     /// By table and row count, the first height whose reply came too late for a claim.
     late_heights: Mutex<BTreeMap<(TableId, u64), u64>>,
 }
@@ -172,7 +172,7 @@ impl Delivery {
 
     async fn add_hold(
         &self,
-        holds: &Mutex<Vec<Hold>>,
+        holds: &Mutex<Vec<Arc<Hold>>>,
         table: &TableSnapshot,
         strength: HoldStrength,
     ) -> Result<Option<u64>, ClientError> {
@@ -205,3 +205,6 @@ impl Delivery {
             .await
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,17 +1,21 @@
 //! Requests not to report a newer version of a table yet, from statements that read an older one.
 //!
 //! Like the high-water marks, holds are files, so that they bind all processes of a key. The name of a
-//! file has its terms, and a lock on it shows that its process is alive.
+//! file has its terms, and a lock on it shows that its process is alive. Concurrent statements of one
+//! process share a hold.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io,
     path::PathBuf,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
 use parking_lot::{Mutex, MutexGuard};
-use tallyhouse_ledger::TableHead;
+use tallyhouse_ledger::{TableHead, TableId};
+use tokio::{sync::Notify, time::timeout};
 
 use crate::ClientError;
 
@@ -19,6 +23,10 @@ use crate::ClientError;
 /// can only discard an answer: the marks alone keep versions in order.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_micros(200);
+/// Holds whose expiries lie in one interval of this length are shared.
+const EXPIRY_STEP_MS: u64 = 250;
+/// The end of another process's hold is noticed after this time.
+const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(15);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum HoldStrength {
@@ -27,10 +35,23 @@ pub(crate) enum HoldStrength {
     Strong,
 }
 
+/// Holds back the versions of `table` after `version`, and the definitions after `height`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct HoldTerms {
+    pub table: TableId,
+    pub version: u64,
+    pub height: u64,
+    pub strength: HoldStrength,
+    pub expiry_ms: u64,
+}
+
 pub(crate) struct Holds {
     directory: PathBuf,
     /// Orders this process's threads. Holds whether the last wait for another process timed out.
     is_contended: Mutex<bool>,
+    /// This process's holds, by their terms with a rounded expiry.
+    shared: Mutex<BTreeMap<HoldTerms, Weak<Hold>>>,
+    hold_ended: Arc<Notify>,
 }
 
 /// Makes adding a hold, and checking holds together with raising marks, atomic.
@@ -43,6 +64,14 @@ pub(crate) struct HoldsLock<'a> {
 pub(crate) struct Hold {
     path: PathBuf,
     _lock: File,
+    ended: Arc<Notify>,
+}
+
+impl HoldTerms {
+    fn round_expiry(self) -> Self {
+        let expiry_ms = self.expiry_ms - self.expiry_ms % EXPIRY_STEP_MS;
+        Self { expiry_ms, ..self }
+    }
 }
 
 impl Holds {
@@ -50,6 +79,8 @@ impl Holds {
         Self {
             directory,
             is_contended: Mutex::default(),
+            shared: Mutex::default(),
+            hold_ended: Arc::default(),
         }
     }
 
@@ -80,25 +111,43 @@ impl Holds {
         })
     }
 
-    /// Holds back the versions after `head`, and the definitions after `height`, until `expiry_ms`.
-    pub fn add_hold(
-        &self,
-        height: u64,
-        head: &TableHead,
-        strength: HoldStrength,
-        expiry_ms: u64,
-    ) -> Result<Hold, ClientError> {
-        let (table, version, id) = (head.table.0, head.version, rand::random::<u64>());
+    /// Returns a hold of this process with about these `terms`, unless some process has passed it.
+    pub fn find_hold(&self, terms: HoldTerms) -> Option<Arc<Hold>> {
+        let hold = self.shared.lock().get(&terms.round_expiry())?.upgrade();
+        hold.filter(|hold| hold.path.exists())
+    }
+
+    /// Returns once a hold may have ended.
+    pub async fn wait_for_change(&self) {
+        _ = timeout(HOLD_POLL_INTERVAL, self.hold_ended.notified()).await;
+    }
+
+    pub fn add_hold(&self, terms: HoldTerms) -> Result<Arc<Hold>, ClientError> {
+        let HoldTerms {
+            table: TableId(table),
+            version,
+            height,
+            strength,
+            expiry_ms,
+        } = terms;
+        let id = rand::random::<u64>();
         let path = (self.directory).join(format!(
             "{table}-{version}-{}-{expiry_ms}-{id}-{height}",
             strength as u8
         ));
         let create = || {
             let _directory = self.lock_directory()?;
+            if let Some(hold) = self.find_hold(terms) {
+                return Ok(hold);
+            }
             let _lock = File::create(&path)?;
             // This fails only if a process without the directory's lock is about to end the hold.
             _ = _lock.try_lock();
-            Ok(Hold { path, _lock })
+            let ended = self.hold_ended.clone();
+            let (hold, mut shared) = (Arc::new(Hold { path, _lock, ended }), self.shared.lock());
+            shared.retain(|_, hold| hold.strong_count() > 0);
+            shared.insert(terms.round_expiry(), Arc::downgrade(&hold));
+            Ok(hold)
         };
         create().map_err(|error| self.report_error(error))
     }
@@ -148,5 +197,6 @@ impl Holds {
 impl Drop for Hold {
     fn drop(&mut self) {
         _ = fs::remove_file(&self.path);
+        self.ended.notify_waiters();
     }
 }

@@ -1,5 +1,6 @@
 //! The verifying client.
 
+mod admission;
 mod caches;
 mod catalog;
 mod charge;
@@ -22,6 +23,7 @@ mod saved;
 mod session;
 mod state_cell;
 mod tables;
+mod verification;
 mod views;
 mod wallet;
 mod work_queue;
@@ -43,6 +45,7 @@ pub use write::{
     TableWriter, WriteError, WritePart, find_earlier_load, find_invalid_writer, insert_range,
 };
 
+mod pending_requests;
 mod plan_changes;
 mod price_limit;
 mod profile;

@@ -1,9 +1,12 @@
 //! The client against a network in which every node sends the same false or late reply.
 
+mod concurrency;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tallyhouse_circuit::prove_final;
 use tallyhouse_commit::ProverKey;
@@ -11,7 +14,7 @@ use tallyhouse_ledger::{
     BatchInfo, LaneId, SessionId, State, StateQuery, StateReader, TableId,
     testing::{TestChain, build_genesis_config, derive_user_key},
 };
-use tallyhouse_primitives::{Digest, Geometry, NodeId, codec};
+use tallyhouse_primitives::{Digest, FORMAT_VERSION, Geometry, NodeId, codec};
 use tallyhouse_rpc::{
     Clock, Pool, Rpc, RpcError, Transport,
     messages::{
@@ -48,12 +51,20 @@ pub(crate) struct Network {
     directory: TempDir,
     edits: Edits,
     answer_count: watch::Sender<usize>,
+    /// The flag `is_continuation` of each request for an answer.
+    continuation_flags: Mutex<Vec<bool>>,
 }
 
 #[derive(Clone, Copy)]
 struct Edits {
+    format_version: u16,
     evidence: fn(&mut StateEvidence),
     receipt: fn(&mut ReceiptProof),
+    /// Gets the index of the request, and the encoded answer.
+    answer: fn(usize, &mut [u8]),
+    reply_delay: Duration,
+    /// The indexes of the requests for an answer that are refused for lack of capacity.
+    refused_requests: &'static [usize],
     /// Runs while a query is being answered.
     during_query: fn(&Network),
     /// The time from the start to the last block. If it is positive, the start is at its parent.
@@ -63,8 +74,12 @@ struct Edits {
 }
 
 const HONEST: Edits = Edits {
+    format_version: FORMAT_VERSION,
     evidence: |_| (),
     receipt: |_| (),
+    answer: |_, _| (),
+    reply_delay: Duration::ZERO,
+    refused_requests: &[],
     during_query: |_| (),
     last_block_delay_ms: 0,
     adds_source_plan: false,
@@ -82,6 +97,7 @@ impl Network {
             derive_user_key(0),
         );
         let mut config = build_genesis_config(4, 1);
+        config.version = edits.format_version;
         config.verifier_key = codec::encode(key.verifier_key());
         let mut chain = TestChain::from_config(config);
         let schema = TableSchema::new(vec![Column::new("x", DataType::Integer, Role::Measure)]);
@@ -110,6 +126,7 @@ impl Network {
             parent,
             edits,
             answer_count: watch::Sender::new(0),
+            continuation_flags: Mutex::default(),
         });
         let (genesis, namespace) = (network.chain.genesis.clone(), owner.identity());
         let pool = Pool::from_transport(network.clone());
@@ -169,6 +186,19 @@ impl Network {
         receipt
     }
 
+    fn reply_to_query(&self, call: AnswerQuery) -> Result<QueryReply, RpcError> {
+        let index = self.continuation_flags.lock().len();
+        self.continuation_flags.lock().push(call.is_continuation);
+        if self.edits.refused_requests.contains(&index) {
+            return Err(RpcError::over_capacity("an injected refusal"));
+        }
+        let mut reply = self.prove_answer(call);
+        let mut encoded = reply.answer.to_vec();
+        (self.edits.answer)(index, &mut encoded);
+        reply.answer = encoded.into();
+        Ok(reply)
+    }
+
     /// Answers a query on an empty table, which needs no pieces.
     fn prove_answer(&self, call: AnswerQuery) -> QueryReply {
         let (request, state) = (call.request.message, self.get_state());
@@ -217,12 +247,15 @@ impl Transport for Network {
             GetReceipt::METHOD => Ok(encode_reply(
                 self.prove_receipt(codec::decode(&body).unwrap()),
             )),
-            AnswerQuery::METHOD => Ok(encode_reply(
-                self.prove_answer(codec::decode(&body).unwrap()),
-            )),
+            AnswerQuery::METHOD => {
+                (self.reply_to_query(codec::decode(&body).unwrap())).map(encode_reply)
+            }
             _ => Err(RpcError::unavailable(method)),
         };
-        Box::pin(async { reply })
+        Box::pin(async {
+            tokio::time::sleep(self.edits.reply_delay).await;
+            reply
+        })
     }
 }
 

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use crate::{
     Advance, Client, ClientError, ErrorKind, QueryResponse, SavedAnswer,
+    admission::StatementProgress,
     catalog::{QueryRecord, RecordingCatalog},
     client::OutputCheck,
     delivery::Delivery,
@@ -27,6 +28,7 @@ pub(crate) type RemoteCatalog<'a> = RecordingCatalog<RemoteSource<'a>>;
 #[derive(Clone)]
 pub(crate) struct Attempt {
     pub delivery: Arc<Delivery>,
+    pub progress: Arc<StatementProgress>,
     pub purchases: Arc<Purchases>,
     pub slow_downloads: Arc<SlowDownloads>,
     pub minimum: HeaderMinimum,
@@ -42,6 +44,7 @@ impl Attempt {
     pub fn new(client: &Client) -> Result<Self, ClientError> {
         Ok(Self {
             delivery: Arc::new(Delivery::new(client.session(), &client.delivery_gate)),
+            progress: Arc::default(),
             purchases: Arc::default(),
             slow_downloads: Arc::default(),
             start: Instant::now(),
@@ -87,7 +90,9 @@ impl Client {
         deadline: Instant,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ClientError> {
-        WorkQueue::default().run_evaluation(deadline, work).await
+        WorkQueue::for_one_job()
+            .run_evaluation(deadline, work)
+            .await
     }
 
     /// Runs `evaluate` on a catalog at one header, and retries at newer ones after a failure.
@@ -104,6 +109,10 @@ impl Client {
         let (delivery, minimum) = (&first.delivery, first.minimum);
         let attempt = |minimum| async move {
             loop {
+                (first
+                    .progress
+                    .wait_for_admission(&self.session().work_queue, deadline))
+                .await?;
                 let attempt = Attempt {
                     minimum,
                     ..first.clone()

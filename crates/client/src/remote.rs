@@ -1,6 +1,7 @@
 //! Tables and answers from the network.
 
 mod claim;
+mod pending_plan;
 mod purchase;
 
 use std::{
@@ -14,9 +15,9 @@ use std::{
 
 use bytes::Bytes;
 pub(crate) use purchase::{PurchaseQueue, Purchases};
-use tallyhouse_ledger::{Access, StateProof, StateQuery, TableId, TableName};
+use tallyhouse_ledger::{Access, StateProof, StateQuery, Table, TableId, TableName};
 use tallyhouse_plan::{CodeLimits, QueryPlan, ViewDefinition};
-use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_primitives::{Digest, FormatRules, NodeId};
 use tallyhouse_rpc::{
     AttemptError, ErrorClass,
     messages::{
@@ -25,13 +26,17 @@ use tallyhouse_rpc::{
     },
 };
 use tokio::{
-    sync::{Mutex, RwLock, RwLockReadGuard},
+    sync::{Mutex, RwLock},
     time::Instant,
 };
 
-use self::claim::{CLAIM_MARGIN, Claim};
+use self::{
+    claim::{CLAIM_MARGIN, Claim},
+    pending_plan::PendingPlan,
+};
 use crate::{
     Client, ClientError, ErrorKind, Session, TableSnapshot,
+    admission::StatementProgress,
     caches::{PlanRequest, QueryCaches},
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
     charge::Charge,
@@ -41,6 +46,7 @@ use crate::{
     price_limit::PriceLimit,
     query::Attempt,
     routing::{SlowDownloads, rank_coordinators},
+    verification::ReplyVerifier,
     views::find_view,
     wallet::{Wallet, is_escrow_refusal, is_window_refusal},
 };
@@ -72,9 +78,11 @@ pub(crate) struct HeaderMinimum {
 pub(crate) struct RemoteSource<'a> {
     session: &'a Arc<Session>,
     caches: &'a Arc<QueryCaches>,
+    verifier: &'a Arc<ReplyVerifier>,
     wallet: &'a Arc<Wallet>,
     price_limit: &'a PriceLimit,
     delivery: Arc<Delivery>,
+    progress: Arc<StatementProgress>,
     purchases: Arc<Purchases>,
     slow_downloads: Arc<SlowDownloads>,
     minimum: HeaderMinimum,
@@ -116,6 +124,7 @@ impl<'a> RemoteSource<'a> {
         client: &'a Client,
         Attempt {
             delivery,
+            progress,
             purchases,
             slow_downloads,
             minimum,
@@ -128,9 +137,11 @@ impl<'a> RemoteSource<'a> {
         Self {
             session: client.session(),
             caches: &client.caches,
+            verifier: &client.verifier,
             wallet: &client.wallet,
             price_limit: &client.price_limit,
             delivery,
+            progress,
             purchases,
             slow_downloads,
             minimum,
@@ -177,13 +188,16 @@ impl<'a> RemoteSource<'a> {
     }
 
     /// Records `plan`, and returns the first earlier plan from whose pieces it follows.
-    fn find_source_plan(&self, table: TableId, plan: &QueryPlan) -> Option<QueryPlan> {
+    fn find_source_plan(&self, table: &Table, plan: &QueryPlan) -> Option<QueryPlan> {
+        // Only a plan's own pieces are sorted so that a large distinct count can be reduced.
+        let needs_own_pieces = FormatRules::new(table.head.get_format_version()).has_reductions
+            && plan.counts_unbounded_values(&table.definition.schema);
         let mut plans = self.plans.lock();
         let source =
-            (plans.iter()).find(|(id, x)| *id == table && x != plan && x.refines_plan(plan));
+            (plans.iter()).find(|(id, x)| *id == table.id && x != plan && x.refines_plan(plan));
         let source = source.map(|(_, source)| source.clone());
-        plans.extend(source.is_none().then(|| (table, plan.clone())));
-        source
+        plans.extend(source.is_none().then(|| (table.id, plan.clone())));
+        source.filter(|_| !needs_own_pieces)
     }
 
     /// Returns the `first_dictionary_lengths` and the `plan_id` of a request for the pieces of `plan`.
@@ -201,16 +215,10 @@ impl<'a> RemoteSource<'a> {
         &self,
         table: &TableSnapshot,
         plan: &QueryPlan,
+        source_plan: Option<QueryPlan>,
+        pending: &mut PendingPlan<'_>,
     ) -> Result<PlanAnswer, ClientError> {
-        let mut pending_reply = Some(self.pending_replies.read().await);
-        let table_id = table.table.id;
-        let source_plan = self.find_source_plan(table_id, plan);
-        if let Some(answer) = self
-            .find_purchase(table, compute_plan_id(table, plan))
-            .await
-        {
-            return Ok(answer);
-        }
+        pending.batch_slot = Some(self.verifier.reserve_slot());
         let (first_dictionary_lengths, plan_id) =
             self.identify_plan(table, source_plan.as_ref().unwrap_or(plan));
         let query = Arc::new(PlanRequest {
@@ -223,7 +231,7 @@ impl<'a> RemoteSource<'a> {
         let mut claim = self.prepare_claim(table, plan, query.source_plan.as_ref())?;
         loop {
             match self
-                .request_from_coordinators(table, plan, &query, &mut claim, &mut pending_reply)
+                .request_from_coordinators(table, plan, &query, &mut claim, pending)
                 .await
             {
                 // An attempt at a newer header could not use the delivered answers or the claim.
@@ -247,13 +255,13 @@ impl<'a> RemoteSource<'a> {
         }
     }
 
-    async fn request_from_coordinators<'s>(
-        &'s self,
+    async fn request_from_coordinators(
+        &self,
         table: &TableSnapshot,
         plan: &QueryPlan,
         query: &Arc<PlanRequest>,
         claim: &mut Claim,
-        pending_reply: &mut Option<RwLockReadGuard<'s, ()>>,
+        pending: &mut PendingPlan<'_>,
     ) -> Result<PlanAnswer, ClientError> {
         let (table_id, plan_id) = (table.table.id, query.plan_id);
         let mut coordinators = rank_coordinators(self.session, self.caches, table, plan_id).await?;
@@ -310,10 +318,10 @@ impl<'a> RemoteSource<'a> {
                     attempt,
                 )
                 .await;
-            let reply = match result {
+            let reply = match result.inspect(|_| self.progress.record_reply()) {
                 Ok((_, Some(reply))) => reply,
                 Ok((prover, None)) => {
-                    self.submit_claim(table, claim, pending_reply).await?;
+                    self.submit_claim(table, claim, pending).await?;
                     coordinators.sort_by_key(|coordinator| *coordinator != prover);
                     continue;
                 }
@@ -332,19 +340,26 @@ impl<'a> RemoteSource<'a> {
             };
             // Outside the hedged call, so that a slow client neither hedges nor penalizes its coordinator.
             let coordinator = reply.coordinator;
+            let verify =
+                self.prepare_verification(coordinator, table, query, pending.batch_slot.take());
             let result = match (reply.ticket, reply.charge) {
                 (Some(ticket), Some(charge)) => {
-                    drop(pending_reply.take());
-                    drop(self.pending_replies.write().await);
-                    self.purchase_answer(ticket, charge, table, compute_plan_id(table, plan), query)
-                        .await?
+                    pending.wait_for_other_replies().await;
+                    self.purchase_answer(
+                        ticket,
+                        charge,
+                        table,
+                        compute_plan_id(table, plan),
+                        verify,
+                    )
+                    .await?
                 }
                 (Some(_), None) => Err(ClientError::unavailable(format!(
                     "node {coordinator} charges for the answer, so the grant may have changed"
                 ))),
                 (None, charge) => {
                     let charge = charge.map(Arc::new);
-                    let answer = self.verify_answer(coordinator, table, query)(reply.answer).await;
+                    let answer = verify(reply.answer).await;
                     answer.map(|answer| PlanAnswer { charge, ..answer })
                 }
             };
@@ -422,6 +437,9 @@ impl<'a> RemoteSource<'a> {
                 }
             }
         }
+        if error.get_class() == ErrorClass::OverCapacity && self.progress.record_refusal() {
+            error = ClientError::unavailable(error.message);
+        }
         Err(error)
     }
 
@@ -450,6 +468,8 @@ impl<'a> RemoteSource<'a> {
             request: self.session.sign(request),
             voucher: voucher.transpose()?,
             waited_ms,
+            is_continuation: FormatRules::new(table.header().version).has_scheduling_hints
+                && self.progress.has_reply(),
             known_pieces: query.known_pieces.digests().to_vec(),
         };
         let timeout = self.deadline.saturating_duration_since(Instant::now());
@@ -544,14 +564,16 @@ impl AnswerSource for RemoteSource<'_> {
         table: &TableSnapshot,
         plan: &QueryPlan,
     ) -> Result<PlanAnswer, ClientError> {
-        if !table.access.can_select {
-            return self.request_answer(table, plan).await;
+        let mut pending = PendingPlan::new(&self.pending_replies).await;
+        let source_plan = self.find_source_plan(&table.table, plan);
+        let (height, plan_id) = (table.header().height, compute_plan_id(table, plan));
+        if let Some(answer) = self.find_purchase(table, plan_id).await {
+            return Ok(answer);
         }
-        let key = (
-            table.table.head.compute_digest(),
-            compute_plan_id(table, plan),
-        );
-        if let Some((output, encoded)) = self.caches.answers.get(&key) {
+        (pending.wait_for_equal_plan(&self.caches.pending_requests, height, plan_id)).await;
+        // Only a coordinator can tell whether an aggregate grant and its escrow allow another answer.
+        let key = (table.access.can_select).then(|| (table.table.head.compute_digest(), plan_id));
+        if let Some((output, encoded)) = key.and_then(|key| self.caches.answers.get(&key)) {
             return Ok(PlanAnswer {
                 output,
                 encoded,
@@ -560,10 +582,12 @@ impl AnswerSource for RemoteSource<'_> {
                 charge: None,
             });
         }
-        let answer = self.request_answer(table, plan).await?;
-        self.caches
-            .answers
-            .insert(key, (answer.output.clone(), answer.encoded.clone()));
+        let answer = self
+            .request_answer(table, plan, source_plan, &mut pending)
+            .await?;
+        if let Some(key) = key {
+            (self.caches.answers).insert(key, (answer.output.clone(), answer.encoded.clone()));
+        }
         Ok(answer)
     }
 }

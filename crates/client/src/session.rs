@@ -30,7 +30,7 @@ use crate::{
     ClientError, ErrorKind,
     error::NETWORK_OVERLOADED_SQLSTATE,
     high_water::{Advance, HighWaterMarks},
-    holds::{Hold, HoldStrength, Holds},
+    holds::{Hold, HoldStrength, HoldTerms, Holds},
     state_cell::StateCell,
     tables::DictionaryCache,
     work_queue::WorkQueue,
@@ -41,7 +41,6 @@ pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const READ_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const STATE_WAIT_MS: u32 = 2_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(15);
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
 const WRITE_HEIGHT_FILE: &str = "write.height";
 const VERIFIED_HEADER_CAPACITY: usize = 64;
@@ -314,7 +313,7 @@ impl Session {
                 return Ok((advance, guard));
             }
             drop(guard);
-            tokio::time::sleep(HOLD_POLL_INTERVAL).await;
+            self.holds.wait_for_change().await;
         }
     }
 
@@ -331,7 +330,7 @@ impl Session {
                 .try_pass(heads, None, strength, self.clock.now_ms())?)
             .is_none()
         {
-            tokio::time::sleep(HOLD_POLL_INTERVAL).await;
+            self.holds.wait_for_change().await;
         }
         Ok(())
     }
@@ -370,7 +369,7 @@ impl Session {
             if task.await.map_err(ClientError::unavailable)??.is_some() {
                 return Ok(());
             }
-            tokio::time::sleep(HOLD_POLL_INTERVAL).await;
+            self.holds.wait_for_change().await;
         }
     }
 
@@ -392,10 +391,21 @@ impl Session {
         head: TableHead,
         strength: HoldStrength,
         expiry_ms: u64,
-    ) -> Result<(Hold, Option<u64>), ClientError> {
+    ) -> Result<(Arc<Hold>, Option<u64>), ClientError> {
+        let terms = HoldTerms {
+            table: head.table,
+            version: head.version,
+            height,
+            strength,
+            expiry_ms,
+        };
+        if let Some(hold) = self.holds.find_hold(terms) {
+            // A change of definitions passes a weak hold without ending it.
+            return Ok((hold, self.marks.find_newer_height(height, &head)?));
+        }
         let (marks, holds) = (self.marks.clone(), self.holds.clone());
         let task = tokio::task::spawn_blocking(move || {
-            let hold = holds.add_hold(height, &head, strength, expiry_ms)?;
+            let hold = holds.add_hold(terms)?;
             Ok((hold, marks.find_newer_height(height, &head)?))
         });
         task.await.map_err(ClientError::unavailable)?

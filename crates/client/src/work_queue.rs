@@ -1,35 +1,42 @@
 //! The threads on which a client plans, verifies and evaluates. See `journal/client-cpu.md`.
 //!
-//! A thread for each job would fault in a heap for each job, just when a burst saturates the machine.
+//! Each thread faults in a heap of several megabytes, which can take longer than ten answers. So there
+//! are few threads, and a job goes to the one that ran last. The runtime's pool rotates its threads.
 
 use std::{
     collections::{BTreeMap, HashMap},
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
+    sync::{Arc, Weak, mpsc},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use tallyhouse_sql::{CancellationGuard, SqlState};
 use tokio::{
+    runtime::{Handle, RuntimeFlavor},
     sync::oneshot::{self, error::RecvError},
     time::{timeout, timeout_at},
 };
 
-use crate::ClientError;
+use crate::{ClientError, admission::Admission};
 
 /// The number of threads follows the backlog, so that a job waits for about this many others.
-const JOBS_PER_THREAD: usize = 3;
+const JOBS_PER_THREAD: usize = 6;
 /// A job that takes longer gets a thread beyond that number.
 const TIME_SLICE: Duration = Duration::from_millis(100);
 /// Beyond this, only jobs that are expected to be short start.
 const MAX_THREADS_PER_CORE: usize = 4;
 /// Cheaper jobs overtake a job for this many times its estimated duration.
 const OVERTAKING_FACTOR: u32 = 8;
+/// Fewer jobs are no backlog, nor are two for each core, because long jobs do not delay others.
+const MIN_BACKLOG_JOBS: usize = 12;
+/// The mean interval between completions follows about this many of them.
+const INTERVAL_SAMPLE_COUNT: u32 = 32;
+const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// Runs the cheapest job first, on few of the runtime's blocking threads.
+/// Runs the cheapest job first, on few threads.
 #[derive(Clone)]
 pub(crate) struct WorkQueue(Arc<Mutex<QueueState>>);
 
@@ -37,17 +44,40 @@ pub(crate) struct WorkQueue(Arc<Mutex<QueueState>>);
 struct QueueState {
     core_count: usize,
     time_slice: Duration,
+    /// Whether the queue ends too soon to reuse threads of its own.
+    is_temporary: bool,
     next_id: u64,
     /// By priority and ID, with the estimated duration.
     jobs: BTreeMap<(Instant, u64), (Duration, Job)>,
-    /// For each thread, when its job stops counting as short.
+    /// For each active thread, when its job stops counting as short.
     slice_ends: HashMap<u64, Instant>,
+    /// A stack of the channels that activate an idle thread under a new ID.
+    idle_threads: Vec<mpsc::SyncSender<u64>>,
+    /// The last completion of a job, or the end of an idle period.
+    last_progress: Option<Instant>,
+    /// The mean time from one such event to the next completion.
+    completion_interval: Duration,
+    admission: Admission,
 }
 
 impl QueueState {
     fn allocate_id(&mut self) -> u64 {
         self.next_id += 1;
         self.next_id
+    }
+
+    /// Returns the time that the waiting and running jobs take at the recent rate.
+    fn estimate_backlog(&self) -> Duration {
+        match self.jobs.len() + self.slice_ends.len() {
+            count if count < MIN_BACKLOG_JOBS.max(2 * self.core_count) => Duration::ZERO,
+            count => self.completion_interval.saturating_mul(count as u32),
+        }
+    }
+
+    fn record_completion(&mut self, now: Instant) {
+        let interval = TIME_SLICE.min(now - self.last_progress.replace(now).unwrap_or(now));
+        let total = self.completion_interval * (INTERVAL_SAMPLE_COUNT - 1) + interval;
+        self.completion_interval = total / INTERVAL_SAMPLE_COUNT;
     }
 
     /// Returns the key of the job that one more thread should run, if any.
@@ -65,11 +95,13 @@ impl QueueState {
         })
     }
 
-    /// Returns the next job of a thread, or `None` if the thread must end.
+    /// Returns the next job of a thread, or `None` if the thread becomes idle.
     fn take_job(&mut self, thread_id: u64) -> Option<Job> {
         self.slice_ends.remove(&thread_id);
         let (estimate, job) = self.jobs.remove(&self.find_next_job()?)?;
-        let slice_end = Instant::now() + self.time_slice.saturating_sub(estimate);
+        // On a saturated machine every job is slow, and more threads would not help.
+        let time_slice = self.time_slice.max(self.estimate_backlog());
+        let slice_end = Instant::now() + time_slice.saturating_sub(estimate);
         self.slice_ends.insert(thread_id, slice_end);
         Some(job)
     }
@@ -89,6 +121,22 @@ impl WorkQueue {
             time_slice,
             ..Default::default()
         })))
+    }
+
+    /// Returns a queue for a single job, which runs on one of the runtime's blocking threads.
+    pub fn for_one_job() -> Self {
+        let queue = Self::new(1, TIME_SLICE);
+        queue.0.lock().is_temporary = true;
+        queue
+    }
+
+    /// Fails if the queue is too long for another attempt of a statement.
+    pub fn admit_attempt(&self, is_retry: bool) -> Result<(), ClientError> {
+        let mut state = self.0.lock();
+        let backlog = state.estimate_backlog();
+        state
+            .admission
+            .admit_attempt(backlog, is_retry, Instant::now())
     }
 
     /// Runs `work`, which takes about `estimate`, unless the future is dropped before its turn. Fails
@@ -140,22 +188,64 @@ impl WorkQueue {
         if state.find_next_job().is_none() {
             return;
         }
+        if state.slice_ends.is_empty() {
+            state.last_progress = Some(Instant::now());
+        }
         let (thread_id, slice_end) = (state.allocate_id(), Instant::now() + state.time_slice);
         state.slice_ends.insert(thread_id, slice_end);
-        drop(state);
-        let state = self.0.clone();
-        tokio::task::spawn_blocking(move || {
-            for job in std::iter::from_fn(|| state.lock().take_job(thread_id)) {
-                _ = catch_unwind(AssertUnwindSafe(job));
+        let queue = Arc::downgrade(&self.0);
+        // A runtime with paused time must know of the work, and must not wait for an idle thread.
+        if state.is_temporary || Handle::current().runtime_flavor() == RuntimeFlavor::CurrentThread
+        {
+            tokio::task::spawn_blocking(move || run_thread(&queue, thread_id, None));
+            return;
+        }
+        while let Some(thread) = state.idle_threads.pop() {
+            if thread.send(thread_id).is_ok() {
+                return;
             }
-        });
+        }
+        let thread = std::thread::Builder::new().name("client-work".into());
+        let run = move || run_thread(&queue, thread_id, Some(THREAD_IDLE_TIMEOUT));
+        if let Err(error) = thread.spawn(run) {
+            tracing::warn!(%error, "cannot start a thread, and the waiting job tries again");
+            state.slice_ends.remove(&thread_id);
+        }
+    }
+}
+
+/// Runs jobs until `queue` is dropped, or none is assigned for `idle_timeout`.
+fn run_thread(
+    queue: &Weak<Mutex<QueueState>>,
+    mut thread_id: u64,
+    idle_timeout: Option<Duration>,
+) -> Option<()> {
+    loop {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        loop {
+            let queue = queue.upgrade()?;
+            let mut state = queue.lock();
+            let Some(job) = state.take_job(thread_id) else {
+                state.idle_threads.extend(idle_timeout.map(|_| sender));
+                break;
+            };
+            drop(state);
+            _ = catch_unwind(AssertUnwindSafe(job));
+            queue.lock().record_completion(Instant::now());
+        }
+        thread_id = receiver.recv_timeout(idle_timeout?).ok().or_else(|| {
+            // Under the lock, no ID can arrive between the last read and the end of the channel.
+            let queue = queue.upgrade()?;
+            let _state = queue.lock();
+            let last_id = receiver.try_recv().ok();
+            drop(receiver);
+            last_id
+        })?;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
-
     use futures::future::join_all;
 
     use super::*;
@@ -186,6 +276,39 @@ mod tests {
         drop(release);
         join_all(jobs).await;
         assert_eq!(*order.lock(), [1, 2, 3]);
+    }
+
+    #[tokio::test]
+    async fn a_long_queue_refuses_statements_only_while_it_drains_slowly() {
+        let queue = WorkQueue::new(1, 9 * HOUR);
+        let release = block_thread(&queue).await;
+        let mut jobs = Box::pin(join_all(
+            (0..20).map(|_| queue.run_job(Duration::ZERO, || ())),
+        ));
+        assert!(futures::poll!(&mut jobs).is_pending());
+        assert_eq!(queue.admit_attempt(false), Ok(()));
+        for index in 0..100 {
+            queue
+                .0
+                .lock()
+                .record_completion(Instant::now() + index * TIME_SLICE / 2);
+        }
+        assert_eq!(queue.admit_attempt(false), Ok(()));
+        tokio::time::sleep(crate::admission::BATCH_DURATION).await;
+        assert_eq!(queue.admit_attempt(false).unwrap_err().sqlstate, "53000");
+        drop(release);
+        jobs.await;
+        assert_eq!(queue.admit_attempt(false), Ok(()));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn consecutive_jobs_run_on_one_thread() {
+        let (queue, mut threads) = (WorkQueue::new(8, HOUR), std::collections::HashSet::new());
+        for _ in 0..100 {
+            let job = queue.run_job(Duration::ZERO, || std::thread::current().id());
+            threads.insert(job.await.unwrap());
+        }
+        assert_eq!(threads.len(), 1);
     }
 
     #[tokio::test]

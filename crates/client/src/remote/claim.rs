@@ -8,9 +8,9 @@ use std::{sync::atomic::Ordering, time::Duration};
 use tallyhouse_ledger::Operation;
 use tallyhouse_plan::{DimensionUse, QueryPlan};
 use tallyhouse_rpc::messages::query::CLAIM_REQUIRED_MESSAGE;
-use tokio::{sync::RwLockReadGuard, time::Instant};
+use tokio::time::Instant;
 
-use super::{OVERTAKEN_SQLSTATE, RemoteSource, Reply, check_not_overtaken};
+use super::{OVERTAKEN_SQLSTATE, PendingPlan, RemoteSource, Reply, check_not_overtaken};
 use crate::{ClientError, ErrorKind, TableSnapshot};
 
 /// The time that must remain for a breakdown's claim to be finalized and its answer to be fetched.
@@ -78,15 +78,14 @@ impl RemoteSource<'_> {
     }
 
     /// Submits `claim` once the statement's other plans have replies, if its rows can still be returned.
-    pub(super) async fn submit_claim<'s>(
-        &'s self,
+    pub(super) async fn submit_claim(
+        &self,
         snapshot: &TableSnapshot,
         claim: &mut Claim,
-        pending_reply: &mut Option<RwLockReadGuard<'s, ()>>,
+        pending: &mut PendingPlan<'_>,
     ) -> Result<(), ClientError> {
-        drop(pending_reply.take());
-        drop(self.pending_replies.write().await);
-        *pending_reply = Some(self.pending_replies.read().await);
+        pending.wait_for_other_replies().await;
+        pending.expect_reply().await;
         if claim.has_breakdown() {
             check_not_overtaken(self.delivery.reserve_table(snapshot).await?)?;
             if Instant::now() + CLAIM_MARGIN > self.deadline {

@@ -27,7 +27,7 @@ use tokio::{
 use super::{RemoteSource, check_not_overtaken};
 use crate::{
     ClientError, Session, TableSnapshot, caches::PlanRequest, catalog::PlanAnswer, charge::Charge,
-    session::CALL_TIMEOUT,
+    session::CALL_TIMEOUT, verification::BatchSlot,
 };
 
 /// No answer is fetched that would be stale after this time.
@@ -37,12 +37,12 @@ const DURATION_FACTOR: u32 = 3;
 /// Further tickets of one coordinator wait, since an answer that goes stale is free only before it
 /// is fetched.
 const MAX_CONCURRENT_PURCHASES: usize = 8;
-const VERIFY_NANOSECONDS_PER_BYTE: u64 = 100;
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The delays before a ticket is fetched again after a call that may have delivered it.
 const REFETCH_DELAYS_MS: [u64; 4] = [0, 250, 1_000, 3_000];
 
-type Purchase = Shared<BoxFuture<'static, Result<PlanAnswer, ClientError>>>;
+type PendingAnswer = BoxFuture<'static, Result<PlanAnswer, ClientError>>;
+type Purchase = Shared<PendingAnswer>;
 
 /// One statement's purchases, by the digests of the table's head and of the plan.
 pub(crate) type Purchases = Mutex<HashMap<(Digest, Digest), Purchase>>;
@@ -110,21 +110,17 @@ async fn fetch_answer(
 }
 
 impl RemoteSource<'_> {
-    pub(super) fn verify_answer(
+    pub(super) fn prepare_verification(
         &self,
         coordinator: NodeId,
         table: &TableSnapshot,
         query: &Arc<PlanRequest>,
-    ) -> impl FnOnce(Bytes) -> BoxFuture<'static, Result<PlanAnswer, ClientError>> + use<> {
-        let (header, query, caches) = (*table.header(), query.clone(), self.caches.clone());
-        let work_queue = self.session.work_queue.clone();
+        slot: Option<BatchSlot>,
+    ) -> impl FnOnce(Bytes) -> PendingAnswer + use<> {
+        let (header, query, verifier) = (*table.header(), query.clone(), self.verifier.clone());
         move |answer| {
             Box::pin(async move {
-                let estimate =
-                    Duration::from_nanos(answer.len() as u64 * VERIFY_NANOSECONDS_PER_BYTE);
-                let verify = move || caches.verify_reply(&header, &query, &answer);
-                (work_queue.run_job(estimate, verify).await)
-                    .map_err(|_| ClientError::verification("the verifier panicked"))?
+                (verifier.verify_reply(header, query, answer, slot).await)
                     .inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))
             })
         }
@@ -174,7 +170,7 @@ impl RemoteSource<'_> {
         charge: Charge,
         table: &TableSnapshot,
         plan_id: Digest,
-        query: &Arc<PlanRequest>,
+        verify: impl FnOnce(Bytes) -> PendingAnswer + Send + 'static,
     ) -> Result<Result<PlanAnswer, ClientError>, ClientError> {
         // The answer could not be returned before those, and would go stale after it is owed.
         if !self.has_purchases(table) {
@@ -201,7 +197,6 @@ impl RemoteSource<'_> {
             duration.min(max_age.min(self.deadline - self.start) / 3),
         )?;
 
-        let verify = self.verify_answer(charge.coordinator, table, query);
         let (session, charge) = (self.session.clone(), Arc::new(charge));
         let (progress, mut fetches) = mpsc::unbounded_channel();
         let has_budget = table
