@@ -177,6 +177,13 @@ impl MemoryPool {
         self.0.reclaimers.clone().start_thread(self.0.budget_bytes)
     }
 
+    /// Returns whether the resident size is above `percent` of the budget. That is false until
+    /// [`Self::enforce_budget`] has made the budget that of the whole process.
+    pub fn exceeds_resident_share(&self, percent: u64) -> bool {
+        self.0.reclaimers.is_started()
+            && crate::get_resident_bytes() > Some(self.0.budget_bytes / 100 * percent)
+    }
+
     /// Returns the guaranteed and the largest number of bytes.
     fn get_share(&self, consumer: Consumer) -> (u64, u64) {
         let (guaranteed, limit) = consumer.get_percentages();

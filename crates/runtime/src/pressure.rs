@@ -1,7 +1,15 @@
 //! Enforces the memory budget on the resident size. Reservations bound only estimates, and omit the
 //! chain's state and the freed memory that allocators keep. See `journal/memory-pool.md`.
 
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, family::Family};
@@ -28,6 +36,7 @@ type Reclaimer = Box<dyn Fn() + Send>;
 #[derive(Default)]
 pub(crate) struct Reclaimers {
     callbacks: Mutex<Vec<(Reclaimable, Reclaimer)>>,
+    is_started: AtomicBool,
     pub call_counts: Family<[(&'static str, String); 1], Counter>,
 }
 
@@ -48,6 +57,10 @@ impl Reclaimable {
 impl Reclaimers {
     pub fn add_callback(&self, kind: Reclaimable, callback: Reclaimer) {
         self.callbacks.lock().push((kind, callback));
+    }
+
+    pub fn is_started(&self) -> bool {
+        self.is_started.load(Ordering::Relaxed)
     }
 
     fn run_callbacks(&self, kind: Reclaimable) {
@@ -81,6 +94,7 @@ impl Reclaimers {
 
     /// Polls the resident size more often the closer it is to `budget_bytes`.
     pub fn start_thread(self: Arc<Self>, budget_bytes: u64) -> io::Result<()> {
+        self.is_started.store(true, Ordering::Relaxed);
         let follow_size = move || {
             while let Some(size) = self.reclaim_memory(budget_bytes, read_resident_bytes) {
                 let limit_bytes = Reclaimable::Tasks.get_threshold(budget_bytes);

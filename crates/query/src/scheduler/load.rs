@@ -91,7 +91,7 @@ pub fn compute_max_delay(idle_seconds: f64, is_saturated: bool) -> f64 {
     base_seconds + (factor * idle_seconds).min(MAX_SCAN_DELAY_SECONDS)
 }
 
-fn sum_shares(ranks: &[RankLoad]) -> f64 {
+pub fn sum_shares(ranks: &[RankLoad]) -> f64 {
     (ranks.iter().map(|x| f64::from(x.share_permille) / 1e3)).sum()
 }
 

@@ -16,7 +16,11 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Scheduler, load::LoadReport, messages::ShareDemand};
+use super::{
+    Scheduler,
+    load::{LoadReport, sum_shares},
+    messages::ShareDemand,
+};
 
 /// A node sends its demand at most this often, and at least this often while it has tasks.
 const UPDATE_INTERVAL_RANGE: (Duration, Duration) =
@@ -108,6 +112,13 @@ impl Siblings {
         let claims = live.flat_map(|(demand, _)| &demand.claims);
         let lower = claims.filter(|claim| claim.rank < rank);
         lower.map(|claim| usize::from(claim.core_count)).sum()
+    }
+
+    /// Returns the recent share of the machine that the siblings have taken.
+    pub fn sum_shares(&self, now: Instant) -> f64 {
+        let mut report = LoadReport::for_idle_node(0);
+        self.add_loads(&mut report, now);
+        sum_shares(&report.ranks)
     }
 
     pub fn add_loads(&self, report: &mut LoadReport, now: Instant) {

@@ -34,9 +34,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tallyhouse_primitives::{FormatRules, NodeId};
 use tallyhouse_rpc::{Failover, Pool, Router, RpcError};
-use tallyhouse_runtime::{
-    Consumer, MemoryError, MemoryPool, Reclaimable, Reservation, get_resident_bytes,
-};
+use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reclaimable, Reservation};
 use tokio::{sync::oneshot, time::Instant};
 
 pub(crate) use self::jobs::{Job, JobDescription, JobError, JobService, register_job};
@@ -302,8 +300,7 @@ impl Scheduler {
             cpu_seconds,
             memory_bytes: cost.memory_bytes,
         };
-        let max_resident_bytes = self.memory.budget_bytes() / 100 * MAX_RESIDENT_PERCENT;
-        let is_memory_scarce = get_resident_bytes() > Some(max_resident_bytes);
+        let is_memory_scarce = self.memory.exceeds_resident_share(MAX_RESIDENT_PERCENT);
         self.queue.lock().is_memory_scarce = is_memory_scarce;
         let start = Instant::now();
         let mut entry = TaskEntry {

@@ -330,10 +330,13 @@ impl RunQueue {
         self.demotions = usage.compute_demotions();
         // An overdue query is not demoted for its own backlog.
         let overdue_demotions = LazyCell::new(|| self.usage.compute_demotions());
+        // The siblings' queries are assumed to have the cost classes of this node's.
+        let own_share: f64 = self.rank_shares.iter().sum();
+        let machine_share = own_share + self.siblings.sum_shares(now);
         let mut lower_share = 0.0;
         let first_unprotected_class = self.timely_shares.iter().position(|share| {
             lower_share += share;
-            lower_share > PROTECTED_SHARE
+            lower_share * machine_share > PROTECTED_SHARE * own_share
         });
         for group in self.groups.values_mut() {
             // The query is assumed to have got as far on the other nodes.

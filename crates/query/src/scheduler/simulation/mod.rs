@@ -390,7 +390,7 @@ async fn a_late_job_is_abandoned_even_without_a_spare_core_and_its_holders_are_p
         );
         let scheduler = network.schedulers.lock()[0].clone();
         // The delay is derived while the network is idle, and ends once it is saturated.
-        (scheduler.abandon_late_job(&ticket, &nodes[8..], Duration::from_secs(3))).await;
+        (scheduler.abandon_late_job(&ticket, &nodes[8..], Duration::from_secs(2))).await;
         assert!(
             nodes[8..]
                 .iter()
@@ -402,4 +402,20 @@ async fn a_late_job_is_abandoned_even_without_a_spare_core_and_its_holders_are_p
         () = abandon_job => {}
         _ = traffic.replay_queries(&network) => panic!("the job outlasted the overload"),
     }
+}
+
+/// No node takes half of its machine, but its siblings do.
+#[tokio::test(start_paused = true)]
+async fn an_overload_of_shared_machines_does_not_starve_an_admitted_scan() {
+    let mut traffic = Traffic::new(7);
+    let (_, query) = &mut traffic.add_queries(0.0..0.1, 10.0, DASHBOARDS)[0];
+    (query.runs, query.scan_seconds) = (0..5, 30.0);
+    for (_, query) in traffic.add_queries(0.2..35.0, 400.0, SELECTIVE) {
+        let first_run = (query.id % 5) as u16;
+        query.runs = first_run..first_run + query.runs.end;
+    }
+    let network = Network::start_with_topology(Topology::TEN_SHARED_MACHINES, LOCAL_ROUND_TRIP);
+    let scan = &traffic.replay_queries(&network).await[0];
+    println!("scan {:.1}", scan.latency_seconds);
+    assert!(scan.is_answered && scan.latency_seconds < 26.0);
 }

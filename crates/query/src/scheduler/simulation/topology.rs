@@ -37,6 +37,13 @@ impl Topology {
         max_job_time: Duration::MAX,
     };
 
+    pub const TEN_SHARED_MACHINES: Self = Self {
+        nodes_per_machine: 3,
+        coordinator_count: 30,
+        holder_count: 6,
+        ..Self::TEN_MACHINES
+    };
+
     pub const SIXTY_MACHINES: Self = Self {
         machine_count: 60,
         nodes_per_machine: 5,
