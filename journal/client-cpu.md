@@ -163,9 +163,16 @@ now lowered only after a refusal, and statements with a long timeout wait. This 
 The age of the oldest job would be a simpler signal, and lags: at ten times the capacity, the queue is ten
 times too long when it fires. Two runs with new queries were void, because the loaded machine starved the nodes.
 
-### One retry loop
+### The port to the client of 0.3.0
 
-A statement had five nested loops, and a SQLSTATE as the signal of an overtaken answer. It now has one, over
-typed failures. Failover within an attempt stays: a new attempt would discard the fetched answers of the other
-plans. A stalled download is recognized by the connection's received bytes, because a probe queues behind a
-large answer. It is abandoned only for another reply, since it can use up a slot of the credit window.
+The second pass was measured on [8de29e5](refused-work.md), and was not timed again. That branch had also
+replaced the nested retry loops by one, and abandoned stalled downloads. Both were dropped, because they lacked
+the [states of a purchase](payment-states.md). The port differs in these ways:
+
+| There | Problem | Here |
+|---|---|---|
+| A plan waited for an equal one before it counted as pending in its statement | The statement could buy or claim its other plans first. With the opposite order, two statements can wait for each other | It counts first, and a plan releases its waiters before it waits for other replies |
+| That wait had no limit | After a long scan, the waiter's header has expired | It ends after the hedge delay of 700 ms |
+| A shared hold skipped the check of the marks | A change of definitions passes a weak hold without ending it | The marks are read, and only the hold's file is shared |
+| A report waited on a channel of the local hold that blocked it | Equal reports already share one poll | The end of any local hold wakes the polls |
+| Each conversion of a result started a thread of its own queue | | It uses the runtime's blocking threads |

@@ -162,3 +162,19 @@ The late queries of that burst were its larger ones, of 100 to 300 core-ms, whic
 | Up to 4 more | 3 | 6 | 149 | 1.84 s, and refusals take over 200 ms |
 
 Each fails an existing test of overload or fairness. The gain is real, so aging that applies only while a machine is not saturated, and not to demoted keys, is worth trying.
+
+## Combining these rules with those of 0.3.0
+
+The sections from "The hedge budget" on were measured on [8de29e5](refused-work.md), which lacked the fixes of [starvation](bug-admitted-query-starves.md) and of [silent workers](bug-silent-worker-stalls-job.md). The figures here are simulated time, with one seed each. Both sets of tests keep their limits.
+
+| Problem | Change | Result |
+|---|---|---|
+| Quadratic aging gains at most 4 ranks, so it does not save a scan | The promotion of overdue queries stays beside it | A scan that is admitted just before an overload takes 17.1 s. At the onset of an overload, 62 and 44 answers a second are timely, against 66 and 48 above |
+| A node promoted overdue queries once cheaper ones took half of the machine on that node alone, which siblings never do | The siblings' shares count, as if they had the node's cost classes | On machines with three nodes, that scan takes 20.6 s. Before, it took 37.2 s, until the overload ended |
+| Nodes of 0.3.0 cannot decode weights or the fields about a machine | They are extensions, and siblings exchange demands only from format 4 on | Before that format, nodes on one machine compete as in 0.3.0 |
+| A query left a late shard for its segments after a fixed time, and only on a spare core. On a busy network, silent holders could stall it forever, also in each repetition | The delay follows the holders' load, the wait for a core is bounded, and the holders are penalized | Honest holders that take eight times their forecast are avoided for 64 s |
+| A final step that did not fit after its reductions was refused | It is tried with a compact tree, and then without reductions | No query that 0.3.0 answers is refused for them. Such a query wastes its reductions |
+| A second admission could still refuse a hedge after its pieces were proved | It only defers the hedge | |
+| Any unwinding of a proof started an audit of its units, so each lost hedge hashed their files | A cancellation has its own type | Not measured |
+
+**A wrong guess.** The test of siblings once had a cheap p99 of 1.43 s in place of 0.20, and the promotion was suspected. Alone, the test gave 0.20 s with and without it. Simulated nodes compared their budget with the resident size of the test process, which the other tests raise. Only a pool whose budget is enforced now reads that size.

@@ -27,8 +27,6 @@ const UPDATE_INTERVAL_RANGE: (Duration, Duration) =
     (Duration::from_millis(10), Duration::from_millis(200));
 /// After this time without an update, a sibling is assumed to have stopped.
 const DEMAND_LIFETIME: Duration = Duration::from_millis(500);
-/// Each node has one call in progress, so this only ends a call whose reply is lost.
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node without tasks sends no updates while its other services use less than this.
 const MAX_IDLE_MILLICORES: u32 = 500;
 
@@ -170,8 +168,11 @@ async fn send_demands(
         let is_idle = demand.claims.is_empty()
             && demand.load.hints.background_millicores < MAX_IDLE_MILLICORES;
         let call = ShareDemand { machine_id, demand };
+        // The next iteration takes back the cores of a paused sibling, so it must not wait for long.
+        let call_timeout =
+            max_interval + 3 * scheduler.pool.get_round_trip(node).unwrap_or_default();
         if scheduler.can_send_hints()
-            && scheduler.pool.call(node, &call, CALL_TIMEOUT).await == Ok(false)
+            && scheduler.pool.call(node, &call, call_timeout).await == Ok(false)
         {
             return;
         }
