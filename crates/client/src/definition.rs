@@ -20,6 +20,7 @@ use crate::{
     Client, ClientError, Response, StatementScope,
     catalog::resolve_name,
     error::DUPLICATE_TABLE_SQLSTATE,
+    query::{Attempt, RemoteCatalog},
     retry_until,
     tables::{UNKNOWN_TABLE_SQLSTATE, report_unknown_table},
 };

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tallyhouse_circuit::prove_final;
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ledger::{
     BatchInfo, LaneId, SessionId, State, StateQuery, StateReader, TableId,
@@ -25,6 +24,7 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
 use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, CompiledQuery};
+use tallyhouse_witness::prove_final;
 use tempfile::TempDir;
 use tokio::sync::watch;
 
@@ -213,6 +213,7 @@ impl Network {
         let (result, final_proof) =
             prove_final(&self.key, query.circuit(), &query.context().0, &[]).unwrap();
         let answer = Answer {
+            generations: None,
             format_version: ANSWER_FORMAT_VERSION,
             manifest: state.prove_manifest(query.manifest_query()).unwrap(),
             vectors: query.manifest_query().vectors.clone(),
