@@ -7,8 +7,8 @@ use futures::{StreamExt, future::join_all, stream};
 use tallyhouse_client::{HeaderChoice, SavedAnswer};
 use tallyhouse_fuzz::list_mutations;
 use tallyhouse_ledger::{
-    BatchInfo, ChannelId, LaneId, MIN_VOUCHER_LIFETIME_MS, ManifestQuery, Operation, Record,
-    StateQuery, StateReader, Transaction, UnitId, Voucher,
+    BatchInfo, LaneId, ManifestQuery, Operation, Record, StateQuery, StateReader, Transaction,
+    UnitId, Voucher,
 };
 use tallyhouse_materializer::SignViews;
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction};
@@ -153,16 +153,15 @@ async fn mutated_requests_leave_the_nodes_intact() {
     let voucher = Voucher {
         table,
         cluster: ClusterId(0),
-        channel: Some(ChannelId {
-            expires_at_ms: session.clock().now_ms() + 2 * MIN_VOUCHER_LIFETIME_MS,
-            nonce: [0; 16],
-        }),
         answer_count: 1,
         amount: 0,
     };
     for voucher in list_mutations(&voucher, usize::MAX) {
         let signed = session.sign(voucher);
-        let payment = PayVoucher(signed.clone());
+        let payment = PayVoucher {
+            voucher: signed.clone(),
+            lock: None,
+        };
         _ = (pool.call(node, &payment, CALL_TIMEOUT)).await;
         _ = (pool.call(
             node,
