@@ -8,6 +8,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tallyhouse_client::ClientError;
+use tallyhouse_field::Backend;
 use tallyhouse_rpc::RpcError;
 
 /// The exit code of bad usage or input, and of every error without a code of its own.
@@ -30,9 +31,14 @@ fn find_exit_code(error: &anyhow::Error) -> u8 {
     INVALID_INPUT_CODE
 }
 
+fn run_command(command: commands::Command) -> anyhow::Result<()> {
+    Backend::get_selected()?;
+    command.run()
+}
+
 fn main() -> ExitCode {
     allocator::configure_allocator();
-    match Arguments::parse().command.run() {
+    match run_command(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tallyhouse_field::Backend;
 use tallyhouse_primitives::Identity;
 use tallyhouse_rpc::credentials::decode_verifier_key;
 use tallyhouse_sql::{
@@ -73,6 +74,7 @@ impl Default for StatementOptions {
 impl Client {
     /// Unqualified table names resolve in `namespace`.
     pub fn new(session: Arc<Session>, namespace: Identity) -> Result<Self, ClientError> {
+        Backend::get_selected().map_err(ClientError::invalid)?;
         let verifier_key = decode_verifier_key(session.genesis()).map_err(ClientError::invalid)?;
         let caches = Arc::new(QueryCaches::new(verifier_key));
         Ok(Self {

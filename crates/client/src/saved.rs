@@ -11,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_commit::VerifierKey;
+use tallyhouse_field::Backend;
 use tallyhouse_ledger::{CertifiedHeader, Genesis, StateProof, TableName};
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity, codec};
@@ -174,6 +175,7 @@ impl SavedAnswer {
         &self,
         genesis: &Genesis,
     ) -> Result<(QueryResponse, WindowScope), ClientError> {
+        Backend::get_selected().map_err(ClientError::invalid)?;
         let lacks_total = AtomicBool::new(false);
         let evaluate = |scope| Box::pin(self.evaluate_query(genesis, scope, &lacks_total));
         let result = evaluate(self.window_scope).await;

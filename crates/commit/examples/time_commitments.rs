@@ -1,26 +1,42 @@
 //! Times the operations that bound ingest and queries, on one core at the default geometry.
 //!
-//! Run with `cargo run --release -p tallyhouse-commit --example time_commitments`.
+//! Run with `cargo run --release -p tallyhouse-commit --example time_commitments [FILTER]`.
+//! It prints the thread's CPU time for each operation whose name contains `FILTER`.
 
 use std::{error::Error, hint::black_box, time::Instant};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
 use tallyhouse_commit::{
     BatchVerifier, OpeningTerm, ProverKey, RowRun, UnblindedCommitment, VerifierKey,
 };
-use tallyhouse_field::{Field, Scalar};
+use tallyhouse_curve::decompress_points;
+use tallyhouse_field::{Backend, Field, Scalar};
 use tallyhouse_primitives::{Geometry, IntSlice, Level, codec};
 
 const GEOMETRY: Geometry = Geometry::DEFAULT;
 const LEVELS: [Level; 3] = [Level::Page, Level::Block, Level::Segment];
 
-/// Prints and returns the best time of `repeat_count` runs, in milliseconds.
-fn time_operation<T>(name: &str, repeat_count: usize, mut operation: impl FnMut() -> T) -> f64 {
+fn get_thread_time_ms() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
+}
+
+/// Prints and returns the best time of `repeat_count` runs in milliseconds, if `name` passes the
+/// filter.
+fn time_operation<T>(
+    name: &str,
+    repeat_count: usize,
+    mut operation: impl FnMut() -> T,
+) -> Option<f64> {
+    if !name.contains(&std::env::args().nth(1).unwrap_or_default()) {
+        return None;
+    }
     let time_once = |_| {
-        let start = Instant::now();
+        let start_ms = get_thread_time_ms();
         black_box(operation());
-        start.elapsed().as_secs_f64() * 1e3
+        get_thread_time_ms() - start_ms
     };
     let mut times_ms: Vec<_> = (0..repeat_count).map(time_once).collect();
     times_ms.sort_by(f64::total_cmp);
@@ -29,7 +45,7 @@ fn time_operation<T>(name: &str, repeat_count: usize, mut operation: impl FnMut(
         times_ms[0],
         times_ms[repeat_count / 2]
     );
-    times_ms[0]
+    Some(times_ms[0])
 }
 
 fn generate_scalars(count: usize, rng: &mut ChaCha8Rng) -> Vec<Scalar> {
@@ -111,7 +127,9 @@ fn time_commitments(key: &ProverKey, rng: &mut ChaCha8Rng) {
         3,
         || key.commit_units(Level::Segment, &pairs),
     );
-    println!("  {:.0} rows/s", row_count as f64 * 1e3 / time_ms);
+    if let Some(time_ms) = time_ms {
+        println!("  {:.0} rows/s", row_count as f64 * 1e3 / time_ms);
+    }
 }
 
 fn time_openings(key: &ProverKey, rng: &mut ChaCha8Rng) {
@@ -163,32 +181,48 @@ fn time_verification(
             .unzip();
         (terms, key.open(&hints, &[], &point, rng))
     };
-    let proofs: Vec<_> = (0..proof_count).map(prove_zeros).collect();
-    time_operation(
-        &format!("verify {proof_count} proofs of {input_count} inputs of level {level:?}"),
-        9,
-        || {
-            let mut batch = BatchVerifier::new(key.verifier_key());
-            for (terms, proof) in &proofs {
-                batch
-                    .add_opening(terms, &point, Scalar::ZERO, proof)
-                    .expect("the shape is valid");
-            }
-            batch.verify().expect("the proofs are valid");
-        },
-    );
+    // Each run has new proofs, whose points are not in the key's cache.
+    let run_count = (90 / proof_count).min(15);
+    let proofs: Vec<_> = (0..run_count * proof_count).map(prove_zeros).collect();
+    let verify_proofs = |key: &VerifierKey, proofs: &[(Vec<_>, _)]| {
+        let mut batch = BatchVerifier::new(key);
+        for (terms, proof) in proofs {
+            batch
+                .add_opening(terms, &point, Scalar::ZERO, proof)
+                .expect("the shape is valid");
+        }
+        batch.verify().expect("the proofs are valid");
+    };
+    let name = format!("verify {proof_count} proofs of {input_count} inputs of level {level:?}");
+    let mut batches = proofs.chunks(proof_count);
+    time_operation(&name, run_count, || {
+        batches.next().map(|x| verify_proofs(key.verifier_key(), x))
+    });
+    let encoded = codec::encode(key.verifier_key());
+    time_operation(&format!("{name}, new key"), run_count, || {
+        codec::decode(&encoded).map(|key| verify_proofs(&key, &proofs[..proof_count]))
+    });
+}
+
+fn time_decompression(key: &ProverKey, rng: &mut ChaCha8Rng) {
+    let blinders = generate_scalars(256, rng).into_iter();
+    let points =
+        Vec::from_iter(blinders.map(|x| key.commit_unit(Level::Page, IntSlice::U8(&[]), x).0));
+    time_operation("decompress 256 points", 21, || decompress_points(&points));
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
+    println!("backend {}", Backend::get_selected()?);
     let key = time_keys()?;
     let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
     one_core.install(|| {
         time_commitments(&key, &mut rng);
         time_openings(&key, &mut rng);
+        time_decompression(&key, &mut rng);
         time_verification(&key, Level::Page, 3, 50, &mut rng);
         time_verification(&key, Level::Segment, 3, 50, &mut rng);
-        time_verification(&key, Level::Block, 300, 66, &mut rng);
+        time_verification(&key, Level::Block, 30, 66, &mut rng);
     });
     Ok(())
 }

@@ -11,6 +11,7 @@
     )
 )]
 
+mod backend;
 mod challenge;
 mod multilinear;
 pub mod packed;
@@ -18,11 +19,13 @@ mod prefetch;
 mod scalar;
 mod vectors;
 
+#[cfg(target_arch = "x86_64")]
+pub use backend::{Avx2Support, IfmaSupport};
+pub use backend::{Backend, BackendError};
 pub use blstrs::Scalar;
 pub use challenge::Challenge;
 pub use ff::{Field, PrimeField};
 pub use multilinear::{build_eq_table, compute_dot_product, evaluate_eq, evaluate_multilinear};
-pub use packed::Backend;
 pub use prefetch::prefetch;
 pub use scalar::{ScalarExt, invert_batch};
 pub use vectors::{evaluate_integers, scale_integers, scale_values};

@@ -8,6 +8,7 @@ use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tallyhouse_commit::ProverKey;
 use tallyhouse_consensus::{Consensus, ConsensusConfig, ValidatorConfig};
+use tallyhouse_field::Backend;
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{NodeId, SigningKey};
 use tallyhouse_rpc::{
@@ -125,6 +126,7 @@ async fn start_tasks(
             misbehavior.clone(),
         )?);
     }
+    let backend = Backend::get_selected()?;
     let genesis = Arc::new(read_genesis_file(&config.genesis)?);
     let key = read_key_file(&config.key)?;
     let node = genesis.find_node(&key.identity());
@@ -134,7 +136,7 @@ async fn start_tasks(
     bind_data_directory(&config.data_dir, &genesis, node)?;
     let prover_key = map_key_copy(&config, prover_key);
     let listener = bind_listener(config.listen).await?;
-    tracing::info!(%node, listen = %config.listen, network = %genesis.network_id(), "starting");
+    tracing::info!(%node, listen = %config.listen, network = %genesis.network_id(), %backend, "starting");
 
     let pool = Pool::new(genesis.clone(), Some(&key)).with_faults(misbehavior.clone());
     let consensus_config = ConsensusConfig {

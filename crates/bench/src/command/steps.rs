@@ -10,6 +10,8 @@ use std::{
 
 use anyhow::ensure;
 use futures::future::try_join_all;
+use procfs::{CpuInfo, Current};
+use tallyhouse_field::Backend;
 use tallyhouse_ledger::Table;
 use tokio::runtime::Handle;
 
@@ -192,7 +194,7 @@ impl Bench<'_> {
             start_ms,
             dataset,
             min_group_size: MIN_GROUP_SIZE,
-            description: self.describe_run(),
+            description: format!("{}; {}", self.describe_run(), describe_machine()?),
         };
         driver.recorder().create_file(&path, run)?;
         Ok(path)
@@ -392,4 +394,12 @@ impl Bench<'_> {
             .await?;
         Ok(path)
     }
+}
+
+/// Names the backend and the processor of this process, which a local network shares.
+fn describe_machine() -> anyhow::Result<String> {
+    let (backend, cpu_info) = (Backend::get_selected()?, CpuInfo::current()?);
+    // Arm kernels report no model name.
+    let processor = cpu_info.model_name(0).unwrap_or(std::env::consts::ARCH);
+    Ok(format!("backend {backend} on {processor}"))
 }

@@ -18,8 +18,7 @@ pub struct Ifma(());
 
 impl Ifma {
     pub fn detect() -> Option<Self> {
-        let is_supported =
-            is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq");
-        is_supported.then_some(Self(()))
+        use tallyhouse_field::Backend;
+        matches!(Backend::default(), Backend::Ifma(_)).then_some(Self(()))
     }
 }

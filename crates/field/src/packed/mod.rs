@@ -16,9 +16,7 @@ mod portable;
 #[cfg(test)]
 mod tests;
 
-use std::sync::LazyLock;
-
-use crate::{Challenge, Scalar};
+use crate::{Backend, Challenge, Scalar};
 
 /// The number of field elements in a [`Packed`] value.
 pub const LANE_COUNT: usize = 8;
@@ -138,68 +136,25 @@ pub trait Kernel {
     fn run<P: Packed>(self) -> Self::Output;
 }
 
-/// An implementation of [`Packed`] that this CPU supports.
-///
-/// The default is the fastest one, or the portable one if the environment variable
-/// `TALLYHOUSE_PORTABLE` is `1`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Backend {
-    uses_ifma: bool,
-}
-
 impl Backend {
-    /// The backend that computes each lane with `blst`.
-    pub const PORTABLE: Self = Self { uses_ifma: false };
-
-    /// Returns the fastest backend that this CPU supports.
-    pub fn detect() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if ifma::is_supported() {
-            return Self { uses_ifma: true };
-        }
-        Self::PORTABLE
-    }
-
-    /// Returns every backend that this CPU supports.
-    pub fn list_supported() -> Vec<Self> {
-        let mut backends = vec![Self::PORTABLE, Self::detect()];
-        backends.dedup();
-        backends
-    }
-
-    /// Returns whether this backend uses AVX-512 IFMA, which implies that the CPU supports
-    /// AVX-512 F, DQ, BW, VL and IFMA.
-    pub fn uses_ifma(self) -> bool {
-        self.uses_ifma
-    }
-
     /// Calls `body` with the backend's CPU features enabled, as [`Packed::vectorize`] does.
     pub fn vectorize<T>(self, body: impl FnOnce() -> T) -> T {
-        #[cfg(target_arch = "x86_64")]
-        if self.uses_ifma {
-            return ifma::Ifma::vectorize(body);
+        match self {
+            Self::Portable => body(),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2(_) => body(),
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma(_) => ifma::Ifma::vectorize(body),
         }
-        body()
     }
 
     pub fn run<K: Kernel>(self, kernel: K) -> K::Output {
-        #[cfg(target_arch = "x86_64")]
-        if self.uses_ifma {
-            return kernel.run::<ifma::Ifma>();
+        match self {
+            Self::Portable => kernel.run::<portable::Portable>(),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2(_) => kernel.run::<portable::Portable>(),
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma(_) => kernel.run::<ifma::Ifma>(),
         }
-        kernel.run::<portable::Portable>()
-    }
-}
-
-impl Default for Backend {
-    fn default() -> Self {
-        static DEFAULT: LazyLock<Backend> = LazyLock::new(|| {
-            if std::env::var_os("TALLYHOUSE_PORTABLE").is_some_and(|value| value == "1") {
-                Backend::PORTABLE
-            } else {
-                Backend::detect()
-            }
-        });
-        *DEFAULT
     }
 }

@@ -68,7 +68,7 @@ fn random_plans_are_proved_on_the_portable_backend() {
             "tests::completeness::random_plans_are_proved_and_verified",
         ])
         .envs([
-            ("TALLYHOUSE_PORTABLE", "1"),
+            ("TALLYHOUSE_BACKEND", "portable"),
             ("TALLYHOUSE_CIRCUIT_SEEDS", "24"),
         ])
         .output()

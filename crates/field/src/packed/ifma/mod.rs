@@ -8,8 +8,8 @@
 /// Calls an intrinsic that takes no pointer.
 macro_rules! intrinsic {
     ($call:expr) => {
-        // SAFETY: code in this module is reachable only through `Backend::run`, after
-        // `is_supported` returned true.
+        // SAFETY: code in this module is reachable only through `Backend::run` and
+        // `Backend::vectorize`, with an `IfmaSupport`.
         unsafe { $call }
     };
 }
@@ -35,14 +35,6 @@ use limbs::{
     LIMB_MASK, Limb, MODULUS, add_product, add_row, clear_limb, divide_by_radix, interleave,
     propagate_carries, splat_limbs, subtract, subtract_if_above,
 };
-
-pub(super) fn is_supported() -> bool {
-    is_x86_feature_detected!("avx512f")
-        && is_x86_feature_detected!("avx512dq")
-        && is_x86_feature_detected!("avx512bw")
-        && is_x86_feature_detected!("avx512vl")
-        && is_x86_feature_detected!("avx512ifma")
-}
 
 /// Returns the limbs of 16 times the Montgomery form of `blst`, whose radix is 2^256.
 #[inline(always)]
