@@ -6,13 +6,8 @@
 
 **Cause.** The copy took the debt for that of a dead process, and signed it. The original then added it to the newer totals.
 
-**Fix.** A debt is stored with a hash of its directory's path, and a directory at another path leaves it to the original. A first version compared inodes. An independent tester of that fix (a model) showed that a restored backup then dropped the debt of a killed process (N134), and that the seeded test no longer signed a restored debt.
+**Failed fixes.** The first compared inodes, so a restored backup dropped the debt of a killed process (N134). Release 0.3.0 compared paths: a clone at the same path still paid twice, and a moved directory never paid. A copy cannot know whether its original runs, so every such test has a wrong case.
 
-**Test.** `a_copy_of_the_state_directory_leaves_a_debt_to_the_original` and `a_restored_state_directory_pays_its_debt`, each of which fails without its fix. The seeded test runs with both paths.
+**Fix.** Both sign the payment, and [a lease and an embargo](payment-states.md#from-a-returned-answer-to-a-voucher) make the two signatures count once.
 
-**What remains.** A copy cannot know whether the original still runs, so each choice has a wrong case, of one pending payment. Both have a test that is expected to fail.
-
-| Case | Result | Test |
-|---|---|---|
-| A clone at the same path is used while the original waits to sign | Paid twice | `a_clone_at_the_same_path_does_not_repeat_a_pending_payment`, the seeded test's first form |
-| A process is killed before it signs, and its directory moves | Not paid | `a_state_directory_that_is_restored_to_another_path_pays_its_debt` |
+**Test.** `a_clone_at_the_same_path_does_not_repeat_a_pending_payment` and `a_state_directory_that_is_restored_to_another_path_pays_its_debt`, which were expected to fail, and `test_payment_that_is_pending_in_a_copy_is_made_once`.

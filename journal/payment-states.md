@@ -10,7 +10,8 @@ The client and the coordinator each counted deliveries, and nothing reconciled t
 |---|---|---|
 | Ticket | No | Fetched, or dropped for free |
 | Fetched | Yes, or possibly if the reply was lost | Verified or lost. A refusal returns it to "ticket" |
-| Verified | Yes | Paid, advanced or discarded |
+| Verified | Yes | Prepared, advanced or discarded |
+| Prepared | Yes | Paid if the rows are returned or the process is killed. Otherwise verified again |
 | Advanced | No | Paid, which uses the advance up, or discarded, which leaves it to the next answer |
 | Discarded | Until the day ends | Free for the key's first 16, and if its delivery was late. Advanced if over `f` clusters refuse the key |
 | Lost | Until the day ends | Never paid |
@@ -18,6 +19,33 @@ The client and the coordinator each counted deliveries, and nothing reconciled t
 Two rules follow. **Payments never exceed verified answers**, whatever a node says. And they equal the returned answers, plus discards beyond the free ones, plus the advance. A full window is therefore opened by paying for something verified, and that costs nothing once another answer is returned.
 
 Everything else keeps answers out of the last two states: a purchase runs in its own task to the end, a ticket can be fetched again, a repeated statement keeps its answers, and nothing is fetched that would have to wait.
+
+## From a returned answer to a voucher
+
+The disk can stall, the process can be killed, and `state_dir` can be copied at any step.
+
+| State | Stored as | Next |
+|---|---|---|
+| Prepared | `prepared`, which no voucher counts | The client then checks the answer's age, and decides without I/O. A task commits it, or it is aborted |
+| Committed | `debt` | Added to the latest totals, under the coordinator's lock |
+| Signed | `signed`, and the machine's subtotal | Sent. Vouchers are cumulative, so sending twice is harmless |
+| Recovered | The same, under an embargo | A process finds a prepared or committed payment whose file lock nobody holds. It adds it to the *stored* totals, which exclude it |
+
+A copy cannot tell whether its original runs, so both sign the payment. They count it twice only if one adds it to totals that include the other's signature. A recovery never does, and two rules keep the original from it:
+
+- **Lease.** For 4 s after its first pending payment, an account accepts totals from elsewhere. After that it ignores them until its payments are signed.
+- **Embargo.** A recovered payment leaves the machine only once that lease has ended on every clock: after 6 s, with the permitted skew.
+
+**Reconciliation.** Signing on older totals can hide a payment behind another machine's. Subtotals recover it. Both signatures of a copied payment are in a subtotal with one id, which counts once. The copy then starts a new subtotal, so that its own payments count separately.
+
+| Option (reasoned, not measured) | Why not |
+|---|---|
+| Write the payment after returning the rows | A process that is killed then never pays |
+| Turn a stale answer's payment into an advance, as 0.3.0 did | The retry can go to another coordinator, or time out |
+| Recognize a copy by its path (0.3.0) or inode | A clone has the same path, and a moved directory has no original |
+| The original asks the coordinator whether a copy has paid | A liar is paid twice |
+| Only subtotals, without the lock | One subtotal that the coordinator has lost hides other machines' payments |
+| A count of recoveries in each voucher | It needs no clock, but changes vouchers, escrows and subtotals, and leaves format 3 unfixed |
 
 ## Options
 
@@ -33,6 +61,9 @@ They were reasoned, not measured.
 ## What remains
 
 - A machine can pay only for answers that it verified itself. Answers that a process lost by being killed between the fetch and the verification stay in the window until the day ends. If they and the key's 16 free discards fill the window of every coordinator, a machine that has no discard of its own is locked out.
+- A process that is killed, or copied, between preparing a payment and aborting it pays for that verified answer.
+- The first command after a process was killed during a payment can take 6 s longer to exit.
+- If a copy is used within 6 s on a machine whose clock is ahead by more than twice the permitted skew, one payment can still count twice.
 - An advance is not returned if the key never buys from that cluster again.
 - After a [price cut](bug-price-cut-forfeits-advance.md), less than one price of an advance can stay unused.
 

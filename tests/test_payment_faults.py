@@ -1,16 +1,11 @@
 """Budgets and payments hold when a coordinator fails."""
 
-import fcntl
-import json
-import signal
-import time
-from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from known_issues import create_user, poll_condition, run_small_network
-from network import TIMEOUT_SECONDS, Network, wait_until
+from network import Network, wait_until
 from test_credits import run_credits
 from test_known_issues_payment import (
     COORDINATOR_COUNT,
@@ -21,8 +16,6 @@ from test_known_issues_payment import (
     find_account_file,
     request_answers,
 )
-
-MAX_HEADER_AGE_SECONDS = 10
 
 
 def test_replaced_coordinator_does_not_add_a_budget(tmp_path: Path) -> None:
@@ -132,33 +125,3 @@ def test_coordinator_that_lost_answers_is_refilled_once_only_it_has_a_budget(
         network.set_misbehavior("none", [0])
         # One forged answer counts against the budget of cluster 0.
         assert all(next(outcomes) for _ in range(budget - 1))
-
-
-def test_answer_that_goes_stale_during_its_payment_is_replaced_for_free(tmp_path: Path) -> None:
-    with run_small_network(tmp_path) as network:
-        create_table(network, "stalls", "price = 5")
-        buyer, sql = create_user(network, "laptop", key_name="buyer"), "SELECT count(*) FROM stalls"
-        buyer.run_sql(sql)
-        path = next(network.directory.glob("profiles/laptop-state/*/*.payers"))
-        with ExitStack() as stack:
-            # A payment opens one of these files, which blocks while its lease is held.
-            prefix = path.stem[:-1]
-            paths = (path.with_stem(f"{prefix}{x}") for x in range(COORDINATOR_COUNT))
-            files = [stack.enter_context(x.open("a")) for x in paths]
-            for file in files:
-                fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
-                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-            query = buyer.start_command("sql", "--format=json", "--timeout", TIMEOUT_SECONDS, sql)
-            wait_until(
-                lambda: any(fcntl.fcntl(x, fcntl.F_GETLEASE) != fcntl.F_WRLCK for x in files)
-            )
-            network.owner.run_sql("INSERT INTO stalls VALUES ('p0', 'f0', 1, '2026-03-01')")
-            time.sleep(MAX_HEADER_AGE_SECONDS + 1)
-        assert json.loads(query.communicate()[0])["rows"] == [[41]]
-        # If the repeated query went to another coordinator, one of these uses up the advance.
-        plan_count = 40
-        buyer.run_sql(
-            ";".join(f"{sql} WHERE day >= DATE '2026-01-01' - {x}" for x in range(plan_count))
-        )
-        run_credits(buyer, "close", "stalls")
-        assert run_credits(buyer, "show")[0]["spent"] == 5 * (2 + plan_count)

@@ -9,7 +9,10 @@ use parking_lot::Mutex;
 use tallyhouse_ledger::{TableId, Voucher};
 use tallyhouse_primitives::{NodeId, Signed};
 
-use crate::{ClientError, wallet::Wallet};
+use crate::{
+    ClientError,
+    wallet::{PreparedPayment, Wallet},
+};
 
 pub(crate) struct Charge {
     pub wallet: Arc<Wallet>,
@@ -28,6 +31,7 @@ enum Stage {
     NotOwed,
     Fetched,
     Verified,
+    /// Its payment is prepared or committed.
     Paid,
 }
 
@@ -70,29 +74,47 @@ impl Charge {
         Ok(())
     }
 
-    /// Pays for a verified answer, unless it is paid already, and returns its price.
-    pub fn pay(&self) -> Result<u64, ClientError> {
+    /// Stores the payment for a verified answer, unless it is stored already.
+    pub fn prepare_payment(&self) -> Result<PreparedCharge<'_>, ClientError> {
         let mut stage = self.stage.lock();
-        if *stage != Stage::Paid {
-            self.wallet
-                .update_and_pay(self.table, self.coordinator, |account| {
-                    account.pay_answer(self.price, self.wallet.get_window_answers())
-                })?;
-            *stage = Stage::Paid;
-        }
-        Ok(self.price)
+        let prepared = match *stage {
+            Stage::Paid => None,
+            Stage::NotOwed | Stage::Fetched | Stage::Verified => {
+                let payment =
+                    self.wallet
+                        .prepare_payment(self.table, self.coordinator, self.price)?;
+                Some((payment, std::mem::replace(&mut *stage, Stage::Paid)))
+            }
+        };
+        Ok(PreparedCharge {
+            charge: self,
+            prepared,
+        })
     }
+}
 
-    /// Turns the payment for an answer that was not returned into an advance.
-    pub fn convert_payment_to_advance(&self) -> Result<(), ClientError> {
-        let mut stage = self.stage.lock();
-        if *stage == Stage::Paid && self.price > 0 {
-            (self.wallet).update_account(self.table, self.coordinator.cluster, |account| {
-                account.record_advance(self.price)
-            })?;
-            *stage = Stage::Verified;
+/// Dropping it leaves the charge unpaid.
+pub(crate) struct PreparedCharge<'a> {
+    charge: &'a Charge,
+    /// The payment, and the charge's stage before it.
+    prepared: Option<(PreparedPayment, Stage)>,
+}
+
+impl PreparedCharge<'_> {
+    /// Returns the price, without accessing the disk.
+    pub fn commit(mut self) -> u64 {
+        if let Some((payment, _)) = self.prepared.take() {
+            payment.commit();
         }
-        Ok(())
+        self.charge.price
+    }
+}
+
+impl Drop for PreparedCharge<'_> {
+    fn drop(&mut self) {
+        if let Some((_, stage)) = self.prepared.take() {
+            *self.charge.stage.lock() = stage;
+        }
     }
 }
 

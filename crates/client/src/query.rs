@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use crate::{
     Advance, Client, ClientError, ErrorKind, QueryResponse, SavedAnswer,
     catalog::{QueryRecord, RecordingCatalog},
+    charge::PreparedCharge,
     client::OutputCheck,
     delivery::Delivery,
     remote::{HeaderMinimum, OVERTAKEN_SQLSTATE, Purchases, RemoteSource},
@@ -193,14 +194,16 @@ impl Client {
                 .delivery
                 .advance_marks(header.height, heads, deadline)
                 .await?;
+            let mut payments = Vec::new();
             if matches!(advance, Advance::Current { .. }) && check_age().is_ok() {
                 for charge in record.answers.values().flat_map(|answer| &answer.charge) {
-                    response.price += charge.pay()?;
+                    payments.push(charge.prepare_payment()?);
                 }
             }
-            // Paying writes to the disk, which can stall.
+            // Preparing a payment writes to the disk, which can stall.
             let reason = match (advance, check_age()) {
                 (Advance::Current { sequence }, Ok(())) => {
+                    response.price = payments.into_iter().map(PreparedCharge::commit).sum();
                     response.delivery_sequence = sequence;
                     response.saved_answer = Some(SavedAnswer::new(self, sql, bindings, record));
                     return Ok(response);
@@ -210,9 +213,7 @@ impl Client {
                     "newer versions of the table overtook every answer".to_owned()
                 }
                 (_, Err(error)) => {
-                    for charge in record.answers.values().flat_map(|answer| &answer.charge) {
-                        charge.convert_payment_to_advance()?;
-                    }
+                    drop(payments);
                     attempt.minimum.height = header.height + 1;
                     stale = Some((response.output, record));
                     error.to_string()

@@ -11,6 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Serialize, de::DeserializeOwned};
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_rpc::{state_file::StateFile, sync_parent_directory};
@@ -18,6 +19,10 @@ use tallyhouse_rpc::{state_file::StateFile, sync_parent_directory};
 use crate::ClientError;
 
 type Checksum = [u8; 8];
+
+const MAX_FILE_NAME_BYTES: usize = 255;
+/// Precedes a value whose hexadecimal form, which release 0.3.0 reads, is too long for a file name.
+const BASE64_PREFIX: char = '_';
 
 pub(crate) struct StateCell<T> {
     directory: PathBuf,
@@ -38,7 +43,14 @@ fn compute_checksum(value: &impl Serialize) -> Checksum {
 
 fn build_entry_name(sequence: u64, value: &impl Serialize) -> String {
     let bytes = codec::encode(&(compute_checksum(value), value));
-    format!("{sequence}-{}", hex::encode(bytes))
+    let name = format!("{sequence}-{}", hex::encode(&bytes));
+    match name.len() <= MAX_FILE_NAME_BYTES {
+        true => name,
+        false => format!(
+            "{sequence}-{BASE64_PREFIX}{}",
+            URL_SAFE_NO_PAD.encode(bytes)
+        ),
+    }
 }
 
 impl<T: Serialize + DeserializeOwned + Clone + PartialEq> StateCell<T> {
@@ -78,7 +90,12 @@ impl<T: Serialize + DeserializeOwned + Clone + PartialEq> StateCell<T> {
         let Some((sequence, encoded, path)) = files.into_iter().filter_map(parse_name).max() else {
             return Ok(None);
         };
-        let bytes = hex::decode(encoded).map_err(|error| self.report_error(error))?;
+        let bytes = match encoded.strip_prefix(BASE64_PREFIX) {
+            Some(digits) => URL_SAFE_NO_PAD
+                .decode(digits)
+                .map_err(|x| self.report_error(x))?,
+            None => hex::decode(encoded).map_err(|x| self.report_error(x))?,
+        };
         let (checksum, value) =
             codec::decode::<(Checksum, T)>(&bytes).map_err(|error| self.report_error(error))?;
         match checksum == compute_checksum(&value) {

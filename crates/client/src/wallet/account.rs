@@ -4,7 +4,11 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::codec::Extension;
 pub(crate) use tallyhouse_rpc::messages::payment::Totals;
-use tallyhouse_rpc::messages::payment::{Subtotal, count_free_discards};
+use tallyhouse_rpc::messages::payment::{ACCOUNT_LOCK_TIMEOUT, Subtotal, count_free_discards};
+
+/// The time for which pending payments may extend totals that were signed elsewhere. It covers the wait
+/// for a coordinator's lock that another machine has abandoned.
+const LEASE_MS: u64 = ACCOUNT_LOCK_TIMEOUT.as_millis() as u64 + 1_000;
 
 /// Returns the largest totals that the key is certain to owe. `subtotals` have distinct ids.
 ///
@@ -27,15 +31,31 @@ pub(crate) fn compute_minimum_totals(subtotals: &[Subtotal]) -> Totals {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct SubtotalState {
     value: Subtotal,
-    /// A hash of the path of the `state_dir` in which the debt was recorded.
-    debt_directory: [u8; 3],
+    /// Part of the encoding of release 0.3.0.
+    reserved: [u8; 3],
     is_reported: bool,
     is_expired: bool,
 }
 
+/// What makes each payment count once, although a copy of the `state_dir` can have it too. It is the
+/// default once all payments are sent.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct PendingState {
+    /// The answers of statements that are about to return. They are owed if their process ends.
+    prepared: Totals,
+    /// Until this time, no copy has published the prepared payments or the debt.
+    lease_end_ms: Option<u64>,
+    /// Until this time, the totals include a recovered payment whose original may hold its lease.
+    embargo_end_ms: Option<u64>,
+    /// The subtotal with the recovered payments, until the coordinator has it.
+    recovered: Option<Subtotal>,
+}
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Account {
-    /// The largest totals that this key is known to have signed.
+    #[serde(with = "Extension::<4>")]
+    pending: PendingState,
+    /// The largest known totals of this key that exclude the prepared payments and the debt.
     pub signed: Totals,
     /// Payments that no voucher counts yet.
     pub debt: Totals,
@@ -76,14 +96,49 @@ impl Account {
         if let Some(state) = &mut self.subtotal {
             state.is_expired |= day > self.day;
         }
-        let has_debt = self.debt != Totals::default();
-        (self.subtotal).take_if(|state| state.is_expired && state.is_reported && !has_debt);
+        let is_idle = !self.has_pending_payments();
+        (self.subtotal).take_if(|state| state.is_expired && state.is_reported && is_idle);
         self.day = self.day.max(day);
     }
 
-    /// Records totals that this key has signed, here or elsewhere.
+    /// Ends the lease and the embargo when they are due. Two clocks differ by at most `margin_ms`.
+    pub fn advance_clock(&mut self, now_ms: u64, margin_ms: u64) {
+        let (is_idle, pending) = (!self.has_pending_payments(), &mut self.pending);
+        // A clock that was set back must prolong neither.
+        let max_end_ms = now_ms + LEASE_MS;
+        (pending.lease_end_ms).take_if(|x| is_idle || !(now_ms + 1..=max_end_ms).contains(x));
+        pending.embargo_end_ms = (pending.embargo_end_ms.filter(|end_ms| *end_ms > now_ms))
+            .map(|end_ms| end_ms.min(max_end_ms + margin_ms));
+    }
+
+    /// Applies `update` at `now_ms`. The first pending payment starts a lease, and the last one ends it.
+    pub fn apply_update(&mut self, now_ms: u64, update: impl FnOnce(&mut Self)) {
+        let was_idle = !self.has_pending_payments();
+        update(self);
+        if was_idle || !self.has_pending_payments() {
+            self.pending.lease_end_ms = self.has_pending_payments().then_some(now_ms + LEASE_MS);
+        }
+    }
+
+    pub fn has_pending_payments(&self) -> bool {
+        self.debt != Totals::default() || self.pending.prepared != Totals::default()
+    }
+
+    /// Returns the time before which neither the totals nor a subtotal may leave this machine.
+    pub fn get_embargo_end_ms(&self) -> Option<u64> {
+        self.pending.embargo_end_ms
+    }
+
+    /// Returns the totals of the next voucher, which are 0 during an embargo.
+    pub fn get_voucher_totals(&self) -> Totals {
+        (self.pending.embargo_end_ms).map_or(self.signed, |_| Totals::default())
+    }
+
+    /// Records totals that this key has signed elsewhere, unless they may include a pending payment.
     pub fn merge_signed(&mut self, totals: Totals) {
-        self.signed = self.signed.combine_fields(totals, u64::max);
+        if self.pending.lease_end_ms.is_some() || !self.has_pending_payments() {
+            self.signed = self.signed.combine_fields(totals, u64::max);
+        }
     }
 
     pub fn sign_debt(&mut self) {
@@ -98,29 +153,40 @@ impl Account {
         self.signed.add_totals(debt);
     }
 
-    pub fn set_debt_directory(&mut self, directory_hash: [u8; 3]) {
-        if let Some(state) = &mut self.subtotal {
-            state.debt_directory = directory_hash;
+    /// Takes over the pending payments of a process that has ended, or that runs in the original of
+    /// this `state_dir`. Newer totals may include them, so they extend only the stored ones.
+    pub fn recover_payments(&mut self, window_answers: u64, now_ms: u64, margin_ms: u64) {
+        while let Totals {
+            answer_count: count @ 1..,
+            amount,
+        } = self.pending.prepared
+        {
+            self.commit_payment(amount / count, window_answers);
+        }
+        self.sign_debt();
+        let pending = &mut self.pending;
+        let lease_end_ms = pending.lease_end_ms.take().unwrap_or(now_ms);
+        pending.embargo_end_ms = pending.embargo_end_ms.max(Some(lease_end_ms + margin_ms));
+        // The original may continue this subtotal, which would hide the later payments of the copy.
+        if pending.recovered.is_none() {
+            pending.recovered = self.subtotal.take().map(|state| state.value);
         }
     }
 
-    /// Takes over a debt whose process is gone. It may come from a backup or a power loss, so that newer
-    /// totals include it, and therefore extends only the totals that were stored with it. A copy at
-    /// another path leaves it to the original, whose process may still run.
-    pub fn recover_debt(&mut self, directory_hash: [u8; 3]) {
-        match (self.subtotal).take_if(|state| state.debt_directory != directory_hash) {
-            Some(_) => self.debt = Totals::default(),
-            None => self.sign_debt(),
-        }
-    }
-
-    pub fn get_subtotal(&self) -> Option<Subtotal> {
-        let subtotal = self.subtotal.map(|state| state.value);
-        subtotal.filter(|subtotal| subtotal.paid != Totals::default())
+    /// Returns the subtotals to report to the coordinator.
+    pub fn list_subtotals(&self) -> Vec<Subtotal> {
+        let subtotals = [
+            self.pending.recovered,
+            self.subtotal.map(|state| state.value),
+        ];
+        (subtotals.into_iter().flatten())
+            .filter(|x| x.paid != Totals::default() && self.pending.embargo_end_ms.is_none())
+            .collect()
     }
 
     /// Records that the coordinator has `subtotal`.
     pub fn record_report(&mut self, subtotal: Subtotal) {
+        self.pending.recovered.take_if(|x| *x == subtotal);
         if let Some(state) = &mut self.subtotal {
             state.is_reported |= state.value == subtotal;
         }
@@ -136,7 +202,7 @@ impl Account {
         self.lost_count = self.lost_count.saturating_add(1);
     }
 
-    fn record_payment(&mut self, payment: Totals) {
+    fn open_subtotal(&mut self) {
         self.subtotal.get_or_insert_with(|| SubtotalState {
             value: Subtotal {
                 id: rand::random(),
@@ -144,8 +210,41 @@ impl Account {
             },
             ..SubtotalState::default()
         });
+    }
+
+    fn record_payment(&mut self, payment: Totals) {
+        self.open_subtotal();
         self.debt.add_totals(payment);
         self.payable.subtract_totals(payment);
+    }
+
+    /// Records a payment that no voucher counts until it is committed or recovered.
+    pub fn prepare_payment(&mut self, price: u64) {
+        self.open_subtotal();
+        self.pending.prepared.add_totals(Totals::new(1, price));
+    }
+
+    /// Returns `false` if another process has recovered the payment.
+    fn take_prepared(&mut self, price: u64) -> bool {
+        let prepared = &mut self.pending.prepared;
+        let is_prepared = prepared.answer_count > 0;
+        prepared.subtract_totals(Totals::new(1, price));
+        if prepared.answer_count == 0 {
+            prepared.amount = 0;
+        }
+        is_prepared
+    }
+
+    pub fn commit_payment(&mut self, price: u64, window_answers: u64) {
+        if self.take_prepared(price) {
+            self.pay_answer(price, window_answers);
+        }
+    }
+
+    pub fn abort_payment(&mut self, price: u64) {
+        if !self.take_prepared(price) {
+            self.advance.add_totals(Totals::new(1, price));
+        }
     }
 
     pub fn pay_answer(&mut self, price: u64, window_answers: u64) {
@@ -214,11 +313,6 @@ impl Account {
         self.record_payment(payment);
     }
 
-    /// Records that an answer for which [`Self::pay_answer`] has paid was not returned.
-    pub fn record_advance(&mut self, price: u64) {
-        self.advance.add_totals(Totals::new(1, price));
-    }
-
     /// Returns the paid answers of the key, and this account's verified ones that are unpaid.
     pub fn count_verified_answers(&self) -> u64 {
         let counts = [self.signed, self.debt, self.payable].map(|totals| totals.answer_count);
@@ -238,212 +332,4 @@ impl Account {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-
-    use super::*;
-
-    #[test]
-    fn payments_never_exceed_the_verified_answers_and_end_at_the_returned_ones() {
-        for seed in 0..200 {
-            let (mut rng, mut account) = (StdRng::seed_from_u64(seed), Account::default());
-            let (mut verified, mut returned) = (Totals::default(), Totals::default());
-            let (mut held_prices, mut discarded_count) = (Vec::new(), 0);
-            for step in 0..2_000 {
-                // In the second half every answer is returned, which uses up the advance.
-                match rng.random_range(0..if step < 1_000 { 7 } else { 5 }) {
-                    0..2 => {
-                        let price = rng.random_range(3..=3 + seed % 2 * 4);
-                        account.record_verification(price, false);
-                        verified.add_totals(Totals::new(1, price));
-                        held_prices.push(price);
-                    }
-                    2..5 => held_prices.drain(..).for_each(|price| {
-                        account.pay_answer(price, 32);
-                        returned.add_totals(Totals::new(1, price));
-                    }),
-                    5 if discarded_count < 16 && !held_prices.is_empty() => {
-                        account.discard_answer(held_prices.remove(0), 32);
-                        discarded_count += 1;
-                    }
-                    _ => account.pay_in_advance(rng.random()),
-                }
-                let paid = account.debt;
-                // Odd seeds vary the price, so that one advance can cover several answers.
-                assert!(seed % 2 == 1 || returned.answer_count <= paid.answer_count);
-                assert!(paid.answer_count <= verified.answer_count);
-                assert!((returned.amount..=verified.amount).contains(&paid.amount));
-            }
-            let expected = returned.amount + account.overpaid_amount;
-            assert_eq!(account.debt.amount, expected, "seed {seed}");
-            assert!(seed % 2 == 1 || account.debt == returned, "seed {seed}");
-        }
-    }
-
-    /// Machines pay, and see arbitrary earlier vouchers and reports. Odd seeds also change the day,
-    /// and replace accounts with backups of any machine. `directory_hash` is 0 for the same path.
-    fn check_random_machines(directory_hash: u8, signs_before_restore: bool) {
-        for seed in 0..400 {
-            let mut rng = StdRng::seed_from_u64(seed);
-            let mut owed = Totals::new(100, 700);
-            let mut accounts = [Account {
-                signed: owed,
-                ..Account::default()
-            }; 3];
-            let mut history = accounts.to_vec();
-            let sum_subtotals = |accounts: &mut dyn Iterator<Item = Account>| {
-                let subtotals = accounts.filter_map(|x| x.get_subtotal()).map(|x| (x.id, x));
-                let subtotals = BTreeMap::from_iter(subtotals).into_values();
-                compute_minimum_totals(&Vec::from_iter(subtotals))
-            };
-            for step in 0..200 {
-                let index = rng.random_range(0..3);
-                let account = &mut accounts[index];
-                let earlier = *history.choose(&mut rng).unwrap();
-                account.start_day(seed % 2 * step / 20);
-                match rng.random_range(0..7 + seed % 2) {
-                    0..2 => {
-                        let price = rng.random_range(0..9);
-                        account.pay_answer(price, 32);
-                        owed.add_totals(Totals::new(1, price));
-                    }
-                    2..4 => account.sign_debt(),
-                    4 => account.merge_signed(earlier.signed),
-                    5..7 => {
-                        let mut reports = history.iter().copied().filter(|_| rng.random_bool(0.9));
-                        account.merge_signed(sum_subtotals(&mut reports));
-                        account.record_report(account.get_subtotal().unwrap_or_default());
-                    }
-                    _ => {
-                        if signs_before_restore {
-                            accounts.iter_mut().for_each(Account::sign_debt);
-                        }
-                        accounts[index] = earlier;
-                        if earlier.debt != Totals::default() {
-                            accounts[index].recover_debt([directory_hash; 3]);
-                        }
-                    }
-                }
-                let account = &accounts[index];
-                let maximum = account.signed.combine_fields(owed, u64::max);
-                assert_eq!(maximum, owed, "the key overpaid: seed {seed}, step {step}");
-                history.push(*account);
-            }
-            accounts.iter_mut().for_each(Account::sign_debt);
-            let recovered = sum_subtotals(&mut accounts.into_iter());
-            assert!(seed % 2 == 1 || recovered == owed, "seed {seed}");
-        }
-    }
-
-    #[test]
-    fn subtotals_recover_lost_payments_and_never_exceed_the_answers() {
-        check_random_machines(0, true);
-        check_random_machines(1, false);
-    }
-
-    /// An open bug: journal/bug-copied-state-pays-twice.md.
-    #[test]
-    #[should_panic(expected = "the key overpaid")]
-    fn a_clone_at_the_same_path_does_not_repeat_a_pending_payment() {
-        check_random_machines(0, false);
-    }
-
-    #[test]
-    fn a_large_account_fits_the_file_name_of_a_state_cell() {
-        let (cumulative, pending) = (Totals::new(1 << 34, 1 << 62), Totals::new(9_999, 1 << 55));
-        let mut account = Account {
-            signed: cumulative,
-            advance: pending,
-            overpaid_amount: pending.amount,
-            day: 99_999,
-            discarded: pending,
-            ..Account::default()
-        };
-        account.record_payment(cumulative);
-        account.sign_debt();
-        (account.debt, account.payable) = (pending, pending);
-        let directory = tempfile::tempdir().unwrap();
-        let cell = crate::state_cell::StateCell::new(directory.path(), "account");
-        // The 6 bytes stand for a sequence number of 13 digits.
-        (cell.update_value(|value| Ok(value.replace((account, [0u8; 6]))))).unwrap();
-    }
-
-    #[test]
-    fn an_advance_does_not_include_the_price_of_free_discards() {
-        let mut account = Account::default();
-        account.record_verification(1_000, false);
-        account.discard_answer(1_000, 32);
-        account.record_verification(10, false);
-        account.pay_in_advance(true);
-        assert_eq!(account.debt, Totals::new(1, 10));
-    }
-
-    #[test]
-    fn an_advance_is_used_up_after_a_price_cut() {
-        let mut account = Account::default();
-        account.record_verification(100, false);
-        account.pay_in_advance(false);
-        account.discard_answer(100, 32);
-        for _ in 0..4 {
-            account.record_verification(50, false);
-            account.pay_answer(50, 32);
-        }
-        assert_eq!(account.debt.amount, 200, "the advance was not used up");
-    }
-
-    #[test]
-    fn a_large_overpayment_is_offset_over_days_without_filling_the_window() {
-        let mut account = Account::default();
-        account.record_verification(100, false);
-        account.pay_in_advance(false);
-        account.discard_answer(100, 32);
-        for index in 0..20 * 50 {
-            account.start_day(index / 50);
-            account.record_verification(1, false);
-            account.pay_answer(1, 32);
-            assert!(account.payable.answer_count <= account.discarded.answer_count + 8);
-        }
-        assert_eq!(account.debt.amount, 20 * 50);
-    }
-
-    /// An open bug: journal/bug-price-cut-forfeits-advance.md.
-    #[test]
-    #[should_panic(expected = "the advance was not used up")]
-    fn a_large_overpayment_is_offset_on_the_same_day() {
-        let mut account = Account::default();
-        account.record_verification(100, false);
-        account.pay_in_advance(false);
-        account.discard_answer(100, 32);
-        for _ in 0..100 {
-            account.record_verification(1, false);
-            account.pay_answer(1, 32);
-        }
-        assert_eq!(account.debt.amount, 100, "the advance was not used up");
-    }
-
-    #[test]
-    fn an_account_without_an_overpayment_keeps_its_encoding() {
-        let stored = [1, 5, 0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 2];
-        let account: Account = tallyhouse_primitives::codec::decode(&stored).unwrap();
-        let expected = Account {
-            signed: Totals::new(1, 5),
-            ..Account::from_unpaid_count(2, 7)
-        };
-        assert_eq!(account, expected);
-    }
-
-    #[test]
-    fn free_discards_are_renewed_each_day_only_without_a_budget() {
-        for (has_budget, expected_count) in [(false, 0), (true, 16)] {
-            let mut account = Account::default();
-            for index in 0..32 {
-                account.start_day(1 + index / 16);
-                account.record_verification(5, has_budget);
-                account.discard_answer(5, 32);
-            }
-            assert_eq!(account.debt.answer_count, expected_count);
-        }
-    }
-}
+mod tests;

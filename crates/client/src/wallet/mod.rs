@@ -6,11 +6,20 @@
 mod account;
 mod discards;
 mod escrows;
+mod prepared;
 mod storage;
 mod subtotals;
 mod vouchers;
 
-use std::{collections::HashMap, fs::File, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    fs::File,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Escrow, TableId};
@@ -18,6 +27,7 @@ use tallyhouse_primitives::{ClusterId, NodeId};
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
+pub(crate) use self::prepared::PreparedPayment;
 use crate::{ClientError, Session, session::CALL_TIMEOUT};
 
 /// A voucher that is not sent by then goes with the next query. The validators get it in time if the
@@ -55,6 +65,8 @@ pub(crate) struct Wallet {
     refill_targets: Mutex<HashMap<TableId, RefillTarget>>,
     /// The accounts for which a task waits for the coordinator's lock, with their payer locks.
     pending_payments: Mutex<HashMap<(TableId, NodeId), File>>,
+    /// The end of the latest embargo of any account.
+    embargo_end_ms: AtomicU64,
     tasks: TaskTracker,
 }
 
@@ -78,6 +90,7 @@ impl Wallet {
             refill_lock: Default::default(),
             pending_payments: Mutex::default(),
             refill_targets: Mutex::default(),
+            embargo_end_ms: AtomicU64::new(0),
             tasks: TaskTracker::new(),
         }
     }
@@ -136,9 +149,14 @@ impl Wallet {
         }
     }
 
+    fn compute_delay(&self, time_ms: u64) -> Duration {
+        Duration::from_millis(time_ms.saturating_sub(self.session.clock().now_ms()))
+    }
+
     pub async fn flush_tasks(&self) {
         // A closed tracker still accepts tasks. Closing lets `wait` return once there is none.
         self.tasks.close();
-        let _ = tokio::time::timeout(FLUSH_TIMEOUT, self.tasks.wait()).await;
+        let embargo = self.compute_delay(self.embargo_end_ms.load(Ordering::Relaxed));
+        let _ = tokio::time::timeout(embargo + FLUSH_TIMEOUT, self.tasks.wait()).await;
     }
 }

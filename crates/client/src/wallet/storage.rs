@@ -1,9 +1,12 @@
 //! Keeping each [`Account`] in the `state_dir`.
 
-use std::fs::{self, File};
+use std::{
+    fs::{self, File},
+    sync::atomic::Ordering,
+};
 
 use tallyhouse_ledger::{Parameters, TableId, Voucher};
-use tallyhouse_primitives::{ClusterId, Digest};
+use tallyhouse_primitives::ClusterId;
 use tallyhouse_rpc::state_file::StateFile;
 
 use super::{
@@ -13,30 +16,14 @@ use super::{
 use crate::{ClientError, state_cell::StateCell};
 
 impl Wallet {
-    fn hash_directory_path(&self) -> Result<[u8; 3], ClientError> {
-        let directory = &self.session.state_directory;
-        let path = directory.canonicalize().map_err(|error| {
-            ClientError::invalid(format!("cannot resolve {}: {error}", directory.display()))
-        })?;
-        let digest = Digest::hash_value(
-            "tallyhouse/state-path/v1",
-            &path.as_os_str().as_encoded_bytes(),
-        );
-        Ok(std::array::from_fn(|index| digest.0[index]))
-    }
-
     fn build_file_name(&self, table: TableId, cluster: ClusterId, extension: &str) -> String {
         let identity = self.session.identity();
         format!("{identity}-table-{table}-cluster-{cluster}.{extension}")
     }
 
-    /// Opens the file that a process locks, shared, from before it adds to the account's debt until
-    /// that is signed. Nobody waits for this lock.
-    pub(super) fn open_payer_lock(
-        &self,
-        table: TableId,
-        cluster: ClusterId,
-    ) -> Result<File, ClientError> {
+    /// Opens the file that a process locks, shared, from before it prepares a payment or adds to the
+    /// debt until that is signed. Nobody waits for this lock.
+    fn open_payer_lock(&self, table: TableId, cluster: ClusterId) -> Result<File, ClientError> {
         let directory = &self.session.state_directory;
         let path = directory.join(self.build_file_name(table, cluster, "payers"));
         let file = fs::create_dir_all(directory).and_then(|()| {
@@ -49,6 +36,17 @@ impl Wallet {
         file.map_err(|error| {
             ClientError::invalid(format!("cannot open {}: {error}", path.display()))
         })
+    }
+
+    pub(super) fn acquire_payer_lock(
+        &self,
+        table: TableId,
+        cluster: ClusterId,
+    ) -> Result<File, ClientError> {
+        let file = self.open_payer_lock(table, cluster)?;
+        // This fails only while another process recovers payments. This one is then recovered too.
+        _ = file.try_lock_shared();
+        Ok(file)
     }
 
     /// Reads the two files in which releases up to 0.2.0 kept an account.
@@ -94,22 +92,25 @@ impl Wallet {
         let name = self.build_file_name(table, cluster, "account");
         StateCell::new(&self.session.state_directory, name).update_value(|stored| {
             let mut account = stored.map_or_else(|| self.read_account_files(table, cluster), Ok)?;
-            if account.debt != Totals::default()
+            // The clock is read last, so that these totals were known while the lease lasted.
+            let escrow = self.get_escrow(table, cluster);
+            let now_ms = self.session.clock().now_ms();
+            let margin_ms = 2 * self.session.genesis().parameters().max_clock_skew_ms;
+            if account.has_pending_payments()
                 && self.open_payer_lock(table, cluster)?.try_lock().is_ok()
             {
-                account.recover_debt(self.hash_directory_path()?);
+                account.recover_payments(self.get_window_answers(), now_ms, margin_ms);
             }
-            let escrow = self.get_escrow(table, cluster);
+            account.advance_clock(now_ms, margin_ms);
             account.merge_signed(Totals::new(
                 escrow.settled_answer_count,
                 escrow.settled_amount,
             ));
-            account.start_day(Parameters::get_credit_day(self.session.clock().now_ms()));
-            let earlier_debt = account.debt;
-            update(&mut account);
-            if ![earlier_debt, Totals::default()].contains(&account.debt) {
-                account.set_debt_directory(self.hash_directory_path()?);
-            }
+            account.start_day(Parameters::get_credit_day(now_ms));
+            account.apply_update(now_ms, &update);
+            let embargo_end_ms = account.get_embargo_end_ms().unwrap_or(0);
+            self.embargo_end_ms
+                .fetch_max(embargo_end_ms, Ordering::Relaxed);
             Ok(*stored.insert(account))
         })
     }
@@ -117,11 +118,11 @@ impl Wallet {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::{path::Path, sync::Arc};
+    use std::{cell::Cell, path::Path, sync::Arc};
 
     use tallyhouse_ledger::testing::{TestChain, build_genesis_config, derive_user_key};
     use tallyhouse_primitives::NodeId;
-    use tallyhouse_rpc::Pool;
+    use tallyhouse_rpc::{Clock, Pool};
 
     use super::*;
     use crate::{Session, charge::Charge};
@@ -132,16 +133,27 @@ pub(super) mod tests {
         index: 0,
     };
 
+    thread_local! {
+        /// The time at which the test's next process starts.
+        static START_TIME_MS: Cell<u64> = const { Cell::new(0) };
+    }
+
+    /// Returns the voucher that a process sends a minute later.
+    fn sign_later_voucher(directory: &Path) -> Voucher {
+        START_TIME_MS.set(START_TIME_MS.get() + 60_000);
+        open_wallet(directory)
+            .sign_latest_voucher(TABLE, NODE)
+            .unwrap()
+            .message
+    }
+
     /// Without a runtime it sends no voucher, like a process that is killed after its answer.
     pub fn open_wallet(directory: &Path) -> Arc<Wallet> {
         let genesis = TestChain::from_config(build_genesis_config(4, 1)).genesis;
         let pool = Pool::new(genesis.clone(), None);
-        Arc::new(Wallet::new(Arc::new(Session::new(
-            genesis,
-            pool,
-            derive_user_key(0),
-            directory,
-        ))))
+        let clock = Clock::from_tokio_time(START_TIME_MS.get());
+        let session = Session::new(genesis, pool, derive_user_key(0), directory);
+        Arc::new(Wallet::new(Arc::new(session.with_clock(clock))))
     }
 
     fn build_voucher(answer_count: u64) -> Voucher {
@@ -159,12 +171,24 @@ pub(super) mod tests {
         let voucher = wallet.session.sign(build_voucher(coordinator_count));
         let charge = Charge::new(&wallet, TABLE, NODE, 5, Some(voucher));
         charge.record_verification(false).unwrap();
-        charge.pay().unwrap();
+        charge.prepare_payment().unwrap().commit();
         drop((charge, wallet));
-        open_wallet(directory)
-            .sign_latest_voucher(TABLE, NODE)
-            .unwrap()
-            .message
+        sign_later_voucher(directory)
+    }
+
+    #[test]
+    fn a_prepared_payment_is_not_signed_and_can_be_aborted() {
+        let directory = tempfile::tempdir().unwrap();
+        let wallet = open_wallet(directory.path());
+        let charge = Charge::new(&wallet, TABLE, NODE, 5, None);
+        charge.record_verification(false).unwrap();
+        let payment = charge.prepare_payment().unwrap();
+        // A concurrent statement pays meanwhile.
+        (wallet.update_and_pay(TABLE, NODE, |x| x.pay_answer(5, 32))).unwrap();
+        (wallet.update_account(TABLE, NODE.cluster, Account::sign_debt)).unwrap();
+        drop(payment);
+        drop((charge, wallet));
+        assert_eq!(sign_later_voucher(directory.path()), build_voucher(1));
     }
 
     #[test]
@@ -194,15 +218,17 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn a_copy_of_the_state_directory_leaves_a_debt_to_the_original() {
+    fn a_copy_of_the_state_directory_and_its_original_pay_a_debt_once() {
         let directory = tempfile::tempdir().unwrap();
         let [original, copy] = ["original", "copy"].map(|name| directory.path().join(name));
-        let wallet = copy_pending_debt(&original, &copy);
-        assert_eq!(buy_answer(&copy, 0), build_voucher(1));
-        assert_eq!(
-            wallet.read_account(TABLE, NODE.cluster).unwrap().debt,
-            Totals::new(1, 5)
-        );
+        let _payer = copy_pending_debt(&original, &copy);
+        let early_voucher = open_wallet(&copy).sign_latest_voucher(TABLE, NODE);
+        assert_eq!(early_voucher.unwrap().message, build_voucher(0));
+        let voucher = sign_later_voucher(&copy);
+        assert_eq!(voucher, build_voucher(1));
+        let wallet = open_wallet(&original);
+        let signed = wallet.sign_debt(TABLE, NODE.cluster, Some(wallet.session.sign(voucher)));
+        assert_eq!(signed.unwrap().message, build_voucher(1));
     }
 
     /// Restores a backup with the debt of a killed process from the directory `state` to `name`.
@@ -225,9 +251,7 @@ pub(super) mod tests {
         check_restored_debt("state");
     }
 
-    /// An open bug: journal/bug-copied-state-pays-twice.md.
     #[test]
-    #[should_panic(expected = "the debt was dropped")]
     fn a_state_directory_that_is_restored_to_another_path_pays_its_debt() {
         check_restored_debt("other");
     }

@@ -13,7 +13,7 @@ use super::{
 use crate::{ClientError, session::CALL_TIMEOUT};
 
 impl Wallet {
-    /// Reports this account's subtotal, and raises its totals to what those of all machines prove.
+    /// Reports this account's subtotals, and raises its totals to what those of all machines prove.
     /// Returns the new totals if they have grown.
     pub(super) async fn reconcile_subtotals(
         &self,
@@ -22,22 +22,22 @@ impl Wallet {
     ) -> Result<Option<Totals>, ClientError> {
         let cluster = coordinator.cluster;
         let account = self.read_account(table, cluster)?;
-        let Some(subtotal) = account.get_subtotal() else {
-            return Ok(None);
-        };
-        let request = ExchangeSubtotals(self.session.sign(SubtotalReport {
-            table,
-            cluster,
-            subtotal,
-        }));
-        let pool = self.session.pool();
-        let reports = pool.call(coordinator, &request, CALL_TIMEOUT).await?;
+        let (subtotals, mut reports) = (account.list_subtotals(), Vec::new());
+        for &subtotal in &subtotals {
+            let request = ExchangeSubtotals(self.session.sign(SubtotalReport {
+                table,
+                cluster,
+                subtotal,
+            }));
+            let pool = self.session.pool();
+            reports = pool.call(coordinator, &request, CALL_TIMEOUT).await?;
+        }
         let minimum = self.verify_minimum_totals(table, cluster, reports, account.signed);
         let account = self.update_account(table, cluster, |account| {
-            account.record_report(subtotal);
+            subtotals.iter().for_each(|x| account.record_report(*x));
             account.merge_signed(minimum.unwrap_or_default());
         })?;
-        Ok(minimum.map(|_| account.signed))
+        Ok(minimum.map(|x| x.combine_fields(account.get_voucher_totals(), u64::max)))
     }
 
     /// Returns the totals that this key's signatures on `reports` prove, if they exceed `signed`.

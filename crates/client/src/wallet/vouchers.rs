@@ -1,6 +1,6 @@
 //! Turning verified answers into vouchers, and delivering those.
 
-use std::{sync::Arc, time::Duration};
+use std::{fs::File, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_ledger::{Record, TableId, Voucher};
@@ -37,7 +37,7 @@ impl Wallet {
         coordinator: NodeId,
     ) -> Result<Signed<Voucher>, ClientError> {
         let account = self.read_account(table, coordinator.cluster)?;
-        Ok(self.sign_totals(table, coordinator.cluster, account.signed))
+        Ok(self.sign_totals(table, coordinator.cluster, account.get_voucher_totals()))
     }
 
     /// Raises the totals of `account` to a node's copy of a voucher, if this key signed that.
@@ -70,9 +70,17 @@ impl Wallet {
         coordinator: NodeId,
         update: impl Fn(&mut Account),
     ) -> Result<(), ClientError> {
-        let payer_lock = self.open_payer_lock(table, coordinator.cluster)?;
-        // This fails only while another process takes over a debt. It then takes this one too.
-        _ = payer_lock.try_lock_shared();
+        let payer_lock = self.acquire_payer_lock(table, coordinator.cluster)?;
+        self.update_and_pay_with_lock(table, coordinator, payer_lock, update)
+    }
+
+    pub(super) fn update_and_pay_with_lock(
+        self: &Arc<Self>,
+        table: TableId,
+        coordinator: NodeId,
+        payer_lock: File,
+        update: impl Fn(&mut Account),
+    ) -> Result<(), ClientError> {
         let account = self.update_account(table, coordinator.cluster, update)?;
         if account.debt != Totals::default()
             && (self.pending_payments.lock())
@@ -84,10 +92,24 @@ impl Wallet {
         Ok(())
     }
 
+    /// Waits until the account's recovered payments may be published.
+    async fn wait_for_embargo(
+        &self,
+        table: TableId,
+        cluster: ClusterId,
+    ) -> Result<(), ClientError> {
+        while let Some(end_ms) = self.read_account(table, cluster)?.get_embargo_end_ms() {
+            tokio::time::sleep(self.compute_delay(end_ms)).await;
+        }
+        Ok(())
+    }
+
     /// Sends a voucher for the debt to the coordinator, or to the validators if the coordinator is down.
     fn start_payment(self: &Arc<Self>, table: TableId, coordinator: NodeId) {
         let wallet = self.clone();
         self.spawn_task(async move {
+            // `sign_debt` reports an unreadable account, after the payment has left `pending_payments`.
+            _ = wallet.wait_for_embargo(table, coordinator.cluster).await;
             let lock = wallet.lock_account(table, coordinator).await.ok();
             let payer_lock = wallet.pending_payments.lock().remove(&(table, coordinator));
             let (lock, latest) = lock.map(|lock| (lock.id, lock.voucher)).unzip();
@@ -148,7 +170,7 @@ impl Wallet {
     }
 
     /// Adds the debt to the largest known totals. `latest` counts only if this key signed it.
-    fn sign_debt(
+    pub(super) fn sign_debt(
         &self,
         table: TableId,
         cluster: ClusterId,
@@ -158,7 +180,7 @@ impl Wallet {
             self.merge_voucher(account, table, cluster, latest.as_ref());
             account.sign_debt();
         })?;
-        Ok(self.sign_totals(table, cluster, account.signed))
+        Ok(self.sign_totals(table, cluster, account.get_voucher_totals()))
     }
 
     /// Submits each voucher of `table` that is ahead of its escrow, until the state has them all.
@@ -173,7 +195,11 @@ impl Wallet {
         // An account does not record which node of its cluster was the coordinator.
         let nodes = session.genesis().list_nodes().map(|(node, _)| node);
         let nodes = nodes.filter(|node| self.get_escrow(table, node.cluster).balance > 0);
-        join_all(nodes.map(|node| self.reconcile_subtotals(table, node))).await;
+        let reconcile_account = |node: NodeId| async move {
+            self.wait_for_embargo(table, node.cluster).await?;
+            self.reconcile_subtotals(table, node).await
+        };
+        join_all(nodes.map(reconcile_account)).await;
         let submit_unsettled = || async {
             self.read_funds(table, 0, deadline).await?;
             let mut unsettled_count = 0;

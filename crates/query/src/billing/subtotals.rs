@@ -2,7 +2,7 @@
 
 use tallyhouse_ledger::EscrowId;
 use tallyhouse_primitives::Signed;
-use tallyhouse_rpc::messages::payment::{MAX_SUBTOTALS, SubtotalReport};
+use tallyhouse_rpc::messages::payment::{MAX_SUBTOTALS, Subtotal, SubtotalReport};
 
 /// Of all accounts together. Each takes under 200 bytes.
 const MAX_REPORT_COUNT: u64 = 1 << 14;
@@ -19,7 +19,7 @@ impl SubtotalCache {
         Self(builder.build())
     }
 
-    /// Returns the last report of each of the account's most recently reported subtotals.
+    /// Returns the largest report of each of the account's most recently reported subtotals.
     pub fn add_report(
         &self,
         account: EscrowId,
@@ -27,7 +27,14 @@ impl SubtotalCache {
     ) -> Vec<Signed<SubtotalReport>> {
         let entry = self.0.entry(account).and_upsert_with(|entry| {
             let mut reports = entry.map_or_else(Vec::new, |entry| entry.into_value());
-            reports.retain(|other| other.message.subtotal.id != report.message.subtotal.id);
+            // A copy of a `state_dir` can report an older value of its original's subtotal.
+            let Subtotal { id, paid, .. } = report.message.subtotal;
+            let previous = reports
+                .extract_if(.., |x| x.message.subtotal.id == id)
+                .next();
+            let report = previous
+                .filter(|x| x.message.subtotal.paid.answer_count > paid.answer_count)
+                .unwrap_or(report);
             reports.truncate(MAX_SUBTOTALS - 1);
             reports.insert(0, report);
             reports
