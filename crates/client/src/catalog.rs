@@ -14,13 +14,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{Genesis, Header, StateProof, TableName};
-use tallyhouse_plan::{PolicyViolation, QueryPlan, ViewDefinition};
+use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity};
+use tallyhouse_rpc::ErrorCause;
 use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, TableInfo};
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
 use crate::{
-    ClientError, ErrorKind, TableSnapshot, charge::Charge, tables::UNKNOWN_TABLE_SQLSTATE,
+    ClientError, TableSnapshot, charge::Charge, tables::UNKNOWN_TABLE_SQLSTATE,
     work_queue::WorkQueue,
 };
 
@@ -324,7 +325,7 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
     }
 
     fn is_size_denial(&self, error: &ClientError) -> bool {
-        error.kind == ErrorKind::Denied && error.message.contains(PolicyViolation::SIZE_REMEDY)
+        error.is_denial_for(ErrorCause::CellLimit)
     }
 
     async fn execute_plan(

@@ -3,7 +3,10 @@
 use std::fmt::Display;
 
 use tallyhouse_ledger::{CertificateError, ProofError, Rejection};
-use tallyhouse_rpc::{AttemptError, ErrorClass, RpcError, state_file::StateFileError};
+use tallyhouse_rpc::{
+    AttemptError, ErrorCause, ErrorClass, ErrorKind as RpcErrorKind, RpcError,
+    state_file::StateFileError,
+};
 use tallyhouse_sql::{SqlError, SqlState};
 
 pub const DUPLICATE_TABLE_SQLSTATE: &str = "42P07";
@@ -28,6 +31,7 @@ pub enum ErrorKind {
 #[error("{message}")]
 pub struct ClientError {
     pub kind: ErrorKind,
+    pub cause: Option<ErrorCause>,
     /// The PostgreSQL error code.
     pub sqlstate: &'static str,
     pub message: String,
@@ -56,6 +60,7 @@ impl ClientError {
         };
         Self {
             kind,
+            cause: None,
             sqlstate,
             message: message.to_string(),
             has_unconfirmed_rows: false,
@@ -83,6 +88,15 @@ impl ClientError {
 
     pub fn with_sqlstate(self, sqlstate: &'static str) -> Self {
         Self { sqlstate, ..self }
+    }
+
+    pub(crate) fn with_cause(self, cause: ErrorCause) -> Self {
+        let cause = Some(cause);
+        Self { cause, ..self }
+    }
+
+    pub(crate) fn is_denial_for(&self, cause: ErrorCause) -> bool {
+        self.kind == ErrorKind::Denied && self.cause == Some(cause)
     }
 
     /// Returns whether a later attempt, or one on other nodes, can succeed.
@@ -123,22 +137,25 @@ impl AttemptError for ClientError {
 
 impl From<RpcError> for ClientError {
     fn from(error: RpcError) -> Self {
-        match error.kind {
-            // Nodes send `Rejection::UnknownTable` with the same kind as bad input.
-            tallyhouse_rpc::ErrorKind::Invalid if error.message.starts_with("no table has id") => {
+        let cause = error.cause;
+        let converted = match error.kind {
+            RpcErrorKind::Invalid if cause == Some(ErrorCause::UnknownTable) => {
                 Self::invalid(error).with_sqlstate(crate::UNKNOWN_TABLE_SQLSTATE)
             }
-            tallyhouse_rpc::ErrorKind::Invalid => Self::invalid(error),
-            tallyhouse_rpc::ErrorKind::Denied => Self::denied(error),
-            tallyhouse_rpc::ErrorKind::Overloaded => {
+            RpcErrorKind::Invalid => Self::invalid(error),
+            RpcErrorKind::Denied => Self::denied(error),
+            RpcErrorKind::Overloaded => {
                 Self::unavailable(error).with_sqlstate(NODE_OVERLOADED_SQLSTATE)
             }
-            tallyhouse_rpc::ErrorKind::OverCapacity => {
+            RpcErrorKind::OverCapacity => {
                 Self::unavailable(format!("the network is overloaded: {error}"))
                     .with_sqlstate(NETWORK_OVERLOADED_SQLSTATE)
             }
-            _ => Self::unavailable(error),
-        }
+            RpcErrorKind::Unavailable | RpcErrorKind::Internal | RpcErrorKind::NotFound => {
+                Self::unavailable(error)
+            }
+        };
+        Self { cause, ..converted }
     }
 }
 

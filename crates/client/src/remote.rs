@@ -18,7 +18,7 @@ use tallyhouse_ledger::{Access, StateProof, StateQuery, TableId, TableName};
 use tallyhouse_plan::{CodeLimits, QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
-    AttemptError, ErrorClass,
+    AttemptError, ErrorCause, ErrorClass,
     messages::{
         query::{AnswerQuery, AnswerTicket, CLIENT_HEDGE_DELAY, QueryRequest},
         state::HeaderChoice,
@@ -42,7 +42,7 @@ use crate::{
     query::Attempt,
     routing::{SlowDownloads, rank_coordinators},
     views::find_view,
-    wallet::{Wallet, is_escrow_refusal, is_window_refusal},
+    wallet::Wallet,
 };
 
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -106,7 +106,7 @@ fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), ClientError> {
 /// did not reveal withheld groups. Each part is an answer, so answers must cost the buyer nothing.
 fn needs_division(table: &TableSnapshot, request: &PlanRequest, error: &ClientError) -> bool {
     error.kind == ErrorKind::Invalid
-        && error.message.contains("memory_budget_mib")
+        && error.cause == Some(ErrorCause::MemoryLimit)
         && request.query.circuit().allows_second_group_limit()
         && (table.get_aggregate_terms()).is_some_and(|x| x.price == 0 && x.query_budget.is_none())
 }
@@ -373,22 +373,18 @@ impl<'a> RemoteSource<'a> {
         let max_faulty = self.session.genesis().max_faulty_clusters();
         let is_refused = (errors.iter())
             .any(|x| matches!(x.get_class(), ErrorClass::Benign | ErrorClass::Refusal));
-        let escrow_refusal_count = errors
-            .iter()
-            .filter(|x| is_escrow_refusal(&x.message))
-            .count();
-        let mut window_refusals = errors.clone();
-        window_refusals.retain(|error| is_window_refusal(&error.message));
+        let count_errors = |cause| errors.iter().filter(|x| x.cause == Some(cause)).count();
+        let escrow_refusal_count = count_errors(ErrorCause::InsufficientEscrow);
+        let window_refusal_count = count_errors(ErrorCause::CreditWindowFull);
         let mut error = ClientError::from_attempts(errors, max_faulty);
         // Each coordinator has its own budget, and the next attempt funds or pays those that need it.
         let can_fund = (funded_coordinators.len() < coordinator_count || escrow_refusal_count > 0)
             && (table.get_aggregate_terms())
                 .is_some_and(|x| x.price <= self.wallet.get_balance(table_id));
-        let is_budget_denial =
-            error.kind == ErrorKind::Denied && error.message.contains("query_budget");
+        let is_budget_denial = error.is_denial_for(ErrorCause::QueryBudgetExhausted);
         let is_insufficient = escrow_refusal_count > if is_budget_denial { 0 } else { max_faulty };
         if is_budget_denial
-            && (can_fund || !window_refusals.is_empty())
+            && (can_fund || window_refusal_count > 0)
             && self.start.elapsed() < MAX_BUDGET_RETRY_TIME.min((self.deadline - self.start) / 2)
         {
             error = ClientError::unavailable(error.message);
@@ -410,15 +406,10 @@ impl<'a> RemoteSource<'a> {
         {
             self.wallet.invalidate_funds(table_id, is_insufficient);
             // Over `f` clusters have refused, so a liar alone gets nothing for discarded answers.
-            let includes_discards = window_refusals.len() > max_faulty;
-            if let Some(refusal) = window_refusals.first() {
+            let includes_discards = window_refusal_count > max_faulty;
+            if window_refusal_count > 0 {
                 for coordinator in funded_coordinators {
-                    self.wallet.restore_credit(
-                        table_id,
-                        coordinator,
-                        &refusal.message,
-                        includes_discards,
-                    )?;
+                    (self.wallet).pay_in_advance(table_id, coordinator, includes_discards)?;
                 }
             }
         }

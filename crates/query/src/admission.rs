@@ -10,10 +10,7 @@ use bytes::Bytes;
 use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table};
 use tallyhouse_plan::{CodeLimits, DimensionUse, QueryPlan};
 use tallyhouse_primitives::{Digest, Signed};
-use tallyhouse_rpc::{
-    Chain, Finalized, RpcError,
-    messages::query::{CLAIM_REQUIRED_MESSAGE, QueryRequest},
-};
+use tallyhouse_rpc::{Chain, ErrorCause, Finalized, RpcError, messages::query::QueryRequest};
 use tallyhouse_verifier::{CompiledQuery, check_freshness};
 
 use crate::{
@@ -289,8 +286,9 @@ impl AdmittedQuery {
 
 fn deny_unclaimed_use(requested: DimensionUse) -> RpcError {
     RpcError::denied(format!(
-        "the aggregate grant has no record of {requested:?}; {CLAIM_REQUIRED_MESSAGE}"
+        "the aggregate grant has no record of {requested:?}; the buyer must first claim it with a transaction"
     ))
+    .with_cause(ErrorCause::ClaimRequired)
 }
 
 /// Checks a validated plan against the requester's grant in `state`, and returns its terms and

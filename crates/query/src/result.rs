@@ -3,7 +3,7 @@
 use serde::{Serialize, Serializer, ser::SerializeTuple};
 use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::{I256, codec};
-use tallyhouse_rpc::{RpcError, messages::query::MAX_REPLY_BYTES};
+use tallyhouse_rpc::{ErrorCause, RpcError, messages::query::MAX_REPLY_BYTES};
 use tallyhouse_verifier::CompiledQuery;
 
 use crate::admission::AdmittedQuery;
@@ -73,7 +73,7 @@ impl AdmittedQuery {
     pub fn check_result_rows(&self, row_count: usize) -> Result<(), RpcError> {
         if let Some(terms) = &self.terms {
             let checked = (terms.policy).check_result_size(&self.request.message.plan, row_count);
-            checked.map_err(RpcError::denied)?;
+            checked.map_err(|error| RpcError::denied(error).with_cause(ErrorCause::CellLimit))?;
         }
         match self.compiled.get_max_result_rows() {
             max_count if row_count <= max_count => Ok(()),

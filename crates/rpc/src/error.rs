@@ -1,9 +1,12 @@
 //! The error of every call.
 
+pub(crate) mod legacy;
+
 use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::Rejection;
+use tallyhouse_primitives::codec::Extension;
 use tallyhouse_runtime::MemoryError;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,10 +27,31 @@ pub enum ErrorKind {
     OverCapacity,
 }
 
-/// A failed call. A remote node's error is unauthenticated text: a Byzantine node can send any kind.
+/// A reason for an error that callers treat differently from others of its kind. The variant index
+/// is part of the encoding, so new variants go last and wait for a new format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorCause {
+    /// The table was dropped, so its name may now have another id.
+    UnknownTable,
+    /// The request needs more memory than the node ever gives one.
+    MemoryLimit,
+    /// The result has more cells than the grant's `max_cells`.
+    CellLimit,
+    /// The plan's use of a dimension is allowed, but not claimed yet. A coordinator proves and caches
+    /// the answer first if it may, so that a query that fails needs no claim.
+    ClaimRequired,
+    CreditWindowFull,
+    InsufficientEscrow,
+    QueryBudgetExhausted,
+}
+
+/// A failed call. A remote node's error is unauthenticated: a Byzantine node can send any. The message
+/// is only for display.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct RpcError {
+    #[serde(with = "Extension::<4>")]
+    pub cause: Option<ErrorCause>,
     pub kind: ErrorKind,
     pub message: String,
 }
@@ -38,7 +62,54 @@ impl ErrorKind {
         match self {
             Self::Invalid => 2,
             Self::Denied => 3,
-            _ => 4,
+            Self::Unavailable
+            | Self::Overloaded
+            | Self::Internal
+            | Self::NotFound
+            | Self::OverCapacity => 4,
+        }
+    }
+}
+
+impl ErrorCause {
+    fn from_rejection(rejection: &Rejection) -> Option<Self> {
+        match rejection {
+            Rejection::UnknownTable(_) => Some(Self::UnknownTable),
+            Rejection::CreditWindowFull { .. } => Some(Self::CreditWindowFull),
+            Rejection::InsufficientEscrow { .. } => Some(Self::InsufficientEscrow),
+            Rejection::QueryBudgetExhausted(_) => Some(Self::QueryBudgetExhausted),
+            Rejection::InvalidSignature(_)
+            | Rejection::UnknownNode(_)
+            | Rejection::UnknownCluster(_)
+            | Rejection::DuplicateCluster(_)
+            | Rejection::TooFewSignatures { .. }
+            | Rejection::LimitExceeded { .. }
+            | Rejection::InvalidInput(_)
+            | Rejection::NoEffect
+            | Rejection::Expired { .. }
+            | Rejection::ExpiredAtHeight { .. }
+            | Rejection::TableExists(_)
+            | Rejection::UnknownView(_)
+            | Rejection::ViewExists(_)
+            | Rejection::NotOwner { .. }
+            | Rejection::NotTreasury { .. }
+            | Rejection::MissingGrant { .. }
+            | Rejection::InsufficientBalance { .. }
+            | Rejection::EscrowLocked(_)
+            | Rejection::UnknownLane(_)
+            | Rejection::WrongEpoch { .. }
+            | Rejection::ParentNotSaved { .. }
+            | Rejection::WrongParent { .. }
+            | Rejection::WrongSequence { .. }
+            | Rejection::WrongLane { .. }
+            | Rejection::NotAssigned { .. }
+            | Rejection::UnknownSegment(_)
+            | Rejection::PolicyViolation(_)
+            | Rejection::UnsupportedFormat { .. }
+            | Rejection::GrantChanged(_)
+            | Rejection::ValuesReserved
+            | Rejection::TooManyValueReservations
+            | Rejection::Superseded => None,
         }
     }
 }
@@ -46,7 +117,20 @@ impl ErrorKind {
 impl RpcError {
     pub fn new(kind: ErrorKind, message: impl Display) -> Self {
         let message = message.to_string();
-        Self { kind, message }
+        Self {
+            cause: None,
+            kind,
+            message,
+        }
+    }
+
+    pub fn with_cause(self, cause: ErrorCause) -> Self {
+        let cause = Some(cause);
+        Self { cause, ..self }
+    }
+
+    pub fn memory_limit(message: impl Display) -> Self {
+        Self::invalid(message).with_cause(ErrorCause::MemoryLimit)
     }
 
     pub fn invalid(message: impl Display) -> Self {
@@ -86,7 +170,7 @@ impl RpcError {
 impl From<MemoryError> for RpcError {
     fn from(error: MemoryError) -> Self {
         match error {
-            MemoryError::ExceedsLimit { .. } => Self::invalid(error),
+            MemoryError::ExceedsLimit { .. } => Self::memory_limit(error),
             MemoryError::Exhausted { .. } => Self::overloaded(error),
         }
     }
@@ -94,12 +178,14 @@ impl From<MemoryError> for RpcError {
 
 impl From<Rejection> for RpcError {
     fn from(rejection: Rejection) -> Self {
-        if rejection.is_denial() {
+        let cause = ErrorCause::from_rejection(&rejection);
+        let error = if rejection.is_denial() {
             Self::denied(rejection)
         } else if rejection.is_retryable() {
             Self::unavailable(rejection)
         } else {
             Self::invalid(rejection)
-        }
+        };
+        Self { cause, ..error }
     }
 }

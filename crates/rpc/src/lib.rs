@@ -27,7 +27,7 @@ pub use chain::{Chain, ChainPublisher, Finalized, RETENTION_MS, RecordSink};
 pub use clock::Clock;
 pub use context::ServiceContext;
 pub use durability::sync_parent_directory;
-pub use error::{ErrorKind, RpcError};
+pub use error::{ErrorCause, ErrorKind, RpcError};
 pub use failover::{AttemptError, ErrorClass, Failover};
 #[cfg(feature = "testing")]
 pub use local_chain::LocalChain;

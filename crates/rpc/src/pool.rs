@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::{
     BodyObserver, MisbehaviorSwitch, Rpc, RpcError,
+    error::legacy,
     progress::{ATTEMPT_METER, PeerMeters, TransferMeter, compute_max_transfer_time},
     round_trips::RoundTrips,
     router::report_oversized_request,
@@ -132,8 +133,10 @@ impl Pool {
                 ))
             })??;
         (self.round_trips).record_response(node, R::IS_IMMEDIATE.then(|| start.elapsed()));
-        codec::decode::<Result<R::Response, RpcError>>(&response).map_err(|error| {
-            RpcError::internal(format!("node {node} sent a malformed response: {error}"))
-        })?
+        let result =
+            codec::decode::<Result<R::Response, RpcError>>(&response).map_err(|error| {
+                RpcError::internal(format!("node {node} sent a malformed response: {error}"))
+            })?;
+        result.map_err(legacy::restore_cause)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tallyhouse_client::{ClientError, ErrorKind, retry_until};
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_query::messages::ProvePiece;
-use tallyhouse_rpc::messages::query::CLAIM_REQUIRED_MESSAGE;
+use tallyhouse_rpc::ErrorCause;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -226,7 +226,7 @@ async fn workers_deny_an_unclaimed_plan_over_rows_that_the_coordinator_may_not_c
             assert!(outcomes[0].is_err(), "an unclaimed plan was answered");
             for error in outcomes.iter().filter_map(|x| x.as_ref().err()) {
                 assert_eq!(error.kind, ErrorKind::Denied, "{error}");
-                assert!(error.message.contains(CLAIM_REQUIRED_MESSAGE), "{error}");
+                assert_eq!(error.cause, Some(ErrorCause::ClaimRequired), "{error}");
             }
             if outcomes[1].is_err() {
                 break;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use tallyhouse_plan::{Expr, QueryPlan, StepFunction};
 use tallyhouse_primitives::I256;
+use tallyhouse_rpc::ErrorCause;
 use tallyhouse_schema::ColumnIndex;
 use tallyhouse_sql::PlanOutput;
 
@@ -160,7 +161,7 @@ impl<S: AnswerSource> RecordingCatalog<S> {
             rows.sort_by(|left, right| left.keys.cmp(&right.keys));
             if let Some(terms) = table.get_aggregate_terms() {
                 (terms.policy.check_result_size(&part.plan, rows.len()))
-                    .map_err(ClientError::denied)?;
+                    .map_err(|x| ClientError::denied(x).with_cause(ErrorCause::CellLimit))?;
             }
             Ok(Arc::new(output))
         })

@@ -7,7 +7,7 @@ use std::{sync::atomic::Ordering, time::Duration};
 
 use tallyhouse_ledger::Operation;
 use tallyhouse_plan::{DimensionUse, QueryPlan};
-use tallyhouse_rpc::messages::query::CLAIM_REQUIRED_MESSAGE;
+use tallyhouse_rpc::ErrorCause;
 use tokio::{sync::RwLockReadGuard, time::Instant};
 
 use super::{OVERTAKEN_SQLSTATE, RemoteSource, Reply, check_not_overtaken};
@@ -32,13 +32,7 @@ impl Claim {
     ) -> Result<Option<Reply>, ClientError> {
         let is_pending = self.height == 0 && !self.uses.is_empty();
         match reply {
-            Err(error)
-                if is_pending
-                    && error.kind == ErrorKind::Denied
-                    && error.message.contains(CLAIM_REQUIRED_MESSAGE) =>
-            {
-                Ok(None)
-            }
+            Err(error) if is_pending && error.is_denial_for(ErrorCause::ClaimRequired) => Ok(None),
             reply => reply.map(Some),
         }
     }

@@ -88,12 +88,7 @@ async fn fetch_answer(
         match error.kind {
             // The credit window is full or the escrow is empty.
             RpcErrorKind::Overloaded if start.elapsed() < CALL_TIMEOUT => {
-                (charge.wallet).restore_credit(
-                    charge.table,
-                    charge.coordinator,
-                    &error.message,
-                    false,
-                )?;
+                (charge.wallet).restore_credit(charge.table, charge.coordinator, error.cause)?;
                 sleep(FETCH_RETRY_DELAY).await;
             }
             RpcErrorKind::Unavailable | RpcErrorKind::Internal => {

@@ -24,6 +24,7 @@ use std::{
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Escrow, TableId};
 use tallyhouse_primitives::{ClusterId, NodeId};
+use tallyhouse_rpc::ErrorCause;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
@@ -70,17 +71,6 @@ pub(crate) struct Wallet {
     tasks: TaskTracker,
 }
 
-/// Returns whether a node's error is `Rejection::CreditWindowFull`. Released nodes send it with the same
-/// kind as an empty escrow or a full queue, which no payment cures.
-pub(crate) fn is_window_refusal(message: &str) -> bool {
-    message.contains("credit window")
-}
-
-/// As [`is_window_refusal`], for `Rejection::InsufficientEscrow`.
-pub(crate) fn is_escrow_refusal(message: &str) -> bool {
-    message.contains("open escrow")
-}
-
 impl Wallet {
     pub fn new(session: Arc<Session>) -> Self {
         Self {
@@ -99,21 +89,31 @@ impl Wallet {
         self.session.genesis().parameters().credit_window_answers
     }
 
-    /// Pays ahead if `refusal` says that the credit window is full, and otherwise refills the escrows.
-    /// `includes_discards` is that of [`account::Account::pay_in_advance`].
+    /// Removes the `cause` of a coordinator's refusal to deliver, if a payment or a refill can.
     pub fn restore_credit(
         self: &Arc<Self>,
         table: TableId,
         coordinator: NodeId,
-        refusal: &str,
+        cause: Option<ErrorCause>,
+    ) -> Result<(), ClientError> {
+        use ErrorCause::*;
+        match cause {
+            Some(CreditWindowFull) => self.pay_in_advance(table, coordinator, false)?,
+            Some(InsufficientEscrow) => self.start_refill(table, escrows::REFUSAL_REFRESH_INTERVAL),
+            Some(UnknownTable | MemoryLimit | CellLimit | ClaimRequired | QueryBudgetExhausted)
+            | None => {}
+        }
+        Ok(())
+    }
+
+    /// See [`account::Account::pay_in_advance`].
+    pub fn pay_in_advance(
+        self: &Arc<Self>,
+        table: TableId,
+        coordinator: NodeId,
         includes_discards: bool,
     ) -> Result<(), ClientError> {
-        if is_window_refusal(refusal) {
-            return self
-                .update_and_pay(table, coordinator, |x| x.pay_in_advance(includes_discards));
-        }
-        self.start_refill(table, escrows::REFUSAL_REFRESH_INTERVAL);
-        Ok(())
+        self.update_and_pay(table, coordinator, |x| x.pay_in_advance(includes_discards))
     }
 
     /// Returns the height from which nodes know the escrows that this wallet counts on.

@@ -29,7 +29,7 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::{ClusterId, NodeId, Signable, Signed};
 use tallyhouse_rpc::{
-    Chain, RpcError, ServiceContext,
+    Chain, ErrorKind, RpcError, ServiceContext,
     messages::{
         payment::{
             AccountLock, AccountLockRequest, Discard, ExchangeSubtotals, LockAccount, PayVoucher,
@@ -365,7 +365,10 @@ impl Billing {
             Rejection::CreditWindowFull { .. } | Rejection::InsufficientEscrow { .. }
                 if escrow != Escrow::default() =>
             {
-                RpcError::overloaded(rejection)
+                RpcError {
+                    kind: ErrorKind::Overloaded,
+                    ..rejection.into()
+                }
             }
             _ => rejection.into(),
         })

@@ -112,7 +112,7 @@ impl TreeProver {
                         Ok(Some(step)) => break step,
                         Ok(None) => {
                             let report_error =
-                                || RpcError::invalid(CircuitError::TooManyGroups(limit));
+                                || RpcError::memory_limit(CircuitError::TooManyGroups(limit));
                             storage = fallback.take().ok_or_else(report_error)?;
                         }
                         Err(error)
@@ -149,7 +149,7 @@ impl TreeProver {
     }
 
     fn refuse_step(&self, cost: JobCost) -> RpcError {
-        RpcError::invalid(format!(
+        RpcError::memory_limit(format!(
             "the query has too many groups or distinct values: its final step needs {} MiB of memory, and the node's memory_budget_mib allows it {} MiB",
             cost.memory_bytes >> 20,
             self.get_max_job_bytes() >> 20

@@ -180,7 +180,7 @@ impl Scheduler {
             byte_count: cost.memory_bytes,
             limit_bytes,
         };
-        Err(RpcError::invalid(format!(
+        Err(RpcError::memory_limit(format!(
             "the query has too many groups or columns. {error}"
         )))
     }

@@ -154,7 +154,7 @@ impl PieceTask {
             max_bytes >> 20
         );
         Err(match self.piece.units.len() {
-            1 => RpcError::invalid(message),
+            1 => RpcError::memory_limit(message),
             // This kind makes the coordinator ask for smaller pieces.
             _ => RpcError::not_found(message),
         })

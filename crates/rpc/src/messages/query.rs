@@ -19,10 +19,6 @@ pub const MAX_ANSWER_BYTES: usize = 512 << 20;
 /// Lower than the limit between nodes, whose messages carry the secrets of the partial results.
 pub const MAX_REPLY_BYTES: usize = 128 << 20;
 
-/// Ends the denial of a request whose use of a dimension is allowed, but not claimed yet. A coordinator
-/// proves and caches the answer first if it may, so that a query that fails needs no claim.
-pub const CLAIM_REQUIRED_MESSAGE: &str = "the buyer must first claim it with a transaction";
-
 /// A plan to prove against the state at `height`. It expires with that header.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryRequest {

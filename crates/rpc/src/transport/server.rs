@@ -28,7 +28,7 @@ use super::{
     STREAM_WINDOW_BYTES, configure_socket, connection::Connection, observe_body, tls,
 };
 use crate::{
-    BodyObserver, Router, RpcError, budget::Reservation, progress::TransferMeter,
+    BodyObserver, Router, RpcError, budget::Reservation, error::legacy, progress::TransferMeter,
     router::AdmittedRequest, run_with_transfer_timeout,
 };
 
@@ -174,6 +174,7 @@ async fn answer_request(
     body_bytes: usize,
     request: http::Request<Body>,
 ) -> http::Response<Body> {
+    let decodes_causes = request.headers().contains_key(legacy::DECODES_CAUSES_KEY);
     let reservation = Arc::new(OnceLock::new());
     let meter = TransferMeter::default();
     let request = request.map(|body| observe_body(body, BodyObserver::new([meter.clone()])));
@@ -188,7 +189,10 @@ async fn answer_request(
                 reservation.get_or_init(|| reserved);
                 body
             });
-            Ok::<_, Status>(tonic::Response::new(body))
+            Ok::<_, Status>(tonic::Response::new(match decodes_causes {
+                true => body,
+                false => legacy::remove_cause(body),
+            }))
         }
     });
     let mut server = Grpc::new(BytesCodec).max_decoding_message_size(body_bytes);

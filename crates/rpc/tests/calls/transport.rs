@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{Genesis, testing};
 use tallyhouse_primitives::{ClusterId, NodeId, SigningKey};
-use tallyhouse_rpc::{ErrorKind, Pool, Router, Rpc, serve_router};
+use tallyhouse_rpc::{ErrorCause, ErrorKind, Pool, Router, Rpc, RpcError, serve_router};
 use tallyhouse_runtime::{Consumer, MemoryPool};
 use tokio::{
     io::{self, AsyncReadExt},
@@ -107,6 +107,18 @@ async fn server_with_another_key_is_refused() {
         .unwrap_err();
     assert_eq!(error.kind, ErrorKind::Unavailable);
     assert!(error.message.contains("from the genesis file"), "{error}");
+}
+
+#[tokio::test]
+async fn cause_reaches_the_caller_whatever_the_message() {
+    let (genesis, router) = start_server(testing::derive_node_key(SERVER)).await;
+    let build_error = || RpcError::denied("any text").with_cause(ErrorCause::ClaimRequired);
+    router.register(move |_, _: Hold| async move { Err(build_error()) });
+    let (pool, request) = (Pool::new(genesis, None), Hold(Bytes::new(), Vec::new()));
+    assert_eq!(
+        pool.call(SERVER, &request, TIMEOUT).await,
+        Err(build_error())
+    );
 }
 
 #[tokio::test]
