@@ -1,8 +1,8 @@
 //! Runs SQL through the planner, the grant policy and the reference executor, without a network.
 //!
 //! Each line of standard input is a statement, which runs as the buyer if it starts with
-//! `/* buyer */`. Each line of standard output is its outcome in JSON. The optional argument is the
-//! window scope.
+//! `/* buyer */`. Each line of standard output is its outcome in JSON. The optional arguments are the
+//! window scope and the format version.
 
 use std::{io, time::Instant};
 
@@ -14,6 +14,9 @@ fn main() -> io::Result<()> {
     let mut database = ReferenceDatabase::default();
     if let Some(scope) = std::env::args().nth(1) {
         database.bindings.window_scope = scope.parse().map_err(io::Error::other)?;
+    }
+    if let Some(version) = std::env::args().nth(2) {
+        database.format_version = Some(version.parse().map_err(io::Error::other)?);
     }
     for line in io::stdin().lines() {
         let sql = line?;

@@ -324,6 +324,7 @@ fn find_signatures(name: &str, types: &[SqlType]) -> Option<(Function, &'static 
         "upper" => (Upper, TRANSFORM),
         "reverse" => (Reverse, TRANSFORM),
         "length" | "char_length" | "character_length" => (Length, &[(&[Text], Integer)]),
+        "octet_length" => (OctetLength, &[(&[Text], Integer)]),
         "substr" | "substring" => (Substring, &[(&[Text, Integer], Text), (&[Text, Integer, Integer], Text)]),
         "left" => (Left, &[(&[Text, Integer], Text)]),
         "right" => (Right, &[(&[Text, Integer], Text)]),
@@ -331,6 +332,10 @@ fn find_signatures(name: &str, types: &[SqlType]) -> Option<(Function, &'static 
         "ltrim" => (Trim { is_leading: true, is_trailing: false }, TRIMMING),
         "rtrim" => (Trim { is_leading: false, is_trailing: true }, TRIMMING),
         "replace" => (Replace, &[(&[Text, Text, Text], Text)]),
+        "regexp_replace" => (ReplaceRegex, &[
+            (&[Text, Text, Text], Text), (&[Text, Text, Text, Text], Text), (&[Text, Text, Text, Integer], Text),
+            (&[Text, Text, Text, Integer, Integer], Text), (&[Text, Text, Text, Integer, Integer, Text], Text),
+        ]),
         "strpos" => (Position, &[(&[Text, Text], Integer)]),
         "starts_with" => (StartsWith, MATCHING),
         "split_part" => (SplitPart, &[(&[Text, Text, Integer], Text)]),

@@ -4,6 +4,8 @@ mod aggregate;
 mod arithmetic;
 mod interpolation;
 mod join;
+mod regex_match;
+mod regex_replace;
 mod regex_syntax;
 mod relation;
 mod scalar;
@@ -12,10 +14,7 @@ mod time;
 mod window;
 mod withheld;
 
-use std::{
-    cell::{Cell, OnceCell, RefCell},
-    collections::HashMap,
-};
+use std::cell::{Cell, OnceCell};
 
 pub use join::JoinIndex;
 pub use withheld::{MissingRows, PartialOperation, check_not_withheld, refuse_withheld_input};
@@ -62,7 +61,9 @@ pub struct Evaluator<'a> {
     zone_rules: ZoneRules,
     partial_operation: OnceCell<PartialOperation>,
     step_count: Cell<u64>,
-    regexes: RefCell<HashMap<text::Pattern, regex::Regex>>,
+    regexes: text::PatternCache<text::Pattern, regex::Regex>,
+    replace_patterns:
+        text::PatternCache<regex_replace::ReplacePattern, regex_replace::CompiledPattern>,
 }
 
 impl Rows {

@@ -1,7 +1,7 @@
 //! Translation of PostgreSQL's regular expressions, under collation C, to the `regex` crate's.
 //! Syntax without a translation is refused, since the two give it different meanings.
 
-use std::sync::LazyLock;
+use std::{fmt, sync::LazyLock};
 
 use regex::Regex;
 
@@ -14,12 +14,53 @@ const CLASS_NAMES: [&str; 13] = [
 ];
 
 static QUANTIFIER: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"^(?:[*+?]|\{([0-9]{1,3})(?:,([0-9]{1,3})?)?\})\??").expect("the pattern is valid")
+    Regex::new(r"^(?:[*+?]|\{(?<min>[0-9]{1,3})(?<comma>,(?<max>[0-9]{1,3})?)?\})(?<lazy>\?)?")
+        .expect("the pattern is valid")
 });
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct RegexOptions {
+    pub ignores_case: bool,
+    /// Whether `.` and `[^...]` do not match a newline.
+    pub excludes_newline: bool,
+    /// Whether `^` and `$` also match at a newline.
+    pub anchors_lines: bool,
+}
+
+pub struct Term {
+    pub kind: TermKind,
+    /// In the syntax of the `regex` crate, without the quantifier. No group captures.
+    pub source: String,
+    pub quantifier: Option<Quantifier>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum TermKind {
+    /// A character, a class or an assertion.
+    Atom,
+    Alternation,
+    GroupStart,
+    CaptureStart,
+    GroupEnd,
+}
+
+#[derive(Clone, Copy)]
+pub struct Quantifier {
+    pub min_count: u32,
+    pub max_count: Option<u32>,
+    /// `None` for `{n}`, which has the preference of its operand.
+    pub preference: Option<Preference>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Preference {
+    Longest,
+    Shortest,
+}
 
 struct Translator<'a> {
     rest: &'a str,
-    ignores_case: bool,
+    options: RegexOptions,
 }
 
 enum Atom {
@@ -28,24 +69,44 @@ enum Atom {
     Class(String),
 }
 
-pub fn translate_regex(pattern: &str, ignores_case: bool) -> Result<String> {
+pub fn translate_regex(pattern: &str, mut options: RegexOptions) -> Result<Vec<Term>> {
     let unprefixed = pattern.strip_prefix("(?i)");
+    options.ignores_case |= unprefixed.is_some();
     let mut translator = Translator {
         rest: unprefixed.unwrap_or(pattern),
-        ignores_case: ignores_case || unprefixed.is_some(),
+        options,
     };
-    let mut source = String::new();
+    let mut terms = Vec::new();
     while !translator.rest.is_empty() {
         let start = translator.rest;
         match translator.translate_term() {
-            Some(term) => source += &term,
+            Some(term) => terms.push(term),
             None => bail!(
                 Unsupported,
                 "the regular expression is invalid or not supported at {start:?}"
             ),
         }
     }
-    Ok(source)
+    Ok(terms)
+}
+
+pub fn format_terms(terms: &[Term]) -> String {
+    let format_term = |term: &Term| match term.quantifier {
+        Some(quantifier) => format!("{}{quantifier}", term.source),
+        None => term.source.clone(),
+    };
+    terms.iter().map(format_term).collect()
+}
+
+impl fmt::Display for Quantifier {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let max_count = (self.max_count).map_or(String::new(), |count| count.to_string());
+        let suffix = match self.preference {
+            Some(Preference::Shortest) => "?",
+            Some(Preference::Longest) | None => "",
+        };
+        write!(formatter, "{{{},{max_count}}}{suffix}", self.min_count)
+    }
 }
 
 impl Translator<'_> {
@@ -57,41 +118,83 @@ impl Translator<'_> {
     }
 
     /// Translates an operator, a constraint, or an atom with its quantifier.
-    fn translate_term(&mut self) -> Option<String> {
+    fn translate_term(&mut self) -> Option<Term> {
+        use TermKind::{Alternation, CaptureStart, GroupEnd, GroupStart};
+        const ASSERTION: TermKind = TermKind::Atom;
+        let [start, end] = match self.options.anchors_lines {
+            true => ["(?m:^)", "(?m:$)"],
+            false => ["^", "$"],
+        };
         #[rustfmt::skip]
-        const UNQUANTIFIED: [(&str, &str); 10] = [
-            ("(?:", "(?:"), ("(", "(?:"), ("|", "|"), ("^", "^"), ("$", "$"), (r"\A", "^"), (r"\Z", "$"),
-            (r"\y", r"(?-u:\b)"), (r"\m", r"(?-u:\b{start})"), (r"\M", r"(?-u:\b{end})"),
+        let unquantified = [
+            ("(?:", GroupStart, "(?:"), ("(", CaptureStart, "(?:"), ("|", Alternation, "|"),
+            ("^", ASSERTION, start), ("$", ASSERTION, end), (r"\A", ASSERTION, "^"), (r"\Z", ASSERTION, "$"),
+            (r"\y", ASSERTION, r"(?-u:\b)"), (r"\m", ASSERTION, r"(?-u:\b{start})"), (r"\M", ASSERTION, r"(?-u:\b{end})"),
         ];
-        if let Some((_, translation)) = UNQUANTIFIED.iter().find(|(syntax, _)| self.consume(syntax))
+        if let Some((_, kind, source)) =
+            (unquantified.into_iter()).find(|(syntax, ..)| self.consume(syntax))
         {
-            return Some((*translation).into());
+            return Some(Term {
+                kind,
+                source: source.into(),
+                quantifier: None,
+            });
         }
-        let mut term =
-            if let Some(symbol) = [")", "."].into_iter().find(|symbol| self.consume(symbol)) {
-                symbol.into()
-            } else if self.consume("[") {
-                self.translate_brackets()?
-            } else if self.rest.starts_with(['*', '+', '?', '{']) {
-                return None;
+        let (kind, source) = match self.consume(")") {
+            true => (GroupEnd, ")".into()),
+            false => (TermKind::Atom, self.translate_atom()?),
+        };
+        Some(Term {
+            kind,
+            source,
+            quantifier: self.parse_quantifier(),
+        })
+    }
+
+    fn translate_atom(&mut self) -> Option<String> {
+        if self.consume(".") {
+            let flag = if self.options.excludes_newline {
+                ""
             } else {
-                match self.parse_atom()? {
-                    Atom::Character(character) => self.format_range(character, character),
-                    Atom::Class(class) => class,
-                }
+                "s"
             };
-        if let Some(quantifier) = QUANTIFIER.captures(self.rest) {
-            for bound in quantifier.iter().skip(1).flatten() {
-                bound
-                    .as_str()
-                    .parse()
-                    .ok()
-                    .filter(|count: &u32| *count <= MAX_REPETITIONS)?;
-            }
-            term += &quantifier[0];
-            self.consume(&quantifier[0]);
+            Some(format!("(?{flag}:.)"))
+        } else if self.consume("[") {
+            self.translate_brackets()
+        } else if self.rest.starts_with(['*', '+', '?', '{']) {
+            None
+        } else {
+            Some(match self.parse_atom()? {
+                Atom::Character(character) => self.format_range(character, character),
+                Atom::Class(class) => class,
+            })
         }
-        Some(term)
+    }
+
+    /// Consumes a valid quantifier. An invalid one remains, and is refused as the next term.
+    fn parse_quantifier(&mut self) -> Option<Quantifier> {
+        let captures = QUANTIFIER.captures(self.rest)?;
+        let parse_bound = |name| captures.name(name)?.as_str().parse::<u32>().ok();
+        let preference = match captures.name("lazy") {
+            Some(_) => Some(Preference::Shortest),
+            None => Some(Preference::Longest),
+        };
+        let (min_count, max_count, preference) = match (parse_bound("min"), captures.name("comma"))
+        {
+            (Some(count), None) => (count, Some(count), None),
+            (Some(count), Some(_)) => (count, parse_bound("max"), preference),
+            (None, _) => (
+                self.rest.starts_with('+').into(),
+                self.rest.starts_with('?').then_some(1),
+                preference,
+            ),
+        };
+        let is_valid = (min_count..=MAX_REPETITIONS).contains(&max_count.unwrap_or(min_count));
+        (is_valid && self.consume(&captures[0])).then_some(Quantifier {
+            min_count,
+            max_count,
+            preference,
+        })
     }
 
     /// Translates what follows a `[`.
@@ -112,6 +215,9 @@ impl Translator<'_> {
                 Atom::Character(character) => self.format_range(character, character),
             };
         }
+        if !negation.is_empty() && self.options.excludes_newline {
+            members += r"\n";
+        }
         Some(format!("[{negation}{members}]"))
     }
 
@@ -124,7 +230,7 @@ impl Translator<'_> {
             let name = CLASS_NAMES
                 .into_iter()
                 .find(|name| self.consume(&format!("{name}:]")))?;
-            let has_both_cases = self.ignores_case && matches!(name, "lower" | "upper");
+            let has_both_cases = self.options.ignores_case && matches!(name, "lower" | "upper");
             return Some(Atom::Class(format!(
                 "[[:{}:]]",
                 if has_both_cases { "alpha" } else { name }
@@ -159,7 +265,7 @@ impl Translator<'_> {
     /// Returns a class of the characters from `first` to `last`. Only ASCII letters have a case.
     fn format_range(&self, first: char, last: char) -> String {
         let letters = (first..=last.min('z'))
-            .filter(|member| self.ignores_case && member.is_ascii_alphabetic());
+            .filter(|member| self.options.ignores_case && member.is_ascii_alphabetic());
         let cases = String::from_iter(
             letters.flat_map(|letter| [letter.to_ascii_lowercase(), letter.to_ascii_uppercase()]),
         );

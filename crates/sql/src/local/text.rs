@@ -1,10 +1,13 @@
 //! String functions, with collation C: only ASCII letters have a case.
 
-use std::sync::Arc;
+use std::{cell::RefCell, collections::HashMap, hash::Hash, rc::Rc, sync::Arc};
 
-use regex::RegexBuilder;
+use regex::Regex;
 
-use super::{Evaluator, regex_syntax::translate_regex};
+use super::{
+    Evaluator,
+    regex_syntax::{RegexOptions, format_terms, translate_regex},
+};
 use crate::{
     Datum,
     error::{Result, bail},
@@ -14,7 +17,11 @@ use crate::{
 const MAX_TEXT_BYTES: usize = 1 << 20;
 const MAX_CACHED_REGEXES: usize = 64;
 /// Copying this many bytes counts as one evaluation step.
-const BYTES_PER_STEP: usize = 8;
+pub(super) const BYTES_PER_STEP: usize = 8;
+/// Compiling a pattern takes about as long as this many steps.
+pub(super) const STEPS_PER_COMPILATION: usize = 1000;
+
+pub type PatternCache<K, V> = RefCell<HashMap<K, Rc<V>>>;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Pattern {
@@ -35,6 +42,7 @@ impl Evaluator<'_> {
         let count_characters = |text: &str| text.chars().count() as i64;
         let result = match (function, rest) {
             (Length, []) => return Ok(Integer(count_characters(text))),
+            (OctetLength, []) => return Ok(Integer(text.len() as i64)),
             (Position, [Text(part)]) => {
                 return Ok(Integer(
                     text.find(&**part)
@@ -116,6 +124,9 @@ impl Evaluator<'_> {
                 check_length(text.matches(&**old).count() * new.len())?;
                 text.replace(&**old, new)
             }
+            (ReplaceRegex, [Text(pattern), Text(replacement), rest @ ..]) => {
+                self.replace_matches(text, pattern, replacement, rest)?
+            }
             (SplitPart, [_, Integer(0)]) => bail!(
                 InvalidParameter,
                 "the field position of split_part must not be zero"
@@ -148,32 +159,41 @@ impl Evaluator<'_> {
     }
 
     fn match_pattern(&self, text: &str, pattern: Pattern) -> Result<Datum> {
-        let mut regexes = self.regexes.borrow_mut();
-        if !regexes.contains_key(&pattern) {
-            // Compiling takes about as long as this many steps.
-            self.count_steps(1000)?;
-            if regexes.len() >= MAX_CACHED_REGEXES {
-                regexes.clear();
-            }
-            regexes.insert(pattern.clone(), pattern.compile()?);
+        let regex = self.compile_cached(&self.regexes, pattern, Pattern::compile)?;
+        Ok(Datum::Boolean(regex.is_match(text)))
+    }
+
+    pub(super) fn compile_cached<K: Hash + Eq, V>(
+        &self,
+        cache: &PatternCache<K, V>,
+        pattern: K,
+        compile: impl FnOnce(&K) -> Result<V>,
+    ) -> Result<Rc<V>> {
+        let mut cache = cache.borrow_mut();
+        if let Some(compiled) = cache.get(&pattern) {
+            return Ok(compiled.clone());
         }
-        Ok(Datum::Boolean(regexes[&pattern].is_match(text)))
+        self.count_steps(STEPS_PER_COMPILATION)?;
+        if cache.len() >= MAX_CACHED_REGEXES {
+            cache.clear();
+        }
+        let compiled = Rc::new(compile(&pattern)?);
+        cache.insert(pattern, compiled.clone());
+        Ok(compiled)
     }
 }
 
 impl Pattern {
-    fn compile(&self) -> Result<regex::Regex> {
+    fn compile(&self) -> Result<Regex> {
+        let options = RegexOptions {
+            ignores_case: self.ignores_case,
+            ..RegexOptions::default()
+        };
         let source = match &self.escape {
             Some(escape) => self.translate_like(escape)?,
-            None => translate_regex(&self.text, self.ignores_case)?,
+            None => format_terms(&translate_regex(&self.text, options)?),
         };
-        match RegexBuilder::new(&source)
-            .dot_matches_new_line(true)
-            .build()
-        {
-            Ok(regex) => Ok(regex),
-            Err(error) => bail!(InvalidParameter, "invalid pattern {:?}: {error}", self.text),
-        }
+        compile_regex(&source, &self.text)
     }
 
     fn translate_like(&self, escape: &str) -> Result<String> {
@@ -187,7 +207,7 @@ impl Pattern {
             'a'..='z' | 'A'..='Z' if self.ignores_case => format!("(?i-u:{character})"),
             _ => regex::escape(&character.to_string()),
         };
-        let (mut source, mut characters) = ("^".to_owned(), self.text.chars());
+        let (mut source, mut characters) = ("(?s)^".to_owned(), self.text.chars());
         while let Some(character) = characters.next() {
             match character {
                 _ if escape.starts_with(character) => match characters.next() {
@@ -206,7 +226,15 @@ impl Pattern {
     }
 }
 
-fn check_length(byte_count: usize) -> Result<()> {
+/// Compiles `source`, which is the translation of `pattern`.
+pub(super) fn compile_regex(source: &str, pattern: &str) -> Result<Regex> {
+    match Regex::new(source) {
+        Ok(regex) => Ok(regex),
+        Err(error) => bail!(InvalidParameter, "invalid pattern {pattern:?}: {error}"),
+    }
+}
+
+pub(super) fn check_length(byte_count: usize) -> Result<()> {
     if byte_count > MAX_TEXT_BYTES {
         bail!(
             LimitExceeded,

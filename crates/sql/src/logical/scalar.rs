@@ -161,6 +161,7 @@ pub enum Function {
     Lower,
     Upper,
     Length,
+    OctetLength,
     Substring,
     Left,
     Right,
@@ -171,6 +172,7 @@ pub enum Function {
     Replace,
     Position,
     StartsWith,
+    ReplaceRegex,
     SplitPart,
     Reverse,
     /// Takes the text, the pattern and the escape character.

@@ -161,6 +161,7 @@ pub(super) fn can_fail(scalar: &Scalar, is_decoded: bool) -> bool {
             | Lower
             | Upper
             | Length
+            | OctetLength
             | StartsWith
             | Concatenate
             | Left
@@ -180,6 +181,7 @@ pub(super) fn can_fail(scalar: &Scalar, is_decoded: bool) -> bool {
             | Substring
             | SplitPart
             | Replace
+            | ReplaceRegex
             | FormatTime,
             _,
         )) => has_constant_arguments(),

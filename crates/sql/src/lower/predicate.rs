@@ -121,7 +121,13 @@ impl Lowerer<'_> {
             ) => return false,
             Operator::Call(Substring) if call.operands.len() == 3 => 0,
             Operator::Call(
-                SplitPart | Like { .. } | MatchRegex { .. } | FormatTime | Extract(_) | Truncate(_),
+                SplitPart
+                | ReplaceRegex
+                | Like { .. }
+                | MatchRegex { .. }
+                | FormatTime
+                | Extract(_)
+                | Truncate(_),
             ) => 0,
             Operator::Call(
                 AtTimeZone | TruncateInZone | DateBin | ExtractByName | TruncateByName,

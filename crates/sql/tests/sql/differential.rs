@@ -1,8 +1,8 @@
 //! Random queries against PostgreSQL. `DIFFERENTIAL_SEEDS=0..200` runs 20,000 of them.
 
 use tallyhouse_testkit::{
-    Postgres, ReferenceDatabase, list_conformance_cases, read_seeds, run_conformance_cases,
-    run_differential_test,
+    Postgres, ReferenceDatabase, SqlSystem, User, compare_outputs, list_conformance_cases,
+    random::Workload, read_seeds, run_conformance_cases, run_differential_test,
 };
 
 const QUERIES_PER_SEED: usize = 100;
@@ -25,6 +25,24 @@ fn random_queries_match_postgresql() {
 fn conformance_cases_match_postgresql() {
     let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
     run_conformance_cases(&mut database, &mut oracle, &list_conformance_cases());
+}
+
+#[test]
+fn random_replacements_match_postgresql() {
+    let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
+    let mut mismatches = Vec::new();
+    for seed in read_seeds(0..12) {
+        let mut workload = Workload::new(seed);
+        for _ in 0..QUERIES_PER_SEED {
+            let sql = workload.generate_replacement_query();
+            let actual = database.run_statement(User::Owner, &sql).expect(&sql);
+            let expected = oracle.run_statement(User::Owner, &sql).expect(&sql);
+            if let Err(difference) = compare_outputs(&actual, &expected) {
+                mismatches.push(format!("seed {seed}: {sql:?}\n  {difference:?}"));
+            }
+        }
+    }
+    assert!(mismatches.is_empty(), "{}", mismatches.join("\n"));
 }
 
 /// Each of these seeds nests comparisons of booleans too deeply for pairs of predicates.

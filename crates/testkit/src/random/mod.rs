@@ -4,6 +4,7 @@
 //! of key, with duplicate, missing and NULL keys.
 
 mod expression;
+mod pattern;
 mod query;
 mod table;
 mod withheld;

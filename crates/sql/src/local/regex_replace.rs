@@ -1,0 +1,156 @@
+//! `regexp_replace`.
+
+use std::sync::Arc;
+
+use regex::Regex;
+
+use super::{
+    Evaluator,
+    regex_match::{Matcher, Spans, Subpattern},
+    regex_syntax::{RegexOptions, format_terms, translate_regex},
+    text::{check_length, compile_regex},
+};
+use crate::{
+    Datum,
+    error::{Result, bail},
+};
+
+pub type ReplacePattern = (Arc<str>, RegexOptions);
+
+pub struct CompiledPattern {
+    /// Finds the start of a match, which does not depend on preferences.
+    regex: Regex,
+    root: Subpattern,
+}
+
+/// The arguments after the replacement.
+struct Arguments {
+    /// The zero-based index of the character at which the search starts.
+    start_index: usize,
+    /// The one-based index of the match to replace, or 0 for all matches.
+    occurrence: i64,
+    options: RegexOptions,
+}
+
+enum ReplacementPart {
+    Character(char),
+    /// An index into [`Spans`].
+    Group(usize),
+}
+
+impl Evaluator<'_> {
+    pub(super) fn replace_matches(
+        &self,
+        text: &str,
+        pattern: &Arc<str>,
+        replacement: &str,
+        rest: &[Datum],
+    ) -> Result<String> {
+        let (arguments, parts) = (parse_arguments(rest)?, parse_replacement(replacement));
+        let key = (pattern.clone(), arguments.options);
+        let compiled = self.compile_cached(&self.replace_patterns, key, compile_pattern)?;
+        let reads_groups = (parts.iter()).any(|part| matches!(part, ReplacementPart::Group(1..)));
+        let matcher = Matcher {
+            evaluator: self,
+            text,
+        };
+        let (mut result, mut copied_length, mut match_count) = (String::new(), 0, 0);
+        let mut offset = skip_characters(text, 0, arguments.start_index);
+        while let Some(found) = offset.and_then(|offset| compiled.regex.find_at(text, offset)) {
+            let (start, mut spans) = (found.start(), Spans::default());
+            let end = matcher.find_end(&compiled.root, start)?;
+            self.count_steps(found.len() + parts.len())?;
+            match_count += 1;
+            if match_count >= arguments.occurrence {
+                spans[0] = start..end;
+                if reads_groups {
+                    matcher.locate_groups(&compiled.root, start..end, &mut spans)?;
+                }
+                result += &text[copied_length..start];
+                for part in &parts {
+                    match part {
+                        ReplacementPart::Character(character) => result.push(*character),
+                        ReplacementPart::Group(index) => result += &text[spans[*index].clone()],
+                    }
+                    check_length(result.len())?;
+                }
+                copied_length = end;
+            }
+            if match_count == arguments.occurrence {
+                break;
+            }
+            offset = skip_characters(text, end, usize::from(start == end));
+        }
+        Ok(result + &text[copied_length..])
+    }
+}
+
+fn compile_pattern((pattern, options): &ReplacePattern) -> Result<CompiledPattern> {
+    let terms = translate_regex(pattern, *options)?;
+    Ok(CompiledPattern {
+        regex: compile_regex(&format_terms(&terms), pattern)?,
+        root: Subpattern::parse(&terms)?,
+    })
+}
+
+/// Returns the byte offset that is `count` characters after `offset`, if `text` has that many.
+fn skip_characters(text: &str, offset: usize, count: usize) -> Option<usize> {
+    let offsets = text[offset..]
+        .char_indices()
+        .map(|(index, _)| offset + index);
+    offsets.chain([text.len()]).nth(count)
+}
+
+fn parse_arguments(rest: &[Datum]) -> Result<Arguments> {
+    use Datum::{Integer, Text};
+    let (start, occurrence, flags) = match rest {
+        [] => (1, 1, ""),
+        [Text(flags)] => (1, i64::from(!flags.contains('g')), &**flags),
+        [Integer(start)] => (*start, 1, ""),
+        [Integer(start), Integer(occurrence)] => (*start, *occurrence, ""),
+        [Integer(start), Integer(occurrence), Text(flags)] => (*start, *occurrence, &**flags),
+        _ => bail!(Internal, "regexp_replace is not defined for {rest:?}"),
+    };
+    for (name, value, minimum) in [("start", start, 1), ("n", occurrence, 0)] {
+        if value < minimum {
+            bail!(
+                InvalidParameter,
+                "the parameter {name} of regexp_replace is {value}, expected at least {minimum}"
+            );
+        }
+    }
+    let mut options = RegexOptions::default();
+    for flag in flags.chars() {
+        match flag {
+            'g' | 't' => {}
+            'c' | 'i' => options.ignores_case = flag == 'i',
+            'm' | 'n' | 'p' | 's' | 'w' => {
+                options.excludes_newline = matches!(flag, 'm' | 'n' | 'p');
+                options.anchors_lines = matches!(flag, 'm' | 'n' | 'w');
+            }
+            'b' | 'e' | 'q' | 'x' => bail!(
+                Unsupported,
+                "the flag {flag:?} of regexp_replace is not supported; the supported flags are c, g, i, m, n, p, s, t and w"
+            ),
+            _ => bail!(InvalidParameter, "{flag:?} is not a flag of regexp_replace"),
+        }
+    }
+    Ok(Arguments {
+        start_index: start as usize - 1,
+        occurrence,
+        options,
+    })
+}
+
+fn parse_replacement(replacement: &str) -> Vec<ReplacementPart> {
+    let (mut parts, mut characters) = (Vec::new(), replacement.chars().peekable());
+    while let Some(character) = characters.next() {
+        let is_escaped = |next: &char| character == '\\' && matches!(next, '1'..='9' | '&' | '\\');
+        parts.push(match characters.next_if(is_escaped) {
+            Some('&') => ReplacementPart::Group(0),
+            Some(digit @ '1'..='9') => ReplacementPart::Group(digit as usize - '0' as usize),
+            _ => ReplacementPart::Character(character),
+        });
+    }
+    parts
+}
