@@ -43,4 +43,12 @@
 - **Cost:** Such a query pays for the answers of both runs, and `EXPLAIN` lists only those of the first.
 - **N121:** An independent tester of the fix (a model) found that it skipped conditions with subqueries, and those on the nullable side of a left join. Both are now copied, the second if it rejects NULLs. Three more cases of `rewrites.txt` failed without that.
 - **Joins:** PostgreSQL also applies a join's own conditions early, and infers `s.teu = 1` from `s.teu = k.teu AND k.teu = 1`. The second run now does both (`logical/constant_columns.rs`). The last cases of `rewrites.txt` printed "division by zero" without that.
-- **What remains:** An independent tester (a model) still got `22012` from joins that PostgreSQL answers. In those that it read, PostgreSQL skipped a join with an empty side. This has no test.
+
+## Joins with an empty side
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** `22012` from one side of a join, which PostgreSQL skips because the other side has no rows. Of 646 generated joins and semi-joins that PostgreSQL answers, 492 failed for the owner.
+- **Fix:** If the second run fails too, the client counts the sides of each join, innermost first, removes what an empty one makes irrelevant, and runs the rest (`query/empty_joins.rs`). All 646 now match.
+- **Rejected:** Deferring errors in the local join. That misses those raised while a buyer's look-up tables are built, and would change the first plans of saved answers.
+- **Test:** `buyers.txt`, for the owner and a buyer. The last cases of `rewrites.txt` must still fail.
+- **Cost:** One count for each filtered side, only in a query that has failed. A buyer still gets the error if the grant forbids counting the empty side.

@@ -1,7 +1,5 @@
 # N55: An average of intervals was off by a microsecond
 
-**Partly fixed.**
-
 **Found by** an independent tester of SQL (a model).
 
 **Symptom.** Seven stays averaged `10:00:00.285715`, and in PostgreSQL `10:00:00.285714`.
@@ -16,7 +14,7 @@
 
 **The same mistake elsewhere.** A median of intervals rounded half a microsecond up, where PostgreSQL rounds the distance from the first row to even: `09:32:17.145755` for `.145754`. A plan now also has the discrete percentile and the count, which share its histogram and need no other option of a grant. They give both rows, which the client interpolates.
 
-**What remains.** A grant may forbid the sum of days: `arithmetic` alone does, and even `all_options` does for `least(b - a, interval '2 days')` or a constant minus a timestamp. The exact mean is then rounded once, and can be a microsecond from PostgreSQL's. `a_grant_without_rounding_gives_the_rounding_of_postgresql` is expected to fail.
+**In format 3,** a grant may forbid the sum of days: `arithmetic` alone does, and even `all_options` does for `least(b - a, interval '2 days')` or a constant minus a timestamp. The exact mean is then rounded once, and can be a microsecond from PostgreSQL's.
 
 No fix keeps all promises. For `n` rows with `D` whole days, PostgreSQL returns the mean plus `e`, rounded, where `e` is the rounding error of `(D mod n) / n` days in microseconds. So seven durations that total a day and 4 s average `.428572` if one has a whole day, and otherwise `.428571`. As `D` varies, `e` covers nearly all of -0.5 to 0.5. The result therefore depends on `D` for almost every group whose `n` divides neither its total nor a day.
 
@@ -25,6 +23,21 @@ No fix keeps all promises. For `n` rows with `D` whole days, PostgreSQL returns 
 | Allow the sum of days under `arithmetic` | It counts the rows above a threshold without suppression, which existing grants promise not to show |
 | Refuse a result that depends on `D` | That is almost every `avg(b - a)` by port, which the manual promises under `arithmetic` |
 | Derive `D` from allowed sums | `sum(b::date - a::date)` differs from it by up to `n` |
+
+## Format 4 denies what it cannot round
+
+A wrong value is worse than a denial, so `has_exact_rounding` takes the second option, at planning time and therefore for free. Denying only the results that depend on `D` would charge for the answer first, and fail at random as rows arrive. The denial prints the `GRANT`, and names `avg(extract(epoch FROM b - a))`, which is exact under `arithmetic` alone. Listing `extract(day FROM b - a)` in `expressions` is the narrowest grant.
+
+A comparison of 126 forms with PostgreSQL 18 under `all_options` found more of the kind:
+
+| Form | Before | Now |
+|---|---|---|
+| `least`, `greatest` and `coalesce` of intervals | 1 µs off, or other fields | Exact: the days are summed for each branch of the equivalent `CASE` |
+| `percentile_cont` over sums of intervals, also for the owner | 1 µs off | Exact: interpolation counts as a product |
+| `t - date_trunc('day', t)`, `t - t::date` | Exact | Exact. The first fix denied them, although they have no days |
+| `now() - t`, `b - (a + interval '1 hour')` | Up to 1 µs off | Denied. No option allows rounding a single time or a shifted difference, so they need `extract(epoch ...)` or `SELECT` access |
+
+**Test.** `crates/testkit/cases/buyers.txt`, and `a_denied_average_names_the_grant_that_gives_the_rounding_of_postgresql`.
 
 ## N117: The further columns exceeded `max_cells`
 

@@ -15,3 +15,11 @@
 - **Fix:** Where format 3 would round each row, earlier formats divide as 0.2.0 did.
 - **Test:** `moments_of_a_constant_quotient_cancel_in_every_format` in `crates/sql/tests/plans.rs`.
 - **Cost:** Those queries keep the errors of 0.2.0 until format 3 starts.
+
+## A `CASE` over a quotient and an equal constant
+
+- **Symptom:** `stddev(CASE WHEN p THEN fee / 120.0 ELSE 1 / 3.0 END)` with a fee of 40 was 1.8e-21 instead of 0, in formats 2 and 3.
+- **Cause:** The first branch is divided after summing, to 700 digits. The constant was folded to 20.
+- **Fix:** A constant that is the rounded value of another branch for some dividend is summed as that quotient (`lower/quotient_branches.rs`). No plan changes, so this holds in every format and for buyers. Rounding each row would have denied buyers the query, and a threshold on the result would hide real variances of large values.
+- **Test:** `buyers.txt`, and `moments_of_a_constant_quotient_cancel_in_every_format`.
+- **What remains:** A branch that divides by a dimension, such as `40.0 / teu`, is rounded in its look-up table. Format 4 then rounds all branches. Plans of earlier formats cannot change, and keep an error past the 16th digit of the values.

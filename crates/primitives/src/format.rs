@@ -46,6 +46,8 @@ define_format_rules! {
 
         // Plans, circuits and answers.
 
+        /// No plan approximates PostgreSQL's rounding of an interval, or of a quotient in a variance.
+        has_exact_rounding,
         /// A plan can aggregate its groups again, without revealing them.
         has_hidden_inner_groups,
         /// The earliest and latest time are proved from the units that can hold them.

@@ -188,8 +188,16 @@ impl TableInfo {
         }
     }
 
+    pub(crate) fn get_rules(&self) -> tallyhouse_primitives::FormatRules {
+        tallyhouse_primitives::FormatRules::new(self.format_version)
+    }
+
     pub(crate) fn has_format_3_plans(&self) -> bool {
         self.format_version >= 3
+    }
+
+    pub(crate) fn has_format_1_plans(&self) -> bool {
+        self.format_version == 1
     }
 
     pub(crate) fn compute_bounds(&self) -> TableBounds {

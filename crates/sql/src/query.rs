@@ -1,6 +1,7 @@
 //! The entry points for queries.
 
 mod assumed_result;
+mod empty_joins;
 mod split_plan;
 mod view;
 
@@ -74,6 +75,11 @@ impl Query {
         if result.as_ref().is_err_and(SqlError::is_data_error)
             && add_early_filters(&mut with_totals.relation)
             && let Ok(output) = with_totals.clone().run(catalog, is_available).await?
+        {
+            result = Ok(output);
+        }
+        if result.as_ref().is_err_and(SqlError::is_data_error)
+            && let Some(output) = with_totals.run_without_empty_joins(catalog).await?
         {
             result = Ok(output);
         }
@@ -288,10 +294,12 @@ impl Execution {
 
     fn evaluate_remainder(self) -> Result<QueryOutput, SqlError> {
         let evaluator = Evaluator::new(&self.results, self.window_scope);
-        let rows = evaluator.run(&self.relation, &Context::default())?.rows;
+        let result = evaluator.run(&self.relation, &Context::default())?;
         Ok(QueryOutput {
             columns: self.description.columns,
-            rows,
+            // A local operator withholds a value that depends on a suppressed group.
+            has_withheld_values: self.output.has_withheld_values || result.has_withheld_values(),
+            rows: result.rows,
             partial_operation: self
                 .output
                 .partial_operation
@@ -311,7 +319,8 @@ impl Execution {
         }
         narrow_limits(&mut self.relation, &mut self.allocator);
         prune_columns(&mut self.relation);
-        mark_interval_fields(&mut self.relation);
+        let has_exact_rounding = (self.tables.values()).all(|x| x.get_rules().has_exact_rounding);
+        mark_interval_fields(&mut self.relation, has_exact_rounding);
         Ok(())
     }
 

@@ -3,11 +3,13 @@
 //! Each line of a file in `cases` is a statement, or with `{{a;b}}` one for each combination of the
 //! alternatives. `⏎` is a line break. Either both systems fail, or both return the same column
 //! names, types and texts. A line that starts with `?` may also be refused.
+//! The cases of `buyers.txt` also run under an aggregate grant that has every option.
 
 use crate::{Failure, Postgres, SqlSystem, User};
 
 const SETUP: &str = include_str!("../cases/setup.txt");
-const FILES: [&str; 7] = [
+const BUYER_FILE: &str = include_str!("../cases/buyers.txt");
+const FILES: [&str; 8] = [
     include_str!("../cases/clauses.txt"),
     include_str!("../cases/numbers.txt"),
     include_str!("../cases/plans.txt"),
@@ -15,21 +17,32 @@ const FILES: [&str; 7] = [
     include_str!("../cases/syntax.txt"),
     include_str!("../cases/text.txt"),
     include_str!("../cases/time.txt"),
+    BUYER_FILE,
 ];
 
 pub struct Case {
     pub sql: String,
     may_be_refused: bool,
+    user: User,
 }
 
 pub fn list_conformance_cases() -> Vec<Case> {
+    parse_cases(&FILES, User::Owner)
+}
+
+pub fn list_buyer_cases() -> Vec<Case> {
+    parse_cases(&[BUYER_FILE], User::Buyer)
+}
+
+fn parse_cases(files: &[&str], user: User) -> Vec<Case> {
     let mut cases = Vec::new();
-    for line in FILES.into_iter().flat_map(list_statements) {
+    for line in files.iter().copied().flat_map(list_statements) {
         let may_be_refused = line.starts_with('?');
         for sql in expand_alternatives(&line.trim_start_matches("? ").replace('⏎', "\n")) {
             cases.push(Case {
                 sql,
                 may_be_refused,
+                user,
             });
         }
     }
@@ -46,9 +59,13 @@ pub fn run_conformance_cases(system: &mut dyn SqlSystem, oracle: &mut Postgres, 
     for Case {
         sql,
         may_be_refused,
+        user,
     } in cases
     {
-        match (format_result(system, sql), format_result(oracle, sql)) {
+        match (
+            format_result(system, *user, sql),
+            format_result(oracle, *user, sql),
+        ) {
             (Ok(actual), Ok(expected)) if actual == expected => answered_count += 1,
             (Err(failure), expected)
                 if is_refusal(&failure) && (expected.is_err() || *may_be_refused) => {}
@@ -80,8 +97,8 @@ fn is_refusal(failure: &Failure) -> bool {
 }
 
 /// Returns the columns and rows as text. The rows are sorted unless the statement orders them.
-fn format_result(system: &mut dyn SqlSystem, sql: &str) -> Result<String, Failure> {
-    let output = system.run_statement(User::Owner, sql)?;
+fn format_result(system: &mut dyn SqlSystem, user: User, sql: &str) -> Result<String, Failure> {
+    let output = system.run_statement(user, sql)?;
     let columns = Vec::from_iter(
         output
             .columns

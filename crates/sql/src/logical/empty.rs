@@ -10,15 +10,14 @@ pub fn remove_empty_relations(relation: &mut Relation) {
 
 fn remove_empty_relation(relation: &mut Relation) {
     if is_always_empty(relation) && !reads_format_1(relation) {
-        let columns = relation.list_columns();
-        *relation = Relation::new(
-            Node::Values {
-                columns,
-                rows: Vec::new(),
-            },
-            [],
-        );
+        remove_rows(relation);
     }
+}
+
+/// Replaces `relation` by a constant with its columns and no rows.
+pub fn remove_rows(relation: &mut Relation) {
+    let (columns, rows) = (relation.list_columns(), Vec::new());
+    *relation = Relation::new(Node::Values { columns, rows }, []);
 }
 
 fn is_always_empty(relation: &Relation) -> bool {
@@ -51,6 +50,6 @@ fn is_always_empty(relation: &Relation) -> bool {
 
 /// A saved answer of format 1 has proofs even for a query without rows.
 fn reads_format_1(relation: &Relation) -> bool {
-    matches!(&relation.node, Node::Scan(scan) if scan.table.format_version == 1)
+    matches!(&relation.node, Node::Scan(scan) if scan.table.has_format_1_plans())
         || relation.inputs.iter().any(reads_format_1)
 }

@@ -1,13 +1,33 @@
 //! Finds the aggregates of intervals whose fields `extract` reads, or a product or quotient rounds.
 
-use super::{ColumnSet, Function, Node, Operator, Precision, Relation, Scalar};
+use super::{AggregateKind, ColumnSet, Function, Node, Operator, Precision, Relation, Scalar};
 use crate::{Datum, SqlType, value::calendar::Field};
 
 /// Sets [`Precision::IntervalFields`] on each aggregate whose result can reach such an `extract`, and
-/// [`Precision::IntervalRounding`] on each other one that can reach a product or quotient.
-pub fn mark_interval_fields(relation: &mut Relation) {
+/// [`Precision::IntervalRounding`] on each other one that can reach a product or quotient. With
+/// `has_exact_rounding`, the interpolation of `percentile_cont` counts as a product.
+pub fn mark_interval_fields(relation: &mut Relation, has_exact_rounding: bool) {
     for precision in [Precision::IntervalRounding, Precision::IntervalFields] {
-        mark_relation(relation, precision, &mut ColumnSet::new());
+        let mut observed = ColumnSet::new();
+        if has_exact_rounding && precision == Precision::IntervalRounding {
+            relation.visit_nodes(&mut |x| collect_interpolated(&x.node, &mut observed));
+        }
+        mark_relation(relation, precision, &mut observed);
+    }
+}
+
+/// Adds the sources of the intervals between which `node` interpolates.
+fn collect_interpolated(node: &Node, observed: &mut ColumnSet) {
+    if let Node::Aggregate(grouping) = node {
+        for (_, call) in &grouping.calls {
+            if let AggregateKind::Percentile {
+                is_continuous: true,
+                ..
+            } = call.kind
+            {
+                collect_sources(&call.argument, observed);
+            }
+        }
     }
 }
 

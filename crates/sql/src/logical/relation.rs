@@ -409,6 +409,15 @@ impl Relation {
             .try_for_each(|input| input.visit_scalars(visit))
     }
 
+    /// Calls `visit` on this node and those below it in preorder, subqueries included.
+    pub fn visit_nodes(&mut self, visit: &mut dyn FnMut(&mut Self)) {
+        visit(self);
+        let subqueries = self.node.list_subqueries_mut();
+        for child in subqueries.into_iter().chain(&mut self.inputs) {
+            child.visit_nodes(visit);
+        }
+    }
+
     pub(super) fn count_nodes(&self) -> usize {
         let scalar_counts = self
             .node

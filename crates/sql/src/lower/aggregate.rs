@@ -5,8 +5,15 @@ use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, Fraction};
 use tallyhouse_schema::Role;
 
 use super::{
-    Lowerer, algebra::Affine, decode::Coding, key::EqualValues, number::Number,
-    predicate::is_nonzero_literal, request::RequestBuilder, sum_terms::list_equivalent_terms,
+    Lowerer,
+    algebra::Affine,
+    decode::Coding,
+    key::EqualValues,
+    number::Number,
+    predicate::is_nonzero_literal,
+    quotient_branches::{has_rounded_quotient, is_quotient},
+    request::RequestBuilder,
+    sum_terms::list_equivalent_terms,
 };
 use crate::{
     Datum, SqlType,
@@ -18,7 +25,7 @@ use crate::{
 };
 
 /// A non-NULL result of a `CASE`, and the predicate under which it is chosen.
-type Branch = (Expr, Scalar);
+pub(super) type Branch = (Expr, Scalar);
 
 /// Splits `scalar` into a core, and the constants by which that is then multiplied or divided.
 /// Widening casts are dropped. Sums are linear, so they are taken over the core alone.
@@ -72,9 +79,8 @@ impl Lowerer<'_> {
     /// in each row. All moments must sum the same values, so it cannot divide after summing.
     fn needs_row_quotients(&self, call: &AggregateCall, branches: &[Branch]) -> bool {
         let mut results = branches.iter().map(|(_, result)| result);
-        let is_quotient = |scalar| {
-            (split_factors(scalar).1.iter()).any(|(function, _)| *function == Function::Divide)
-        };
+        let has_rounded_branch =
+            self.table.get_rules().has_exact_rounding && results.clone().any(has_rounded_quotient);
         let can_square = |scalar| {
             self.lower_argument(split_factors(scalar).0)
                 .is_ok_and(|(value, ..)| {
@@ -85,7 +91,9 @@ impl Lowerer<'_> {
         };
         call.precision == Precision::Moment
             && results.clone().chain([&call.argument]).any(is_quotient)
-            && (call.null_handling == NullHandling::SkipPairs || !results.all(can_square))
+            && (call.null_handling == NullHandling::SkipPairs
+                || has_rounded_branch
+                || !results.all(can_square))
     }
 
     /// Returns the branches of a `CASE`, or of a boolean that is cast to an integer. Any other
@@ -267,10 +275,13 @@ impl RequestBuilder<'_> {
         } else {
             SqlType::Numeric
         };
-        let branches = self.lowerer.list_branches(core)?;
+        let mut branches = self.lowerer.list_branches(core)?;
         let needs_row_quotients = self.lowerer.needs_row_quotients(call, &branches);
         if needs_row_quotients && self.lowerer.table.has_format_3_plans() {
             return self.add_sum(&call.argument, filter, is_squared, sql_type);
+        }
+        if call.precision == Precision::Moment && !needs_row_quotients {
+            self.lowerer.restore_constant_quotients(&mut branches);
         }
         // Plans of earlier formats cannot change. Beside rounded rows, their quotient is rounded too.
         let select_function = |function| match needs_row_quotients {

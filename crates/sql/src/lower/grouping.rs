@@ -6,7 +6,7 @@ use tallyhouse_plan::{Aggregate, Expr, QueryPlan};
 
 use super::{
     Lowerer, MAX_LOWERING_STEPS, Request, balance::balance_plan, guard::take_key_conditions,
-    request::RequestBuilder, source::Source,
+    interval_sum::explain_rounding_denial, request::RequestBuilder, source::Source,
 };
 use crate::{
     Access, SqlError, SqlState, SqlType,
@@ -69,6 +69,16 @@ impl SourcePlanner<'_> {
         let result = self.plan_with_fallbacks(source.clone(), node);
         let has_intervals = matches!(node, Node::Aggregate(grouping)
             if (grouping.calls.iter()).any(|(_, call)| call.argument.sql_type == SqlType::Interval));
+        if let Err(denial) = &result
+            && has_intervals
+            && denial.state == SqlState::Denied
+        {
+            self.uses_interval_rounding = false;
+            return match self.plan_with_fallbacks(source, node) {
+                Ok(_) => Err(explain_rounding_denial(denial)),
+                Err(_) => result,
+            };
+        }
         let may_be_too_large = match (&result, &source.scan.table.access) {
             (Err(error), _) => error.state == SqlState::LimitExceeded,
             (Ok((request, _)), Access::Aggregate(policy)) => {

@@ -10,7 +10,7 @@ use super::{
     sum_terms::convert_to_case,
 };
 use crate::{
-    Datum, SqlType, TimeInterval,
+    Datum, SqlError, SqlState, SqlType, TimeInterval,
     error::{Result, bail},
     logical::{AggregateCall, AggregateKind, Function, IntervalField, Operator, Precision, Scalar},
     value::calendar::Field,
@@ -28,6 +28,11 @@ impl RequestBuilder<'_> {
         call.precision == Precision::IntervalFields && self.lowerer.table.has_format_3_plans()
     }
 
+    /// Returns whether an aggregate must be refused if the plan cannot give PostgreSQL's rounding.
+    fn needs_exact_rounding(&self) -> bool {
+        self.lowerer.uses_interval_rounding && self.lowerer.table.get_rules().has_exact_rounding
+    }
+
     /// Adds a `Sum` or `SumField` of intervals. Hours carry into days, unless `call` needs the fields
     /// or their rounding.
     pub(super) fn add_interval_sum(
@@ -39,10 +44,14 @@ impl RequestBuilder<'_> {
         let to_numeric = |value| Scalar::from_integer(value).cast(SqlType::Numeric);
         let day = to_numeric(MICROSECONDS_PER_DAY);
         let total = self.add_allowed_sums(call, filter.clone())?;
-        let days = if self.needs_interval_fields(call) {
+        let days = if self.needs_exact_rounding() && is_time_of_day(&call.argument) {
+            to_numeric(0)
+        } else if self.needs_interval_fields(call) {
             self.add_day_sum(call, filter)?
         } else if let Some(days) = self.try_add_day_sum(call, filter.clone()) {
             days
+        } else if call.precision == Precision::IntervalRounding && self.needs_exact_rounding() {
+            self.add_day_sum(call, filter)?
         } else if call.kind == AggregateKind::Sum {
             return Ok(total);
         } else {
@@ -103,6 +112,7 @@ impl RequestBuilder<'_> {
             self.add_counts(&call.argument, filter.clone())?,
         ];
         if !self.needs_interval_fields(call)
+            && !self.needs_exact_rounding()
             && (!self.lowerer.uses_interval_rounding || self.find_violation().is_some())
         {
             self.restore_checkpoint(checkpoint);
@@ -135,14 +145,46 @@ impl RequestBuilder<'_> {
     }
 
     fn add_day_sum(&mut self, call: &AggregateCall, filter: Expr) -> Result<Scalar> {
-        let days = AggregateCall::new(AggregateKind::Sum, extract_days(&call.argument));
-        match self.add_allowed_sums(&days, filter) {
+        let sum_days = |interval| AggregateCall::new(AggregateKind::Sum, extract_days(interval));
+        let checkpoint = self.create_checkpoint();
+        let mut sum = self.add_allowed_sums(&sum_days(&call.argument), filter.clone());
+        // A grant that forbids comparing the days of intervals may allow comparing the intervals.
+        let case = convert_to_case(&call.argument);
+        if self.needs_exact_rounding()
+            && self.find_violation().is_some()
+            && let Some(case) = &case
+        {
+            self.restore_checkpoint(checkpoint);
+            sum = self.add_sums(&sum_days(case), filter);
+        }
+        match sum {
+            Err(error) if self.needs_exact_rounding() && error.state != SqlState::Unsupported => {
+                Err(error)
+            }
             Ok(sum) => Ok(sum),
             Err(_) => bail!(
                 Unsupported,
-                "extract of a field other than epoch from this sum or average of intervals cannot be proved"
+                "the whole days of these intervals, which extract and the rounding of an average need, cannot be proved"
             ),
         }
+    }
+}
+
+/// Explains the denial of a plan that the grant allows without its columns for rounding.
+pub(super) fn explain_rounding_denial(denial: &SqlError) -> SqlError {
+    SqlState::Denied.with_message(format!(
+        "to round an aggregate of intervals as PostgreSQL does, the query must also prove their whole days or adjacent values. Aggregate extract(epoch FROM ...) of each interval instead, or ask for SELECT access, because {denial}"
+    ))
+}
+
+/// Returns whether `interval` is a timestamp minus the start of its day, hour, minute or second.
+fn is_time_of_day(interval: &Scalar) -> bool {
+    let Some((Function::Subtract, [time, start])) = interval.as_call() else {
+        return false;
+    };
+    match start.as_call() {
+        Some((Function::Truncate(unit), [operand])) => unit <= Field::Day && operand == time,
+        _ => *start == time.clone().cast(SqlType::Date).cast(time.sql_type),
     }
 }
 

@@ -22,6 +22,7 @@ mod number;
 mod outer_join;
 mod planner;
 mod predicate;
+mod quotient_branches;
 mod request;
 mod resolution;
 mod rounding;

@@ -1,8 +1,9 @@
 //! Random queries against PostgreSQL. `DIFFERENTIAL_SEEDS=0..200` runs 20,000 of them.
 
 use tallyhouse_testkit::{
-    Postgres, ReferenceDatabase, SqlSystem, User, compare_outputs, list_conformance_cases,
-    random::Workload, read_seeds, run_conformance_cases, run_differential_test,
+    Postgres, ReferenceDatabase, SqlSystem, User, compare_outputs, list_buyer_cases,
+    list_conformance_cases, random::Workload, read_seeds, run_conformance_cases,
+    run_differential_test,
 };
 
 const QUERIES_PER_SEED: usize = 100;
@@ -25,6 +26,12 @@ fn random_queries_match_postgresql() {
 fn conformance_cases_match_postgresql() {
     let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
     run_conformance_cases(&mut database, &mut oracle, &list_conformance_cases());
+}
+
+#[test]
+fn buyer_cases_match_postgresql() {
+    let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
+    run_conformance_cases(&mut database, &mut oracle, &list_buyer_cases());
 }
 
 #[test]

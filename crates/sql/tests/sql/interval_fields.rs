@@ -1,14 +1,21 @@
 //! `extract` from aggregates of intervals, and counts of functions that cannot fail.
 
+use tallyhouse_plan::PolicyViolation;
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
 const AVERAGE: &str = "SELECT extract(minute FROM avg(b - a)) FROM calls";
+const ROUNDED_AVERAGE: &str = "SELECT avg(b - a) FROM calls WHERE port = 'y'";
 const MEDIAN: &str =
     "SELECT extract(minute FROM percentile_cont(0.5) WITHIN GROUP (ORDER BY b - a)) FROM calls";
 
 /// The average and the median are `1 day -00:05:00`, whose length alone would give 55 minutes.
 fn create_database(grant_option: &str) -> ReferenceDatabase {
+    create_database_in_format(grant_option, None)
+}
+
+fn create_database_in_format(grant_option: &str, format_version: Option<u16>) -> ReferenceDatabase {
     let mut database = ReferenceDatabase::default();
+    database.format_version = format_version;
     for sql in [
         "CREATE TABLE calls (port VARCHAR, w INTEGER, a TIMESTAMP, b TIMESTAMP) WITH (dimensions = 'port', measures = 'w')",
         "INSERT INTO calls VALUES ('x', -1, '2026-01-01', '2026-01-03'), ('x', 0, '2026-01-01 00:10', '2026-01-01')",
@@ -51,16 +58,19 @@ fn a_field_of_an_average_is_denied_if_the_grant_allows_only_its_length() {
     assert_eq!(result.unwrap_err().sqlstate, "42501");
 }
 
-/// Returns a buyer's average of seven durations, one of which is a day and four seconds.
-fn query_rounded_average(grant_option: &str) -> String {
-    let mut database = create_database(grant_option);
+/// Adds seven durations, one of which is a day and four seconds.
+fn insert_rounded_durations(database: &mut ReferenceDatabase) {
     let sql = format!(
         "INSERT INTO calls VALUES ('y', 0, '2026-01-01', '2026-01-02 00:00:04'){}",
         ", ('y', 0, '2026-01-01', '2026-01-01')".repeat(6)
     );
     database.run_statement(User::Owner, &sql).unwrap();
-    let sql = "SELECT avg(b - a) FROM calls WHERE port = 'y'";
-    query_value(&mut database, User::Buyer, sql)
+}
+
+fn query_rounded_average(grant_option: &str) -> String {
+    let mut database = create_database(grant_option);
+    insert_rounded_durations(&mut database);
+    query_value(&mut database, User::Buyer, ROUNDED_AVERAGE)
 }
 
 #[test]
@@ -68,16 +78,41 @@ fn a_buyer_gets_the_rounding_of_postgresql() {
     assert_eq!(query_rounded_average("all_options"), "03:25:43.428572");
 }
 
+/// Saved answers of format 3 have such plans.
 #[test]
-fn a_grant_without_rounding_allows_the_exact_mean() {
-    assert_eq!(query_rounded_average("arithmetic"), "03:25:43.428571");
+fn a_grant_without_rounding_allows_the_exact_mean_in_format_3() {
+    let mut database = create_database_in_format("arithmetic", Some(3));
+    insert_rounded_durations(&mut database);
+    assert_eq!(
+        query_value(&mut database, User::Buyer, ROUNDED_AVERAGE),
+        "03:25:43.428571"
+    );
 }
 
-/// See `journal/bug-interval-average-rounds-twice.md`.
 #[test]
-#[should_panic(expected = "03:25:43.428571")]
-fn a_grant_without_rounding_gives_the_rounding_of_postgresql() {
-    assert_eq!(query_rounded_average("arithmetic"), "03:25:43.428572");
+fn a_denied_average_names_the_grant_that_gives_the_rounding_of_postgresql() {
+    let mut database = create_database("arithmetic");
+    insert_rounded_durations(&mut database);
+    let denial = database
+        .run_statement(User::Buyer, ROUNDED_AVERAGE)
+        .unwrap_err();
+    assert_eq!(denial.sqlstate, "42501");
+    assert!(denial.message.contains("extract(epoch FROM"), "{denial}");
+    assert!(database.executed_plans.lock().is_empty());
+    let sql = "SELECT round(avg(extract(epoch FROM b - a)), 7) FROM calls WHERE port = 'y'";
+    assert_eq!(
+        query_value(&mut database, User::Buyer, sql),
+        "12343.4285714"
+    );
+    let (_, grant) = denial
+        .message
+        .split_once(PolicyViolation::STATEMENT_PREFIX)
+        .unwrap();
+    database.run_statement(User::Owner, grant).unwrap();
+    assert_eq!(
+        query_value(&mut database, User::Buyer, ROUNDED_AVERAGE),
+        "03:25:43.428572"
+    );
 }
 
 #[test]

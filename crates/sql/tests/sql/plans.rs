@@ -277,7 +277,7 @@ fn time_arithmetic_is_aggregated_below_a_left_join() {
 
 #[test]
 fn moments_of_a_constant_quotient_cancel_in_every_format() {
-    for format_version in [2, 3] {
+    for format_version in 2..=tallyhouse_primitives::FORMAT_VERSION {
         let mut database = ReferenceDatabase::default();
         database.format_version = Some(format_version);
         for sql in [
@@ -291,6 +291,7 @@ fn moments_of_a_constant_quotient_cancel_in_every_format() {
             "SELECT covar_pop(fee / 7.0, id) = 0 FROM t",
             "SELECT var_pop(wide / 7.0) = 0 FROM t WHERE id < 3",
             "SELECT var_pop(fee / 7.0) = 0 FROM t",
+            "SELECT stddev(CASE WHEN id < 3 THEN fee / 120.0 ELSE 1 / 3.0 END) = 0 FROM t",
         ] {
             let rows = database.run_statement(User::Owner, sql).expect(sql).rows;
             let expected = tallyhouse_sql::Datum::Boolean(true);

@@ -32,7 +32,8 @@ impl RowMatching<'_> {
     }
 }
 
-/// Returns whether each cell of `actual` is exact or withheld, and it reports any missing rows.
+/// Returns whether each cell of `actual` is exact or withheld, and it reports any missing rows
+/// and withheld cells.
 fn is_consistent(actual: &QueryOutput, expected: &QueryOutput) -> bool {
     let row_count = expected.rows.len();
     let mut matching = RowMatching {
@@ -41,6 +42,7 @@ fn is_consistent(actual: &QueryOutput, expected: &QueryOutput) -> bool {
         matches: vec![None; row_count],
     };
     (actual.has_suppressed_groups || actual.rows.len() == row_count)
+        && (actual.has_withheld_values || !actual.rows.iter().flatten().any(Datum::is_withheld))
         && (0..actual.rows.len())
             .all(|index| matching.match_row(index, &mut vec![false; row_count]))
 }
