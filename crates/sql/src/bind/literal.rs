@@ -11,6 +11,7 @@ use crate::{
     Datum, SqlType,
     error::{Result, bail},
     logical::{Function, ModifierRule, Operator, Scalar},
+    value::real,
 };
 
 const MAX_PARAMETERS: usize = 65_535;
@@ -101,6 +102,12 @@ impl<'a> Binder<'a> {
             Some(inner) if target.sql_type.is_integer() || target.sql_type == SqlType::Double => {
                 self.bind_real(inner)?
             }
+            Some(inner) if target.sql_type == SqlType::Numeric => {
+                self.bind_real_text(inner, real::NUMERIC_DIGITS)?
+            }
+            Some(inner) if target.sql_type == SqlType::Text => {
+                self.bind_real_text(inner, real::TEXT_DIGITS)?
+            }
             _ => self.bind_expression(operand)?,
         };
         self.apply_cast(value, target)
@@ -144,6 +151,26 @@ impl<'a> Binder<'a> {
         }
         values.insert(index, self.bind_real(inner)?);
         Ok(values)
+    }
+
+    /// Binds a select item of the outermost query. Saved answers of format 1 can have a `real` there,
+    /// which becomes the `double precision` with the same digits.
+    pub(super) fn bind_result_item(&mut self, syntax: &'a Expr) -> Result<Scalar> {
+        match find_real_operand(syntax) {
+            Some(inner) if self.has_format_1_plans() => Ok(self
+                .bind_real_text(inner, real::TEXT_DIGITS)?
+                .cast(SqlType::Double)),
+            _ => self.bind_expression(syntax),
+        }
+    }
+
+    fn bind_real_text(&mut self, operand: &'a Expr, max_digits: u8) -> Result<Scalar> {
+        let function = Function::FormatReal { max_digits };
+        Ok(Scalar::call(
+            function,
+            [self.bind_real(operand)?],
+            SqlType::Text,
+        ))
     }
 
     /// Binds `operand::real::double precision`.

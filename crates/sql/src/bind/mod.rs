@@ -73,6 +73,8 @@ pub struct Binder<'a> {
     shared_queries: Vec<&'a ast::Cte>,
     /// Set while only the types of parameters are inferred.
     inference: Option<parameters::Inference>,
+    /// The select list of the outermost query.
+    result_items: &'a [ast::SelectItem],
     depth: usize,
     table_reference_count: usize,
 }
@@ -149,6 +151,7 @@ impl<'a> Binder<'a> {
             common_tables: Vec::new(),
             shared_queries: Vec::new(),
             inference: None,
+            result_items: &[],
             depth: 0,
             table_reference_count: 0,
         }
@@ -159,6 +162,10 @@ impl<'a> Binder<'a> {
         &mut self,
         query: &'a ast::Query,
     ) -> Result<(Relation, Vec<OutputColumn>)> {
+        self.result_items = query
+            .body
+            .as_select()
+            .map_or(&[], |select| &select.projection);
         let table = self.bind_query(query);
         self.check_namespaces()?;
         let Table { relation, columns } = self.materialize(table?)?;
@@ -235,7 +242,7 @@ impl<'a> Binder<'a> {
     }
 
     fn has_format_1_plans(&self) -> bool {
-        self.tables.values().any(|table| table.format_version == 1)
+        self.tables.values().any(|table| table.has_format_1_plans())
     }
 
     fn define_columns(&mut self, schema: &TableSchema) -> (Vec<ColumnId>, Vec<ScopeColumn>) {

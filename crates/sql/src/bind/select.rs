@@ -149,27 +149,38 @@ impl<'a> Binder<'a> {
 
     pub(super) fn bind_select_list(&mut self, items: &'a [SelectItem]) -> Result<Vec<ScopeColumn>> {
         let mut outputs = Vec::new();
+        let bind_item = match std::ptr::eq(items, self.result_items) {
+            true => Self::bind_result_item,
+            false => Self::bind_expression,
+        };
         for item in items {
             let qualifier = match item {
                 SelectItem::UnnamedExpr(syntax) => {
                     outputs.push(ScopeColumn::new(
                         derive_column_name(syntax),
-                        self.bind_expression(syntax)?,
+                        bind_item(self, syntax)?,
                     ));
                     continue;
                 }
                 SelectItem::ExprWithAlias { expr, alias } if alias.quote_style != Some('\'') => {
                     outputs.push(ScopeColumn::new(
                         normalize_identifier(alias),
-                        self.bind_expression(expr)?,
+                        bind_item(self, expr)?,
                     ));
                     continue;
                 }
                 SelectItem::Wildcard(options) if *options == Default::default() => None,
+                // PostgreSQL ignores the alias in `t.* AS alias`.
                 SelectItem::QualifiedWildcard(
                     SelectItemQualifiedWildcardKind::ObjectName(name),
                     options,
-                ) if *options == Default::default() => Some(self.bind_qualifier(name)?),
+                ) if (ast::WildcardAdditionalOptions {
+                    opt_alias: None,
+                    ..options.clone()
+                }) == Default::default() =>
+                {
+                    Some(self.bind_qualifier(name)?)
+                }
                 _ => bail!(Unsupported, "the select item {item} is not supported"),
             };
             let is_selected = |column: &&ScopeColumn| {

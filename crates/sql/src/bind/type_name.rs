@@ -97,6 +97,7 @@ pub fn is_real(syntax: &DataType) -> bool {
 /// Returns the name of the type in PostgreSQL's catalog.
 pub fn get_internal_name(syntax: &DataType) -> &'static str {
     match bind_type(syntax).map_or(SqlType::Unknown, |name| name.sql_type) {
+        SqlType::Unknown if is_real(syntax) => "float4",
         SqlType::Unknown => "unknown",
         SqlType::Boolean => "bool",
         SqlType::SmallInt => "int2",

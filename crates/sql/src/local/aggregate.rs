@@ -9,7 +9,7 @@ use super::{
     Context, Evaluator, Row, Rows,
     arithmetic::{add_non_null, apply_operator},
     check_not_withheld, check_result_size,
-    interpolation::{interpolate_rows, locate_percentile},
+    interpolation::{interpolate_rows, interpolate_values, locate_percentile},
 };
 use crate::{
     Datum, SqlType, TimeInterval,
@@ -119,7 +119,10 @@ impl<'a> Accumulator<'a> {
             return Ok(self.result.clone());
         };
         let count: i128 = self.histogram.values().copied().map(i128::from).sum();
-        let Some(fraction) = evaluator.evaluate_fraction(fraction)?.filter(|_| count > 0) else {
+        let Some(value) = evaluator
+            .evaluate_proportion(fraction)?
+            .filter(|_| count > 0)
+        else {
             return Ok(Datum::Null);
         };
         let get_value = |index: i128| {
@@ -137,6 +140,14 @@ impl<'a> Accumulator<'a> {
                 .find(contains_index)
                 .map_or(Datum::Null, |(value, _)| value.clone())
         };
+        let Some(fraction) = convert_to_fraction(value) else {
+            if !is_continuous {
+                return Ok(get_value((value * count as f64).ceil() as i128 - 1));
+            }
+            let position = value * (count - 1) as f64;
+            let rows = [position.floor(), position.ceil()].map(|index| get_value(index as i128));
+            return interpolate_values(rows, position.fract(), self.call.get_type());
+        };
         let (numerator, denominator) = (
             i128::from(fraction.numerator),
             i128::from(fraction.denominator),
@@ -152,10 +163,38 @@ impl<'a> Accumulator<'a> {
     }
 }
 
+/// Returns `value` in lowest terms, unless it has more than nine decimal digits.
+fn convert_to_fraction(value: f64) -> Option<Fraction> {
+    const DENOMINATOR: u32 = 1_000_000_000;
+    // Thirds and the like are recognized, since rounding them could change the rank.
+    let is_exact = |denominator: &u32| {
+        (value * f64::from(*denominator)).round() / f64::from(*denominator) == value
+    };
+    let denominator = (1..=1000).find(is_exact).unwrap_or(DENOMINATOR);
+    let numerator = (value * f64::from(denominator)).round() as u32;
+    let error = (f64::from(numerator) / f64::from(denominator) - value).abs();
+    let divisor = num_integer::gcd(numerator, denominator);
+    (error <= f64::EPSILON).then_some(Fraction {
+        numerator: numerator / divisor,
+        denominator: denominator / divisor,
+    })
+}
+
 impl Evaluator<'_> {
     /// Evaluates the fraction of a percentile to nine decimal digits, in lowest terms.
     pub fn evaluate_fraction(&self, fraction: &Scalar) -> Result<Option<Fraction>> {
-        const DENOMINATOR: u32 = 1_000_000_000;
+        let convert = |value| match convert_to_fraction(value) {
+            Some(fraction) => Ok(fraction),
+            None => bail!(
+                Unsupported,
+                "the percentile fraction {value} has more than nine decimal digits"
+            ),
+        };
+        self.evaluate_proportion(fraction)?.map(convert).transpose()
+    }
+
+    /// Evaluates the fraction of a percentile as a number from 0 to 1.
+    fn evaluate_proportion(&self, fraction: &Scalar) -> Result<Option<f64>> {
         let fraction = self.evaluate_constant(fraction)?;
         check_not_withheld([&fraction], "the fraction of a percentile")?;
         let Datum::Double(value) = fraction else {
@@ -167,23 +206,7 @@ impl Evaluator<'_> {
                 "percentile value {value} is not between 0 and 1"
             );
         }
-        // Thirds and the like are recognized, since rounding them could change the rank.
-        let is_exact = |denominator: &u32| {
-            (value * f64::from(*denominator)).round() / f64::from(*denominator) == value
-        };
-        let denominator = (1..=1000).find(is_exact).unwrap_or(DENOMINATOR);
-        let numerator = (value * f64::from(denominator)).round() as u32;
-        if (f64::from(numerator) / f64::from(denominator) - value).abs() > f64::EPSILON {
-            bail!(
-                Unsupported,
-                "the percentile fraction {value} has more than nine decimal digits"
-            );
-        }
-        let divisor = num_integer::gcd(numerator, denominator);
-        Ok(Some(Fraction {
-            numerator: numerator / divisor,
-            denominator: denominator / divisor,
-        }))
+        Ok(Some(value))
     }
 
     pub(super) fn run_grouping(

@@ -109,6 +109,9 @@ pub fn call_math_function(
         (RoundToReal, [Double(number)]) => {
             return convert_double((*number as f32).into(), *number != 0.0, function);
         }
+        (FormatReal { max_digits }, [Double(number)]) => {
+            return Ok(crate::value::real::format_real(*number as f32, max_digits).into());
+        }
         // Going through `f64` would round twice.
         (RoundToReal, [Numeric(number)]) => {
             let rounded = number.to_scientific_notation().parse().unwrap_or(f32::NAN);

@@ -18,7 +18,7 @@ pub fn locate_percentile(fraction: Fraction, row_count: i128) -> (i128, i128) {
 }
 
 pub fn interpolate_rows(
-    [first, second]: [Datum; 2],
+    rows: [Datum; 2],
     fraction: Fraction,
     row_count: i128,
     sql_type: SqlType,
@@ -32,6 +32,14 @@ pub fn interpolate_rows(
         }
         _ => remainder as f64 / denominator,
     };
+    interpolate_values(rows, weight, sql_type)
+}
+
+pub fn interpolate_values(
+    [first, second]: [Datum; 2],
+    weight: f64,
+    sql_type: SqlType,
+) -> Result<Datum> {
     let apply =
         |function, left: &Datum, right: &Datum| apply_operator(function, left, right, sql_type);
     let difference = apply(Function::Subtract, &second, &first)?;

@@ -57,11 +57,13 @@ enum Structure {
     Repetition(Box<Subpattern>, Option<u32>),
 }
 
+type CompiledAutomaton = Box<(DFA, Cache)>;
+
 /// Lists all matches of a pattern that have a given start or end.
 struct Automaton {
     source: String,
     /// One for each [`Direction`], compiled on first use.
-    compiled: [RefCell<Option<Box<(DFA, Cache)>>>; 2],
+    compiled: [RefCell<Option<CompiledAutomaton>>; 2],
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -252,7 +254,7 @@ impl Automaton {
         }
     }
 
-    fn compile(&self, direction: Direction) -> Result<Box<(DFA, Cache)>> {
+    fn compile(&self, direction: Direction) -> Result<CompiledAutomaton> {
         // Each search is anchored at a character boundary, so no empty match splits a character.
         let nfa_config = thompson::Config::new()
             .utf8(false)

@@ -120,20 +120,8 @@ fn parse_arguments(rest: &[Datum]) -> Result<Arguments> {
         }
     }
     let mut options = RegexOptions::default();
-    for flag in flags.chars() {
-        match flag {
-            'g' | 't' => {}
-            'c' | 'i' => options.ignores_case = flag == 'i',
-            'm' | 'n' | 'p' | 's' | 'w' => {
-                options.excludes_newline = matches!(flag, 'm' | 'n' | 'p');
-                options.anchors_lines = matches!(flag, 'm' | 'n' | 'w');
-            }
-            'b' | 'e' | 'q' | 'x' => bail!(
-                Unsupported,
-                "the flag {flag:?} of regexp_replace is not supported; the supported flags are c, g, i, m, n, p, s, t and w"
-            ),
-            _ => bail!(InvalidParameter, "{flag:?} is not a flag of regexp_replace"),
-        }
+    for flag in flags.chars().filter(|flag| *flag != 'g') {
+        options.apply_flag(flag)?;
     }
     Ok(Arguments {
         start_index: start as usize - 1,

@@ -25,6 +25,8 @@ pub struct RegexOptions {
     pub excludes_newline: bool,
     /// Whether `^` and `$` also match at a newline.
     pub anchors_lines: bool,
+    /// Whether white space and `#` comments outside brackets are ignored.
+    pub is_expanded: bool,
 }
 
 pub struct Term {
@@ -69,15 +71,38 @@ enum Atom {
     Class(String),
 }
 
+impl RegexOptions {
+    pub fn apply_flag(&mut self, flag: char) -> Result<()> {
+        match flag {
+            'c' | 'i' => self.ignores_case = flag == 'i',
+            'm' | 'n' | 'p' | 's' | 'w' => {
+                self.excludes_newline = matches!(flag, 'm' | 'n' | 'p');
+                self.anchors_lines = matches!(flag, 'm' | 'n' | 'w');
+            }
+            't' | 'x' => self.is_expanded = flag == 'x',
+            'b' | 'e' | 'q' => bail!(
+                Unsupported,
+                "the regular expression flag {flag:?} is not supported"
+            ),
+            _ => bail!(
+                InvalidParameter,
+                "{flag:?} is not a regular expression flag"
+            ),
+        }
+        Ok(())
+    }
+}
+
 pub fn translate_regex(pattern: &str, mut options: RegexOptions) -> Result<Vec<Term>> {
-    let unprefixed = pattern.strip_prefix("(?i)");
-    options.ignores_case |= unprefixed.is_some();
-    let mut translator = Translator {
-        rest: unprefixed.unwrap_or(pattern),
-        options,
-    };
+    let (flags, rest) = (pattern.strip_prefix("(?").and_then(|x| x.split_once(')')))
+        .filter(|(flags, _)| !flags.is_empty() && flags.chars().all(|x| x.is_ascii_alphabetic()))
+        .unwrap_or(("", pattern));
+    flags
+        .chars()
+        .try_for_each(|flag| options.apply_flag(flag))?;
+    let mut translator = Translator { rest, options };
     let mut terms = Vec::new();
-    while !translator.rest.is_empty() {
+    while !translator.skip_ignored_text().is_empty() {
         let start = translator.rest;
         match translator.translate_term() {
             Some(term) => terms.push(term),
@@ -109,7 +134,35 @@ impl fmt::Display for Quantifier {
     }
 }
 
-impl Translator<'_> {
+impl<'a> Translator<'a> {
+    /// Skips white space and comments in the expanded syntax, and returns the remaining pattern.
+    fn skip_ignored_text(&mut self) -> &'a str {
+        while self.options.is_expanded {
+            self.rest = self
+                .rest
+                .trim_start_matches(|x| matches!(x, ' ' | '\t'..='\r'));
+            if !self.consume("#") {
+                break;
+            }
+            self.rest = self.rest.trim_start_matches(|x| x != '\n');
+        }
+        self.rest
+    }
+
+    fn consume_character(&mut self) -> Option<char> {
+        let character = self.rest.chars().next()?;
+        self.rest = &self.rest[character.len_utf8()..];
+        Some(character)
+    }
+
+    /// Consumes a code point of `digit_count` hexadecimal digits, or of all that follow.
+    fn parse_code_point(&mut self, digit_count: Option<usize>) -> Option<char> {
+        let available_count = self.rest.bytes().take_while(u8::is_ascii_hexdigit).count();
+        let digits = self.rest[..available_count].get(..digit_count.unwrap_or(available_count))?;
+        self.consume(digits);
+        char::from_u32(u32::from_str_radix(digits, 16).ok()?)
+    }
+
     fn consume(&mut self, prefix: &str) -> bool {
         self.rest
             .strip_prefix(prefix)
@@ -173,7 +226,7 @@ impl Translator<'_> {
 
     /// Consumes a valid quantifier. An invalid one remains, and is refused as the next term.
     fn parse_quantifier(&mut self) -> Option<Quantifier> {
-        let captures = QUANTIFIER.captures(self.rest)?;
+        let captures = QUANTIFIER.captures(self.skip_ignored_text())?;
         let parse_bound = |name| captures.name(name)?.as_str().parse::<u32>().ok();
         let preference = match captures.name("lazy") {
             Some(_) => Some(Preference::Shortest),
@@ -236,16 +289,22 @@ impl Translator<'_> {
                 if has_both_cases { "alpha" } else { name }
             )));
         }
-        if self.consume("[.") || self.consume("[=") {
-            return None;
+        for [start, end] in [["[.", ".]"], ["[=", "=]"]] {
+            if self.consume(start) {
+                let character = self.consume_character().filter(|_| self.consume(end))?;
+                // An equivalence class cannot be the bound of a range.
+                return Some(match start {
+                    "[." => Atom::Character(character),
+                    _ => Atom::Class(self.format_range(character, character)),
+                });
+            }
         }
         self.parse_atom()
     }
 
     fn parse_atom(&mut self) -> Option<Atom> {
         let is_escaped = self.consume("\\");
-        let character = self.rest.chars().next()?;
-        self.rest = &self.rest[character.len_utf8()..];
+        let character = self.consume_character()?;
         let negation = if character.is_uppercase() { "^" } else { "" };
         let to_class = |name| Atom::Class(format!("[[:{negation}{name}:]]"));
         Some(match character {
@@ -255,6 +314,12 @@ impl Translator<'_> {
             'n' => Atom::Character('\n'),
             'r' => Atom::Character('\r'),
             't' => Atom::Character('\t'),
+            'a' => Atom::Character('\x07'),
+            'f' => Atom::Character('\x0c'),
+            'v' => Atom::Character('\x0b'),
+            'x' => Atom::Character(self.parse_code_point(None)?),
+            'u' => Atom::Character(self.parse_code_point(Some(4))?),
+            'U' => Atom::Character(self.parse_code_point(Some(8))?),
             'd' | 'D' => to_class("digit"),
             's' | 'S' => to_class("space"),
             'w' | 'W' => to_class("word"),

@@ -110,22 +110,8 @@ fn normalize_root(scalar: &mut Scalar) -> Result<()> {
             if let Some(Datum::Text(name)) = unit.as_literal()
                 && Field::parse(name)? >= Field::Day =>
         {
-            let local = Scalar::call(
-                Function::AtTimeZone,
-                [zone.clone(), source.clone()],
-                SqlType::Timestamp,
-            );
-            let mut start = Scalar::call(
-                Function::TruncateByName,
-                [unit.clone(), local],
-                SqlType::Timestamp,
-            );
-            normalize_root(&mut start)?;
-            *scalar = Scalar::call(
-                Function::AtTimeZone,
-                [zone.clone(), start],
-                SqlType::TimestampTz,
-            );
+            *scalar = truncate_local_time(unit, source, zone);
+            normalize_root(&mut scalar.operands[1])?;
         }
         None if scalar.operator == Operator::Or => {
             if let Some(set) = convert_to_set(&scalar.operands) {
@@ -135,6 +121,15 @@ fn normalize_root(scalar: &mut Scalar) -> Result<()> {
         _ => {}
     }
     Ok(())
+}
+
+/// Returns `date_trunc(unit, source AT TIME ZONE zone) AT TIME ZONE zone`.
+pub fn truncate_local_time(unit: &Scalar, source: &Scalar, zone: &Scalar) -> Scalar {
+    let convert =
+        |time, sql_type| Scalar::call(Function::AtTimeZone, [zone.clone(), time], sql_type);
+    let operands = [unit.clone(), convert(source.clone(), SqlType::Timestamp)];
+    let start = Scalar::call(Function::TruncateByName, operands, SqlType::Timestamp);
+    convert(start, SqlType::TimestampTz)
 }
 
 fn truncate_time(source: &Scalar, unit: Field) -> Scalar {

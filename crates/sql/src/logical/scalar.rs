@@ -117,6 +117,10 @@ pub enum Function {
     },
     /// Rounds to a `real`, and returns that as a `double precision`.
     RoundToReal,
+    /// Returns the text of a result of `RoundToReal`.
+    FormatReal {
+        max_digits: u8,
+    },
     SquareRoot,
     Power,
     Exponential,

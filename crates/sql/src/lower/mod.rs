@@ -11,6 +11,7 @@ mod balance;
 mod calendar;
 mod decode;
 mod domain;
+mod format_1_keys;
 mod group_count;
 mod grouping;
 mod guard;

@@ -96,6 +96,10 @@ impl<'a> RequestBuilder<'a> {
         if !self.lowerer.table.has_format_3_plans() {
             equal_values = EqualValues::Merge;
         }
+        if let Some(key) = self.lowerer.find_format_1_key(scalar) {
+            let value = self.add_key_with(&key.scalar, equal_values)?;
+            return Ok(key.check_value(value));
+        }
         self.check_interval_fields(scalar)?;
         // Columns are the last resort, so they are exempt from the limit on lowering steps.
         let step_count = scalar.as_column().map(|_| self.lowerer.step_count.take());

@@ -79,6 +79,7 @@ impl Dialect for StrictDialect {
         supports_notnull_operator,
         supports_numeric_literal_underscores,
         supports_order_by_using_operator,
+        supports_select_wildcard_with_alias,
         supports_string_escape_constant,
         supports_unicode_string_literal,
     );

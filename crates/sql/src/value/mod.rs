@@ -7,6 +7,7 @@ pub(crate) mod exponential;
 mod interval;
 mod interval_input;
 pub(crate) mod numeric;
+pub(crate) mod real;
 mod sql_type;
 pub(crate) mod template;
 pub(crate) mod zone;
