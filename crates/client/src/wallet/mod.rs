@@ -6,18 +6,29 @@
 mod account;
 mod discards;
 mod escrows;
+mod prepared;
 mod storage;
 mod subtotals;
 mod vouchers;
 
-use std::{collections::HashMap, fs::File, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    fs::File,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Escrow, TableId};
 use tallyhouse_primitives::{ClusterId, NodeId};
+use tallyhouse_rpc::ErrorCause;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
+pub(crate) use self::prepared::PreparedPayment;
 use crate::{ClientError, Session, session::CALL_TIMEOUT};
 
 /// A voucher that is not sent by then goes with the next query. The validators get it in time if the
@@ -55,18 +66,9 @@ pub(crate) struct Wallet {
     refill_targets: Mutex<HashMap<TableId, RefillTarget>>,
     /// The accounts for which a task waits for the coordinator's lock, with their payer locks.
     pending_payments: Mutex<HashMap<(TableId, NodeId), File>>,
+    /// The end of the latest embargo of any account.
+    embargo_end_ms: AtomicU64,
     tasks: TaskTracker,
-}
-
-/// Returns whether a node's error is `Rejection::CreditWindowFull`. Released nodes send it with the same
-/// kind as an empty escrow or a full queue, which no payment cures.
-pub(crate) fn is_window_refusal(message: &str) -> bool {
-    message.contains("credit window")
-}
-
-/// As [`is_window_refusal`], for `Rejection::InsufficientEscrow`.
-pub(crate) fn is_escrow_refusal(message: &str) -> bool {
-    message.contains("open escrow")
 }
 
 impl Wallet {
@@ -78,6 +80,7 @@ impl Wallet {
             refill_lock: Default::default(),
             pending_payments: Mutex::default(),
             refill_targets: Mutex::default(),
+            embargo_end_ms: AtomicU64::new(0),
             tasks: TaskTracker::new(),
         }
     }
@@ -86,21 +89,31 @@ impl Wallet {
         self.session.genesis().parameters().credit_window_answers
     }
 
-    /// Pays ahead if `refusal` says that the credit window is full, and otherwise refills the escrows.
-    /// `includes_discards` is that of [`account::Account::pay_in_advance`].
+    /// Removes the `cause` of a coordinator's refusal to deliver, if a payment or a refill can.
     pub fn restore_credit(
         self: &Arc<Self>,
         table: TableId,
         coordinator: NodeId,
-        refusal: &str,
+        cause: Option<ErrorCause>,
+    ) -> Result<(), ClientError> {
+        use ErrorCause::*;
+        match cause {
+            Some(CreditWindowFull) => self.pay_in_advance(table, coordinator, false)?,
+            Some(InsufficientEscrow) => self.start_refill(table, escrows::REFUSAL_REFRESH_INTERVAL),
+            Some(UnknownTable | MemoryLimit | CellLimit | ClaimRequired | QueryBudgetExhausted)
+            | None => {}
+        }
+        Ok(())
+    }
+
+    /// See [`account::Account::pay_in_advance`].
+    pub fn pay_in_advance(
+        self: &Arc<Self>,
+        table: TableId,
+        coordinator: NodeId,
         includes_discards: bool,
     ) -> Result<(), ClientError> {
-        if is_window_refusal(refusal) {
-            return self
-                .update_and_pay(table, coordinator, |x| x.pay_in_advance(includes_discards));
-        }
-        self.start_refill(table, escrows::REFUSAL_REFRESH_INTERVAL);
-        Ok(())
+        self.update_and_pay(table, coordinator, |x| x.pay_in_advance(includes_discards))
     }
 
     /// Returns the height from which nodes know the escrows that this wallet counts on.
@@ -136,9 +149,14 @@ impl Wallet {
         }
     }
 
+    fn compute_delay(&self, time_ms: u64) -> Duration {
+        Duration::from_millis(time_ms.saturating_sub(self.session.clock().now_ms()))
+    }
+
     pub async fn flush_tasks(&self) {
         // A closed tracker still accepts tasks. Closing lets `wait` return once there is none.
         self.tasks.close();
-        let _ = tokio::time::timeout(FLUSH_TIMEOUT, self.tasks.wait()).await;
+        let embargo = self.compute_delay(self.embargo_end_ms.load(Ordering::Relaxed));
+        let _ = tokio::time::timeout(embargo + FLUSH_TIMEOUT, self.tasks.wait()).await;
     }
 }

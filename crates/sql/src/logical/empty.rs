@@ -10,15 +10,14 @@ pub fn remove_empty_relations(relation: &mut Relation) {
 
 fn remove_empty_relation(relation: &mut Relation) {
     if is_always_empty(relation) && !needs_empty_plans(relation) {
-        let columns = relation.list_columns();
-        *relation = Relation::new(
-            Node::Values {
-                columns,
-                rows: Vec::new(),
-            },
-            [],
-        );
+        remove_rows(relation);
     }
+}
+
+/// Replaces `relation` by a constant with its columns and no rows.
+pub fn remove_rows(relation: &mut Relation) {
+    let (columns, rows) = (relation.list_columns(), Vec::new());
+    *relation = Relation::new(Node::Values { columns, rows }, []);
 }
 
 fn is_always_empty(relation: &Relation) -> bool {

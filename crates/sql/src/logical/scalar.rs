@@ -117,6 +117,10 @@ pub enum Function {
     },
     /// Rounds to a `real`, and returns that as a `double precision`.
     RoundToReal,
+    /// Returns the text of a result of `RoundToReal`.
+    FormatReal {
+        max_digits: u8,
+    },
     SquareRoot,
     Power,
     Exponential,
@@ -161,6 +165,7 @@ pub enum Function {
     Lower,
     Upper,
     Length,
+    OctetLength,
     Substring,
     Left,
     Right,
@@ -171,6 +176,7 @@ pub enum Function {
     Replace,
     Position,
     StartsWith,
+    ReplaceRegex,
     SplitPart,
     Reverse,
     /// Takes the text, the pattern and the escape character.
