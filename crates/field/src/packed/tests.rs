@@ -110,7 +110,7 @@ fn every_backend_agrees_with_the_scalar_field() {
 #[cfg(target_arch = "x86_64")]
 #[test]
 fn ifma_accepts_every_reduced_representation() {
-    if !ifma::is_supported() {
+    if !matches!("ifma".parse(), Ok(Backend::Ifma(_))) {
         return;
     }
     let mut rng = StdRng::seed_from_u64(2);
