@@ -78,7 +78,6 @@ impl StoredTable {
                     schema,
                     dictionaries,
                     anchor_day: info.days.last,
-                    table_days: tallyhouse_schema::DayRange::EMPTY,
                 },
                 seed: [1; 32],
                 batches: &[(owner.identity(), rows.clone())],
@@ -115,6 +114,7 @@ impl StoredTable {
                         unit,
                         view,
                         dictionaries,
+                        max_vector_bytes: usize::MAX,
                     }
                     .derive_view(None)?;
                     files.write_view(compute_file_id(stored.content, view), data)?;
@@ -170,7 +170,13 @@ impl StoredTable {
             let days = query.list_column_days(unit.days, &unit.column_days);
             let facts = query.filter().describe_unit(&days);
             Some((
-                reader.choose_parts(unit, &facts, query.filter(), usable.iter())?,
+                reader.choose_parts(
+                    unit,
+                    &facts,
+                    query.filter(),
+                    &self.dictionaries,
+                    usable.iter(),
+                )?,
                 days,
             ))
         }));
@@ -187,8 +193,13 @@ impl StoredTable {
         let projection = query.build_manifest_query(vectors.clone(), true);
         let units = Vec::from_iter(self.units.iter().map(|unit| projection.project_unit(unit)));
         let covers = prove_covers(&|_, _, vector| vectors.contains(&vector));
-        let (statement, sources) =
-            query.build_covered_statement(&Vec::from_iter(&units), vectors, &covers, &bound)?;
+        let (statement, sources) = query.build_covered_statement(
+            &Vec::from_iter(&units),
+            vectors,
+            &covers,
+            &Default::default(),
+            &bound,
+        )?;
         let ids = statement.list_inputs().iter();
         let requests = Vec::from_iter(ids.map(|id| (sources[id.unit], id.vector)));
         let selections = choices.iter().map(|choice| Some(&choice.as_ref()?.0));
