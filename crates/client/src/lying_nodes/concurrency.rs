@@ -6,7 +6,12 @@ use tokio::time::Instant;
 
 use super::*;
 
-const TWO_PLANS: &str = "SELECT count(*) FROM a UNION ALL SELECT count(*) FROM b";
+/// Makes the answer to request `INDEX` fail only in its pairing, by negating its last point.
+fn negate_last_point<const INDEX: usize>(index: usize, answer: &mut [u8]) {
+    if index == INDEX {
+        answer[answer.len() - 48] ^= 0x20;
+    }
+}
 
 #[tokio::test(start_paused = true)]
 async fn a_confirmed_lack_of_capacity_is_returned_without_a_delay() {
@@ -26,12 +31,13 @@ async fn a_statement_that_has_a_reply_is_repeated_once_after_a_lack_of_capacity(
     for (refused_requests, expected) in [(&[1, 2][..], Ok(())), (&[1, 2, 3, 4], Err("53000"))] {
         let (network, client) = Network::start(Edits {
             refused_requests,
+            answer: negate_last_point::<0>,
             ..HONEST
         });
-        let outcome = run_query(&client, TWO_PLANS).await;
+        let outcome = run_query(&client, "SELECT count(*) FROM a").await;
         assert_eq!(outcome.map(drop).map_err(|error| error.sqlstate), expected);
         let flags = network.continuation_flags.lock();
-        assert_eq!([flags[0], flags[3]], [false, true]);
+        assert_eq!(flags[..4], [false, true, true, true]);
     }
 }
 
@@ -39,10 +45,11 @@ async fn a_statement_that_has_a_reply_is_repeated_once_after_a_lack_of_capacity(
 async fn no_request_is_a_continuation_before_format_4() {
     let (network, client) = Network::start(Edits {
         format_version: 3,
+        answer: negate_last_point::<0>,
         refused_requests: &[1, 2],
         ..HONEST
     });
-    run_query(&client, TWO_PLANS).await.unwrap();
+    run_query(&client, "SELECT count(*) FROM a").await.unwrap();
     assert_eq!(*network.continuation_flags.lock(), [false; 4]);
 }
 
@@ -72,11 +79,7 @@ async fn equal_concurrent_statements_share_one_answer() {
 async fn a_false_equation_rejects_only_its_own_answer_of_a_batch() {
     let (network, client) = Network::start(Edits {
         reply_delay: Duration::from_millis(100),
-        // Only the pairing reads an answer's last point. This negates it.
-        answer: |index, bytes| {
-            let offset = bytes.len() - 48;
-            bytes[offset] ^= if index == 1 { 0x20 } else { 0 };
-        },
+        answer: negate_last_point::<1>,
         ..HONEST
     });
     let texts = ["count(*)", "count(x)", "sum(x)"].map(|x| format!("SELECT {x} FROM a"));
