@@ -1,5 +1,6 @@
 """Every Parquet type, from pyarrow and DuckDB, loads with its exact value or names the cause."""
 
+import json
 import subprocess
 import sys
 import uuid
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -162,6 +164,76 @@ def test_pandas_periods_and_indexes(owner: User, tmp_path: Path) -> None:
     pd.DataFrame({"cost": [1, 2]}, index=pd.date_range("2024-01-05", periods=2)).to_parquet(path)
     proposal = owner.run_command("load", "--create", "--dry-run", "refused", path).stdout
     assert '"index_level_0" TIMESTAMP' in proposal
+
+
+def test_named_range_index_is_a_column(owner: User, tmp_path: Path) -> None:
+    path, ids = tmp_path / "rows.parquet", pd.RangeIndex(50_000, 0, -3, name="Row ID")
+    frame = pd.DataFrame({"copied": ids}, index=ids)
+    frame.to_parquet(path, row_group_size=5_000)
+    owner.run_command("load", "--create", "ranged", path)
+    assert owner.query_rows("SELECT count(*) FROM ranged WHERE row_id = copied") == [[len(ids)]]
+    command = ["load", "--create", "--dry-run", "proposed", path]
+    # A slice keeps the metadata of the whole table.
+    pq.write_table(pa.Table.from_pandas(frame).slice(1), path)
+    assert "row_id" not in owner.run_command(*command).stdout
+    frame.rename_axis("copied").to_parquet(path)
+    assert owner.run_command(*command).stdout.count("BIGINT") == 1
+
+
+def test_every_level_of_an_unnamed_multi_index_is_a_column(owner: User, tmp_path: Path) -> None:
+    path, frame = tmp_path / "rows.parquet", pd.DataFrame({"teu": [5]})
+    pd.concat([frame, frame], keys=[2023, 2024]).to_parquet(path)
+    owner.run_command("load", "--create", "levels", path)
+    assert owner.query_rows("SELECT * FROM levels ORDER BY 2") == [[5, 2023, 0], [5, 2024, 0]]
+
+
+def test_every_float16_is_its_shortest_decimal(owner: User, tmp_path: Path) -> None:
+    # Larger values are integers.
+    halves = np.arange(0x6400, dtype=np.uint16).view(np.float16)
+    halves = np.concatenate([halves, -halves])
+    path, texts = tmp_path / "rows.parquet", list(map(np.format_float_positional, halves))
+    pq.write_table(pa.table({"half": halves, "expected": texts}), path)
+    owner.run_sql("CREATE TABLE halves (half DECIMAL(12, 8), expected DECIMAL(12, 8))")
+    owner.run_command("load", "halves", path)
+    assert owner.query_rows("SELECT * FROM halves WHERE half <> expected") == []
+
+
+def test_spark_types_follow_its_schema(owner: User, tmp_path: Path) -> None:
+    path = tmp_path / "rows.parquet"
+    table = pa.table({"c0": pa.array([14], pa.int32()), "c1": [90_000_000], "c2": [LAST_SECOND]})
+    types = ["interval year to month", "interval day to second", "timestamp"]
+    fields = [{"name": f"c{index}", "type": name} for index, name in enumerate(types)]
+    metadata = {"org.apache.spark.sql.parquet.row.metadata": json.dumps({"fields": fields})}
+    with pq.ParquetWriter(
+        path, table.schema, store_schema=False, use_deprecated_int96_timestamps=True
+    ) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata(metadata)
+    assert load_texts(owner, "spark_types", path, 3) == [
+        ["1 years 2 mons", "PT90S", f"{LAST_SECOND}+00"]
+    ]
+
+
+def test_file_that_release_0_3_misread_is_not_added_again(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE misread (x DECIMAL(12, 9), id INT)")
+    path, earlier_path = tmp_path / "rows.parquet", tmp_path / "earlier.csv"
+    for frame, earlier_row in [
+        (pd.DataFrame({"x": np.array([0.1], "float16"), "id": [1]}), "0.099975586,1"),
+        (pd.DataFrame({"x": [2]}, index=pd.RangeIndex(1, name="id")), "2,"),
+    ]:
+        frame.to_parquet(path)
+        earlier_path.write_text(f"x,id\n{earlier_row}\n")
+        owner.run_command("load", "misread", earlier_path)
+        error = owner.run_command("load", "misread", path, expected_code=2).stderr
+        assert "an earlier load had these rows" in error
+
+
+def test_file_without_a_column_of_the_table_is_an_error(owner: User, tmp_path: Path) -> None:
+    path, flags = tmp_path / "rows.parquet", ["--ignore-extra-columns", "--allow-missing-columns"]
+    pq.write_table(pa.table({"after": [{"id": 1}]}), path)
+    owner.run_sql("CREATE TABLE IF NOT EXISTS only_ids (id INTEGER)")
+    error = owner.run_command("load", *flags, "only_ids", path, expected_code=2).stderr
+    assert "neither this nor another column" in error
 
 
 def test_damaged_page_fails_its_checksum(owner: User, tmp_path: Path) -> None:

@@ -240,7 +240,7 @@ impl BlockReader {
     /// the next line.
     pub fn skip_lines(
         &mut self,
-        is_skipped: impl Fn(u64, &[u8]) -> bool,
+        mut is_skipped: impl FnMut(u64, &[u8]) -> bool,
     ) -> Result<u64, InputError> {
         let (mut line, mut offset) = (self.pending.first_line, 0);
         while let Some(bytes) = self

@@ -76,7 +76,7 @@ impl ColumnConverter<'_> {
                     .parse_text(str::from_utf8(bytes).map_err(report)?, self.options)
             }),
             _ if self.parser.is_text()
-                && self.options.version == ReaderVersion::Current
+                && !self.options.version.precedes_release_0_3()
                 && let Some(is_nan) = mark_nans(array) =>
             {
                 self.convert_array(&nullif(array, &is_nan).map_err(InputError::new)?)

@@ -2,7 +2,7 @@
 
 use tallyhouse_schema::TableSchema;
 
-use crate::{InputError, ReadOptions, ReaderVersion, error::quote_text};
+use crate::{InputError, ReadOptions, ReaderVersion, error::quote_text, text::ValueParser};
 
 /// More words than any valid column name has.
 const MAX_NAME_WORDS: usize = 256;
@@ -13,6 +13,11 @@ pub(crate) fn normalize_name(name: &str) -> String {
     Vec::from_iter(words.filter(|word| !word.is_empty()).take(MAX_NAME_WORDS))
         .join("_")
         .to_lowercase()
+}
+
+/// Returns the letters and digits of `name`, in lower case.
+pub(crate) fn build_name_key(name: &str) -> String {
+    normalize_name(name).replace('_', "")
 }
 
 /// Returns the name of a new column for field `index`. An unnamed third field is `column_3`.
@@ -43,9 +48,10 @@ pub(crate) fn find_column(schema: &TableSchema, name: &str) -> Option<usize> {
         })
     };
     exact.map(usize::from).or_else(normalized).or_else(|| {
-        let to_key = |name: &str| normalize_name(name).replace('_', "");
-        let key = to_key(name);
-        find_only_column(schema, |other| !key.is_empty() && to_key(other) == key)
+        let key = build_name_key(name);
+        find_only_column(schema, |other| {
+            !key.is_empty() && build_name_key(other) == key
+        })
     })
 }
 
@@ -72,6 +78,7 @@ pub(crate) fn report_extra_column(schema: &TableSchema, name: &str) -> InputErro
 pub(crate) fn map_columns<'a>(
     names: impl IntoIterator<Item = &'a str>,
     schema: &TableSchema,
+    parsers: &[ValueParser],
     options: &ReadOptions,
 ) -> Result<Vec<Option<usize>>, InputError> {
     let mut targets = Vec::new();
@@ -89,8 +96,8 @@ pub(crate) fn map_columns<'a>(
         targets.push(target);
     }
     for (index, column) in schema.columns().iter().enumerate() {
-        let is_optional =
-            column.is_nullable && (options.allows_missing_columns || column.holds_writer);
+        let is_optional = parsers[index].partition.is_some()
+            || column.is_nullable && (options.allows_missing_columns || column.holds_writer);
         if !is_optional && !targets.contains(&Some(index)) {
             let fix = if column.is_nullable {
                 "; use --allow-missing-columns to fill it with NULL"

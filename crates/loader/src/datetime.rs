@@ -7,6 +7,8 @@ use tallyhouse_sql::Datum;
 use crate::{DateOrder, ReadOptions, ReaderVersion};
 
 const SYNTAX_ERROR: &str = "is not a valid date or timestamp; expected yyyy-mm-dd[ hh:mm:ss]";
+const SIGNED_TIME_ERROR: &str =
+    "may have a time of day or a UTC offset after its date; expected yyyy-mm-dd hh:mm:ss";
 pub(crate) const ORDER_ERROR: &str =
     "may start with the day or the month; use --date-order dmy or --date-order mdy";
 
@@ -26,6 +28,11 @@ pub(crate) fn parse_datetime(
             }
             let rest =
                 (rest.strip_prefix(['T', 't'])).unwrap_or(rest.trim_start_matches([',', ' ']));
+            if rest.starts_with(['+', '-'])
+                && (data_type == DataType::Timestamp || !is_zone_offset(rest))
+            {
+                return Err(SIGNED_TIME_ERROR);
+            }
             let twelve_hour_time = ["%I:%M:%S%.f %p", "%I:%M %p"]
                 .iter()
                 .find_map(|format| NaiveTime::parse_from_str(rest, format).ok());
@@ -47,6 +54,15 @@ pub(crate) fn parse_datetime(
         }
     };
     convert_microseconds(microseconds, data_type)
+}
+
+/// Returns whether `text`, which starts with a sign, is like `+01`, `-0500` or `+05:45`. PostgreSQL
+/// also reads the time in `2024-01-05+10:30:15` and `2024-01-05 - 10:30` as an offset from midnight.
+fn is_zone_offset(text: &str) -> bool {
+    let digits = text[1..].replacen(':', "", 1);
+    digits.bytes().all(|byte| byte.is_ascii_digit())
+        && (digits.len() <= 2
+            || digits.len() <= 4 && matches!(&digits[digits.len() - 2..], "00" | "30" | "45"))
 }
 
 /// Returns the microseconds that release 0.1 read for `text` on `date`. It rounded ties up, had

@@ -1,19 +1,21 @@
 //! CSV and other delimited text.
 
+mod record_kinds;
+mod trailing_delimiters;
+
 use tallyhouse_schema::{TableSchema, Value};
 
+use self::record_kinds::RecordKind;
 use crate::{
     EmptyRows, InputError, QuotedEmpty, ReadOptions, ReaderVersion,
     blocks::{Block, BlockReader, LineCounter},
     columns::map_columns,
-    error::quote_text,
-    header::{
-        MAX_SAMPLE_BYTES, Position, Record, count_matches, find_row_delimiter, list_delimiters,
-        read_header,
-    },
-    inference::{is_date_or_year, is_typed_value},
-    pipeline::{ParsedRows, RowNotes},
+    header::{Record, count_matches, list_delimiters, peek_first_row, read_header},
+    inference::is_typed_value,
+    later_headers::HeaderMatcher,
+    pipeline::{ParsedRows, SkippedLine},
     records::{Dialect, Field, RecordError},
+    shell_output::{DISPLAY_TABLE_ERROR, is_top_border},
     source::Pass,
     text::ValueParser,
     titles::TitleClassifier,
@@ -21,13 +23,11 @@ use crate::{
 
 const QUOTED_EMPTY_ERROR: &str = "\"\" may be NULL or an empty text, because every field is quoted; use --quoted-empty null or --quoted-empty text";
 
-const EMPTY_LINE_ERROR: &str = "an empty line may be a row with NULL, because the input has one column; use --empty-rows null or --empty-rows skip";
-/// A stream's first rows wait until most of them cannot be shifted, but not for more than this many.
-const MAX_AMBIGUOUS_STREAM_ROWS: usize = 20;
-
 pub(crate) struct CsvParser {
     pub dialect: Dialect,
     header: Option<Record>,
+    /// `None` if no later line is checked for being another header.
+    header_matcher: Option<HeaderMatcher>,
     /// The table's column for each field.
     targets: Vec<Option<usize>>,
     /// The fields of a record, without unnamed ones at the end.
@@ -42,60 +42,70 @@ pub(crate) struct CsvParser {
     pass: Pass,
 }
 
-/// Returns whether `text` is like `$1,200.50`, or like `12,5` if its column `has_fraction`.
-fn is_number_with_comma(text: &str, has_fraction: bool) -> bool {
-    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
-    let unsigned = text.trim_start_matches(['-', '+', '$', '€', '£', '¥']);
-    unsigned.split_once(',').is_some_and(|(whole, rest)| {
-        let group = rest.split_once('.').map_or(rest, |(group, _)| group);
-        let is_grouped = (1..=3).contains(&whole.len())
-            && !whole.starts_with('0')
-            && group.len() == 3
-            && is_digits(group);
-        is_digits(whole) && (is_grouped || has_fraction && is_digits(rest))
-    })
-}
-
-/// Returns the number of opening brackets in `text` minus that of closing ones.
-fn count_open_brackets(text: &str) -> isize {
-    let count = |brackets: [char; 3]| text.matches(brackets).count() as isize;
-    count(['(', '[', '{']) - count([')', ']', '}'])
-}
-
 impl CsvParser {
-    /// Reads up to the first row. Returns `None` for an empty input.
+    /// Reads up to the first row, and adds the titles to `skipped_lines`. Returns `None` for an empty
+    /// input.
     pub fn open(
         reader: &mut BlockReader,
         schema: &TableSchema,
+        parsers: Vec<ValueParser>,
         options: &ReadOptions,
         pass: Pass,
+        skipped_lines: &mut Vec<SkippedLine>,
     ) -> Result<Option<Self>, InputError> {
-        let column_count = schema.columns().len();
-        let build_headerless = |delimiter| Self {
+        let build_headerless = |delimiter, targets: Vec<Option<usize>>| Self {
             dialect: Dialect {
                 delimiter,
                 is_padded: false,
             },
             header: None,
-            targets: (0..column_count).map(Some).collect(),
-            min_field_count: column_count,
+            header_matcher: None,
+            min_field_count: targets.len(),
+            targets,
             extra_field_count: None,
             trims_fields: false,
-            parsers: ValueParser::build_for_schema(schema),
+            parsers: parsers.clone(),
             options: options.clone(),
             pass,
         };
+        let columns = 0..parsers.len();
+        let unpartitioned = Vec::from_iter(
+            columns
+                .clone()
+                .filter(|column| parsers[*column].partition.is_none()),
+        );
         if options.is_headerless {
-            let parser = find_row_delimiter(reader, column_count, options)?.map(build_headerless);
-            return parser
-                .map(|parser| parser.measure_first_rows(reader))
-                .transpose();
+            let Some(first_row) = peek_first_row(reader, unpartitioned.len(), options)? else {
+                return Ok(None);
+            };
+            let targets = match first_row.fields.len() < parsers.len() && !unpartitioned.is_empty()
+            {
+                true => unpartitioned.into_iter().map(Some).collect(),
+                false => columns.map(Some).collect(),
+            };
+            return build_headerless(first_row.delimiter, targets)
+                .measure_first_rows(reader)
+                .map(Some);
         }
-        let Some((header, titles)) = read_header(reader, schema, options)? else {
+        let is_required = |column: &&usize| !parsers[**column].column.holds_writer;
+        let required_count = unpartitioned.iter().filter(is_required).count();
+        let Some((header, titles)) =
+            read_header(reader, schema, required_count, options, skipped_lines)?
+        else {
             return Ok(None);
         };
-        let mut parser = build_headerless(header.delimiter);
+        let mut parser = build_headerless(header.delimiter, Vec::new());
         let names = &header.fields[..header.measure_width()];
+        if options.version == ReaderVersion::Current && !options.keeps_name_rows {
+            parser.header_matcher = Some(HeaderMatcher::new(names, schema));
+        }
+        if parser.recognizes_shell_lines()
+            && let Some(title) = titles
+                .last()
+                .filter(|title| is_top_border(&title.text, &header.text))
+        {
+            return Err(title.build_error(DISPLAY_TABLE_ERROR));
+        }
         parser.dialect.is_padded =
             names.len() > 1 && names[1..].iter().all(|name| name.has_leading_space);
         if options.version.is_release_0_1() {
@@ -105,6 +115,7 @@ impl CsvParser {
         parser.targets = map_columns(
             header.fields.iter().map(|name| &*name.text),
             schema,
+            &parsers,
             options,
         )
         .map_err(|error| error.at_line(header.start.line))?;
@@ -118,118 +129,6 @@ impl CsvParser {
     /// The reading of an earlier release only identifies a load, so it needs none of these checks.
     fn rejects_ambiguity(&self) -> bool {
         self.pass != Pass::Inference && self.options.version == ReaderVersion::Current
-    }
-
-    /// Sets `extra_field_count`. Fails if a delimiter in a value explains it in 90% of the sampled
-    /// rows. A few rows cannot rule that out, because they may have invalid values.
-    fn measure_first_rows(mut self, reader: &mut BlockReader) -> Result<Self, InputError> {
-        if self.options.version != ReaderVersion::Current {
-            return Ok(self);
-        }
-        let mut position = Position {
-            offset: 0,
-            line: reader.get_next_line(),
-        };
-        let (mut row_count, mut short_count, mut shifted_count, mut shift_error) = (0, 0, 0, None);
-        let may_be_shifted = self.rejects_ambiguity()
-            && !self.options.has_trailing_delimiter
-            && matches!(self.dialect.delimiter, b',' | b';');
-        while position.offset <= MAX_SAMPLE_BYTES
-            && !(reader.is_stream() && row_count + short_count == MAX_AMBIGUOUS_STREAM_ROWS)
-            && let Some(row) = Record::peek(reader, position, self.dialect.delimiter)?
-        {
-            position = row.end;
-            if self.find_repeated_header(&row.fields).is_some()
-                || self.is_blank_record(&row.fields, self.options.version)
-            {
-                continue;
-            }
-            if row.fields.len() < self.min_field_count {
-                short_count += 1;
-                continue;
-            }
-            let count = row.fields.len().saturating_sub(self.targets.len());
-            // The error then names this row, and not the first one.
-            if count == 0 && row_count >= 2 && 2 * shifted_count < row_count {
-                break;
-            }
-            if count == 0 || row_count < 2 {
-                self.extra_field_count = Some(count.min(self.extra_field_count.unwrap_or(count)));
-            }
-            if count == 0 {
-                return Ok(self);
-            }
-            row_count += 1;
-            if may_be_shifted && let Some(value) = self.find_split_value(&row.fields) {
-                shifted_count += 1;
-                shift_error.get_or_insert_with(|| row.build_error(&format!(
-                    "has {} fields, expected {}, so {} may be one value; quote such values, or use --trailing-delimiter if every row ends in a delimiter",
-                    row.fields.len(),
-                    self.targets.len(),
-                    quote_text(&value)
-                )));
-            }
-            // A stream would save a shifted first row before it reaches the second.
-            if row_count >= 2
-                && 2 * shifted_count < row_count
-                && (reader.is_stream() || !may_be_shifted)
-            {
-                break;
-            }
-        }
-        shift_error
-            .filter(|_| 10 * shifted_count >= 9 * row_count)
-            .map_or(Ok(self), Err)
-    }
-
-    /// Finds two adjacent `fields` without quotes that read as one value, and give a valid row if
-    /// they are joined.
-    fn find_split_value(&self, fields: &[Field<'_>]) -> Option<String> {
-        let get_parser = |index: usize| self.targets[index].map(|target| &self.parsers[target]);
-        let fits_previous_column = |index: usize| {
-            get_parser(index - 1).is_none_or(|parser| {
-                parser
-                    .parse_text(&fields[index].text, &self.options)
-                    .is_ok()
-            })
-        };
-        let is_missing_value = |index: usize| {
-            let field = &fields[index];
-            field.text.is_empty()
-                && !(field.is_quoted || field.has_leading_space || self.options.keeps_empty_text)
-                && get_parser(index - 1).is_some_and(|parser| !parser.column.is_nullable)
-        };
-        // With more extra fields, a later value may be split too.
-        let last_misfit = (2..fields.len())
-            .rfind(|index| fields.len() == self.targets.len() + 1 && !fits_previous_column(*index));
-        (last_misfit.map_or(0, |index| index - 1)..self.targets.len()).find_map(|index| {
-            let (left, right) = (&fields[index], &fields[index + 1]);
-            if [left, right]
-                .iter()
-                .any(|field| field.is_quoted || field.is_blank())
-            {
-                return None;
-            }
-            let delimiter = char::from(self.dialect.delimiter);
-            let space = if right.has_leading_space { " " } else { "" };
-            let value = format!("{}{delimiter}{space}{}", left.text, right.text);
-            let parser = get_parser(index);
-            let is_split_text = parser.is_none_or(ValueParser::is_text)
-                && match is_typed_value(&right.text, &self.options) {
-                    // A space before a number may align it.
-                    true => is_date_or_year(&value, &self.options),
-                    false => right.has_leading_space && !self.dialect.is_padded,
-                };
-            let has_fraction = parser.is_some_and(|parser| parser.scale > 0);
-            // Two numbers are also adjacent by chance, so `NOT NULL` outweighs them.
-            let is_split_number = is_number_with_comma(&value, has_fraction)
-                && !(fields.len() == self.targets.len() + 1
-                    && (index + 2..fields.len()).any(is_missing_value));
-            let is_split_group = parser.is_none_or(ValueParser::is_text)
-                && count_open_brackets(&left.text) > 0
-                && count_open_brackets(&value) == 0;
-            (is_split_text || is_split_number || is_split_group).then_some(value)
-        })
     }
 
     /// Fails if one of `titles`, the records above `header`, may be a row.
@@ -333,6 +232,12 @@ impl CsvParser {
         let mut rows = ParsedRows::new(self.parsers.len());
         let (mut fields, mut offset) = (Vec::new(), 0);
         let mut lines = LineCounter::new(block);
+        let names = self.header.iter().flat_map(|header| &header.fields);
+        for (name, target) in names.zip(&self.targets) {
+            if let Some(target) = target {
+                rows.record_name(*target, &name.text);
+            }
+        }
         while offset < text.len() {
             let mut locate_error = |error: InputError| error.at_line(lines.advance_to(offset));
             let length = match self.dialect.split_record(&text[offset..], &mut fields) {
@@ -342,56 +247,40 @@ impl CsvParser {
                 Ok(length) => length,
             };
             if !block.continues_line_break(offset) {
-                match self.is_row(&fields, &mut rows.notes) {
+                let record = &text[offset..offset + length];
+                let follows_header = offset == 0
+                    && self
+                        .header
+                        .as_ref()
+                        .is_some_and(|header| header.end.line == block.first_line);
+                match self.classify_record(record, &fields, follows_header, &mut rows.notes) {
                     // The record gets no row number, because its flag would renumber later rows.
                     Err(error) => return rows.finish(Some(locate_error(error))),
-                    Ok(true) if let Err(error) = self.parse_row(&fields, &mut rows) => {
+                    Ok(RecordKind::Row) if let Err(error) = self.parse_row(&fields, &mut rows) => {
                         match self.pass {
                             Pass::Resume => rows.record_invalid_row(locate_error(error)),
                             _ => return rows.finish(Some(locate_error(error))),
                         }
                     }
-                    Ok(false)
+                    Ok(RecordKind::Blank)
                         if self.pass == Pass::Resume
                             && let Some(flag) = self.find_row_flag(&fields) =>
                     {
                         rows.record_optional_row(flag)
                     }
-                    Ok(_) => {}
+                    Ok(RecordKind::Row | RecordKind::Blank) => {}
+                    Ok(kind @ (RecordKind::RepeatedHeader | RecordKind::Annotation)) => {
+                        let line = SkippedLine::new(lines.advance_to(offset), record);
+                        rows.notes.skipped_lines.push(line);
+                        if kind == RecordKind::Annotation {
+                            rows.skip_numbered_record(self.pass);
+                        }
+                    }
                 }
             }
             offset += length;
         }
         rows.finish(encoding_error)
-    }
-
-    /// Returns whether `fields` are neither blank nor a repeated header. Fails if a flag must decide.
-    fn is_row(&self, fields: &[Field<'_>], notes: &mut RowNotes) -> Result<bool, InputError> {
-        if self.is_blank_record(fields, self.options.version) {
-            let may_be_null = self.options.empty_rows.is_none()
-                && fields.len() == 1
-                && matches!(self.targets[..], [Some(target)] if self.parsers[target].column.is_nullable)
-                && (fields[0].text.is_empty() || !self.is_typed_field(0));
-            return match may_be_null && self.rejects_ambiguity() {
-                true => Err(InputError::new(EMPTY_LINE_ERROR)),
-                false => Ok(false),
-            };
-        }
-        notes.depends_on_version |= self.is_blank_record(fields, ReaderVersion::Release0_2);
-        let Some(header) = (self.find_repeated_header(fields))
-            .filter(|_| self.options.version != ReaderVersion::Release0_1Uncorrected)
-        else {
-            return Ok(true);
-        };
-        let is_valid_row = self.pass != Pass::Inference
-            && (self.parse_row(fields, &mut ParsedRows::new(self.parsers.len()))).is_ok();
-        if is_valid_row && self.options.header_line.is_none() {
-            return Err(InputError::new(format!(
-                "the line repeats the header; remove it, or use --header-line {} to load it as a row",
-                header.start.line
-            )));
-        }
-        Ok(is_valid_row)
     }
 
     /// Returns the flag that makes a row of the skipped `fields`, if a later error may advise it.
@@ -423,7 +312,7 @@ impl CsvParser {
             return false;
         }
         let fields = &fields[..fields.len().min(self.min_field_count)];
-        if version == ReaderVersion::Current
+        if !version.precedes_release_0_3()
             && self.options.empty_rows == Some(EmptyRows::Null)
             && fields.len() == self.min_field_count
         {
@@ -441,8 +330,7 @@ impl CsvParser {
             && !(0..fields.len()).any(|index| self.is_typed_field(index));
         let has_text =
             has_only_texts && (quotes_text || fields.iter().any(|field| !field.text.is_empty()));
-        fields.iter().all(|field| field.is_quoted)
-            && !(has_text && version == ReaderVersion::Current)
+        fields.iter().all(|field| field.is_quoted) && (!has_text || version.precedes_release_0_3())
     }
 
     fn has_unquoted_header(&self) -> bool {
@@ -488,7 +376,7 @@ impl CsvParser {
                 &field.text
             };
             // Release 0.2 did not need the option below such a header.
-            rows.notes.depends_on_version |= text.is_empty()
+            rows.notes.differs_from_release_0_2 |= text.is_empty()
                 && field.is_quoted
                 && self.options.quoted_empty.is_some()
                 && self.has_unquoted_header()
@@ -507,7 +395,7 @@ impl CsvParser {
                 },
             );
         }
-        rows.end_row(&self.parsers)
+        rows.end_row(&self.parsers, self.pass)
     }
 
     /// Returns the meaning of `""` in the row `fields`. Quotes mark an empty text only if the

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use tallyhouse_schema::{MAX_TEXT_BYTES, TableSchema};
 
 use crate::{
-    EmptyRows, InputError, ReadOptions, ReaderVersion,
+    EmptyRows, InputError, ReadOptions, ReaderVersion, ShellLines, SkippedLine,
     blocks::{BlockReader, ENCODING_ERROR},
     columns::{find_column, find_field_column, list_column_names},
     error::quote_text,
     records::{Dialect, Field, RecordError},
+    shell_output::{DISPLAY_TABLE_ERROR, ShellLine, classify_shell_line},
 };
 
 /// In reverse order of preference, since `max_by_key` returns the last maximum.
@@ -160,14 +161,21 @@ pub(crate) fn choose_delimiter(mut candidates: Vec<Record>) -> Result<Option<Rec
     }
 }
 
-/// Consumes the lines above `--header-line`, or else the leading blank lines.
+/// Consumes the lines above `--header-line`, or else the leading blank lines. Adds those of the first
+/// [`MAX_HEADER_LINE`] that are not blank to `skipped_lines`.
 pub(crate) fn skip_leading_lines(
     reader: &mut BlockReader,
     options: &ReadOptions,
+    skipped_lines: &mut Vec<SkippedLine>,
 ) -> Result<Position, InputError> {
-    let line = reader.skip_lines(|line, bytes| match options.header_line {
-        Some(header_line) => line < header_line.get(),
-        None => bytes.trim_ascii().is_empty(),
+    let line = reader.skip_lines(|line, bytes| {
+        let is_blank = bytes.trim_ascii().is_empty();
+        let is_skipped =
+            (options.header_line).map_or(is_blank, |header_line| line < header_line.get());
+        if is_skipped && !is_blank && line <= MAX_HEADER_LINE {
+            skipped_lines.push(SkippedLine::new(line, &String::from_utf8_lossy(bytes)));
+        }
+        is_skipped
     })?;
     let is_blank = (reader.peek_line(0)?).is_none_or(|bytes| bytes.trim_ascii().is_empty());
     match options.header_line {
@@ -176,6 +184,20 @@ pub(crate) fn skip_leading_lines(
         ))),
         _ => Ok(Position { offset: 0, line }),
     }
+}
+
+/// Returns the error for `records` in which no header was found, if a ruler among them explains that.
+pub(crate) fn report_display_table(
+    records: &[Record],
+    options: &ReadOptions,
+) -> Option<InputError> {
+    let is_ruler = |record: &&Record| {
+        classify_shell_line(&record.text, &record.fields, &[], true)
+            == Some(ShellLine::DisplayRuler)
+    };
+    // A ruler is the first line or directly below it.
+    let ruler = records.iter().take(2).find(is_ruler)?;
+    (options.shell_lines != Some(ShellLines::Keep)).then(|| ruler.build_error(DISPLAY_TABLE_ERROR))
 }
 
 /// Returns the number of the table's columns that `record` names.
@@ -198,20 +220,20 @@ fn peek_candidates(
     list_delimiters(options).iter().filter_map(peek).collect()
 }
 
-/// Returns the delimiter that splits the first row of an input without a header into
+/// Returns the first row of an input without a header, split at the delimiter that gives
 /// `column_count` fields, or `None` for a blank input.
-pub(crate) fn find_row_delimiter(
+pub(crate) fn peek_first_row(
     reader: &mut BlockReader,
     column_count: usize,
     options: &ReadOptions,
-) -> Result<Option<u8>, InputError> {
+) -> Result<Option<Record>, InputError> {
     let may_start_with_nulls = match options.empty_rows {
         Some(meaning) => meaning == EmptyRows::Null,
         None => column_count == 1,
     };
     let mut start = match may_start_with_nulls {
         true => Position { offset: 0, line: 1 },
-        false => skip_leading_lines(reader, options)?,
+        false => skip_leading_lines(reader, options, &mut Vec::new())?,
     };
     while start.offset <= MAX_SAMPLE_BYTES
         && let Some(line) = reader.peek_line(start.offset)?
@@ -229,30 +251,28 @@ pub(crate) fn find_row_delimiter(
         |record: &Record| (record.measure_width()..=record.fields.len()).contains(&column_count);
     let closest = (candidates.iter())
         .max_by_key(|record| (is_fit(record), record.fields.len()))
-        .map(|record| record.delimiter);
+        .cloned();
     if options.version == ReaderVersion::Release0_1Uncorrected {
         let rate_split =
             |record: &&Record| (record.fields.len() == column_count, record.fields.len());
-        return Ok(candidates
-            .iter()
-            .max_by_key(rate_split)
-            .map(|record| record.delimiter));
+        return Ok(candidates.iter().max_by_key(rate_split).cloned());
     }
     candidates.retain(|record| record.fields.len() > 1 && is_fit(record));
     let chosen = choose_delimiter(candidates)?;
-    Ok(chosen.map(|record| record.delimiter).or(closest))
+    Ok(chosen.or(closest))
 }
 
 /// Consumes the input up to the end of its header. Returns the header and the records above it,
-/// or `None` for a blank input.
+/// or `None` for a blank input. `required_count` columns get their values from the input alone.
 pub(crate) fn read_header(
     reader: &mut BlockReader,
     schema: &TableSchema,
+    required_count: usize,
     options: &ReadOptions,
+    skipped_lines: &mut Vec<SkippedLine>,
 ) -> Result<Option<(Record, Vec<Record>)>, InputError> {
     let column_count = schema.columns().len();
-    let required_count = column_count - usize::from(schema.find_writer_column().is_some());
-    let mut position = skip_leading_lines(reader, options)?;
+    let mut position = skip_leading_lines(reader, options, skipped_lines)?;
     let end_line = position.line + MAX_HEADER_LINE;
     // `best` is the score and the index of the first record with the highest score.
     let (mut records, mut best) = (Vec::new(), None);
@@ -292,12 +312,19 @@ pub(crate) fn read_header(
             let header = records.swap_remove(index);
             header.check_syntax()?;
             records.truncate(index);
+            let titles = records
+                .iter()
+                .filter(|title| title.count_filled_fields() > 0);
+            skipped_lines
+                .extend(titles.map(|title| SkippedLine::new(title.start.line, &title.text)));
             reader.take_block(header.end.offset);
             Ok(Some((header, records)))
         }
-        Some((_, index)) => Err(records[index].build_error(&format!(
-            "is not a header with the columns {}; use --no-header if the input has none",
-            list_column_names(schema)
-        ))),
+        Some((_, index)) => Err(report_display_table(&records, options).unwrap_or_else(|| {
+            records[index].build_error(&format!(
+                "is not a header with the columns {}; use --no-header if the input has none",
+                list_column_names(schema)
+            ))
+        })),
     }
 }

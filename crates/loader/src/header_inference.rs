@@ -3,15 +3,16 @@
 //! A wrong choice would lose a row, so each choice needs evidence.
 
 use crate::{
-    InputError, ReadOptions,
+    InputError, ReadOptions, ShellLines,
     blocks::BlockReader,
     columns::build_column_name,
     header::{
         MAX_HEADER_LINE, MAX_SAMPLE_BYTES, Position, Record, choose_delimiter, list_delimiters,
-        skip_leading_lines,
+        report_display_table, skip_leading_lines,
     },
     header_evidence::{ColumnSample, is_evident_header},
     inference::is_typed_value,
+    shell_output::{ShellLine, classify_shell_line},
     text::is_null_spelling,
 };
 
@@ -43,13 +44,19 @@ impl Sample {
         delimiter: u8,
         options: &ReadOptions,
     ) -> Result<Self, InputError> {
-        let mut records = Vec::new();
+        let mut records = Vec::<Record>::new();
         while records.len() < MAX_SAMPLE_RECORDS
             && position.offset <= MAX_SAMPLE_BYTES
             && let Some(record) = Record::peek(reader, position, delimiter)?
         {
             position = record.end;
-            records.extend((record.count_filled_fields() > 0).then_some(record));
+            let names = records.last().map_or(&[][..], |previous| &previous.fields);
+            let is_shell_line = options.shell_lines != Some(ShellLines::Keep)
+                && matches!(
+                    classify_shell_line(&record.text, &record.fields, names, true),
+                    Some(ShellLine::Message | ShellLine::Underline)
+                );
+            records.extend((record.count_filled_fields() > 0 && !is_shell_line).then_some(record));
         }
         let classify_fields = |record: &Record| {
             Vec::from_iter(record.fields.iter().map(|field| match field.text.trim() {
@@ -247,7 +254,7 @@ pub(crate) fn infer_column_names(
     reader: &mut BlockReader,
     options: &ReadOptions,
 ) -> Result<Vec<String>, InputError> {
-    let start = skip_leading_lines(reader, options)?;
+    let start = skip_leading_lines(reader, options, &mut Vec::new())?;
     let mut samples = Vec::new();
     for delimiter in list_delimiters(options) {
         samples.push(Sample::peek(reader, start, *delimiter, options)?);
@@ -273,7 +280,8 @@ pub(crate) fn infer_column_names(
     let sample = (samples.iter())
         .find(|sample| sample.records.first().map(|first| first.delimiter) == delimiter)
         .unwrap_or(&samples[samples.len() - 1]);
-    let header = sample.find_header(options)?;
+    let header = (sample.find_header(options))
+        .map_err(|error| report_display_table(&sample.records, options).unwrap_or(error))?;
     header.check_syntax()?;
     Ok(sample.list_column_names(header, options))
 }

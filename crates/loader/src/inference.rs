@@ -11,7 +11,7 @@ use tallyhouse_schema::{
 use crate::{
     InputError, ReadOptions, Source,
     blocks::BlockReader,
-    columns::{build_column_name, normalize_name},
+    columns::{build_column_name, build_name_key, normalize_name},
     datetime::{ORDER_ERROR, parse_datetime},
     error::quote_text,
     header_inference::{infer_column_names, parse_year},
@@ -287,23 +287,9 @@ fn convert_arrow_type(arrow_type: &ArrowType) -> Option<DataType> {
     })
 }
 
-/// Returns the characters of `key`, such as `$` or `%`, that are neither in a word nor separate words.
-fn list_symbols(key: &str) -> String {
-    key.replace(
-        |character: char| {
-            character.is_alphanumeric()
-                || character.is_whitespace()
-                || "_-.,:;/'\"?!()[]".contains(character)
-        },
-        "",
-    )
-}
-
 /// Returns the normalized keys of all objects, in order of first appearance.
 fn list_json_keys(mut reader: BlockReader) -> Result<Vec<String>, InputError> {
     let (mut names, mut keys) = (Vec::new(), HashSet::new());
-    // The first key with each of `names`.
-    let mut first_keys = Vec::<String>::new();
     while let Some(block) = reader.read_block(None, usize::MAX)? {
         for (offset, line) in split_lines(block.decode_text().0) {
             for (key, _) in parse_members(line)
@@ -314,22 +300,9 @@ fn list_json_keys(mut reader: BlockReader) -> Result<Vec<String>, InputError> {
                     continue;
                 }
                 let name = normalize_name(&key.0);
-                match names.iter().position(|other| *other == name) {
-                    None => {
-                        names.push(name);
-                        first_keys.push(key.0.to_string());
-                        keys.insert(key.0.into_owned());
-                    }
-                    Some(index) if list_symbols(&first_keys[index]) != list_symbols(&key.0) => {
-                        let cause = format!(
-                            "the keys {} and {} would both become the column {}; rename one, or create the table first",
-                            quote_text(&first_keys[index]),
-                            quote_text(&key.0),
-                            quote_text(&name)
-                        );
-                        return Err(InputError::new(cause).at_line(block.find_line(offset)));
-                    }
-                    Some(_) => {}
+                if !names.contains(&name) {
+                    names.push(name);
+                    keys.insert(key.0.into_owned());
                 }
                 if names.len() > MAX_COLUMNS {
                     let cause = format!(
@@ -354,20 +327,28 @@ fn list_input_columns(
         Content::Parquet(file) => {
             let columns = file.columns.iter().enumerate().filter(|(_, column)| {
                 let is_ignored = options.ignores_extra_columns && column.unsupported_type.is_some();
-                !column.is_row_index() && !is_ignored
+                !column.is_row_index && !is_ignored
             });
-            return Ok(Vec::from_iter(columns.map(|(index, column)| {
+            let index_column = (file.range_index.as_ref()).map(|index| {
+                (
+                    build_column_name(file.columns.len(), &index.name),
+                    Some(DataType::BigInt),
+                )
+            });
+            let columns = columns.map(|(index, column)| {
                 (
                     build_column_name(index, &column.name),
                     convert_arrow_type(&column.value_type),
                 )
-            })));
+            });
+            return Ok(columns.chain(index_column).collect());
         }
     };
     Ok(names.into_iter().map(|name| (name, None)).collect())
 }
 
-/// Reads all of `sources`, which are files, and takes the columns from the first. It blocks.
+/// Reads all of `sources`, which are files, and takes the columns from the first and from the
+/// partition keys. It blocks.
 pub fn propose_schema(
     sources: &[Source],
     options: &ReadOptions,
@@ -375,7 +356,12 @@ pub fn propose_schema(
     let first = sources
         .first()
         .ok_or_else(|| InputError::new("there is no input"))?;
-    let declared = list_input_columns(first, options)?;
+    let mut declared = list_input_columns(first, options)?;
+    for key in sources.iter().flat_map(|source| &source.partition_keys) {
+        if !(declared.iter()).any(|(name, _)| build_name_key(name) == build_name_key(&key.name)) {
+            declared.push((normalize_name(&key.name), None));
+        }
+    }
     let build_column = |(name, data_type): &(String, Option<DataType>)| {
         Column::new(name, data_type.unwrap_or(TEXT_TYPE), Role::Plain)
     };

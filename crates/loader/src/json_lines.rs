@@ -10,9 +10,10 @@ use serde_json::value::RawValue;
 use tallyhouse_schema::{TableSchema, Value};
 
 use crate::{
-    InputError, ReadOptions, ReaderVersion,
+    EmptyRows, InputError, ReadOptions, ReaderVersion,
     blocks::{Block, LineCounter},
-    columns::{find_column, report_extra_column},
+    columns::{find_column, list_column_names, report_extra_column},
+    error::quote_text,
     null_numbers::NullNumbers,
     number::{convert_json_number, format_written_number},
     pipeline::{ParsedRows, RowNotes},
@@ -81,10 +82,15 @@ pub(crate) struct JsonParser {
 }
 
 impl JsonParser {
-    pub fn new(schema: &TableSchema, options: &ReadOptions, pass: Pass) -> Self {
+    pub fn new(
+        schema: &TableSchema,
+        parsers: Vec<ValueParser>,
+        options: &ReadOptions,
+        pass: Pass,
+    ) -> Self {
         Self {
             schema: schema.clone(),
-            parsers: ValueParser::build_for_schema(schema),
+            parsers,
             options: options.clone(),
             null_numbers: NullNumbers::new(options),
             pass,
@@ -117,34 +123,64 @@ impl JsonParser {
         let Some(members) = parse_members(line)? else {
             return Ok(());
         };
-        for (Text(key), json) in members {
-            match *targets
-                .entry(key.clone())
-                .or_insert_with(|| find_column(&self.schema, &key))
-            {
+        let (mut has_column, mut extra_key) = (false, None);
+        for (Text(key), json) in &members {
+            let target = targets.entry(key.clone()).or_insert_with(|| {
+                find_column(&self.schema, key).inspect(|target| rows.record_name(*target, key))
+            });
+            match *target {
                 Some(target) if rows.has_value(target) => {
-                    return Err(InputError::new("the object has this key twice").in_column(&key));
+                    return Err(InputError::new("the object has this key twice").in_column(key));
                 }
                 Some(target) => {
                     let value =
                         self.parse_value(json.get(), &self.parsers[target], &mut rows.notes)?;
-                    rows.push_value(target, value)
+                    rows.push_value(target, value);
+                    has_column = true;
                 }
-                None if self.options.ignores_extra_columns => {
+                None => {
+                    extra_key.get_or_insert(key);
                     if json.get().starts_with('"') {
                         rows.record_skipped_text(json.get().trim_matches('"'));
                     }
                 }
-                None => return Err(report_extra_column(&self.schema, &key)),
             }
         }
-        rows.end_row(&self.parsers)
+        if let Some(key) = extra_key {
+            let report_no_column = |advice: &str| {
+                InputError::new(format!(
+                    "no key of the object is a column: it has {}, expected one of {}{advice}",
+                    quote_text(key),
+                    list_column_names(&self.schema)
+                ))
+            };
+            match (
+                has_column,
+                self.options.ignores_extra_columns,
+                self.options.empty_rows,
+            ) {
+                (true, false, _) => return Err(report_extra_column(&self.schema, key)),
+                (false, false, _) => return Err(report_no_column("")),
+                (true, true, _) | (false, true, Some(EmptyRows::Null)) => {}
+                (false, true, _) if self.options.version != ReaderVersion::Current => {}
+                (false, true, Some(EmptyRows::Skip)) => {
+                    rows.skip_numbered_record(self.pass);
+                    return Ok(());
+                }
+                (false, true, None) => {
+                    return Err(report_no_column(
+                        "; move nested values to the top level, or if the object has none, use --empty-rows null or --empty-rows skip",
+                    ));
+                }
+            }
+        }
+        rows.end_row(&self.parsers, self.pass)
     }
 
     /// Returns whether `--null` applies to the number `json` in the column of `parser`.
     fn is_null_number(&self, json: &str, parser: &ValueParser) -> bool {
         let texts = &self.options.null_texts;
-        if texts.is_empty() || self.options.version != ReaderVersion::Current {
+        if texts.is_empty() || self.options.version.precedes_release_0_3() {
             return false;
         }
         // Some writers print the float -999.0 as `-999`.
@@ -169,7 +205,7 @@ impl JsonParser {
                 Err(parser.build_error("the value is an object or an array"))
             }
             [b'-' | b'0'..=b'9', ..] if self.is_null_number(json, parser) => {
-                notes.depends_on_version = true;
+                notes.differs_from_release_0_2 = true;
                 parser.validate_value(Value::Null)
             }
             [b'-' | b'0'..=b'9', ..] if parser.column.data_type.is_numeric() => {

@@ -3,18 +3,28 @@
 //! An error in a file therefore saves nothing. The digest of the rows is the load's id, so that
 //! running a load again adds only the rows that are still missing.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyhouse_client::{
-    ClientError, DimensionValues, Load, LoadOptions, LoadOrigin, LoadReport, Session, WriteError,
-    find_earlier_load,
+    ClientError, DimensionValues, Load, LoadOptions, LoadReport, Session, WriteError,
 };
 use tallyhouse_ledger::{MAX_DICTIONARY_VALUES, TableName};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio_util::sync::CancellationToken;
 
-use crate::{EmptyRows, InputError, ReadOptions, ReaderVersion, Source, totals::ColumnTotals};
+use crate::{
+    InputError, ReadOptions, SkippedLine, Source,
+    columns::{build_name_key, find_column},
+    name_symbols::InputNames,
+    partitions::PartitionKey,
+    pipeline::RowNotes,
+    text::ValueParser,
+    totals::ColumnTotals,
+};
+
+/// Leaves room for footers below the most titles that a file can have.
+const MAX_LISTED_LINES: usize = 60;
 
 /// Loads inputs into one table.
 pub struct Loader {
@@ -30,16 +40,26 @@ pub struct Loader {
 
 /// A file whose rows are all valid for a schema.
 pub struct CheckedFile {
-    source: Source,
-    schema: TableSchema,
-    options: ReadOptions,
-    /// Covers the values in order, and not their spelling or format.
-    rows_digest: Digest,
+    pub(crate) source: Source,
+    pub(crate) schema: TableSchema,
+    pub(crate) options: ReadOptions,
+    /// Covers the values in order and the partition, and not their spelling or format.
+    pub(crate) rows_digest: Digest,
+    /// The number of earlier files of its dataset that have the same `rows_digest`.
+    pub(crate) copy_index: usize,
     batch_hashes: Vec<blake3::Hash>,
+    pub(crate) names: InputNames,
     /// Whether release 0.2 read other rows.
-    depends_on_version: bool,
-    /// The input of earlier releases. It differs from `source` if the caller converted data to it.
-    earlier_source: Source,
+    pub(crate) differs_from_release_0_2: bool,
+    /// Whether release 0.3 may have computed another `rows_digest`.
+    pub(crate) differs_from_release_0_3: bool,
+    /// Whether earlier releases took one of its columns for missing.
+    pub(crate) has_added_columns: bool,
+    /// The input of releases 0.1 and 0.2. It differs from `source` if the caller converted data to it.
+    pub(crate) earlier_source: Source,
+    /// The first of the `skipped_line_count` titles, repeated headers and shells' lines.
+    pub skipped_lines: Vec<SkippedLine>,
+    pub skipped_line_count: usize,
     pub row_count: u64,
     pub dimension_values: DimensionValues,
 }
@@ -90,40 +110,86 @@ impl CheckedFile {
             )
         });
         let mut hasher = blake3::Hasher::new_derive_key("tallyhouse/loaded-rows/v1");
-        let (mut batch_hashes, mut row_count) = (Vec::new(), 0);
-        let (mut totals, mut depends_on_version) = (ColumnTotals::default(), false);
-        let mut dimension_values = DimensionValues::default();
-        while let Some(batch) = batches.read_batch().await? {
+        let mut totals = ColumnTotals::default();
+        let mut file = Self {
+            earlier_source: source.clone(),
+            source,
+            schema: schema.clone(),
+            options: options.clone(),
+            rows_digest: Digest([0; 32]),
+            copy_index: 0,
+            batch_hashes: Vec::new(),
+            names: InputNames::default(),
+            differs_from_release_0_2: false,
+            differs_from_release_0_3: false,
+            has_added_columns: false,
+            skipped_lines: Vec::new(),
+            skipped_line_count: 0,
+            row_count: 0,
+            dimension_values: DimensionValues::default(),
+        };
+        while let Some(batch) = batches.read_rows_or_notes().await? {
             let (hash, bytes, batch_totals, values) = batch.content;
-            dimension_values.merge_values(values);
-            check_value_counts(&dimension_values, schema)?;
+            file.dimension_values.merge_values(values);
+            check_value_counts(&file.dimension_values, schema)?;
             totals.append_totals(batch_totals, &batch.notes);
-            depends_on_version |= batch.notes.depends_on_version;
+            file.record_notes(batch.notes)?;
             hasher.update(&bytes);
-            batch_hashes.push(hash);
-            row_count += batch.row_count as u64;
+            file.batch_hashes
+                .extend((batch.row_count > 0).then_some(hash));
+            file.row_count += batch.row_count as u64;
             report_progress(batch.progress);
         }
         if let Some((_, error)) = totals.find_total_row(schema, options) {
             return Err(error);
         }
-        let rows_digest = Digest(hasher.finalize().into());
-        Ok(Self {
-            earlier_source: source.clone(),
-            source,
-            schema: schema.clone(),
-            options: options.clone(),
-            rows_digest,
-            batch_hashes,
-            depends_on_version,
-            row_count,
-            dimension_values,
-        })
+        file.rows_digest = Digest(hasher.finalize().into());
+        file.add_partition_to_digest();
+        Ok(file)
+    }
+
+    /// `notes` belong to the rows after the first `row_count`.
+    fn record_notes(&mut self, notes: RowNotes) -> Result<(), InputError> {
+        (self.names.record_batch(&notes, &self.schema))
+            .map_err(|(row, error)| error.at_row(self.row_count + row as u64 + 1))?;
+        self.differs_from_release_0_2 |= notes.differs_from_release_0_2;
+        self.differs_from_release_0_3 |= notes.differs_from_release_0_3 || notes.has_added_columns;
+        self.has_added_columns |= notes.has_added_columns;
+        self.skipped_line_count += notes.skipped_lines.len();
+        self.skipped_lines.extend(notes.skipped_lines);
+        self.skipped_lines.truncate(MAX_LISTED_LINES);
+        Ok(())
+    }
+
+    /// Adds the keys that the rows do not show: skipped ones, and NULLs. Without the latter, the
+    /// partition of NULL would have the id that release 0.3 gave an equal file of any partition.
+    fn add_partition_to_digest(&mut self) {
+        let is_hidden = |key: &&PartitionKey| match find_column(&self.schema, &key.name) {
+            Some(column) => {
+                let parser = &ValueParser::build_for_schema(&self.schema)[column];
+                self.has_added_columns && key.parse_value(parser, &self.options) == Ok(Value::Null)
+            }
+            None => true,
+        };
+        let keys = self.source.partition_keys.iter().filter(is_hidden);
+        let keys = BTreeSet::from_iter(keys.map(|key| (build_name_key(&key.name), &key.text)));
+        if !keys.is_empty() {
+            self.rows_digest =
+                Digest::hash_value("tallyhouse/loaded-partition/v1", &(self.rows_digest, keys));
+            self.differs_from_release_0_3 = true;
+        }
+    }
+
+    pub(crate) fn derive_load_id(&self) -> Digest {
+        match self.copy_index as u64 {
+            0 => self.rows_digest,
+            index => Digest::hash_value("tallyhouse/loaded-copy/v1", &(self.rows_digest, index)),
+        }
     }
 
     /// Names the file to which releases 0.1 and 0.2 converted the same data, with other values.
     pub fn set_earlier_source(&mut self, source: Source) {
-        (self.earlier_source, self.depends_on_version) = (source, true);
+        (self.earlier_source, self.differs_from_release_0_2) = (source, true);
     }
 }
 
@@ -143,100 +209,7 @@ pub(crate) fn report_interrupt() -> ClientError {
     ClientError::unavailable("the load was interrupted")
 }
 
-/// Returns the options with which `version` may have loaded a file that now has `options`: the same,
-/// and those without the ones that only today's errors ask for.
-fn list_earlier_options(options: &ReadOptions, version: ReaderVersion) -> Vec<ReadOptions> {
-    let same = ReadOptions {
-        version,
-        header_line: options.header_line.filter(|_| !version.is_release_0_1()),
-        empty_rows: Some(EmptyRows::Skip),
-        rejects_total_row: false,
-        ..options.clone()
-    };
-    let mut reduced = same.clone();
-    let is_reduced = match version.is_release_0_1() {
-        true => reduced.delimiter.take().is_some() && options.is_headerless,
-        false => reduced.quoted_empty.take().is_some(),
-    };
-    [same]
-        .into_iter()
-        .chain(is_reduced.then_some(reduced))
-        .collect()
-}
-
-/// Fails if release 0.1 misread `file` as `earlier`, because continuing would save more wrong rows.
-async fn check_release_0_1_reading(
-    file: &CheckedFile,
-    earlier: CheckedFile,
-) -> Result<CheckedFile, ClientError> {
-    let options = ReadOptions {
-        version: ReaderVersion::Release0_1,
-        ..earlier.options
-    };
-    let corrected =
-        CheckedFile::check(file.source.clone(), &earlier.schema, &options, |_| {}).await;
-    (corrected.ok().filter(|file| file.rows_digest == earlier.rows_digest)).ok_or_else(|| {
-        ClientError::invalid(
-            "release 0.1 already loaded this file, and read its header, delimiter, encoding, timestamps or Parquet types differently; use --allow-duplicates to add all rows again, or load it into a new table",
-        )
-    })
-}
-
 impl Loader {
-    /// Returns `file` as `options` read it, if those are other rows and an earlier load had them.
-    async fn find_earlier_reading(
-        &self,
-        file: &CheckedFile,
-        options: ReadOptions,
-    ) -> Result<Option<(CheckedFile, LoadOrigin)>, ClientError> {
-        let earlier =
-            CheckedFile::check(file.earlier_source.clone(), &file.schema, &options, |_| {}).await;
-        let Some(earlier) = earlier
-            .ok()
-            .filter(|earlier| earlier.rows_digest != file.rows_digest)
-        else {
-            return Ok(None);
-        };
-        let find_load = |id| find_earlier_load(&self.session, &self.table, id, self.timeout);
-        if find_load(file.rows_digest).await?.is_some() {
-            return Ok(None);
-        }
-        Ok(find_load(earlier.rows_digest)
-            .await?
-            .map(|origin| (earlier, origin)))
-    }
-
-    /// Returns the rows of `file` that release 0.1 started to load, if they differ from today's.
-    /// Fails if release 0.2 may have loaded the file, since its loads look like those of another file.
-    async fn resolve_earlier_load(
-        &self,
-        file: &CheckedFile,
-    ) -> Result<Option<CheckedFile>, ClientError> {
-        if self.allows_duplicates {
-            return Ok(None);
-        }
-        if self.session.genesis().config().version == 1 {
-            for options in list_earlier_options(&file.options, ReaderVersion::Release0_1Uncorrected)
-            {
-                if let Some((earlier, LoadOrigin::Format1)) =
-                    self.find_earlier_reading(file, options).await?
-                {
-                    return check_release_0_1_reading(file, earlier).await.map(Some);
-                }
-            }
-        }
-        if file.depends_on_version {
-            for options in list_earlier_options(&file.options, ReaderVersion::Release0_2) {
-                if self.find_earlier_reading(file, options).await?.is_some() {
-                    return Err(ClientError::invalid(
-                        "an earlier load had these rows as release 0.2 read them: without rows of only blank fields, with \"\" as NULL, with NaN as a text, without --null for numbers or with a data frame's times truncated; use --allow-duplicates to add all rows again",
-                    ));
-                }
-            }
-        }
-        Ok(None)
-    }
-
     /// Saves the rows of `file`, and reports the number of saved rows to `report_progress`.
     pub async fn load_file(
         &self,
@@ -248,7 +221,7 @@ impl Loader {
             .run_until_cancelled(self.resolve_earlier_load(file));
         let earlier = earlier.await.ok_or_else(report_interrupt)??;
         let file = earlier.as_ref().unwrap_or(file);
-        let id = (!self.allows_duplicates).then_some(file.rows_digest);
+        let id = (!self.allows_duplicates).then(|| file.derive_load_id());
         let options = LoadOptions {
             id,
             timeout: self.timeout,

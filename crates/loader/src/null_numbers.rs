@@ -1,6 +1,6 @@
 //! Matches the numbers of JSON and Parquet with `--null`, by value.
 
-use crate::{ReadOptions, ReaderVersion, number::Decimal};
+use crate::{ReadOptions, number::Decimal};
 
 /// The `null_texts` that spell a number.
 pub(crate) struct NullNumbers {
@@ -27,9 +27,9 @@ impl NullNumbers {
             };
             Some((parse_value(text).filter(|_| is_spelling)?, integer.is_ok()))
         };
-        let entries = match options.version {
-            ReaderVersion::Current => options.null_texts.iter().filter_map(parse_entry).collect(),
-            _ => Vec::new(),
+        let entries = match options.version.precedes_release_0_3() {
+            false => options.null_texts.iter().filter_map(parse_entry).collect(),
+            true => Vec::new(),
         };
         Self { entries }
     }

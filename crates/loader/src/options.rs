@@ -25,10 +25,18 @@ pub enum QuotedEmpty {
     Text,
 }
 
-/// The meaning of a CSV row that has every field, each of them blank and without quotes.
+/// The meaning of a CSV row that has every field, each of them blank and without quotes, and of a
+/// JSON object that has only skipped keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum EmptyRows {
     Null,
+    Skip,
+}
+
+/// The meaning of a CSV line that reads like a database shell's ruler or message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ShellLines {
+    Keep,
     Skip,
 }
 
@@ -44,6 +52,9 @@ pub enum ReaderVersion {
     /// A row of only blank fields is skipped, `""` under `FORCE_QUOTE *` is NULL, and NaN in a
     /// `VARCHAR` column is a text.
     Release0_2,
+    /// Partition keys and the metadata of Parquet writers are ignored, a Float16 has the digits of a
+    /// Float32, and shells' lines and JSON objects of only skipped keys are rows.
+    Release0_3,
     #[default]
     Current,
 }
@@ -51,6 +62,13 @@ pub enum ReaderVersion {
 impl ReaderVersion {
     pub(crate) fn is_release_0_1(self) -> bool {
         matches!(self, Self::Release0_1 | Self::Release0_1Uncorrected)
+    }
+
+    pub(crate) fn precedes_release_0_3(self) -> bool {
+        match self {
+            Self::Release0_1 | Self::Release0_1Uncorrected | Self::Release0_2 => true,
+            Self::Release0_3 | Self::Current => false,
+        }
     }
 }
 
@@ -73,8 +91,13 @@ pub struct ReadOptions {
     pub keeps_empty_text: bool,
     /// `None` decides by which other fields are quoted.
     pub quoted_empty: Option<QuotedEmpty>,
-    /// `None` skips them, but rejects the empty line of an input of one nullable column.
+    /// `None` skips them, but rejects the empty line of an input of one nullable column, and such a
+    /// JSON object.
     pub empty_rows: Option<EmptyRows>,
+    /// `None` skips them, but rejects one that is also a valid row.
+    pub shell_lines: Option<ShellLines>,
+    /// Reads a CSV line of column names that differs from the header as a row, instead of failing.
+    pub keeps_name_rows: bool,
     /// The rows end in a delimiter that the header lacks, even if each also looks shifted.
     pub has_trailing_delimiter: bool,
     /// Proposes a numeric column for numbers that look like a spreadsheet's dates, instead of failing.

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, fs::File, ops::Range, sync::Arc};
 
 use arrow::{
-    array::{Array, AsArray, RecordBatch},
+    array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch},
     compute::{cast, nullif},
     datatypes::{DataType as ArrowType, Schema},
 };
@@ -16,17 +16,18 @@ use parquet::{
     file::metadata::ParquetStatisticsPolicy,
     schema::types::{SchemaDescriptor, Type},
 };
-use tallyhouse_schema::{MAX_TEXT_BYTES, RowBatch, TableSchema, Value};
+use tallyhouse_schema::{DataType, MAX_TEXT_BYTES, RowBatch, TableSchema, Value};
 
 use crate::{
     InputError, ReadOptions, ReaderVersion,
     columnar::{ColumnConverter, mark_nans, mark_null_numbers},
-    columns::{map_columns, report_extra_column},
+    columns::{build_name_key, list_column_names, map_columns, report_extra_column},
     number::format_written_number,
     parquet_footer::check_schema_depth,
+    parquet_metadata::{RangeIndex, WriterMetadata},
     parquet_pages::measure_row_bytes,
     parquet_types::ParquetColumn,
-    pipeline::{ParsedRows, Task, TaskReader, get_max_task_rows},
+    pipeline::{ParsedRows, RowNotes, Task, TaskReader, get_max_task_rows},
     source::Pass,
     text::ValueParser,
     totals::{MAX_FOOTNOTE_ROWS, is_total_label},
@@ -40,6 +41,14 @@ pub(crate) struct ParquetFile {
     file: File,
     metadata: ArrowReaderMetadata,
     pub columns: Vec<ParquetColumn>,
+    pub range_index: Option<RangeIndex>,
+}
+
+struct ColumnSelection {
+    /// The index in the file and the index in the table of each column to read.
+    columns: Vec<(usize, usize)>,
+    /// The file's range index, with the index of its column in the table.
+    range_index: Option<(RangeIndex, usize)>,
 }
 
 impl ParquetFile {
@@ -50,11 +59,21 @@ impl ParquetFile {
         let hinted = ArrowReaderMetadata::load(&file, options.clone())?;
         let declared = parquet_to_arrow_schema(hinted.parquet_schema(), None)?;
         let root = hinted.parquet_schema().root_schema();
+        let file_metadata = hinted.metadata().file_metadata();
+        let writer_metadata = match version == ReaderVersion::Current {
+            true => WriterMetadata::new(file_metadata),
+            false => WriterMetadata::default(),
+        };
         let (mut columns, mut types, mut fields) = (Vec::new(), Vec::new(), Vec::new());
         for (index, parquet_type) in root.get_fields().iter().enumerate() {
             let field = declared.field(index);
-            let column =
-                ParquetColumn::new(parquet_type, field, hinted.schema().field(index), version);
+            let column = ParquetColumn::new(
+                parquet_type,
+                field,
+                hinted.schema().field(index),
+                &writer_metadata,
+                version,
+            );
             types.push(column.override_type(parquet_type)?);
             fields.push(field.clone().with_data_type(column.storage_type.clone()));
             columns.push(column);
@@ -65,25 +84,49 @@ impl ParquetFile {
         let options = options
             .with_parquet_schema(Arc::new(SchemaDescriptor::new(Arc::new(root))))
             .with_schema(Arc::new(Schema::new(fields)));
+        // After `set_index(drop=False)`, a column has the values of the index.
+        let range_index = writer_metadata
+            .find_range_index(file_metadata.num_rows())
+            .filter(|index| {
+                (columns.iter())
+                    .all(|column| build_name_key(&column.name) != build_name_key(&index.name))
+            });
         Ok(Self {
+            range_index,
             metadata: ArrowReaderMetadata::load(&file, options)?,
             file,
             columns,
         })
     }
 
-    /// Returns the index in the file and the index in the table of each column to read.
     fn select_columns(
         &self,
         schema: &TableSchema,
+        parsers: &[ValueParser],
         options: &ReadOptions,
-    ) -> Result<Vec<(usize, usize)>, InputError> {
-        let names = (self.columns.iter()).map(|column| match column.is_row_index() {
+    ) -> Result<ColumnSelection, InputError> {
+        let names = (self.columns.iter()).map(|column| match column.is_row_index {
             true => "",
             false => column.name.as_str(),
         });
+        let index_name = self.range_index.as_ref().map(|index| index.name.as_str());
+        let mut targets = map_columns(names.chain(index_name), schema, parsers, options)?;
+        if targets.iter().all(Option::is_none)
+            && parsers.iter().all(|parser| parser.partition.is_none())
+            && let Some(column) = self.columns.iter().find(|column| !column.is_row_index)
+        {
+            let expected = list_column_names(schema);
+            let cause = format!(
+                "the table has neither this nor another column of the input, expected one of {expected}"
+            );
+            return Err(InputError::new(cause).in_column(&column.name));
+        }
+        let range_index = self
+            .range_index
+            .clone()
+            .and_then(|index| Some((index, targets.pop()??)));
         let mut selection = Vec::new();
-        for (index, target) in map_columns(names, schema, options)?.into_iter().enumerate() {
+        for (index, target) in targets.into_iter().enumerate() {
             let column = &self.columns[index];
             match (target, &column.unsupported_type) {
                 (Some(target), None)
@@ -100,11 +143,14 @@ impl ParquetFile {
                     );
                     return Err(InputError::new(cause).in_column(&column.name));
                 }
-                (None, _) if options.ignores_extra_columns || column.is_row_index() => {}
+                (None, _) if options.ignores_extra_columns || column.is_row_index => {}
                 (None, _) => return Err(report_extra_column(schema, &column.name)),
             }
         }
-        Ok(selection)
+        Ok(ColumnSelection {
+            columns: selection,
+            range_index,
+        })
     }
 
     /// Returns the labels such as `Total` that the last rows have in the column `index`, each with
@@ -164,10 +210,14 @@ impl ParquetFile {
     pub fn read_tasks(
         self,
         schema: &TableSchema,
+        parsers: Vec<ValueParser>,
         options: &ReadOptions,
         pass: Pass,
     ) -> Result<TaskReader, InputError> {
-        let selection = self.select_columns(schema, options)?;
+        let ColumnSelection {
+            columns: selection,
+            range_index,
+        } = self.select_columns(schema, &parsers, options)?;
         let metadata = self.metadata.metadata();
         let total_row_count = metadata.file_metadata().num_rows();
         let groups = metadata.row_groups().iter();
@@ -198,7 +248,8 @@ impl ParquetFile {
         let get_column = |(index, target): (usize, usize)| (self.columns[index].clone(), target);
         let converter = Arc::new(BatchConverter {
             columns: selection.into_iter().map(get_column).collect(),
-            parsers: ValueParser::build_for_schema(schema),
+            range_index,
+            parsers,
             options: options.clone(),
             pass,
         });
@@ -235,7 +286,7 @@ impl ParquetFile {
                         }
                         result => ParsedRows::from_result(result),
                     };
-                    rows.notes.depends_on_version = converter.depends_on_version(&batch);
+                    converter.fill_notes(&batch, &mut rows.notes);
                     rows.notes.total_labels = total_labels;
                     rows
                 }),
@@ -282,13 +333,29 @@ fn partition_rows(batch: &RecordBatch) -> Vec<Range<usize>> {
 struct BatchConverter {
     /// Each column of a batch, with its index in the table.
     columns: Vec<(ParquetColumn, usize)>,
+    range_index: Option<(RangeIndex, usize)>,
     parsers: Vec<ValueParser>,
     options: ReadOptions,
     pass: Pass,
 }
 
 impl BatchConverter {
-    fn depends_on_version(&self, batch: &RecordBatch) -> bool {
+    fn fill_notes(&self, batch: &RecordBatch, notes: &mut RowNotes) {
+        notes.differs_from_release_0_2 = self.differs_from_release_0_2(batch);
+        for (column, target) in &self.columns {
+            notes.differs_from_release_0_3 |=
+                column.differs_from_release_0_3(self.parsers[*target].is_text());
+            notes.has_added_columns |= column.is_first_index_level();
+            notes.names.push((0, *target, column.name.clone()));
+        }
+        notes.has_added_columns |= self.range_index.is_some()
+            || self.parsers.iter().enumerate().any(|(index, parser)| {
+                parser.partition.is_some()
+                    && self.columns.iter().all(|(_, target)| *target != index)
+            });
+    }
+
+    fn differs_from_release_0_2(&self, batch: &RecordBatch) -> bool {
         (self.columns.iter().zip(batch.columns())).any(|((_, target), array)| {
             self.parsers[*target].is_text() && mark_nans(array).is_some()
                 || mark_null_numbers(array, &self.options).is_some()
@@ -312,6 +379,17 @@ impl BatchConverter {
     /// `first_row` is the index of the batch's first row in its input.
     fn convert_batch(&self, batch: &RecordBatch, first_row: u64) -> Result<RowBatch, InputError> {
         let mut columns = vec![Vec::new(); self.parsers.len()];
+        let build_converter = |target: usize| ColumnConverter {
+            parser: &self.parsers[target],
+            options: &self.options,
+            first_row,
+        };
+        if let Some((index, target)) = &self.range_index {
+            let values = (first_row..first_row + batch.num_rows() as u64)
+                .map(|row| index.compute_value(row));
+            let array: ArrayRef = Arc::new(Int64Array::from_iter_values(values));
+            columns[*target] = build_converter(*target).convert_array(&array)?;
+        }
         for ((column, target), array) in self.columns.iter().zip(batch.columns()) {
             // This precedes the conversion, which copies the text.
             if let Some((row, length)) =
@@ -321,12 +399,13 @@ impl BatchConverter {
                 let error = InputError::new(cause).in_column(&column.name);
                 return Err(error.at_row(first_row + row as u64 + 1));
             }
-            let converter = ColumnConverter {
-                parser: &self.parsers[*target],
-                options: &self.options,
-                first_row,
-            };
+            let converter = build_converter(*target);
             let mut array = column.decode_array(array)?;
+            if let Some(encoding) = &column.time_encoding {
+                let is_instant = converter.parser.column.data_type == DataType::TimestampTz;
+                array = (encoding.decode_array(&array, is_instant, first_row))
+                    .map_err(|error| error.in_column(&column.name))?;
+            }
             if let Some(is_null) = mark_null_numbers(&array, &self.options) {
                 array = nullif(&array, &is_null).map_err(InputError::new)?;
             }
@@ -339,8 +418,19 @@ impl BatchConverter {
                 }
             }
         }
-        for values in &mut columns {
-            values.resize(batch.num_rows(), Value::Null);
+        for (values, parser) in columns.iter_mut().zip(&self.parsers) {
+            let Some(partition) = &parser.partition else {
+                values.resize(batch.num_rows(), Value::Null);
+                continue;
+            };
+            if self.pass != Pass::Inference {
+                for (row, value) in (first_row + 1..).zip(&*values) {
+                    partition
+                        .check_value(value)
+                        .map_err(|error| error.at_row(row))?;
+                }
+            }
+            values.resize(batch.num_rows(), partition.value.clone());
         }
         Ok(RowBatch { columns })
     }

@@ -8,7 +8,10 @@ use arrow::{
         ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray, TimestampMicrosecondArray,
     },
     compute::cast,
-    datatypes::{DataType as ArrowType, Field, IntervalMonthDayNano, IntervalUnit, TimeUnit},
+    datatypes::{
+        ArrowPrimitiveType, DataType as ArrowType, Field, Float16Type, Float64Type,
+        IntervalMonthDayNano, IntervalUnit, TimeUnit,
+    },
 };
 use parquet::{
     basic::{LogicalType, Type as PhysicalType},
@@ -17,7 +20,10 @@ use parquet::{
 };
 use tallyhouse_schema::{MAX_TEXT_BYTES, MICROSECONDS_PER_DAY};
 
-use crate::{InputError, ReaderVersion, datetime::round_to_microseconds};
+use crate::{
+    InputError, ReaderVersion, datetime::round_to_microseconds, hybrid_calendar::TimeEncoding,
+    parquet_metadata::WriterMetadata,
+};
 
 /// The column in which pandas stores a data frame's unnamed index.
 const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
@@ -35,7 +41,11 @@ enum Decoder {
     /// The library drops the months.
     Interval,
     Uuid,
+    /// The library gives it the digits of a Float32.
+    Float16,
 }
+
+type Half = <Float16Type as ArrowPrimitiveType>::Native;
 
 /// A top-level column of a Parquet file.
 #[derive(Debug, Clone)]
@@ -49,6 +59,10 @@ pub(crate) struct ParquetColumn {
     pub unsupported_type: Option<String>,
     /// Whether some of its numbers were booleans, whose text would be lost.
     pub has_converted_booleans: bool,
+    /// Whether the column only has the row numbers of a pandas data frame.
+    pub is_row_index: bool,
+    /// What remains to be converted after [`Self::decode_array`].
+    pub time_encoding: Option<TimeEncoding>,
     decoder: Decoder,
 }
 
@@ -59,6 +73,7 @@ impl ParquetColumn {
         parquet_type: &Type,
         declared: &Field,
         hinted: &Field,
+        metadata: &WriterMetadata<'_>,
         version: ReaderVersion,
     ) -> Self {
         let hinted_type = match hinted.data_type() {
@@ -77,8 +92,9 @@ impl ParquetColumn {
                 read_as(hinted_type)
             }
             ArrowType::Timestamp(..) if parquet_type.get_physical_type() == PhysicalType::INT96 => {
-                let zone =
-                    matches!(hinted_type, ArrowType::Timestamp(_, Some(_))).then(|| "UTC".into());
+                let has_zone = matches!(hinted_type, ArrowType::Timestamp(_, Some(_)))
+                    || metadata.has_instants(declared.name());
+                let zone = has_zone.then(|| "UTC".into());
                 (
                     Decoder::Int96,
                     raw_type,
@@ -98,6 +114,14 @@ impl ParquetColumn {
             }
             ArrowType::Int8 if extension == Some("arrow.bool8") => {
                 (Decoder::Library, ArrowType::Int8, ArrowType::Boolean)
+            }
+            ArrowType::Float16 if version == ReaderVersion::Current => {
+                (Decoder::Float16, ArrowType::Float16, ArrowType::Float64)
+            }
+            integer
+                if let Some(interval) = metadata.find_interval_type(declared.name(), integer) =>
+            {
+                (Decoder::Library, integer.clone(), interval)
             }
             ArrowType::Utf8 => read_as(&ArrowType::Utf8View),
             ArrowType::Binary => read_as(&ArrowType::BinaryView),
@@ -122,6 +146,10 @@ impl ParquetColumn {
         Self {
             name: declared.name().clone(),
             has_converted_booleans: hinted.metadata().contains_key(CONVERTED_BOOLEANS_KEY),
+            is_row_index: declared.name() == PANDAS_INDEX_COLUMN
+                && value_type.is_integer()
+                && !metadata.has_multi_index(),
+            time_encoding: metadata.find_time_encoding(&value_type, decoder == Decoder::Int96),
             storage_type,
             value_type,
             unsupported_type,
@@ -129,9 +157,20 @@ impl ParquetColumn {
         }
     }
 
-    /// Returns whether the column only has the row numbers of a pandas data frame.
-    pub fn is_row_index(&self) -> bool {
-        self.name == PANDAS_INDEX_COLUMN && self.value_type.is_integer()
+    /// Returns whether release 0.3 may have read other values, for a column that `is_text` or not.
+    pub fn differs_from_release_0_3(&self, is_text: bool) -> bool {
+        self.time_encoding.is_some()
+            || match self.decoder {
+                Decoder::Float16 => true,
+                Decoder::Int96 => is_text,
+                Decoder::Library => self.storage_type.is_integer() && self.value_type.is_temporal(),
+                Decoder::Interval | Decoder::Uuid => false,
+            }
+    }
+
+    /// Returns whether release 0.3 may have skipped the column as a data frame's row numbers.
+    pub fn is_first_index_level(&self) -> bool {
+        self.name == PANDAS_INDEX_COLUMN
     }
 
     /// Returns the type under which the `parquet` crate reads the column's pages.
@@ -160,11 +199,36 @@ impl ParquetColumn {
             Decoder::Interval => Arc::new(IntervalMonthDayNanoArray::from_iter(
                 iter_bytes().map(|bytes| bytes.map(decode_interval)),
             )),
+            Decoder::Float16 => Arc::new(
+                array
+                    .as_primitive::<Float16Type>()
+                    .unary::<_, Float64Type>(find_shortest_decimal),
+            ),
             Decoder::Uuid => Arc::new(StringViewArray::from_iter(
                 iter_bytes().map(|bytes| bytes.map(format_uuid)),
             )),
         })
     }
+}
+
+/// Returns the decimal with the fewest fractional digits that rounds to `half`.
+fn find_shortest_decimal(half: Half) -> f64 {
+    let exact = half.to_f64();
+    if !exact.is_finite() || exact.fract() == 0.0 {
+        return exact;
+    }
+    // `Half::from_f64` rounds twice, so candidates are compared with the midpoints to the neighbors.
+    let [lower, upper] = [half.to_bits() - 1, half.to_bits() + 1]
+        .map(|bits| Half::from_bits(bits).to_f64().midpoint(exact).abs());
+    // Float16 values are at least 6e-8 apart.
+    let factors = [1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8];
+    // Above a power of two the interval is wider, so it may lack only the nearest candidate.
+    let mut candidates = factors.into_iter().flat_map(|factor| {
+        let scaled = exact.abs() * factor;
+        [scaled.round_ties_even() / factor, scaled.ceil() / factor]
+    });
+    let shortest = candidates.find(|candidate| lower < *candidate && *candidate < upper);
+    shortest.map_or(exact, |shortest| shortest.copysign(exact))
 }
 
 fn read_words(bytes: &[u8]) -> [u32; 3] {

@@ -1,6 +1,7 @@
 //! Runs parsing tasks on all cores, and returns their rows in input order.
 
 use std::{
+    fmt,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     thread,
@@ -10,7 +11,9 @@ use futures::{channel::oneshot, executor::block_on};
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio::sync::mpsc;
 
-use crate::{InputError, text::ValueParser, totals::is_total_label};
+use crate::{
+    InputError, error::quote_text, source::Pass, text::ValueParser, totals::is_total_label,
+};
 
 const MAX_QUEUED_TASKS: usize = 24;
 /// Missing columns become NULLs, so the size of a task's input does not bound its output.
@@ -34,11 +37,46 @@ pub(crate) struct RowNotes {
     /// The labels such as `Total` in skipped columns, each with the index of its row.
     pub total_labels: Vec<(usize, String)>,
     /// Whether release 0.2 read other rows.
-    pub depends_on_version: bool,
+    pub differs_from_release_0_2: bool,
+    /// Whether release 0.3 may have read other rows, apart from `has_added_columns`.
+    pub differs_from_release_0_3: bool,
+    /// Whether a partition key or a pandas index filled a column that release 0.3 took for missing.
+    pub has_added_columns: bool,
+    /// The input's names for columns, each after the indexes of its first row and of its column.
+    pub names: Vec<(usize, usize, String)>,
+    pub skipped_lines: Vec<SkippedLine>,
+    /// The indexes of the rows of NULLs that only hold the number of a skipped record in a stream.
+    pub placeholder_rows: Vec<usize>,
     /// The index and the error of each invalid row, which has only NULLs.
     pub invalid_rows: Vec<(usize, InputError)>,
     /// For each blank record that a flag would make a row: the index of the next row, and that flag.
     pub optional_rows: Vec<(usize, &'static str)>,
+}
+
+/// A line that is neither blank nor a row nor the header, such as a title.
+#[derive(Debug, Clone)]
+pub struct SkippedLine {
+    line: u64,
+    quoted_text: String,
+}
+
+impl SkippedLine {
+    pub(crate) fn new(line: u64, text: &str) -> Self {
+        Self {
+            line,
+            quoted_text: quote_text(text.trim_end()),
+        }
+    }
+}
+
+impl fmt::Display for SkippedLine {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "skipped line {}: {}",
+            self.line, self.quoted_text
+        )
+    }
 }
 
 impl ParsedRows {
@@ -65,6 +103,13 @@ impl ParsedRows {
         }
     }
 
+    /// Records that the input calls `column` `name`, from the current row on.
+    pub fn record_name(&mut self, column: usize, name: &str) {
+        self.notes
+            .names
+            .push((self.row_count, column, name.to_owned()));
+    }
+
     /// Returns whether the current row has a value in `column`.
     pub fn has_value(&self, column: usize) -> bool {
         self.rows.columns[column].len() > self.row_count
@@ -89,11 +134,19 @@ impl ParsedRows {
         self.notes.optional_rows.push((self.row_count, flag));
     }
 
-    /// Completes the current row with NULLs.
-    pub fn end_row(&mut self, parsers: &[ValueParser]) -> Result<(), InputError> {
-        for (column, parser) in parsers.iter().enumerate() {
-            if !self.has_value(column) {
-                self.push_value(column, parser.validate_value(Value::Null)?);
+    /// Completes the current row with the values of partition keys and with NULLs.
+    pub fn end_row(&mut self, parsers: &[ValueParser], pass: Pass) -> Result<(), InputError> {
+        for (values, parser) in self.rows.columns.iter_mut().zip(parsers) {
+            match (values.get(self.row_count), &parser.partition) {
+                (None, None) => values.push(parser.validate_value(Value::Null)?),
+                (None, Some(partition)) => {
+                    values.push(partition.value.clone());
+                    self.notes.has_added_columns = true;
+                }
+                (Some(value), Some(partition)) if pass != Pass::Inference => {
+                    partition.check_value(value)?
+                }
+                (Some(_), _) => {}
             }
         }
         self.row_count += 1;
@@ -115,6 +168,20 @@ impl ParsedRows {
         }
         self.notes.invalid_rows.push((self.row_count, error));
         self.row_count += 1;
+    }
+
+    /// Skips a record that counts as a row in `--skip-rows`, so that a count stays valid under
+    /// another flag or release.
+    pub fn skip_numbered_record(&mut self, pass: Pass) {
+        self.notes.differs_from_release_0_3 = true;
+        if pass == Pass::Resume {
+            self.rows
+                .columns
+                .iter_mut()
+                .for_each(|values| values.push(Value::Null));
+            self.notes.placeholder_rows.push(self.row_count);
+            self.row_count += 1;
+        }
     }
 
     /// Drops an incomplete row.
@@ -189,7 +256,8 @@ impl<T: Send + 'static> Batches<T> {
                     error,
                     notes,
                 } = parsed.unwrap_or_else(|error| ParsedRows::from_result(Err(error)));
-                let batch = (row_count > 0 || !notes.optional_rows.is_empty()).then(|| Batch {
+                let has_notes = !notes.optional_rows.is_empty() || !notes.skipped_lines.is_empty();
+                let batch = (row_count > 0 || has_notes).then(|| Batch {
                     content: map(rows),
                     row_count,
                     progress,
@@ -220,8 +288,18 @@ impl<T: Send + 'static> Batches<T> {
         }
     }
 
-    /// Returns the next batch. Cancelling the call loses nothing.
+    /// Returns the next batch that has rows. Cancelling the call loses nothing.
     pub async fn read_batch(&mut self) -> Result<Option<Batch<T>>, InputError> {
+        loop {
+            match self.read_rows_or_notes().await? {
+                Some(batch) if batch.row_count == 0 => {}
+                batch => return Ok(batch),
+            }
+        }
+    }
+
+    /// Like [`Self::read_batch`], but also returns a batch that only has notes.
+    pub(crate) async fn read_rows_or_notes(&mut self) -> Result<Option<Batch<T>>, InputError> {
         while !self.has_failed {
             if let Some(error) = self.error.take() {
                 self.has_failed = true;

@@ -22,6 +22,7 @@ use crate::{
     delimited::CsvParser,
     json_lines::JsonParser,
     parquet_file::ParquetFile,
+    partitions::{PartitionKey, build_parsers, list_partition_keys},
     pipeline::{ParsedRows, Task, TaskReader, get_max_task_rows},
     records::Dialect,
 };
@@ -56,9 +57,10 @@ const STANDARD_INPUT_PATH: &str = "/dev/stdin";
 #[derive(Debug, Clone)]
 pub struct Source {
     /// `None` is standard input.
-    path: Option<PathBuf>,
+    pub(crate) path: Option<PathBuf>,
     /// `None` for a stream.
     byte_count: Option<u64>,
+    pub(crate) partition_keys: Vec<PartitionKey>,
 }
 
 pub(crate) enum Content {
@@ -162,6 +164,7 @@ impl Source {
             return Ok(Self {
                 path: None,
                 byte_count: None,
+                partition_keys: Vec::new(),
             });
         }
         let metadata = path.metadata()?;
@@ -171,7 +174,16 @@ impl Source {
         Ok(Self {
             path: Some(path.to_owned()),
             byte_count: metadata.is_file().then_some(metadata.len()),
+            partition_keys: Vec::new(),
         })
+    }
+
+    /// Makes each directory such as `port=NLRTM` above the file a column of its rows.
+    pub fn read_partition_keys(&mut self) -> Result<(), InputError> {
+        if let Some(path) = &self.path {
+            self.partition_keys = list_partition_keys(path)?;
+        }
+        Ok(())
     }
 
     pub fn is_stream(&self) -> bool {
@@ -290,21 +302,35 @@ impl Source {
                 position.load(Ordering::Relaxed) as f64 / count as f64
             })
         };
+        let parsers = build_parsers(schema, &self.partition_keys, options)?;
         Ok(match content {
             Content::Csv(mut reader) => {
-                match CsvParser::open(&mut reader, schema, options, pass)? {
-                    Some(parser) => read_text_tasks(
-                        reader,
-                        Some(parser.dialect),
-                        get_max_task_rows(schema),
-                        move |block| parser.parse_block(block),
-                        get_progress,
-                    ),
-                    None => Box::new(|| Ok(None)),
-                }
+                let mut titles = ParsedRows::new(parsers.len());
+                let skipped_lines = &mut titles.notes.skipped_lines;
+                let Some(parser) =
+                    CsvParser::open(&mut reader, schema, parsers, options, pass, skipped_lines)?
+                else {
+                    return Ok(Box::new(|| Ok(None)));
+                };
+                let mut title_task = Some(Task {
+                    parse: Box::new(|| titles),
+                    progress: 0.0,
+                });
+                let mut read_task = read_text_tasks(
+                    reader,
+                    Some(parser.dialect),
+                    get_max_task_rows(schema),
+                    move |block| parser.parse_block(block),
+                    get_progress,
+                );
+                Box::new(move || {
+                    title_task
+                        .take()
+                        .map_or_else(&mut read_task, |task| Ok(Some(task)))
+                })
             }
             Content::JsonLines(reader) => {
-                let parser = JsonParser::new(schema, options, pass);
+                let parser = JsonParser::new(schema, parsers, options, pass);
                 read_text_tasks(
                     reader,
                     None,
@@ -313,7 +339,7 @@ impl Source {
                     get_progress,
                 )
             }
-            Content::Parquet(file) => file.read_tasks(schema, options, pass)?,
+            Content::Parquet(file) => file.read_tasks(schema, parsers, options, pass)?,
         })
     }
 }

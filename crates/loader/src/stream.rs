@@ -11,8 +11,8 @@ use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Batches, InputError, Loader, ReadOptions, Source, load::report_interrupt, source::Pass,
-    totals::ColumnTotals,
+    Batches, InputError, Loader, ReadOptions, SkippedLine, Source, load::report_interrupt,
+    name_symbols::InputNames, source::Pass, totals::ColumnTotals,
 };
 
 /// The longest that a row waits for others before it is sent.
@@ -34,7 +34,10 @@ struct RowCollector<'a> {
     totals: ColumnTotals,
     /// A flag, and the number of blank records so far that it would make rows.
     optional_rows: Option<(&'static str, u64)>,
-    skipped_rows: &'a [Range<u64>],
+    /// The rows that the caller skips, and the placeholders so far.
+    skipped_rows: Vec<Range<u64>>,
+    names: InputNames,
+    report_skipped_line: &'a (dyn Fn(&SkippedLine) + Sync),
 }
 
 impl RowCollector<'_> {
@@ -44,7 +47,7 @@ impl RowCollector<'_> {
             .is_none_or(|time| Instant::now() < time && self.rows.row_count() < MAX_BATCH_ROWS)
         {
             let batch = tokio::select! {
-                batch = self.batches.read_batch() => batch,
+                batch = self.batches.read_rows_or_notes() => batch,
                 () = sleep_until(self.flush_time.unwrap_or_else(Instant::now)), if self.flush_time.is_some() => break,
             };
             let mut batch = match batch {
@@ -57,9 +60,30 @@ impl RowCollector<'_> {
                 }
             };
             let first_row = self.first_row + self.rows.row_count() as u64;
+            batch
+                .notes
+                .skipped_lines
+                .iter()
+                .for_each(self.report_skipped_line);
+            for row in &batch.notes.placeholder_rows {
+                let row = first_row + *row as u64;
+                insert_range(&mut self.skipped_rows, row..row + 1);
+            }
             let invalid_row = (batch.notes.invalid_rows.iter())
-                .find(|(row, _)| !is_skipped_row(first_row + *row as u64, self.skipped_rows))
-                .cloned();
+                .find(|(row, _)| !is_skipped_row(first_row + *row as u64, &self.skipped_rows))
+                .cloned()
+                .map(|(row, mut error)| {
+                    let number = first_row + row as u64 + 1;
+                    error.cause += &format!(
+                        "; correct this row, or add its number, {number}, to the rows to skip"
+                    );
+                    (row, error)
+                });
+            let name_conflict = self.names.record_batch(&batch.notes, self.schema).err();
+            let invalid_row = invalid_row
+                .into_iter()
+                .chain(name_conflict)
+                .min_by_key(|(row, _)| *row);
             if let Some((row, _)) = &invalid_row {
                 (batch.content.columns.iter_mut()).for_each(|values| values.truncate(*row));
             }
@@ -75,11 +99,7 @@ impl RowCollector<'_> {
             }
             self.flush_time
                 .get_or_insert_with(|| Instant::now() + FLUSH_INTERVAL);
-            if let Some((row, mut error)) = invalid_row {
-                let number = first_row + row as u64 + 1;
-                error.cause += &format!(
-                    "; correct this row, or add its number, {number}, to the rows to skip"
-                );
+            if let Some((_, error)) = invalid_row {
                 return Some(Err(self.explain_renumbering(error)));
             }
         }
@@ -105,7 +125,7 @@ impl RowCollector<'_> {
         if let Some((tail_count, error)) = self.totals.find_total_row(self.schema, self.options)
             && !is_skipped_row(
                 self.first_row + row_count as u64 - tail_count as u64,
-                self.skipped_rows,
+                &self.skipped_rows,
             )
         {
             row_count = row_count.saturating_sub(tail_count);
@@ -170,6 +190,7 @@ impl Loader {
         options: &ReadOptions,
         skipped_rows: &[Range<u64>],
         report_progress: impl Fn(u64),
+        report_skipped_line: impl Fn(&SkippedLine) + Sync,
     ) -> Result<LoadReport, WriteError> {
         let (mut saved_rows, mut unconfirmed_rows) = (Vec::new(), Vec::new());
         let mut merged_ranges = Vec::new();
@@ -195,7 +216,9 @@ impl Loader {
             flush_time: None,
             totals: ColumnTotals::default(),
             optional_rows: None,
-            skipped_rows: &skipped_rows,
+            skipped_rows: skipped_rows.clone(),
+            names: InputNames::default(),
+            report_skipped_line: &report_skipped_line,
         };
         let (mut writes, mut end, mut report) =
             (FuturesOrdered::new(), None, LoadReport::default());
@@ -224,7 +247,7 @@ impl Loader {
                 mut input_end = collector.collect_rows(), if end.is_none() && writes.len() < MAX_PENDING_WRITES => {
                     let (first_row, mut rows) = (collector.first_row, collector.take_rows(&mut input_end));
                     end = input_end.map(|result| result.map_err(ClientError::from));
-                    let mut indexes = remove_skipped_rows(&mut rows, first_row, &skipped_rows);
+                    let mut indexes = remove_skipped_rows(&mut rows, first_row, &collector.skipped_rows);
                     if let Some((row, cause)) = find_invalid_writer(schema, &rows, self.session.identity()) {
                         end = Some(Err(InputError::new(cause).at_row(indexes[row] + 1).into()));
                         indexes.truncate(row);

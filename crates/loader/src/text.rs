@@ -7,6 +7,7 @@ use tallyhouse_sql::Datum;
 
 use crate::{
     InputError, ReadOptions, datetime::parse_datetime, error::quote_text, number::parse_number,
+    partitions::PartitionValue,
 };
 
 /// In a `VARCHAR` column these are text: `NA` is also Namibia's country code.
@@ -24,6 +25,8 @@ pub(crate) fn is_null_spelling(text: &str) -> bool {
 pub(crate) struct ValueParser {
     pub column: Column,
     pub scale: u8,
+    /// The value of every row, if a directory above the input names the column.
+    pub partition: Option<Box<PartitionValue>>,
     range: Option<RangeInclusive<i128>>,
 }
 
@@ -36,6 +39,7 @@ impl ValueParser {
             } else {
                 0
             },
+            partition: None,
             range: column.integer_range(),
         };
         schema.columns().iter().map(build).collect()

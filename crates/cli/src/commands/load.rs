@@ -5,7 +5,7 @@ use std::{
     io::{self, Write},
     ops::Range,
     os::fd::AsRawFd,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -15,7 +15,7 @@ use tallyhouse_client::{
     Client, ClientError, DUPLICATE_TABLE_SQLSTATE, DimensionValues, LoadReport, StatementOptions,
     UNKNOWN_TABLE_SQLSTATE, WriteError, parse_table_name, resolve_name,
 };
-use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
+use tallyhouse_loader::{CheckedFile, FileSet, Loader, ReadOptions, Source, list_directory};
 use tallyhouse_schema::TableSchema;
 use tokio::{task::block_in_place, time::Instant};
 use tokio_util::sync::CancellationToken;
@@ -38,7 +38,7 @@ pub struct Arguments {
     profile: ProfileArguments,
     /// The table's name, as in SQL
     table: String,
-    /// CSV, Parquet or JSON Lines, plain or gzipped. - is standard input, whose rows are saved as they arrive
+    /// CSV, Parquet or JSON Lines, plain or gzipped, or a directory of such files. - is standard input, whose rows are saved as they arrive
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Create the table if it does not exist, with a schema that fits the input
@@ -58,6 +58,9 @@ pub struct Arguments {
     /// Add a file's rows even if you already loaded the same rows into this table
     #[arg(long)]
     allow_duplicates: bool,
+    /// Do not read directories such as port=NLRTM as columns of the files in them
+    #[arg(long)]
+    no_partitions: bool,
     /// Resume a stream after its first COUNT rows
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     skip_rows: u64,
@@ -76,6 +79,26 @@ struct Input {
     source: Source,
     /// The copy of a stream that has to be read more than once. It has no name, so no exit leaves it.
     copy: Option<File>,
+    is_from_directory: bool,
+}
+
+/// Returns the data files of `directory`, and prints which entries it skips.
+fn list_data_files(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let listing = list_directory(directory).context(directory.display().to_string())?;
+    // Hadoop writes a checksum file beside each file.
+    let is_checksum =
+        |path: &&PathBuf| path.extension().is_some_and(|extension| extension == "crc");
+    for path in listing
+        .skipped_paths
+        .iter()
+        .filter(|path| !is_checksum(path))
+    {
+        print_note(format!(
+            "{}: skipped, because it is empty or its name starts with . or _",
+            path.display()
+        ));
+    }
+    Ok(listing.file_paths)
 }
 
 /// Returns a bar that is drawn only if standard error is a terminal.
@@ -164,9 +187,12 @@ impl Arguments {
             // The load goes on if standard output is closed.
             let _ = writeln!(io::stdout(), "{create_statement}");
         }
-        let mut checked_files = Vec::new();
+        let (mut checked_files, mut file_set) = (Vec::new(), FileSet::default());
         for input in &inputs {
-            checked_files.push(self.check_input(input, &schema, &options).await?);
+            checked_files.push(
+                self.check_input(input, &schema, &options, &mut file_set)
+                    .await?,
+            );
         }
         // Saving a file checks it too, but neither the later files nor a table yet to be created.
         if self.dry_run || is_new_table || inputs.len() > 1 {
@@ -211,13 +237,16 @@ impl Arguments {
     }
 
     fn open_inputs(&self, needs_files: bool) -> anyhow::Result<Vec<Input>> {
-        let open_input = |path: &PathBuf| {
+        let open_input = |path: &Path, is_from_directory| {
             let name = if path.as_os_str() == "-" {
                 "standard input".to_owned()
             } else {
                 path.display().to_string()
             };
-            let source = Source::from_path(path).context(name.clone())?;
+            let mut source = Source::from_path(path).context(name.clone())?;
+            if !self.no_partitions {
+                source.read_partition_keys().context(name.clone())?;
+            }
             let is_resumable = self.files.len() == 1 && source.is_stream() && !needs_files;
             ensure!(
                 self.list_skipped_rows().is_empty() || is_resumable,
@@ -228,6 +257,7 @@ impl Arguments {
                     name,
                     source,
                     copy: None,
+                    is_from_directory,
                 });
             }
             let mut copy = tempfile::tempfile()?;
@@ -236,9 +266,20 @@ impl Arguments {
                 name,
                 source: Source::from_path(format!("/dev/fd/{}", copy.as_raw_fd()).as_ref())?,
                 copy: Some(copy),
+                is_from_directory,
             })
         };
-        self.files.iter().map(open_input).collect()
+        let mut inputs = Vec::new();
+        for path in &self.files {
+            if path.as_os_str() != "-" && path.is_dir() {
+                for file_path in list_data_files(path)? {
+                    inputs.push(open_input(&file_path, true)?);
+                }
+            } else {
+                inputs.push(open_input(path, false)?);
+            }
+        }
+        Ok(inputs)
     }
 
     /// Returns `None` for a stream, which is checked as it is saved.
@@ -247,6 +288,7 @@ impl Arguments {
         input: &Input,
         schema: &TableSchema,
         options: &ReadOptions,
+        file_set: &mut FileSet,
     ) -> anyhow::Result<Option<CheckedFile>> {
         if input.source.is_stream() {
             return Ok(None);
@@ -260,9 +302,21 @@ impl Arguments {
             |fraction| bar.set_position((fraction * PROGRESS_STEPS as f64) as u64);
         let file = CheckedFile::check(input.source.clone(), schema, options, report_progress).await;
         let file = file
+            .and_then(|mut file| {
+                file_set
+                    .add_file(&mut file, input.is_from_directory)
+                    .map(|()| file)
+            })
             .map_err(|error| WriteError::from(ClientError::from(error)))
             .context(input.name.clone())?;
         drop(bar);
+        for line in &file.skipped_lines {
+            print_note(format!("{}: {line}", input.name));
+        }
+        if let count @ 1.. = file.skipped_line_count - file.skipped_lines.len() {
+            let lines = format_count(count as u64, "more line");
+            print_note(format!("{}: skipped {lines}", input.name));
+        }
         Ok(Some(file))
     }
 
@@ -324,6 +378,7 @@ impl Arguments {
                             options,
                             &self.list_skipped_rows(),
                             report_progress,
+                            |line| print_note(format!("{}: {line}", input.name)),
                         )
                         .await
                 }

@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use anyhow::{Context, bail};
 use encoding_rs::Encoding;
-use tallyhouse_loader::{DateOrder, EmptyRows, Format, QuotedEmpty, ReadOptions};
+use tallyhouse_loader::{DateOrder, EmptyRows, Format, QuotedEmpty, ReadOptions, ShellLines};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Input")]
@@ -33,10 +33,16 @@ pub struct ReadArguments {
     /// The meaning of the CSV field "" [default: text, unless every field of its row is quoted]
     #[arg(long, value_parser = ["null", "text"], conflicts_with = "keep_empty_text")]
     quoted_empty: Option<String>,
-    /// Load CSV rows of only empty fields as NULLs, or skip them [default: skip, but an error in an input of one column]
+    /// Load CSV rows of only empty fields and JSON objects of only skipped keys as NULLs, or skip them [default: skip, but an error in JSON or in an input of one column]
     #[arg(long, value_parser = ["null", "skip"])]
     empty_rows: Option<String>,
-    /// The CSV rows end in a delimiter that the header lacks, even if each could have a number such as 1,200 instead
+    /// Skip CSV lines that a database shell may have added, such as "(2 rows)", or load them [default: skip, but an error if one is a valid row]
+    #[arg(long, value_parser = ["skip", "keep"])]
+    shell_lines: Option<String>,
+    /// Load CSV rows of column names that may be a second header, which are otherwise rejected
+    #[arg(long)]
+    keep_name_rows: bool,
+    /// The CSV rows end in a delimiter that the header lacks, even if each could have an unquoted value such as 1,200 or Doe,Jane instead
     #[arg(long)]
     trailing_delimiter: bool,
     /// With --create, load numbers that look like a spreadsheet's dates as numbers, instead of failing
@@ -95,6 +101,11 @@ impl ReadArguments {
                 "null" => EmptyRows::Null,
                 _ => EmptyRows::Skip,
             }),
+            shell_lines: self.shell_lines.as_deref().map(|name| match name {
+                "keep" => ShellLines::Keep,
+                _ => ShellLines::Skip,
+            }),
+            keeps_name_rows: self.keep_name_rows,
             has_trailing_delimiter: self.trailing_delimiter,
             keeps_serial_numbers: self.keep_serial_numbers,
             rejects_total_row: !self.keep_total_row,

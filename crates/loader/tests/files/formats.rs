@@ -22,7 +22,7 @@ const CLEAN: &str =
 const DAY: i128 = 19_727;
 const DAY_MICROSECONDS: i128 = DAY * 86_400_000_000;
 
-fn build_schema(columns: &[(&str, DataType)]) -> TableSchema {
+pub fn build_schema(columns: &[(&str, DataType)]) -> TableSchema {
     let columns = columns
         .iter()
         .map(|(name, data_type)| Column::new(*name, *data_type, Role::Plain));
@@ -44,7 +44,7 @@ fn write_file(content: impl AsRef<[u8]>) -> NamedTempFile {
     file
 }
 
-fn read_rows(
+pub fn read_rows(
     content: impl AsRef<[u8]>,
     schema: &TableSchema,
     options: &ReadOptions,
@@ -338,7 +338,7 @@ fn proposal_fits_every_row() {
 }
 
 /// Returns the column names and the row count that `load --create` finds.
-fn infer_table(content: &[u8], options: &ReadOptions) -> Result<(String, u64), InputError> {
+pub fn infer_table(content: &[u8], options: &ReadOptions) -> Result<(String, u64), InputError> {
     let file = write_file(content);
     let source = Source::from_path(file.path())?;
     let columns = propose_schema(std::slice::from_ref(&source), options)?.columns;
@@ -353,7 +353,7 @@ fn infer_table(content: &[u8], options: &ReadOptions) -> Result<(String, u64), I
 fn new_tables_get_the_header_and_every_row() {
     let cases = [
         ("id,port\n1,A,\n2,B,\n3,C,\n", "id port", 3),
-        ("name,port\na,A,\nb,B,\nc,C,\n", "name port", 3),
+        ("name,cost\na,1,\nb,2,\nc,3,\n", "name cost", 3),
         ("id,port,\n1,A\n2,B\n", "id port", 2),
         ("id,port\n", "id port", 0),
         ("id\n1\n2\n", "id", 2),
@@ -399,7 +399,8 @@ fn new_tables_get_the_header_and_every_row() {
 
 #[test]
 fn ambiguous_inputs_of_new_tables_name_the_cause() {
-    let cases: [(&[u8], &str); 20] = [
+    let cases: [(&[u8], &str); 21] = [
+        (b"name,port\na,A,\nb,B,\nc,C,\n", "--trailing-delimiter"),
         (b"1,A\n2,B\n3,C\n", "--no-header"),
         (b"id,cost\n,EUR\n1,5\n2,6\n", "units"),
         (b"// Ports\n{\"id\":1}\n", "comment"),

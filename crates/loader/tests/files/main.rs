@@ -1,4 +1,6 @@
 //! Reading of input files.
 
+mod exports;
 mod formats;
 mod misreads;
+mod writer_metadata;

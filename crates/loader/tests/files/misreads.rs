@@ -20,7 +20,7 @@ fn write_source(content: impl AsRef<[u8]>) -> (Source, NamedTempFile) {
     (Source::from_path(file.path()).unwrap(), file)
 }
 
-fn count_rows(
+pub fn count_rows(
     columns: &str,
     content: impl AsRef<[u8]>,
     options: &ReadOptions,
@@ -38,7 +38,7 @@ fn count_rows(
 }
 
 #[track_caller]
-fn assert_error(result: Result<u64, String>, expected: &str) {
+pub fn assert_error(result: Result<u64, String>, expected: &str) {
     assert!(
         result.as_ref().is_err_and(|error| error.contains(expected)),
         "{result:?}"
@@ -518,6 +518,11 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
         ("a TEXT, b TEXT", "a,b\n(53.5,9.9),\n(51.9,4.5),\n"),
         ("a INT, b TEXT, c TEXT", "a;b;c\n1;tags[x;y];;\n"),
         ("a TEXT, b TEXT, c TEXT", "a,b,c\nred, green, blue,,\n"),
+        ("a TEXT, b TEXT", "a,b\nAnn,Oslo,\n"),
+        ("a TEXT, b TEXT", "a,b\nAcme (UK),Oslo (NO),\n"),
+        ("a TEXT, b TEXT", "a,b\nAcme (Holdi,Oslo,\n"),
+        ("a INT, b TEXT, c TEXT", "a,b,c\n1,Doe,Jane,\n2,Roe,Rick,\n"),
+        ("a TEXT, b TEXT, c INT", "a,b,c\nDoe,Jane,,\n"),
     ] {
         let mut options = ReadOptions::default();
         assert_error(
@@ -529,7 +534,7 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
         assert_eq!(count_rows(columns, content, &options), Ok(expected));
     }
     for (columns, content) in [
-        ("a TEXT, b TEXT", "a,b\nAnn,Oslo,\n"),
+        ("a TEXT, b TEXT NOT NULL", "a,b\nAnn,Oslo,\n"),
         ("a TEXT, b DECIMAL(9, 2)", "a;b\nMiete;  -12,50;\n"),
         (
             "a DATE, b TEXT, c DECIMAL(9, 2), d TEXT",
@@ -543,8 +548,8 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
         ("a INT, b INT", "a,b\n1,2,\n"),
         ("a INT, b TEXT NOT NULL", "a,b\n1,200,\n"),
         ("a INT, b TEXT NOT NULL, c TEXT", "a,b,c\n1,200,,\n"),
-        ("a TEXT, b TEXT", "a,b\nAcme (UK),Oslo (NO),\n"),
-        ("a TEXT, b TEXT", "a,b\nAcme (Holdi,Oslo,\n"),
+        ("a TEXT, b TEXT NOT NULL", "a,b\nAcme (UK),Oslo (NO),\n"),
+        ("a TEXT, b TEXT NOT NULL", "a,b\nAcme (Holdi,Oslo,\n"),
     ] {
         assert_eq!(
             count_rows(columns, content, &ReadOptions::default()),

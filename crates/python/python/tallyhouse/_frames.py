@@ -36,7 +36,8 @@ def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
         sources = [read_objects(name, column) for name, column in columns.items()]
         table = pa.table(columns)
     else:
-        table, sources = pa.table(data), []
+        # The loader would add a pandas index in the metadata, which is no column of this table.
+        table, sources = pa.table(data).replace_schema_metadata(), []
     date_columns = {}
     for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
         if pa.types.is_dictionary(column.type) and column.type.value_type == pa.string_view():

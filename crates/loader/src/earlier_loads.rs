@@ -1,0 +1,132 @@
+//! Recognizes a file that an earlier release loaded with other values, and so under another id.
+//!
+//! The ledger has only keyed hashes of ids, and an unfinished load looks like a finished one of a
+//! shorter file. So only that release's reading of the file can find its load.
+
+use tallyhouse_client::{ClientError, LoadOrigin, find_earlier_load};
+
+use crate::{CheckedFile, EmptyRows, Loader, ReadOptions, ReaderVersion};
+
+/// Returns the options with which `version` may have loaded a file that now has `options`: the same,
+/// and those without the ones that only today's errors ask for.
+fn list_earlier_options(options: &ReadOptions, version: ReaderVersion) -> Vec<ReadOptions> {
+    let same = ReadOptions {
+        version,
+        header_line: options.header_line.filter(|_| !version.is_release_0_1()),
+        empty_rows: Some(EmptyRows::Skip),
+        ..options.clone()
+    };
+    let mut reduced = same.clone();
+    let is_reduced = match version.is_release_0_1() {
+        true => reduced.delimiter.take().is_some() && options.is_headerless,
+        false => reduced.quoted_empty.take().is_some(),
+    };
+    [same]
+        .into_iter()
+        .chain(is_reduced.then_some(reduced))
+        .collect()
+}
+
+/// Fails if release 0.1 misread `file` as `earlier`, because continuing would save more wrong rows.
+async fn check_release_0_1_reading(
+    file: &CheckedFile,
+    earlier: CheckedFile,
+) -> Result<CheckedFile, ClientError> {
+    let options = ReadOptions {
+        version: ReaderVersion::Release0_1,
+        ..earlier.options
+    };
+    let corrected =
+        CheckedFile::check(file.source.clone(), &earlier.schema, &options, |_| {}).await;
+    (corrected.ok().filter(|file| file.rows_digest == earlier.rows_digest)).ok_or_else(|| {
+        ClientError::invalid(
+            "release 0.1 already loaded this file, and read its header, delimiter, encoding, timestamps or Parquet types differently; use --allow-duplicates to add all rows again, or load it into a new table",
+        )
+    })
+}
+
+fn report_release_0_3_reading(file: &CheckedFile) -> ClientError {
+    let difference = match file.source.partition_keys.is_empty() {
+        true => {
+            "without a Parquet writer's metadata, with more digits of a Float16, or with a row for a line that is now skipped; load the file into a new table"
+        }
+        false => {
+            "without partition keys, from this file or an equal one; use --no-partitions to skip or finish that load, load the files into a new table"
+        }
+    };
+    ClientError::invalid(format!(
+        "an earlier load had these rows as releases up to 0.3 read them: {difference}, or use --allow-duplicates to add all rows again"
+    ))
+}
+
+impl Loader {
+    /// Returns `file` as `options` read it, if those are other rows and an earlier load had them.
+    async fn find_earlier_reading(
+        &self,
+        file: &CheckedFile,
+        options: ReadOptions,
+    ) -> Result<Option<(CheckedFile, LoadOrigin)>, ClientError> {
+        let mut source = match options.version.precedes_release_0_3() {
+            true => file.earlier_source.clone(),
+            false => file.source.clone(),
+        };
+        source.partition_keys.clear();
+        let earlier = CheckedFile::check(source, &file.schema, &options, |_| {}).await;
+        let Some(earlier) = earlier
+            .ok()
+            .filter(|earlier| earlier.rows_digest != file.rows_digest)
+        else {
+            return Ok(None);
+        };
+        let find_load = |id| find_earlier_load(&self.session, &self.table, id, self.timeout);
+        let Some(origin) = find_load(earlier.rows_digest).await? else {
+            return Ok(None);
+        };
+        let is_resumed = find_load(file.derive_load_id()).await?.is_some();
+        Ok((!is_resumed).then_some((earlier, origin)))
+    }
+
+    /// Returns the rows of `file` that release 0.1 started to load, if they differ from today's.
+    /// Fails if release 0.2 may have loaded the file, since its loads look like those of another file.
+    pub(crate) async fn resolve_earlier_load(
+        &self,
+        file: &CheckedFile,
+    ) -> Result<Option<CheckedFile>, ClientError> {
+        if self.allows_duplicates {
+            return Ok(None);
+        }
+        let options = ReadOptions {
+            version: ReaderVersion::Release0_3,
+            allows_missing_columns: file.options.allows_missing_columns || file.has_added_columns,
+            rejects_total_row: false,
+            ..file.options.clone()
+        };
+        if self.session.genesis().config().version == 1 {
+            for options in list_earlier_options(&options, ReaderVersion::Release0_1Uncorrected) {
+                if let Some((earlier, LoadOrigin::Format1)) =
+                    self.find_earlier_reading(file, options).await?
+                {
+                    if file.differs_from_release_0_3 {
+                        return Err(report_release_0_3_reading(file));
+                    }
+                    return check_release_0_1_reading(file, earlier).await.map(Some);
+                }
+            }
+        }
+        if file.differs_from_release_0_2 {
+            for options in list_earlier_options(&options, ReaderVersion::Release0_2) {
+                if self.find_earlier_reading(file, options).await?.is_some() {
+                    return Err(ClientError::invalid(
+                        "an earlier load had these rows as release 0.2 read them: without rows of only blank fields, with \"\" as NULL, with NaN as a text, without --null for numbers or with a data frame's times truncated; use --allow-duplicates to add all rows again",
+                    ));
+                }
+            }
+        }
+        if file.differs_from_release_0_3
+            && self.find_earlier_reading(file, options).await?.is_some()
+        {
+            return Err(report_release_0_3_reading(file));
+        }
+        Ok(None)
+    }
+}

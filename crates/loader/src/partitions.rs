@@ -1,0 +1,139 @@
+//! Hive partitions: directories such as `port=NLRTM`, which hold a column's value for their files.
+
+use std::{
+    os::unix::ffi::OsStrExt,
+    path::{self, Component, Path},
+};
+
+use percent_encoding::percent_decode;
+use tallyhouse_schema::{TableSchema, Value};
+
+use crate::{
+    InputError, ReadOptions,
+    columns::{find_column, list_column_names, normalize_name},
+    error::quote_text,
+    text::{ValueParser, is_null_spelling},
+};
+
+const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+const ADVICE: &str = "--no-partitions if the directories are not partitions";
+
+#[derive(Debug, Clone)]
+pub(crate) struct PartitionKey {
+    pub name: String,
+    /// `None` is NULL.
+    pub text: Option<String>,
+    directory_name: String,
+}
+
+/// A key's value in the type of its column.
+#[derive(Debug, Clone)]
+pub(crate) struct PartitionValue {
+    pub key: PartitionKey,
+    pub value: Value,
+}
+
+impl PartitionKey {
+    /// Returns `None` unless `directory_name` is `NAME=VALUE`. Writers escape any further `=`.
+    pub fn parse(directory_name: &[u8]) -> Option<Result<Self, InputError>> {
+        let [name, text] = Vec::from_iter(directory_name.split(|byte| *byte == b'='))[..] else {
+            return None;
+        };
+        let directory_name = String::from_utf8_lossy(directory_name).into_owned();
+        match [name, text].map(|bytes| percent_decode(bytes).decode_utf8()) {
+            [Ok(name), _] if normalize_name(&name).is_empty() => None,
+            [Ok(name), Ok(text)] => Some(Ok(Self {
+                name: name.into_owned(),
+                text: (text != NULL_PARTITION).then(|| text.into_owned()),
+                directory_name,
+            })),
+            _ => Some(Err(InputError::new(format!(
+                "the directory {} is not URL-escaped UTF-8; rename it, or use {ADVICE}",
+                quote_text(&directory_name)
+            )))),
+        }
+    }
+
+    pub fn parse_value(
+        &self,
+        parser: &ValueParser,
+        options: &ReadOptions,
+    ) -> Result<Value, InputError> {
+        match &self.text {
+            Some(text) => parser.parse_text(text, options),
+            None => parser.validate_value(Value::Null),
+        }
+    }
+
+    fn build_error(&self, cause: &str) -> InputError {
+        let directory_name = quote_text(&self.directory_name);
+        InputError::new(format!("the directory {directory_name} {cause} {ADVICE}"))
+            .in_column(&self.name)
+    }
+}
+
+impl PartitionValue {
+    /// Fails unless `file_value`, which a row has in the key's column, agrees with the directory.
+    pub fn check_value(&self, file_value: &Value) -> Result<(), InputError> {
+        let is_equal = match (file_value, &self.key.text) {
+            _ if *file_value == self.value => true,
+            // Some writers name the partition of NULL `null`, and Hive puts empty texts into its own.
+            (Value::Null, Some(text)) => is_null_spelling(text),
+            (Value::Text(text), None) => text.is_empty(),
+            _ => false,
+        };
+        match is_equal {
+            true => Ok(()),
+            false => Err(self
+                .key
+                .build_error("and the row have different values; correct one, or use")),
+        }
+    }
+}
+
+/// Returns the keys of all directories above `file_path`, so that they do not depend on the working
+/// directory. Symbolic links are not resolved, because a link's own name may be the key.
+pub(crate) fn list_partition_keys(file_path: &Path) -> Result<Vec<PartitionKey>, InputError> {
+    let (absolute_path, mut names) = (path::absolute(file_path)?, Vec::new());
+    for component in absolute_path.components() {
+        match component {
+            Component::Normal(name) => names.push(name.as_bytes()),
+            Component::ParentDir => drop(names.pop()),
+            Component::Prefix(_) | Component::RootDir | Component::CurDir => {}
+        }
+    }
+    names.pop();
+    names.into_iter().filter_map(PartitionKey::parse).collect()
+}
+
+/// Returns a parser for each column of `schema`, with the values of `keys`.
+pub(crate) fn build_parsers(
+    schema: &TableSchema,
+    keys: &[PartitionKey],
+    options: &ReadOptions,
+) -> Result<Vec<ValueParser>, InputError> {
+    let mut parsers = ValueParser::build_for_schema(schema);
+    for key in keys {
+        let parser = match find_column(schema, &key.name) {
+            Some(column) => &mut parsers[column],
+            None if options.ignores_extra_columns => continue,
+            None => {
+                return Err(key.build_error(&format!(
+                    "names a column that the table lacks, expected one of {}; use --ignore-extra-columns to skip it, or",
+                    list_column_names(schema)
+                )));
+            }
+        };
+        let value = key.parse_value(parser, options).map_err(|error| {
+            key.build_error(&format!("has an invalid value: {}; use", error.cause))
+        })?;
+        if (parser.partition.as_ref()).is_some_and(|outer| outer.value != value) {
+            return Err(key.build_error("is inside one with another value for its column; use"));
+        }
+        parser.partition = Some(Box::new(PartitionValue {
+            key: key.clone(),
+            value,
+        }));
+    }
+    Ok(parsers)
+}

@@ -1,0 +1,71 @@
+"""`load` prints the lines that it skips, and names an ambiguity instead of guessing."""
+
+from pathlib import Path
+
+import pytest
+
+from network import User
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "name,note,city\nDoe,Jane,x,\nRoe,Jim,y,\n",
+        "name,note,city\nred,green,blue,,\n",
+        "name;note;city\nMain St;12;x;\n",
+        "name,note,city\na,1,200,\nb,3,400,\nc,5,x,\n",
+    ],
+)
+def test_text_row_is_not_shifted(owner: User, content: str) -> None:
+    owner.run_sql("CREATE TABLE IF NOT EXISTS people (name TEXT, note TEXT, city TEXT)")
+    error = owner.run_command("load", "people", "-", stdin=content, expected_code=2).stderr
+    assert "may be one value" in error and "no rows were saved" in error
+
+
+@pytest.mark.parametrize("title", ["Ann\n", "Author,Ann"])
+def test_skipped_lines_are_printed(owner: User, title: str) -> None:
+    owner.run_sql("CREATE TABLE IF NOT EXISTS people (name TEXT, note TEXT, city TEXT)")
+    content = f"{title}\nname,note,city\nBob,x,Oslo\n(1 row)\n"
+    header_line = title.count("\n") + 2
+    for flags in ([], ["--dry-run"], ["--dry-run", f"--header-line={header_line}"]):
+        report = owner.run_command("load", *flags, "people", "-", stdin=content).stderr
+        assert f'skipped line 1: "{title.strip()}"' in report
+        assert f'skipped line {header_line + 2}: "(1 row)"' in report
+
+
+@pytest.mark.parametrize(("name", "number"), [("sailing", 45292), ("cutoff", 35292)])
+def test_number_without_evidence_of_a_date_stays_a_number(
+    owner: User, name: str, number: int
+) -> None:
+    rows = f"port,{name}\nA,{number}\nB,{number + 1}\n"
+    result = owner.run_command("load", "--create", "--dry-run", "sailings", "-", stdin=rows)
+    assert f'"{name}" INTEGER' in result.stdout
+
+
+def test_skipped_ruler_keeps_its_row_number(owner: User) -> None:
+    owner.run_sql("CREATE TABLE ruled (id INT, port TEXT)")
+    rows = "id,port\n--,----\n1,A\nx,B\n\n(2 rows affected)\n"
+    error = owner.run_command("load", "ruled", "-", stdin=rows, expected_code=2).stderr
+    assert error.endswith("--skip-ranges 2-2\n")
+    owner.run_command("load", "--skip-ranges=2-2", "ruled", "-", stdin=rows.replace("x", "2"))
+    assert owner.query_rows("SELECT * FROM ruled ORDER BY 1") == [[1, "A"], [2, "B"]]
+
+
+def test_file_whose_footer_was_saved_is_not_added_again(owner: User, tmp_path: Path) -> None:
+    path = tmp_path / "ports.csv"
+    path.write_text("port\nNLRTM\nDEHAM\n(2 rows)\n")
+    owner.run_command("load", "--create", "--shell-lines=keep", "ports", path)
+    result = owner.run_command("load", "--shell-lines=skip", "ports", path, expected_code=2)
+    assert "an earlier load had these rows" in result.stderr
+
+
+def test_names_with_different_symbols_share_no_column(owner: User, tmp_path: Path) -> None:
+    paths = [tmp_path / "usd.csv", tmp_path / "eur.csv"]
+    for path, symbol in zip(paths, "$€", strict=True):
+        path.write_text(f"port,price {symbol}\nA,5\n")
+    error = owner.run_command("load", "--create", "prices", *paths, expected_code=2).stderr
+    assert 'eur.csv: column "price": the names "price $" and "price €"' in error
+    owner.run_sql("CREATE TABLE prices (price INT)")
+    rows = '{"price $":1}\n{"price €":2}\n'
+    owner.run_command("load", "prices", "-", stdin=rows, expected_code=2)
+    assert owner.query_rows("SELECT * FROM prices") == [[1]]

@@ -1,0 +1,106 @@
+"""The directories of a Hive-partitioned dataset are columns, and part of each file's identity."""
+
+from datetime import date
+from pathlib import Path
+
+import duckdb
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from network import User
+
+NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+
+
+def write_files(directory: Path, contents: dict[str, str]) -> None:
+    for name, content in contents.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(content)
+
+
+@pytest.mark.parametrize("writer", ["pyarrow", "polars", "parquet", "csv", "json"])
+def test_partition_keys_become_columns(owner: User, tmp_path: Path, writer: str) -> None:
+    ports = ["A", "a/b c+%=é", None]
+    rows = pa.table({"teu": [5] * 3, "Port Name": ports, "day": [date(2024, 1, 5)] * 3})
+    if writer == "pyarrow":
+        pq.write_to_dataset(rows, tmp_path, ["Port Name", "day"])
+    elif writer == "polars":
+        pl.DataFrame(rows).write_parquet(tmp_path, partition_by=["Port Name", "day"])
+    else:
+        options = f'FORMAT {writer}, PARTITION_BY ("Port Name", day)'
+        duckdb.connect().register("source", rows).execute(
+            f"COPY source TO '{tmp_path}' ({options})"
+        )
+    table = f"from_{writer}"
+    assert '"day" DATE' in owner.run_command("load", "--create", table, tmp_path).stdout
+    report = owner.run_command("load", table, *tmp_path.glob("*/*/*")).stderr
+    assert report.count("0 rows saved, 1 skipped") == 3
+    actual = owner.query_rows(f"SELECT port_name, day, teu FROM {table} ORDER BY 1")
+    assert actual == [[port, "2024-01-05", 5] for port in ports]
+
+
+def test_equal_files_of_a_dataset_are_each_loaded_once(owner: User, tmp_path: Path) -> None:
+    names = ["port=A/0.csv", "port=A/1.csv", "port=B/bucket/0.csv", "_temporary/port=C/0.csv"]
+    write_files(tmp_path, dict.fromkeys(names, "5\n") | {"_SUCCESS": "", "port=A/.0.csv.crc": "x"})
+    owner.run_sql("CREATE TABLE parts (port TEXT NOT NULL, teu INT)")
+    command = ["load", "--no-header", "parts"]
+    owner.run_command(*command, tmp_path / "port=B/../port=A/1.csv")
+    assert "_temporary: skipped" in owner.run_command(*command, tmp_path).stderr
+    owner.run_command(*command, tmp_path, tmp_path / "port=A")
+    assert owner.query_rows("SELECT * FROM parts ORDER BY 1") == [["A", 5], ["A", 5], ["B", 5]]
+
+
+def test_skipped_key_still_identifies_a_file(owner: User, tmp_path: Path) -> None:
+    write_files(tmp_path, dict.fromkeys(["port=A/0.csv", "port=B/0.csv"], "teu\n5\n"))
+    owner.run_sql("CREATE TABLE keyless (teu INT)")
+    error = owner.run_command("load", "keyless", tmp_path, expected_code=2).stderr
+    assert 'the directory "port=A" names a column that the table lacks' in error
+    for name in ("port=A", "port=B", ""):
+        owner.run_command("load", "--ignore-extra-columns", "keyless", tmp_path / name)
+    assert owner.query_rows("SELECT * FROM keyless") == [[5], [5]]
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "expected"),
+    [
+        ("id=1/0.csv", "id,teu\n01,5\n2,5\n", 'line 3, column "id": the directory "id=1" and the'),
+        ("id=1/0.json", '{"teu":5}\n{"id":2}\n', "line 2"),
+        ("id=x/0.csv", "teu\n5\n", '"x" is not a number'),
+        (f"id={NULL_PARTITION}/0.csv", "teu\n5\n", "has an invalid value"),
+        ("id=%FF/0.csv", "teu\n5\n", "not URL-escaped UTF-8"),
+        ("id=1/id=2/0.csv", "teu\n5\n", "another value"),
+        ("_delta_log/0.json", "{}", "Delta Lake"),
+        ("_SUCCESS", "", "no data file"),
+    ],
+)
+def test_invalid_dataset_names_the_cause(
+    owner: User, tmp_path: Path, name: str, content: str, expected: str
+) -> None:
+    write_files(tmp_path, {name: content})
+    owner.run_sql("CREATE TABLE IF NOT EXISTS checked (id INT NOT NULL, teu INT)")
+    assert expected in owner.run_command("load", "checked", tmp_path, expected_code=2).stderr
+
+
+def test_parquet_column_must_agree_with_its_key(owner: User, tmp_path: Path) -> None:
+    (tmp_path / "id=1").mkdir()
+    pq.write_table(pa.table({"id": [1, 2]}), tmp_path / "id=1/0.parquet")
+    command = ["load", "--create", "--dry-run", "conflicting", tmp_path]
+    assert 'row 2, column "id"' in owner.run_command(*command, expected_code=2).stderr
+    assert "2 rows checked" in owner.run_command(*command, "--no-partitions").stderr
+
+
+@pytest.mark.parametrize(
+    ("table", "columns"), [("narrow", "teu INT"), ("wide", "teu INT, port TEXT")]
+)
+def test_file_that_was_loaded_without_its_keys_is_not_added_again(
+    owner: User, tmp_path: Path, table: str, columns: str
+) -> None:
+    write_files(tmp_path, {"port=A/0.csv": "teu\n5\n"})
+    owner.run_sql(f"CREATE TABLE {table} ({columns})")
+    # Release 0.3 computed the same load id.
+    owner.run_command("load", "--no-partitions", "--allow-missing-columns", table, tmp_path)
+    result = owner.run_command("load", "--ignore-extra-columns", table, tmp_path, expected_code=2)
+    assert "without partition keys" in result.stderr
+    assert owner.query_rows(f"SELECT teu FROM {table}") == [[5]]
