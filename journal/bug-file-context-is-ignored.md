@@ -50,3 +50,13 @@ or the file has an affected value.
 `writer_metadata.rs` in `crates/loader/tests/files`.
 
 **Cost.** One more pass over a file that 0.3.0 may have read differently, to look for its load.
+The table has user CPU seconds of `load --dry-run`: the median and range of 7 alternating runs, of
+debug builds with an optimized loader, on a busy AMD EPYC. A first version ran the message pattern on each
+short row with a space, and took 13% and 33% longer for the CSV files. A check of the first bytes now precedes it.
+
+| Input | Before | After |
+|---|---|---|
+| CSV, 6 million rows of 5 columns | 3.27 (2.86 to 3.76) | 3.35 (3.00 to 3.60) |
+| CSV, 6 million rows of 2 texts | 1.65 (1.59 to 1.91) | 1.77 (1.41 to 1.82) |
+| Parquet, 6 million rows | 2.13 (1.97 to 2.31) | 2.11 (1.79 to 2.17) |
+| JSON Lines, 2 million rows | 2.58 (2.46 to 2.95) | 2.59 (2.40 to 2.92) |

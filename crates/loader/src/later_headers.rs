@@ -23,16 +23,18 @@ pub(crate) struct HeaderMatcher {
     fingerprints: Vec<bool>,
 }
 
-/// Hashes the first and the last two ASCII letters or digits of `text`, ignoring case.
+/// Returns the first and the last ASCII letter or digit of `text`, in lower case.
 #[inline]
 fn compute_fingerprint(text: &str) -> u16 {
-    let mut bytes = text.bytes().filter(u8::is_ascii_alphanumeric);
-    [bytes.next(), bytes.next_back(), bytes.next_back()]
-        .into_iter()
-        .fold(0, |hash: u16, byte| {
-            hash.wrapping_mul(131)
-                .wrapping_add(byte.map_or(0, |byte| byte.to_ascii_lowercase().into()))
-        })
+    let mut bytes = text.as_bytes();
+    loop {
+        bytes = match bytes {
+            [] => return 0,
+            [first, rest @ ..] if !first.is_ascii_alphanumeric() => rest,
+            [rest @ .., last] if !last.is_ascii_alphanumeric() => rest,
+            [.., last] => return u16::from_le_bytes([bytes[0], *last]) | 0x2020,
+        };
+    }
 }
 
 impl HeaderMatcher {
@@ -58,7 +60,8 @@ impl HeaderMatcher {
     #[inline]
     pub fn classify_record(&self, fields: &[Field<'_>]) -> Option<LaterHeader> {
         let mut unknown_fields = fields.iter().filter(|field| {
-            !self.fingerprints[usize::from(compute_fingerprint(&field.text))] && !field.is_blank()
+            !self.fingerprints[usize::from(compute_fingerprint(&field.text))]
+                && !field.text.trim_ascii_start().is_empty()
         });
         match unknown_fields.nth(usize::from(fields.len() > 2)) {
             Some(_) => None,

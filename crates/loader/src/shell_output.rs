@@ -7,7 +7,7 @@ use regex::Regex;
 use crate::records::Field;
 
 pub(crate) const DISPLAY_TABLE_ERROR: &str = "is a ruler of a table that is formatted for display, which pads, wraps or omits values; export it as CSV, or use --shell-lines keep if it is CSV";
-/// Each has a space before its first comma.
+/// Each has a space before its first comma, and a start that [`has_message_prefix`] accepts.
 const MESSAGE_PATTERNS: [&str; 14] = [
     // psql with its translations, sqlcmd, Trino and cqlsh.
     r"\(\d+ (rows?|row\(s\))( affected)?\)",
@@ -74,25 +74,40 @@ pub(crate) fn classify_shell_line(
     names: &[Field<'_>],
     follows_header: bool,
 ) -> Option<ShellLine> {
-    let first = &fields[0];
-    if first.is_quoted {
-        None
-    } else if is_ruler(&first.text) || first.text.is_empty() {
-        // `-` and `--` also stand for missing values.
-        let is_long = |field: &Field<'_>| field.text.len() >= MIN_RULER_LENGTH;
-        classify_ruler(fields, names).filter(|_| follows_header || fields.iter().any(is_long))
-    } else {
-        (fields.len() <= 2 && first.text.contains(' ') && is_message(text.trim()))
-            .then_some(ShellLine::Message)
+    // The first bytes rule out almost every row. Box characters start with 0xe2.
+    match fields[0].text.as_bytes().trim_ascii_start() {
+        _ if fields[0].is_quoted => None,
+        [] | [b'-' | b'=' | b'+' | b'|' | b':' | 0xe2, ..] => {
+            // `-` and `--` also stand for missing values.
+            let is_long = |field: &Field<'_>| field.text.len() >= MIN_RULER_LENGTH;
+            classify_ruler(fields, names).filter(|_| follows_header || fields.iter().any(is_long))
+        }
+        bytes if fields.len() <= 2 && has_message_prefix(bytes) && bytes.contains(&b' ') => {
+            MESSAGE.is_match(text.trim()).then_some(ShellLine::Message)
+        }
+        _ => None,
     }
 }
 
-fn is_message(text: &str) -> bool {
-    thread_local! {
-        /// Threads that share a `Regex` contend for its cache.
-        static LOCAL_MESSAGE: Regex = MESSAGE.clone();
-    }
-    LOCAL_MESSAGE.with(|message| message.is_match(text))
+#[inline]
+fn has_message_prefix(bytes: &[u8]) -> bool {
+    matches!(bytes, [b'(' | b'0'..=b'9', ..])
+        || matches!(
+            bytes.first_chunk(),
+            Some(
+                b"COP"
+                    | b"Tim"
+                    | b"Emp"
+                    | b"No "
+                    | b"no "
+                    | b"Ela"
+                    | b"SQL"
+                    | b"Com"
+                    | b"Cha"
+                    | b"Run"
+                    | b"Fet"
+            )
+        )
 }
 
 fn classify_ruler(fields: &[Field<'_>], names: &[Field<'_>]) -> Option<ShellLine> {
