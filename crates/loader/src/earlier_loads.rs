@@ -101,7 +101,9 @@ impl Loader {
             rejects_total_row: false,
             ..file.options.clone()
         };
-        if self.session.genesis().config().version == 1 {
+        if !tallyhouse_primitives::FormatRules::new(self.session.genesis().config().version)
+            .has_lane_reservations
+        {
             for options in list_earlier_options(&options, ReaderVersion::Release0_1Uncorrected) {
                 if let Some((earlier, LoadOrigin::Format1)) =
                     self.find_earlier_reading(file, options).await?
