@@ -5,7 +5,10 @@
 //! is the block's times one more secret, so pairings check both without reading a row.
 
 use rand::{Rng, RngExt};
-use tallyhouse_curve::{G1Affine, Msm, compute_msms, decompress_points, normalize_points};
+use tallyhouse_curve::{
+    CurveBackend, G1Affine, Msm, Window, are_torsion_free, compute_msms, decompress_points,
+    normalize_points,
+};
 use tallyhouse_field::{Field, Scalar, ScalarExt};
 use tallyhouse_opening::{count_secrets, get_secret_range};
 use tallyhouse_primitives::{I256, IntSlice, Level};
@@ -186,12 +189,14 @@ impl ProverKey {
 /// Without this test, a claim could differ from the right point by one of small order, and holders
 /// that compute the commitment later would get other bytes.
 fn are_in_subgroup(points: &[G1Affine], rng: &mut impl Rng) -> bool {
-    let masks = Vec::from_iter(points.iter().map(|_| rng.random::<u64>()));
-    let select_subset = |bit| Vec::from_iter(masks.iter().map(|mask| (mask >> bit & 1) as u8));
-    let subsets = Vec::from_iter((0..SUBSET_COUNT).map(select_subset));
-    let msms = (subsets.iter()).map(|subset| Msm::new(points, IntSlice::U8(subset)));
-    let sums = normalize_points(&compute_msms(&Vec::from_iter(msms)));
-    sums.iter().all(|sum| sum.is_torsion_free().into())
+    // Each bit of a random weight selects one subset, so that one addition serves all its bits.
+    let draw_window = |_| Window {
+        weights: points.iter().map(|_| rng.random::<u8>().into()).collect(),
+        bit_count: u8::BITS as usize,
+    };
+    let windows = Vec::from_iter((0..SUBSET_COUNT.div_ceil(u8::BITS as usize)).map(draw_window));
+    let sums = CurveBackend::default().sum_bit_planes(points, &windows);
+    sums.is_some_and(|sums| are_torsion_free(&sums))
 }
 
 #[cfg(test)]

@@ -6,7 +6,9 @@ use blstrs::{G1Affine, G1Projective};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-/// About 3 ms of work.
+use crate::CurveBackend;
+
+/// From 3 to 13 ms of work.
 const POINTS_PER_TASK: usize = 1024;
 /// A batch of small answers never starts the thread pool.
 const MAX_SEQUENTIAL_POINTS: usize = 4 * POINTS_PER_TASK;
@@ -48,11 +50,7 @@ pub fn decompress_points(points: &[CompressedPoint]) -> Result<Vec<G1Affine>, In
         let chunks = points.par_chunks(POINTS_PER_TASK).map(decompress_points);
         return Ok(chunks.collect::<Result<Vec<_>, _>>()?.concat());
     }
-    #[cfg(target_arch = "x86_64")]
-    if let Some(ifma) = crate::ifma::Ifma::detect() {
-        return ifma.decompress_points(points);
-    }
-    points.iter().map(CompressedPoint::decompress).collect()
+    CurveBackend::default().decompress_points(points)
 }
 
 impl Default for CompressedPoint {

@@ -14,20 +14,25 @@
 )]
 #![allow(unsafe_code, reason = "calls into blst, and SIMD")]
 
+mod backend;
 mod compressed;
-#[cfg(target_arch = "x86_64")]
-pub mod ifma;
+mod decompress;
+mod endomorphism;
 mod msm;
+mod packed;
 mod pairing;
 mod point_cache;
 mod points;
 #[cfg(test)]
 mod tests;
 
+pub use backend::CurveBackend;
 pub use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
 pub use compressed::{CompressedPoint, InvalidPoint, decompress_points};
 pub use group::{Curve, CurveAffine, Group};
-pub use msm::{Bases, Msm, Scalars, TABLE_WINDOW_BITS, compute_msm, compute_msms, portable};
+pub use msm::{
+    Bases, BitTerms, Msm, Scalars, TABLE_WINDOW_BITS, Window, compute_msm, compute_msms, reference,
+};
 pub use pairing::{PreparedPairings, is_pairing_product_one};
 pub use point_cache::PointCache;
-pub use points::{clear_cofactors, normalize_points};
+pub use points::{are_torsion_free, clear_cofactors, normalize_points};

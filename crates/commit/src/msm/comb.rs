@@ -1,6 +1,6 @@
 //! Multiples of one fixed point, without doublings.
 
-use tallyhouse_curve::{G1Affine, G1Projective, Group, normalize_points};
+use tallyhouse_curve::{CurveBackend, G1Affine, G1Projective, Group, normalize_points};
 use tallyhouse_field::Scalar;
 
 const WINDOW_COUNT: usize = 32;
@@ -36,11 +36,16 @@ impl<'a> CombTable<'a> {
 
     /// Returns `scalar * base` for each of `scalars`.
     pub fn compute_multiples(self, scalars: &[Scalar]) -> Vec<G1Projective> {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(ifma) = tallyhouse_curve::ifma::Ifma::detect()
-            && scalars.len() > 1
-        {
-            let sums = ifma.sum_points(self.0, scalars.iter().map(list_indexes));
+        self.compute_multiples_on(CurveBackend::default(), scalars)
+    }
+
+    pub(super) fn compute_multiples_on(
+        self,
+        backend: CurveBackend,
+        scalars: &[Scalar],
+    ) -> Vec<G1Projective> {
+        if scalars.len() > 1 {
+            let sums = backend.sum_points(self.0, scalars.iter().map(list_indexes));
             return sums.expect("the table has a point for every digit");
         }
         let compute_multiple = |scalar| {

@@ -4,10 +4,7 @@
 //! 10 to 13 bits, however narrow each vector is. `journal/msm.md` has the measurements.
 
 use rayon::prelude::*;
-use tallyhouse_curve::{
-    G1Affine, G1Projective,
-    ifma::{BitTerms, Ifma, Window},
-};
+use tallyhouse_curve::{Bases, BitTerms, CurveBackend, G1Affine, G1Projective, Window};
 use tallyhouse_primitives::IntSlice;
 
 use super::planes::Planes;
@@ -15,13 +12,21 @@ use super::planes::Planes;
 /// The rows times windows of one task, which is about 3 ms of work.
 const TASK_TERM_COUNT: usize = 1 << 15;
 
-/// No vector is longer than `points`.
-pub(crate) fn compute_joint_msms(
-    ifma: Ifma,
-    points: &[G1Affine],
-    vectors: &[IntSlice],
+/// Returns the sum of `vector[i] * bases[i]` for each of `vectors`, on the current Rayon pool. The
+/// longer of the two is truncated. The vectors share point additions.
+pub fn compute_joint_msms(bases: Bases<'_>, vectors: &[IntSlice<'_>]) -> Vec<G1Projective> {
+    compute_joint_msms_on(CurveBackend::default(), bases.as_slice(), vectors)
+}
+
+pub(super) fn compute_joint_msms_on(
+    backend: CurveBackend,
+    bases: &[G1Affine],
+    vectors: &[IntSlice<'_>],
 ) -> Vec<G1Projective> {
-    let planes = Planes::new(vectors, points.len());
+    let vectors = Vec::from_iter(vectors.iter().map(|vector| vector.slice(0..bases.len())));
+    let row_count = vectors.iter().map(|vector| vector.len()).max();
+    let points = &bases[..row_count.unwrap_or(0)];
+    let planes = Planes::new(&vectors, points.len());
     let mut ranges = planes.list_windows();
     // The constants multiply the sum of all bases, which is one more bit of the first window.
     let has_constants = planes.constants.iter().any(|constant| *constant != 0);
@@ -39,7 +44,7 @@ pub(crate) fn compute_joint_msms(
     };
     let sum_windows = |ranges: &[_]| {
         let windows = Vec::from_iter(ranges.iter().map(build_window));
-        (ifma.sum_bit_planes(points, &windows)).expect("every weight fits its window")
+        (backend.sum_bit_planes(points, &windows)).expect("every weight fits its window")
     };
     let task_size = TASK_TERM_COUNT.div_ceil(points.len().max(1));
     let tasks = ranges.par_chunks(task_size);
@@ -55,5 +60,5 @@ pub(crate) fn compute_joint_msms(
     for (plane, sum) in planes.planes.iter().zip(plane_sums) {
         terms[plane.vector].push((plane.bit, apply_sign(*sum, plane.is_flipped)));
     }
-    (ifma.sum_bit_terms(&terms)).expect("every bit has a bucket")
+    (backend.sum_bit_terms(&terms)).expect("every bit has a bucket")
 }

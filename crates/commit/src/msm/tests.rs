@@ -1,15 +1,15 @@
-//! Compares the dispatched MSMs and the portable ones with blst's single-point operations.
+//! Compares the MSMs of every backend with blst's.
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use tallyhouse_curve::{
-    G1Affine, G1Projective, Group, Msm, Scalars, compute_msms, normalize_points,
-    portable::compute_msm,
+    CurveBackend, G1Affine, G1Projective, Group, Msm, Scalars, normalize_points,
+    reference::compute_msm,
 };
 use tallyhouse_field::{Field, Scalar, ScalarExt};
 use tallyhouse_primitives::{I256, IntVector};
 
-use super::{CombTable, WindowTable, compute_joint_msms, portable};
+use super::{CombTable, WindowTable, joint::compute_joint_msms_on};
 
 fn generate_points(count: usize, rng: &mut ChaCha8Rng) -> Vec<G1Affine> {
     let (start, step) = (G1Projective::random(&mut *rng), G1Projective::random(rng));
@@ -63,9 +63,11 @@ fn generate_scalars(count: usize, rng: &mut ChaCha8Rng) -> Vec<Scalar> {
     (0..count).map(generate_scalar).collect()
 }
 
-fn assert_matches_portable(msms: &[Msm<'_>]) {
+fn assert_matches_blst(msms: &[Msm<'_>]) {
     let expected: Vec<_> = msms.iter().map(compute_msm).collect();
-    assert_eq!(compute_msms(msms), expected);
+    for backend in CurveBackend::list_supported() {
+        assert_eq!(backend.compute_msms(msms), expected, "{backend:?}");
+    }
 }
 
 #[test]
@@ -89,7 +91,7 @@ fn msms_match_single_multiplications() {
                     .map(|(point, value)| point * value)
                     .sum();
                 let msm = Msm::new(&points[..], input);
-                assert_eq!(compute_msms(&[msm]), [expected]);
+                assert_matches_blst(&[msm]);
                 assert_eq!(compute_msm(&msm), expected);
             }
         }
@@ -97,7 +99,7 @@ fn msms_match_single_multiplications() {
 }
 
 #[test]
-fn random_batches_match_the_portable_path() {
+fn random_batches_match_blst() {
     let mut rng = ChaCha8Rng::seed_from_u64(2);
     for points in [
         generate_points(600, &mut rng),
@@ -129,13 +131,13 @@ fn random_batches_match_the_portable_path() {
                     Msm::new(bases, &scalars[..]),
                 ]);
             }
-            assert_matches_portable(&msms);
+            assert_matches_blst(&msms);
         }
     }
 }
 
 #[test]
-fn long_and_skewed_msms_match_the_portable_path() {
+fn long_and_skewed_msms_match_blst() {
     let mut rng = ChaCha8Rng::seed_from_u64(3);
     let points = generate_points(20_000, &mut rng);
     let inputs = [
@@ -144,7 +146,7 @@ fn long_and_skewed_msms_match_the_portable_path() {
         generate_integers(20_000, 11, &mut rng),
         generate_integers(20_000, 250, &mut rng),
     ];
-    assert_matches_portable(
+    assert_matches_blst(
         &inputs
             .each_ref()
             .map(|values| Msm::new(&points[..], values.as_slice())),
@@ -159,7 +161,10 @@ fn comb_table_matches_single_multiplications() {
     for count in [0, 1, 100] {
         let scalars = generate_scalars(count, &mut rng);
         let expected: Vec<_> = scalars.iter().map(|scalar| base * scalar).collect();
-        assert_eq!(CombTable::new(&table).compute_multiples(&scalars), expected);
+        for backend in CurveBackend::list_supported() {
+            let actual = CombTable::new(&table).compute_multiples_on(backend, &scalars);
+            assert_eq!(actual, expected, "{backend:?}");
+        }
     }
 }
 
@@ -194,9 +199,12 @@ fn joint_msms_match_separate_ones() {
             // The subsets have no planes, no constants, and both.
             for vectors in [&vectors[..1], &vectors[4..5], &vectors[..]] {
                 let msms = Vec::from_iter(vectors.iter().map(|x| Msm::new(&points[..], *x)));
-                let (bases, expected) = (points[..].into(), compute_msms(&msms));
-                assert_eq!(compute_joint_msms(bases, vectors), expected);
-                assert_eq!(portable::compute_joint_msms(&points, vectors), expected);
+                let expected = Vec::from_iter(msms.iter().map(compute_msm));
+                for backend in CurveBackend::list_supported() {
+                    assert_eq!(backend.compute_msms(&msms), expected, "{backend:?}");
+                    let actual = compute_joint_msms_on(backend, &points, vectors);
+                    assert_eq!(actual, expected, "{backend:?}");
+                }
             }
         }
     }

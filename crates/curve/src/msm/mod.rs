@@ -1,12 +1,22 @@
 //! Multi-scalar multiplication (MSM) in G1.
 
-pub mod portable;
+mod adder;
+mod buckets;
+mod horner;
+mod pippenger;
+mod point_ref;
+pub mod reference;
 mod scalars;
+mod split;
 
 use blstrs::{G1Affine, G1Projective};
+pub use pippenger::{BitTerms, Window};
+pub(crate) use point_ref::PointRef;
 pub use scalars::Scalars;
-pub(crate) use scalars::Term;
+use scalars::Term;
 use tallyhouse_field::Scalar;
+
+use crate::CurveBackend;
 
 /// Minimizes additions for 2^12 full-width scalars.
 pub const TABLE_WINDOW_BITS: usize = 13;
@@ -67,13 +77,16 @@ impl<'a> Msm<'a> {
 /// For bases outside G1, only the G1 component of a result is specified, unless every scalar is 0
 /// or 1.
 pub fn compute_msms(msms: &[Msm<'_>]) -> Vec<G1Projective> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(ifma) = crate::ifma::Ifma::detect()
-        && let Some(sums) = ifma.compute_msms(msms)
-    {
-        return sums;
+    CurveBackend::default().compute_msms(msms)
+}
+
+impl CurveBackend {
+    /// As [`compute_msms`].
+    pub fn compute_msms(self, msms: &[Msm<'_>]) -> Vec<G1Projective> {
+        // Only a table that lacks some multiples fails, and the reference does not read them.
+        (self.try_compute_msms(msms))
+            .unwrap_or_else(|| msms.iter().map(reference::compute_msm).collect())
     }
-    msms.iter().map(portable::compute_msm).collect()
 }
 
 /// Returns the sum of `scalars[i] * points[i]`.

@@ -4,25 +4,18 @@
 //! batch, whose sums re-enter the stream. So additions in a batch never depend on each other, no
 //! sorting is needed, and skewed scalars cost no more than uniform ones.
 
-use std::{cell::RefCell, hint::select_unpredictable, mem::MaybeUninit, ptr};
+use std::{hint::select_unpredictable, mem::MaybeUninit, ptr};
 
 use blstrs::G1Affine;
 
-use super::{
-    Ifma,
-    affine::{Adder, PointRef},
-    field::LANE_COUNT,
-};
+use super::PointRef;
+use crate::{CurveBackend, packed::MAX_LANE_COUNT};
 
-/// Additions per inversion. The scratch space of a batch takes 264 bytes per addition.
+/// Additions per inversion. The scratch space of a batch takes up to 264 bytes per addition.
 const BATCH_SIZE: usize = 1024;
 
-thread_local! {
-    /// Outlives an MSM, because clearing its memory would take as long as 100 additions.
-    static ADDER: RefCell<Adder> = RefCell::default();
-}
-
 pub(super) struct Buckets<'a> {
+    backend: CurveBackend,
     contents: Vec<PointRef<'a>>,
     batch: Box<Batch<'a>>,
     batch_length: usize,
@@ -39,8 +32,9 @@ struct Batch<'a> {
 }
 
 impl<'a> Buckets<'a> {
-    pub fn new(_: Ifma, bucket_count: usize) -> Self {
+    pub fn new(backend: CurveBackend, bucket_count: usize) -> Self {
         Self {
+            backend,
             contents: vec![PointRef::NONE; bucket_count],
             batch: Box::new(Batch {
                 operands: [[PointRef::NONE; BATCH_SIZE]; 2],
@@ -113,12 +107,9 @@ impl<'a> Buckets<'a> {
         // Spare lanes repeat an addition, which writes the same result again.
         let [left, right] = (operands.each_mut()).map(|side| fill_spare_lanes(side, length));
         let (operands, outputs) = ([left?, right?], fill_spare_lanes(outputs, length)?);
-        // SAFETY: `new` took proof of processor support, and queued operands are present. Only
-        // operands, which have been read by then, refer to the arena slots of the outputs.
-        ADDER.with_borrow_mut(|adder| unsafe {
-            adder.read_operands(operands);
-            adder.write_sums(outputs);
-        });
+        // SAFETY: the slices were extended alike, and queued operands are present. Only operands,
+        // which are read first, refer to the arena slots of the outputs.
+        unsafe { self.backend.add_batch(operands, outputs) };
         // Reinsertion writes only at or before the position that it has just read.
         for position in 0..length {
             // SAFETY: the slot was just written, and is only reused after it has been an operand.
@@ -129,12 +120,12 @@ impl<'a> Buckets<'a> {
     }
 }
 
-/// Returns the first `length` of `items` in groups of eight, extended with copies of the first.
-fn fill_spare_lanes<T: Copy>(items: &mut [T], length: usize) -> Option<&[[T; LANE_COUNT]]> {
+/// Returns the first `length` of `items`, extended to whole groups with copies of the first.
+fn fill_spare_lanes<T: Copy>(items: &mut [T], length: usize) -> Option<&[T]> {
     let first = *items.first()?;
-    let items = items.get_mut(..length.next_multiple_of(LANE_COUNT))?;
+    let items = items.get_mut(..length.next_multiple_of(MAX_LANE_COUNT))?;
     items.get_mut(length..)?.fill(first);
-    Some(items.as_chunks().0)
+    Some(items)
 }
 
 /// Slots for intermediate sums. Released slots are reused first, while they are still cached.

@@ -1,8 +1,15 @@
 //! Multi-pairing checks.
 
+mod lines;
+mod miller;
+mod tower;
+
 use blst::{blst_fp12, blst_p1_affine, blst_p2_affine};
 use blstrs::{G1Affine, G2Affine};
 use group::CurveAffine;
+
+use self::miller::{MillerLoop, prepare_points};
+use crate::{CurveBackend, backend::dispatch};
 
 /// Returns whether the product of the pairings of `pairs` is one.
 ///
@@ -26,30 +33,30 @@ fn is_one_after_exponentiation(product: blst_fp12) -> bool {
 
 /// Fixed G2 points. The lines of their Miller loops are computed on first use, and take 17 KB a point.
 pub struct PreparedPairings {
-    points: Vec<G2Affine>,
-    #[cfg(target_arch = "x86_64")]
-    groups: Vec<crate::ifma::PreparedGroup>,
+    point_count: usize,
+    miller_loop: Box<dyn MillerLoop>,
 }
 
 impl PreparedPairings {
     pub fn new(points: Vec<G2Affine>) -> Self {
+        Self::with_backend(CurveBackend::default(), &points)
+    }
+
+    pub(crate) fn with_backend(backend: CurveBackend, points: &[G2Affine]) -> Self {
         Self {
-            #[cfg(target_arch = "x86_64")]
-            groups: crate::ifma::PreparedGroup::split_points(&points),
-            points,
+            point_count: points.len(),
+            miller_loop: dispatch!(backend, F => prepare_points::<F>(points)),
         }
+    }
+
+    pub(crate) fn compute_miller_loop(&self, left: &[G1Affine]) -> blst_fp12 {
+        self.miller_loop.compute_product(left)
     }
 
     /// As [`is_pairing_product_one`], with the same duty for the caller. Returns `false` unless `left`
     /// has one point for each G2 point.
     pub fn is_product_one(&self, left: &[G1Affine]) -> bool {
-        if left.len() != self.points.len() {
-            return false;
-        }
-        #[cfg(target_arch = "x86_64")]
-        if let Some(ifma) = crate::ifma::Ifma::detect() {
-            return is_one_after_exponentiation(ifma.compute_miller_loop(left, &self.groups));
-        }
-        is_pairing_product_one(left.iter().copied().zip(self.points.iter().copied()))
+        left.len() == self.point_count
+            && is_one_after_exponentiation(self.compute_miller_loop(left))
     }
 }

@@ -9,11 +9,13 @@
 use blstrs::{G1Affine, G1Projective};
 
 use super::{
-    Ifma,
-    affine::{PointRef, list_set_bits, prefetch_base},
+    Msm, PointRef, TABLE_WINDOW_BITS, Term,
+    adder::list_set_bits,
     buckets::Buckets,
+    point_ref::prefetch_base,
+    split::{MAX_SPLIT_TERMS, MIN_SPLIT_BITS, SplitMsm},
 };
-use crate::msm::{Msm, TABLE_WINDOW_BITS, Term};
+use crate::CurveBackend;
 
 /// MSMs share batches until they have this many buckets, which bounds the live sums.
 const GROUP_BUCKET_COUNT: usize = 8192;
@@ -103,16 +105,22 @@ impl WindowPlan {
     }
 }
 
-impl Ifma {
-    pub(crate) fn compute_msms(self, msms: &[Msm<'_>]) -> Option<Vec<G1Projective>> {
+impl CurveBackend {
+    pub(super) fn try_compute_msms(self, msms: &[Msm<'_>]) -> Option<Vec<G1Projective>> {
         let mut bit_sums = Vec::with_capacity(msms.len());
         let (mut group, mut bucket_count) = (Vec::new(), 0);
         for (index, msm) in msms.iter().enumerate() {
-            let plan = WindowPlan::choose(msm)?;
-            group.push((msm, plan));
+            let (mut plan, mut split) = (WindowPlan::choose(msm)?, None);
+            if plan.count_bits() >= MIN_SPLIT_BITS && msm.scalars.len() <= MAX_SPLIT_TERMS {
+                plan = WindowPlan::choose(&split.insert(SplitMsm::new(msm)).as_msm())?;
+            }
+            group.push((msm, split, plan));
             bucket_count += plan.count_sets() * plan.count_weights();
             if bucket_count >= GROUP_BUCKET_COUNT || index + 1 == msms.len() {
-                bit_sums.extend(self.compute_bit_sums(&group, bucket_count)?);
+                let jobs = Vec::from_iter(group.iter().map(|(msm, split, plan)| {
+                    (split.as_ref().map_or(**msm, SplitMsm::as_msm), *plan)
+                }));
+                bit_sums.extend(self.compute_bit_sums(&jobs, bucket_count)?);
                 group.clear();
                 bucket_count = 0;
             }
@@ -123,7 +131,7 @@ impl Ifma {
     /// Returns, per MSM, the points `S` such that its result is the sum of `2^bit * S[bit]`.
     fn compute_bit_sums(
         self,
-        group: &[(&Msm<'_>, WindowPlan)],
+        group: &[(Msm<'_>, WindowPlan)],
         bucket_count: usize,
     ) -> Option<Vec<Vec<G1Affine>>> {
         let mut digit_buckets = Buckets::new(self, bucket_count);

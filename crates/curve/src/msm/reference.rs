@@ -1,4 +1,4 @@
-//! MSM by blst's Pippenger implementation, for every processor.
+//! MSM by blst's Pippenger implementation, with which the tests compare every backend.
 
 use blst::{MultiPoint, blst_p1_affine};
 use blstrs::G1Projective;
