@@ -229,4 +229,11 @@ mod tests {
         let fork = open_marks().advance_marks(201, &build_head(6, 3), ());
         assert_eq!(fork.unwrap_err().kind, ErrorKind::Verification);
     }
+
+    #[test]
+    fn encodings_match_their_pins() {
+        tallyhouse_fuzz::EncodingPins::default()
+            .add_type::<Mark>("Mark")
+            .check_suite("marks");
+    }
 }

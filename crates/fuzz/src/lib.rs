@@ -4,7 +4,10 @@
 //! `TALLYHOUSE_FUZZ_ROUNDS` sets the number of random inputs per decoder.
 
 mod decoder;
+mod generator;
 mod mutation;
+mod pins;
 
 pub use decoder::{fuzz_decoder, fuzz_type};
 pub use mutation::{check_mutations, list_mutations, mutate_bytes};
+pub use pins::EncodingPins;

@@ -169,3 +169,15 @@ fn check_column(
         }),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodings_match_their_pins() {
+        tallyhouse_fuzz::EncodingPins::default()
+            .add_type::<PackedRows>("PackedRows")
+            .check_suite("batches");
+    }
+}

@@ -345,3 +345,17 @@ fn parse_header(
     }
     Ok((header.metadata, sections, end))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodings_match_their_pins() {
+        tallyhouse_fuzz::EncodingPins::default()
+            .add_type::<Header>("Header")
+            .add_type::<Vec<crate::WriterRun>>("WriterRuns")
+            .add_type::<crate::reader::VectorHints>("VectorHints")
+            .check_suite("objects");
+    }
+}

@@ -212,4 +212,17 @@ mod tests {
     fn malformed_delta_is_decoded_in_bounded_memory() {
         tallyhouse_fuzz::fuzz_type::<AnswerDelta>(&[]);
     }
+
+    #[test]
+    fn encodings_match_their_pins() {
+        tallyhouse_fuzz::EncodingPins::default()
+            .add_type::<AnswerDelta>("AnswerDelta")
+            .add_type::<crate::Answer>("Answer")
+            .add_type::<crate::AuditEvidence>("AuditEvidence")
+            .add_type::<tallyhouse_schema::Column>("Column")
+            .add_type::<tallyhouse_ledger_types::internal::entry::Entry>("Entry")
+            .add_type::<tallyhouse_ledger_types::Rejection>("Rejection")
+            .add_type::<tallyhouse_plan::QueryPlan>("QueryPlan")
+            .check_suite("answers");
+    }
 }

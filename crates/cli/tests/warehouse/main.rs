@@ -12,6 +12,7 @@ mod decoders;
 mod differencing;
 mod differential;
 mod durability;
+mod encodings;
 mod endpoints;
 mod fixture;
 mod forgeries;

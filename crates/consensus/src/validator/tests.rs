@@ -319,3 +319,13 @@ fn damaged_journal_files_do_not_keep_a_needed_validator_out() {
     std::os::unix::fs::symlink(fixture.directory.path(), &paths[1]).unwrap();
     fixture.check_resumption();
 }
+
+#[test]
+fn encodings_match_their_pins() {
+    tallyhouse_fuzz::EncodingPins::default()
+        .add_type::<Entry>("LogEntry")
+        .add_type::<super::compact_block::CompactBlock>("CompactBlock")
+        .add_type::<tallyhouse_ledger::Operation>("Operation")
+        .add_type::<tallyhouse_plan::QueryPlan>("QueryPlan")
+        .check_suite("consensus");
+}

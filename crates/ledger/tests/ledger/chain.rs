@@ -291,3 +291,49 @@ fn signed_message_has_the_simplex_layout() {
         expected.concat()
     );
 }
+
+/// The digests were computed by release 0.3.0. Blocks replay only with the placement of their time.
+#[test]
+fn placement_of_released_formats_is_pinned() {
+    let compute_digest = |version, cluster_count| {
+        let config = GenesisConfig {
+            version,
+            ..build_genesis_config(cluster_count, 5)
+        };
+        let (genesis, mut orders) = (Genesis::from_trusted(config).unwrap(), Vec::new());
+        for table in (0..4).map(TableId) {
+            let lanes = (0..4)
+                .map(LaneId::Stream)
+                .chain([LaneId::Late])
+                .chain((0..40).map(LaneId::Bulk));
+            for lane in lanes {
+                let initial = Lane::new(&genesis, table, lane);
+                orders.push(vec![initial.get_sequencer()]);
+                orders.push(genesis.list_read_replicas(
+                    table,
+                    u64::MAX,
+                    &initial.candidates,
+                    Replication::default(),
+                ));
+                orders.push(initial.candidates);
+                orders.push(genesis.extend_order(genesis.list_lane_order(table, lane), version));
+                orders.extend(
+                    [0, 9, 99]
+                        .map(|index| genesis.list_repair_order(SegmentId { table, lane, index })),
+                );
+            }
+            orders.extend((0..500).map(|number| genesis.list_run_order(table, number)));
+        }
+        format!(
+            "{:?}",
+            tallyhouse_primitives::Digest::hash_value("tallyhouse/placement-pin/v1", &orders)
+        )
+    };
+    let actual = [1, 2, 3].map(|version| [20, 60].map(|count| compute_digest(version, count)));
+    let expected = [
+        ["86e10817e260", "d51ea987a7f4"],
+        ["86e10817e260", "d51ea987a7f4"],
+        ["c3b2f39eff1e", "619b77f73925"],
+    ];
+    assert_eq!(actual, expected);
+}

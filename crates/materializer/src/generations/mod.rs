@@ -204,4 +204,17 @@ mod tests {
         fuzz_type(&[vec![ShardSummary::default()]]);
         fuzz_type::<crate::ViewFile>(&[]);
     }
+
+    #[test]
+    fn encodings_match_their_pins() {
+        let pins = tallyhouse_fuzz::pin_calls!(
+            inventory::WatchInventory,
+            certification::ListShardSignatures,
+            certification::SignGenerationChange,
+            transfer::OpenPages,
+            transfer::ReadMergeFile
+        );
+        pins.add_type::<ShardSummary>("ShardSummary")
+            .check_suite("generations");
+    }
 }

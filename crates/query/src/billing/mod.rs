@@ -550,3 +550,15 @@ impl Billing {
         records
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encodings_match_their_pins() {
+        tallyhouse_fuzz::EncodingPins::default()
+            .add_type::<(EscrowId, BuyerState)>("BuyerState")
+            .check_suite("billing");
+    }
+}

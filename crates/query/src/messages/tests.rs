@@ -87,3 +87,12 @@ fn load_probes_keep_their_encoding() {
         assert!(load.contains(expected), "{load}");
     }
 }
+
+#[test]
+fn encodings_match_their_pins() {
+    tallyhouse_fuzz::pin_calls!(
+        RunJob<Arc<MergeInput<ProvedRange>>>,
+        crate::audit::generations::FingerprintId
+    )
+    .check_suite("jobs");
+}

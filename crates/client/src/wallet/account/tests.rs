@@ -230,3 +230,10 @@ fn free_discards_are_renewed_each_day_only_without_a_budget() {
         assert_eq!(account.debt.answer_count, expected_count);
     }
 }
+
+#[test]
+fn encodings_match_their_pins() {
+    tallyhouse_fuzz::EncodingPins::default()
+        .add_type::<Account>("Account")
+        .check_suite("wallet");
+}
