@@ -29,7 +29,7 @@ In the first run with these faults, nine validators doubled their timeouts once.
 ## Details that matter
 
 - commonware skips a silent leader only if a quorum of the others has been heard recently. So the relays are the *next* leaders, which broadcast their own votes, and a validator that has not heard the next leader broadcasts too.
-- Fewer validators keep each vote for a signer that loses its disk: three, until the vote is broadcast or obsolete.
+- Fewer validators keep each vote for a signer that loses its disk: three, until the vote is broadcast or obsolete. One of them suffices, since each validator also keeps its own notarize vote: `restored_finalize_vote_that_only_one_relay_kept_gets_its_notarization`, with 19 clusters.
 - Each phase takes one more hop. Networks of up to 16 clusters therefore do not relay.
 
 ## What remains
