@@ -9,9 +9,9 @@ use tokio::sync::oneshot;
 
 /// Enough that completing a block in each streaming lane does not delay the checks of batches.
 const MIN_STREAM_THREADS: usize = 4;
-/// A streaming lane's job of fewer values runs on one thread. Idle Rayon threads yield their core in
+/// A streaming lane's job of fewer digits runs on one thread. Idle Rayon threads yield their core in
 /// a loop, so on a busy machine every parallel step would wait for other threads' time slices.
-const MIN_PARALLEL_VALUES: usize = 1 << 20;
+const MIN_PARALLEL_DIGITS: usize = 1 << 20;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -79,11 +79,11 @@ impl Executor {
         }
     }
 
-    /// Runs CPU-bound `work` on `value_count` values of `lane` off the async threads.
+    /// Runs CPU-bound `work` for `lane` off the async threads. It costs as much as `digit_count` digits.
     pub async fn run_compute<T: Send + 'static>(
         &self,
         lane: LaneId,
-        value_count: usize,
+        digit_count: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         match self {
@@ -95,7 +95,7 @@ impl Executor {
                 let job = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
                 match lane {
                     LaneId::Bulk(_) => rayon::spawn_fifo(job),
-                    _ if value_count >= MIN_PARALLEL_VALUES => stream_pool.spawn_fifo(job),
+                    _ if digit_count >= MIN_PARALLEL_DIGITS => stream_pool.spawn_fifo(job),
                     _ => _ = serial_jobs.send(Box::new(job)),
                 }
                 let outcome = receiver.await.expect("the threads run every job");

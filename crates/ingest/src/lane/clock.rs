@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyhouse_ledger::{Lane, State, StateReader};
+use tallyhouse_ledger::{Lane, State, StateReader, TableId};
 use tallyhouse_primitives::Level;
 use tallyhouse_rpc::compute_link_time;
 use tallyhouse_schema::{Encoding, Layout};
@@ -87,13 +87,18 @@ pub(super) fn estimate_replication_time(lane: &Lane, byte_count: usize) -> Durat
 
 /// Returns the number of texts whose commitments cost as much as those to one block of `lane`.
 fn estimate_block_cost(state: &State, lane: &Lane) -> usize {
-    let Some(table) = state.get_table(lane.table) else {
+    let row_count = state.genesis().geometry().row_capacity(Level::Block);
+    estimate_digit_count(state, lane.table, row_count) / DIGITS_PER_TEXT
+}
+
+/// Returns the number of digits whose commitments cost as much as those to `row_count` rows.
+pub(super) fn estimate_digit_count(state: &State, table: TableId, row_count: usize) -> usize {
+    let Some(table) = state.get_table(table) else {
         return 0;
     };
     let layout = Layout::new(&table.definition.schema);
     let texts = (layout.columns().iter()).filter(|x| matches!(x.encoding, Encoding::Text(_)));
-    let row_count = state.genesis().geometry().row_capacity(Level::Block);
-    row_count * texts.count() + row_count * layout.vector_count() / DIGITS_PER_TEXT
+    row_count * (texts.count() * DIGITS_PER_TEXT + layout.vector_count())
 }
 
 /// The allowance ends before a batch that is not resent leaves the queue, which would end this clock.

@@ -16,14 +16,13 @@ use std::{
 
 use parking_lot::Mutex;
 pub(crate) use replica::{CHUNK_LIFETIME_BLOCKS, handle_proposal};
-use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, StateReader, TableId};
+use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, TableId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::{
     ErrorKind, Misbehavior, RpcError, compute_link_time,
     messages::ingest::{CheckPendingChunk, ProposeChunk, SubmitBatches},
 };
 use tallyhouse_runtime::{Consumer, Reservation};
-use tallyhouse_schema::Layout;
 use tokio::{sync::Notify, time::Instant};
 pub(crate) use watchdog::Observations;
 
@@ -106,11 +105,6 @@ fn get_assigned_lane(
             "node {node} is not a candidate of lane {id}"
         ))),
     }
-}
-
-fn count_values(state: &State, table: TableId, row_count: usize) -> usize {
-    let table = state.get_table(table);
-    row_count * table.map_or(0, |x| Layout::new(&x.definition.schema).vector_count())
 }
 
 /// Returns the rows of `proposal`, and whether they complete a block.
@@ -222,7 +216,7 @@ pub(crate) async fn handle_submission(
         ));
     }
     let row_count = (reserved.iter()).map(|(_, batch)| batch.info.row_count as usize);
-    let value_count = count_values(&state, table, row_count.sum());
+    let digit_count = clock::estimate_digit_count(&state, table, row_count.sum());
     let verify_batches = move || {
         Vec::from_iter(reserved.into_iter().map(|(permit, batch)| {
             verify_batch(&state, table, id, &batch).map(|_| (permit, batch))
@@ -231,7 +225,7 @@ pub(crate) async fn handle_submission(
     let start = Instant::now();
     let verified = node
         .executor
-        .run_compute(id, value_count, verify_batches)
+        .run_compute(id, digit_count, verify_batches)
         .await;
     node.observations.raise_build_time(id, start.elapsed());
     let state = node.get_state();

@@ -14,8 +14,9 @@ use tallyhouse_storage::{Append, BuiltUnits, Durability, StorageError, build_uni
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    ActiveLane, activate_lane, count_chunk_rows, count_values, get_assigned_lane,
-    get_proposal_timeout,
+    ActiveLane, activate_lane,
+    clock::estimate_digit_count,
+    count_chunk_rows, get_assigned_lane, get_proposal_timeout,
     queue::{PendingSequences, count_saved_batches, get_session_key},
 };
 use crate::{
@@ -247,7 +248,7 @@ pub(super) async fn sign_chunk(
     let byte_count = proposal.batches.iter().map(|batch| batch.rows.len()).sum();
     let (row_count, completes_block) = count_chunk_rows(&state, &proposal);
     let block_rows = state.genesis().geometry().row_capacity(Level::Block);
-    let value_count = count_values(
+    let digit_count = estimate_digit_count(
         &state,
         table,
         row_count + usize::from(completes_block) * block_rows,
@@ -257,7 +258,7 @@ pub(super) async fn sign_chunk(
         mut units,
         objects,
         block_hints,
-    } = node.executor.run_compute(lane, value_count, build).await?;
+    } = node.executor.run_compute(lane, digit_count, build).await?;
     let compute_time = start.elapsed();
     if !node.is_misbehaving(Misbehavior::DropData) {
         node.write_objects(objects, Durability::Synced).await?;

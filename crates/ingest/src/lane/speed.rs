@@ -154,9 +154,10 @@ async fn measure_processor(node: Arc<Node>, lane: LaneId) -> Option<Sample> {
         std::hint::black_box(key.commit_runs(&runs));
         queue_time
     };
+    // It runs on the threads that build blocks.
     let queue_time = node
         .executor
-        .run_compute(lane, item_count, commit_values)
+        .run_compute(lane, usize::MAX, commit_values)
         .await;
     Some(Sample {
         item_count,
