@@ -57,6 +57,8 @@ fn every_call_has_a_pin() {
         ["crates", "tests/fixtures/encodings"].map(|x| read_texts(&repository.join(x)));
     let prefix = concat!("/tallyhouse", ".v");
     let mut methods = Vec::from_iter(source.split('"').filter(|text| text.starts_with(prefix)));
+    // Tests define calls of their own, and format the names of others.
+    methods.retain(|method| !method.contains(".Test/") && !method.contains('{'));
     assert!(methods.len() > 40, "{methods:?}");
     methods.retain(|method| !pins.contains(&format!("digest {method} ")));
     assert!(methods.is_empty(), "no pin_calls! lists {methods:?}");
