@@ -30,3 +30,9 @@ Always choosing the first unused variant got stuck: a schema refuses some types,
 ## Programs older than 0.3.0
 
 Deleted: listening for certificates on the mesh, the broadcast of large records in format 2, the denial of pieces ahead of a claim, and two fallbacks for state queries. Kept: the client's choice of operations in format 2, since a stored network can stay in it for a week, and the refusal of a load without a reservation, which keeps a replayed batch of format 1 from duplicating rows.
+
+## Rolling upgrade
+
+Networks of 0.3.0 with 5 clusters of two nodes (two runs) and with 20 clusters (one run) were upgraded one cluster at a time, under loads, paid queries and audits from clients of both releases. No command failed, nothing was rejected, and a new view then merged 24 segments, most of them older than format 4.
+
+The check first flagged a few answers, because it expected a prefix of the rows. An unfinished load can save its second segment first. That explained each flagged answer in the two runs that recorded them.
