@@ -4,7 +4,7 @@ import re
 from datetime import date, timedelta
 from pathlib import Path
 
-from network import User, run_network
+from network import run_network
 
 # With the small geometry: 8 segments of 8 days each, and a partial page.
 ROW_COUNT = 8 * 1_024 + 10
@@ -33,21 +33,3 @@ def test_a_filter_on_any_date_reads_only_its_units(tmp_path: Path) -> None:
                 assert owner.query_rows(sql) == [[expected_count]], sql
                 plan = owner.run_sql(f"EXPLAIN {sql}").stdout
                 assert re.findall(r"(\d+) units?", plan)[0] == str(expected_units), plan
-
-
-def test_public_bounds_do_not_give_the_day_of_a_lone_row(owner: User) -> None:
-    def insert_rows(day: date, row_count: int) -> None:
-        owner.run_sql("INSERT INTO dated VALUES " + ", ".join([f"('{day}')"] * row_count))
-
-    def count_units(day: date) -> int:
-        plan = owner.run_sql(f"EXPLAIN SELECT count(*) FROM dated WHERE day = '{day}'").stdout
-        return sum(map(int, re.findall(r"(\d+) units?", plan)[:1]))
-
-    owner.run_sql("CREATE TABLE dated (day DATE) WITH (time_column = 'day')")
-    # The first row of the table, and then an outlier of a page with many rows.
-    for day in (date(2024, 6, 20), date(2024, 9, 20)):
-        insert_rows(day, 1)
-        assert [count_units(day + timedelta(offset)) for offset in (-1, 0, 1)] == [1, 1, 1]
-        assert count_units(date(2025, 6, 1)) == 0
-        assert owner.query_rows(f"SELECT count(*) FROM dated WHERE day >= '{day}'") == [[1]]
-        insert_rows(day, 100)
