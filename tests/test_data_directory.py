@@ -7,6 +7,9 @@ from pathlib import Path
 from network import EXECUTABLE, run_network
 from validators import create_validators
 
+# A holder's objects. The copies that coordinators make after a few seconds have a suffix.
+DURABLE_OBJECT_PATTERN = "?" * 64
+
 
 def test_node_without_rows_refuses_a_holders_directory_without_an_owner_file(
     tmp_path: Path,
@@ -17,7 +20,8 @@ def test_node_without_rows_refuses_a_holders_directory_without_an_owner_file(
         network.owner.run_command("load", "a", tmp_path / "rows.csv")
         network.owner.run_sql("CREATE TABLE b (id INT); DROP TABLE b")
     other, holder = sorted(
-        network.directory.glob("nodes/0.?"), key=lambda path: len(list(path.glob("data/units/*")))
+        network.directory.glob("nodes/0.?"),
+        key=lambda path: len(list(path.glob(f"data/units/{DURABLE_OBJECT_PATTERN}"))),
     )
     for path in holder.glob("data/**/owner.v1"):
         path.unlink()
@@ -37,9 +41,11 @@ def test_node_accepts_its_directory_whose_rows_match_another_holders(tmp_path: P
         network.owner.run_command("load", "a", tmp_path / "rows.csv")
         network.owner.run_sql("CREATE TABLE b (id INT); DROP TABLE b")
         network.kill_clusters(range(4))
-        holder = next(network.directory.glob(f"nodes/*/data/units/{'?' * 64}")).parent
+        holder = next(network.directory.glob(f"nodes/*/data/units/{DURABLE_OBJECT_PATTERN}")).parent
         other = next(
-            x for x in network.directory.glob("nodes/*/data/units") if not any(x.iterdir())
+            x
+            for x in network.directory.glob("nodes/*/data/units")
+            if not any(x.glob(DURABLE_OBJECT_PATTERN))
         )
         shutil.copytree(holder, other, dirs_exist_ok=True)
         other.with_name("owner.v1").unlink()
