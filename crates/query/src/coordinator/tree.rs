@@ -26,7 +26,7 @@ use crate::{
     messages::MergeInput,
     scheduler::{Job, JobCost, JobService, TaskKind},
     service::QueryService,
-    worker::{MergeJob, PieceTask},
+    worker::{CheckedPiece, MergeJob, PieceTask},
 };
 
 /// After this time, another node proves the streamed units that this one lacks.
@@ -255,10 +255,25 @@ impl TreeProver {
         Ok(Arc::unwrap_or_clone(leaves.await?))
     }
 
-    fn can_split_task(&self, PieceTask { piece, cost, .. }: &PieceTask) -> bool {
-        // The units of one segment have the same holders, so only a lack of memory divides them.
-        self.query.find_only_segment(piece).is_none()
-            || piece.units.len() > 1 && cost.memory_bytes > self.get_max_job_bytes() / 8
+    /// Obtains `task` as one piece, or else awaits `obtain_parts`.
+    async fn obtain_whole_or_parts<T: Send>(
+        &self,
+        task: &Arc<PieceTask>,
+        convert: impl Fn(Arc<CheckedPiece>) -> T + Send + Sync,
+        obtain_parts: impl Future<Output = Result<T, RpcError>> + Send,
+    ) -> Result<T, RpcError> {
+        let (service, has_parts) = (&self.service, task.piece.units.len() > 1);
+        // The units of one segment have the same holders, so their parts only help to save memory.
+        if self.query.find_only_segment(&task.piece).is_none()
+            || has_parts && task.cost.memory_bytes > self.get_max_job_bytes() / 8
+        {
+            return (service.obtain_job_or(task.clone(), convert, obtain_parts)).await;
+        }
+        match service.obtain_job(task.clone()).await {
+            // The cost follows from the bounds of one unit, so the piece can still have too many groups.
+            Err(error) if has_parts && error.kind == ErrorKind::Unavailable => obtain_parts.await,
+            result => result.map(convert),
+        }
     }
 
     /// Waits until workers have cached `tasks`, whose outputs they withhold until the claim. It fails
@@ -275,14 +290,8 @@ impl TreeProver {
                 let parts = self.run_planning(move |x| x.service.split_task(&task, x.row_cost));
                 self.prepare_pieces(parts.await?).await
             };
-            let prepare_whole = async {
-                match self.can_split_task(&task) {
-                    true => (service.obtain_job_or(task.clone(), drop, prepare_parts)).await,
-                    false => service.obtain_job(task.clone()).await.map(drop),
-                }
-            };
             let result = tokio::select! {
-                result = prepare_whole => result,
+                result = self.obtain_whole_or_parts(&task, drop, prepare_parts) => result,
                 error = self.abandon_late_shards(&task) => Err(error),
             };
             (result.err().filter(RpcError::is_retryable)).map_or(Ok(()), Err)
@@ -324,10 +333,7 @@ impl TreeProver {
         };
         let leaves = match service.checked_pieces.get_value(&task.cache_key) {
             Some(checked) => to_leaf(checked),
-            None if self.can_split_task(&task) => {
-                (service.obtain_job_or(task.clone(), to_leaf, obtain_parts)).await?
-            }
-            None => to_leaf(service.obtain_job(task.clone()).await?),
+            None => (self.obtain_whole_or_parts(&task, to_leaf, obtain_parts)).await?,
         };
         if let [leaf] = &leaves[..] {
             self.reserve_memory(leaf.checked.byte_count)?;
