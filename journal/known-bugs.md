@@ -47,7 +47,7 @@ Reading the journal and the manual of 0940dcd gave 62 suspected bugs, J1 to J62,
 | J31 | A write that timed out may be saved, and a retry duplicates it | [Limit](bug-unconfirmed-rows-saved-after-query.md) | Shown. The error lists those rows, and files and `allow_duplicates=False` are deduplicated |
 | J32 | The proxy ignores transactions and the time zone | Fixed | [Transactions](bug-proxy-ignores-transaction-state.md), [time zone](bug-connection-time-zone-is-ignored.md). `ROLLBACK` cannot undo a write, and now fails |
 | J33 | Fields of a sum of intervals differ from PostgreSQL's | [Fixed](bug-interval-sum-fields.md) | Digits past the 16th and integer overflow remain listed differences |
-| J34 | `load` misreads headers, empty texts and serial dates | Partly fixed | [Headers](bug-all-text-header.md), [empty texts](bug-files-are-misread.md) and [most serial dates](bug-serial-dates-become-measure.md) are. [Open](bug-ambiguous-files.md) under a name that suggests no date |
+| J34 | `load` misreads headers, empty texts and serial dates | Fixed; limit | [Headers](bug-all-text-header.md), [empty texts](bug-files-are-misread.md), [most serial dates](bug-serial-dates-become-measure.md) and [ambiguous files](bug-ambiguous-files.md). Other serial dates stay numbers |
 | J35 | Withheld data looks like NULL, and ranks ignore it | [Fixed](bug-withheld-cells-in-json.md) | The proxy and Python give NULL and a warning. Ranks are a limit: they are flagged as partial |
 | J36 | A tzdata update breaks saved answers | [Fixed](bug-time-zone-rules.md) | |
 | J37 | Failed writes leave dictionary values | [Partly fixed](bug-interrupted-load-keeps-values.md) | A killed load leaves some until it is resumed. The fix caused [N70](bug-reservation-blocks-same-values.md), which is partly fixed |
@@ -131,14 +131,20 @@ Independent testers (models) saw each of these once, or found it by reading. Non
 - On saturated links a buyer paid for answers that became stale just after they arrived. That is part of J27.
 - Four ungrouped sums with `abs`, `%` and `round` over a full segment are refused for memory.
 - JDBC's `getSQLKeywords` fails. The manual does not promise it.
-- An interrupted `GRANT` may execute after a later `REVOKE`.
 - A result that is confirmed again at a newer header may lose its notice of a claimed dimension.
-- `credits show` may clamp amounts above 2^63.
 - A node logged "a rollup lacks a key or a sum". No answer was wrong.
 - Loads took 7.5 to 10.5 s beside a node with a full disk.
-- Of 1,226 answers that 0.1.0 saved, 46 failed verification. They appear to be SQL that 0.1.0 misread, as the changelog of 0.2.0 lists, but were not checked one by one.
-- In format 2, `stddev` of a `CASE` over constant quotients gave 1.4e-21 in place of 0. It was not rerun after the fix of N155.
-- `load` saves `2024-01-05+10:30:15` as midnight. A text `real` of 2^30 becomes 1073741800 as a `bigint`.
-- In catalog queries, `now()::date` is a text. `GROUP BY DISTINCT` gets `42601`.
+- In catalog queries, `GROUP BY DISTINCT` gets `42601`.
 - A node that is paused while it copies `prover.key` may block the start of those that share the file.
 - At the state's limit, a new grant that restricts one key under a `PUBLIC` grant is refused.
+
+## Leads of 0.3.0 that were followed up
+
+| Lead | Outcome |
+|---|---|
+| An interrupted `GRANT` executes after a later `REVOKE` | [Fixed from format 4 on](bug-interrupted-grant-follows-revoke.md) |
+| Amounts above 2^63 are clamped | [Fixed](bug-amounts-are-clamped.md) |
+| Answers that 0.1.0 saved fail verification | Most were wrong. [Ten of the eleven right ones verify now](bug-right-answers-of-format-1.md) |
+| `stddev` of a `CASE` is not 0 | [Fixed](bug-variance-of-quotient.md) |
+| `load` saves `2024-01-05+10:30:15` as midnight | PostgreSQL 18 does too. `load` now refuses it as ambiguous |
+| A text `real` of 2^30 loses digits; `now()::date` is a text in catalog queries | [Fixed](bug-proxy-differs-on-the-wire.md) |

@@ -1,0 +1,365 @@
+# Journal
+
+Each file records one decision or one bug: the problem, the options with their measurements, and what failed. Figures describe the commit at which they were measured. [Known bugs](known-bugs.md) lists what is open.
+
+## Decisions and measurements
+
+- [Scans for ad hoc queries](ad-hoc-scans.md)
+- [The baseline](baseline.md)
+- [The benchmark's oracle and driver](benchmark.md)
+- [Circuit version 4, and its review](circuit-version-4.md)
+- [From plans to circuits](circuits.md)
+- [The client's CPU time for a query](client-cpu.md)
+- [The commitment scheme](commitment-scheme.md)
+- [Compact trees: proofs that cannot be divided](compact-trees.md)
+- [Consensus and the node's transport](consensus.md)
+- [What the fixes of 0.3.0 cost](cost-of-fixes.md)
+- [The credit window](credit-window.md)
+- [Day bounds on every date](day-bounds.md)
+- [The order of one key's answers](delivery-order.md)
+- [Differencing](differencing.md)
+- [Recovering 8de29e5](engine-recovery.md)
+- [Fault testing](fault-testing.md)
+- [Files that were misread without an error](file-formats.md)
+- [The fixed cost of a query](fixed-costs.md)
+- [Format 2: evolving types, migration and upgrades](format-2.md)
+- [Format 3: what it contains](format-3.md)
+- [Format 4](format-4.md)
+- [Review of generations and time extremes for format 4](generations-review.md)
+- [Merged generations](generations.md)
+- [Answering buyers' SQL under an aggregate grant](grant-coverage.md)
+- [Ingest: content-addressed units, one recovery path, and congestion control](ingest.md)
+- [Known bugs: what became of the suspected ones](known-bugs.md)
+- [Ledger: authenticated state, manifest and placement](ledger.md)
+- [What the code assumes of its libraries](library-assumptions.md)
+- [Indexes on measures](measure-indexes.md)
+- [One memory pool](memory-pool.md)
+- [The memory that a message can take](message-memory.md)
+- [Multi-scalar multiplication](msm.md)
+- [The states of a payment](payment-states.md)
+- [Answering PostgreSQL's catalog queries](postgres-catalogs.md)
+- [Finding SQL that differs from PostgreSQL without an error](postgres-conformance.md)
+- [The proof system](proof-system.md)
+- [The tree of proofs](proof-tree.md)
+- [Prover kernels](prover-kernels.md)
+- [The query path](query-path.md)
+- [Read replicas, and the second engine at setup H](read-replicas.md)
+- [The work that CI refused after 0940dcd](refused-work.md)
+- [Reserving the lanes of a load](reservations.md)
+- [Loading files without duplicates](resumable-loads.md)
+- [Indexes and materialized views](rollups.md)
+- [Scaling to 60 machines](scaling.md)
+- [The cost of a scanned row](scan-cost.md)
+- [Strategies for the scans of other workloads](scan-strategies.md)
+- [One scheduler](scheduler.md)
+- [Security review](security-review.md)
+- [Separators, indexes on several columns, and default indexes](separators.md)
+- [The SQL planner](sql-planner.md)
+- [Storage and repair with many segments](storage-growth.md)
+- [The test cycle](test-cycle.md)
+- [Typed errors across RPC](typed-errors.md)
+- [The verifier's boundary](verifier-boundary.md)
+- [The audit of views](view-audit.md)
+- [Relaying votes](vote-relays.md)
+- [SQL over withheld groups and values](withheld-data.md)
+- [Telling a failed sequencer from a busy one](write-recovery.md)
+
+## Bugs
+
+- [J39: in an overload, an admitted query could wait until its timeout](bug-admitted-query-starves.md)
+- [X5: `all_options = false` widened a grant](bug-all-options-false-widens-grant.md)
+- [J34: `load --create` took the first row of an all-text file for its header](bug-all-text-header.md)
+- [D12, D20, J34: Inputs with the structure of another valid input](bug-ambiguous-files.md)
+- [Amounts from 2^63 on were shown as 2^63 - 1](bug-amounts-are-clamped.md)
+- [D23: `append` changed values](bug-append-changes-values.md)
+- [H21: `append` hung in a forked worker](bug-append-hangs-after-fork.md)
+- [N34: `append` saved dates that were not in its input](bug-append-invents-dates.md)
+- [N82, N83: `append` misread Python containers and mixed objects](bug-append-misreads-containers.md)
+- [`append` failed while another thread imported pandas](bug-append-races-with-pandas-import.md)
+- [N160: `append` truncated the nanoseconds of pandas objects](bug-append-truncates-nanoseconds.md)
+- [N77: Finalized appends circulated among the mempools](bug-appends-circulate-among-mempools.md)
+- [N47: Appends could take the whole capacity of every block](bug-appends-fill-blocks.md)
+- [N125: `AUDIT VIEW` succeeded for no units if the view was replaced meanwhile](bug-audit-of-dropped-view.md)
+- [N65: `AUDIT VIEW` of a full segment was refused at the default budget of one thread](bug-audit-refused-for-memory.md)
+- [A17: `AUDIT VIEW` reports an older version after a newer one](bug-audit-reports-old-version.md)
+- [J23: `bench` passed although a node had panicked](bug-bench-ignores-panics.md)
+- [D22: a binary `real` parameter gained digits](bug-binary-real-gains-digits.md)
+- [N39: The connection's zone was ignored if the field of `date_part` was a parameter](bug-bound-field-ignores-time-zone.md)
+- [N109: A buyer was denied while budget and credits remained](bug-budget-denied-at-funded-coordinators.md)
+- [N57: A buyer was denied while half of its `query_budget` remained](bug-budget-is-denied-early.md)
+- [N114, N126: A cached query failed for good, and was paid for, after its table changed type](bug-cached-statement-never-recovers.md)
+- [N24: Lagging nodes denied an `INSERT` after a completed `GRANT`](bug-cached-writer-is-denied.md)
+- [Lead: A cancel request did not end an `INSERT` during an outage](bug-cancel-does-not-end-insert.md)
+- [N8: Cancelled queries lock a buyer out](bug-cancelled-queries-fill-window.md)
+- [Lead: A catalog query returned a `timestamptz` branch as text](bug-catalog-branch-keeps-text.md)
+- [N113: Joins of catalogs returned booleans and integers as text](bug-catalog-join-loses-types.md)
+- [A15: a table joined with an empty catalog gave an unproved result](bug-catalog-join-returns-unproved-result.md)
+- [H20: Grants and first writes on other tables starve a slow query](bug-catalog-mark-starves-query.md)
+- [N61: Six kinds of catalog query returned wrong rows](bug-catalog-query-differences.md)
+- [H11, H12, J10, J14: The chain's state took every node past its memory budget](bug-chain-state-exceeds-budget.md)
+- [N93: A long query never finished while a stream changed its plan](bug-changing-plan-starves-query.md)
+- [J47: under the default grant, the shape of a proof depended on withheld rows](bug-classes-show-withheld-rows.md)
+- [N29: `credits close` left answers unpaid](bug-closing-escrows-leaves-debts.md)
+- [N35: The namespace of `namespace.table.column` was ignored](bug-column-namespace-is-ignored.md)
+- [N53: `CREATE TABLE` ignored `AUTO_INCREMENT`](bug-column-options-are-ignored.md)
+- [N30: A command exited before its voucher reached the validators](bug-command-exits-before-paying.md)
+- [N116, N127: Concurrent `load --create` and `DROP ... IF EXISTS` failed](bug-concurrent-definitions-fail.md)
+- [N88: Concurrent first queries escrowed the whole balance](bug-concurrent-funding-empties-balance.md)
+- [J32: a connection's time zone was ignored](bug-connection-time-zone-is-ignored.md)
+- [N59: `control.sh stop` left a node running if its `node.pid` was lost](bug-control-script-lost-pid-file.md)
+- [H18: `control.sh stop` and `start` leave every node stopped](bug-control-script-restart.md)
+- [H19: `control.sh stop` through a symbolic link stops nothing](bug-control-script-symbolic-link.md)
+- [N48: `control.sh start` waited 600 s behind a wrapper that does not `exec`](bug-control-script-wrapper.md)
+- [J4: a coordinator with an aggregate grant gets unsuppressed, unpaid results](bug-coordinator-reads-partial-results.md)
+- [N124, N134: A `state_dir` that was copied during a payment paid it twice](bug-copied-state-pays-twice.md)
+- [A20: `COPY` took escape strings literally](bug-copy-takes-escape-strings-literally.md)
+- [A11: a buyer's `count(w / rate)` counted the rows with a rate of 0](bug-count-ignores-zero-divisor.md)
+- [X3, X4: counts disclosed values of single rows](bug-counts-disclose-rows.md)
+- [D16, N9: repeating `load --create` from a pipe duplicated rows](bug-create-from-pipe-duplicates-rows.md)
+- [X8: Statements with many plans deadlock on the credit window, and pay for each retry](bug-credit-window-deadlock.md)
+- [J22: A node proved rows that were damaged after their first read](bug-damage-after-first-read.md)
+- [N120: JDBC's `setDate` failed west of UTC](bug-date-with-negative-offset.md)
+- [H17: A node without `units/` stores no row, and `status` reports no fault](bug-deleted-units-directory.md)
+- [N129: a query that is denied for a rounded time bound can cost credits, and keeps its claim](bug-denied-time-bound-is-paid.md)
+- [X7, J1, J2, J3: the difference of two aggregate answers is a row](bug-differencing.md)
+- [N122: a breakdown could take the unlimited dimension without the notice](bug-dimension-choice-without-notice.md)
+- [J27: a buyer pays for statements that fail after delivery](bug-discarded-answers-are-paid.md)
+- [A13: one distant date denied "by port and day" under the default grant](bug-distant-date-denies-buyers.md)
+- [N41: A distant validator did not rejoin after a restart or a partition](bug-distant-validator-never-rejoins.md)
+- [N66: With one validator down and one distant, gaps of over 5 s recur](bug-distant-validator-recurring-gaps.md)
+- [H28: `COUNT(DISTINCT text)` was refused at a sixth of the documented limit](bug-distinct-texts-refused.md)
+- [N153: Distinct counts of timestamps were denied under grants that allow them](bug-distinct-timestamps-denied.md)
+- [N162, N163: Two free queries with very many groups are still refused](bug-divided-query-is-refused.md)
+- [N54: `DROP INDEX` dropped a materialized view](bug-drop-ignores-kind.md)
+- [D8: `DROP TABLE` made escrows and revenue unrecoverable](bug-drop-table-strands-credits.md)
+- [N46: `DROP TABLE` deleted all of a table's sessions in one block](bug-drop-table-work.md)
+- [Lead: an empty line of a one-column CSV file was skipped](bug-empty-line-is-skipped.md)
+- [A10: A buyer's ROLLUP over no rows lost its grand total](bug-empty-rollup-total.md)
+- [J9: A change of timeouts synced the whole file system](bug-engine-restart-syncs-file-system.md)
+- [N137: Empty accounts, empty escrows and free keys skipped the limit on the chain's state](bug-entries-skip-state-limit.md)
+- [A14: Rows and branches that a query left out raised errors](bug-errors-from-excluded-rows.md)
+- [N89, N106: Unpaid answers locked out a buyer that had enough credits](bug-escrow-omits-unpaid-answers.md)
+- [J48: the default grant gave exact times in a day's last second](bug-exact-times-in-last-second.md)
+- [N21: a buyer got "division by zero" although the query excluded that divisor](bug-excluded-divisor-fails-buyer.md)
+- [X10, H26: a refusal by the mempool was reported as the result of a transaction](bug-executed-transaction-reported-as-refused.md)
+- [D19: a failed `executemany` misreported and dropped rows](bug-executemany-misreports-rows.md)
+- [X26: EXPLAIN omitted the priced proofs of totals](bug-explain-omits-totals.md)
+- [N25: An answer was older than the version that `EXPLAIN` had named](bug-explain-version-goes-back.md)
+- [N158: `1.5e2` was saved as 1500 under a decimal comma](bug-exponent-is-digit-group.md)
+- [N33: One coordinator's full disk locked a buyer's credits](bug-failed-deliveries-lock-credits.md)
+- [X21, J30: a failed breakdown used up its claim, and its retry was denied](bug-failed-query-uses-claim.md)
+- [D18: a failed stream did not list all of its saved rows](bug-failed-stream-omits-saved-rows.md)
+- [Unnumbered: a fast lane never replaced a dead candidate](bug-fast-lane-keeps-dead-candidate.md)
+- [`load` ignored what surrounds a file's values](bug-file-context-is-ignored.md)
+- [D20, J34: files were misread with exit code 0](bug-files-are-misread.md)
+- [Lead: An advised flag renumbered a stream's saved rows](bug-flag-renumbers-stream.md)
+- [N1: A node without rows accepted another node's directory, and deleted its rows](bug-foreign-directory-without-owner.md)
+- [N56: Right answers of release 0.1.0 failed verification](bug-format-1-answers-are-rejected.md)
+- [N58: a log of 0.1.0 with a rejected claim did not replay](bug-format-1-claim-does-not-replay.md)
+- [A19: `to_pandas` and `to_polars` failed or changed types](bug-frames-change-types.md)
+- [N145: A free voucher was submitted without end after its grant had ended](bug-free-voucher-outlives-grant.md)
+- [N103: `status` showed a full node as ready if the object was over 32 MiB](bug-full-disk-hidden-for-large-objects.md)
+- [N148: A node that restarted on a full disk mapped the original prover key](bug-full-disk-maps-original-key.md)
+- [N98: With every disk full, sequencers rotated until the chain had no space](bug-full-disks-rotate-sequencers.md)
+- [H2: A full disk ends the node if its log is on that disk](bug-full-log-disk.md)
+- [H32: `genesis` accepted parameters with which the network was unusable](bug-genesis-accepts-unusable-parameters.md)
+- [N138: A grant's expressions were limited to 2,048 nodes](bug-grant-expressions-limit.md)
+- [D1 (trigger): the memory of a grant was not bounded](bug-grant-memory-not-counted.md)
+- [X1, X2: `GRANT` merged its options into terms that were no longer current](bug-grant-merges-stale-terms.md)
+- [N156: Five rare differences from PostgreSQL](bug-grouping-members-and-ntile.md)
+- [N3: A client hedged while its answer was arriving](bug-hedges-saturate-downlink.md)
+- [N146: A buyer without credits timed out instead of being denied](bug-held-escrows-time-out.md)
+- [N26: A latency of 0.6 s between validators halted the chain](bug-high-latency-halts-chain.md)
+- [N140: `load` read the digits after a date and a hyphen as an offset](bug-hyphen-after-date-is-offset.md)
+- [J12: Free keys filled a coordinator's table of buyers](bug-idle-buyers-accumulate.md)
+- [Lead: Unnamed indexes shared a name, and three statements ignored a namespace](bug-index-names-and-namespaces.md)
+- [Leads: `--create` and the flags for text changed values](bug-inference-changes-numbers.md)
+- [N23: A forked worker hung when it dropped an inherited connection](bug-inherited-connection-hangs.md)
+- [N128: A load that used up all inodes stopped the chain](bug-inodes-stop-chain.md)
+- [H25: An `INSERT` runs for nearly twice its timeout](bug-insert-exceeds-timeout.md)
+- [N87: Different `INSERT`s shared one reservation of dictionary capacity](bug-inserts-share-reservation.md)
+- [D15: Ctrl-C saved half a line of a pipe](bug-interrupt-saves-partial-line.md)
+- [N123: A statement was paid twice if connection resets interrupted its delivery](bug-interrupted-delivery-is-paid-twice.md)
+- [An interrupted `GRANT` executed after a later `REVOKE`](bug-interrupted-grant-follows-revoke.md)
+- [J37: an interrupted load left dictionary values without rows](bug-interrupted-load-keeps-values.md)
+- [A12: An average duration overflowed at a few million rows](bug-interval-average-overflow.md)
+- [N55: An average of intervals was off by a microsecond](bug-interval-average-rounds-twice.md)
+- [J33: extract from a sum of intervals differed from PostgreSQL](bug-interval-sum-fields.md)
+- [N37: JDBC's `getObject` failed on an interval](bug-jdbc-cannot-read-interval.md)
+- [N112: JDBC reported saved `INSERT`s as failed](bug-jdbc-misreports-saved-insert.md)
+- [N92: a first breakdown was denied when it joined a table that the buyer writes to](bug-join-uses-up-breakdown.md)
+- [A5: A joined 1 month became another row's 30 days](bug-joined-intervals-merged.md)
+- [X19: A buyer that is killed after it prints its rows never pays](bug-killed-buyer-forgets-debt.md)
+- [N164: A killed shell leaves the terminal in non-canonical mode](bug-killed-shell-keeps-terminal-mode.md)
+- [N19: Coordinators that lag by a block deny a buyer's first query](bug-lagging-coordinator-denies-escrow.md)
+- [D10, D11: lanes kept destroyed candidates for good](bug-lanes-keep-dead-candidates.md)
+- [H6: Over slow links between nodes, one large batch blocked its lane](bug-large-batch-blocks-lane.md)
+- [N149: A `CASE` of 45 to 70 branches was refused, and one of 100 was not](bug-large-case-exceeds-plan.md)
+- [N45: large transactions stalled the chain over slow links](bug-large-records-delay-votes.md)
+- [N133: The last coordinator with a budget was never refilled](bug-last-coordinator-not-refilled.md)
+- [X23: A buyer's last credits fund a dead coordinator](bug-last-credits-dead-coordinator.md)
+- [N51: the scan for inactive candidates halted a network of 300 nodes](bug-liveness-scan-halts-chain.md)
+- [H24: A load times out behind its own dictionary registrations](bug-load-waits-for-own-registrations.md)
+- [H14: With a small memory budget, concurrent loads deadlocked](bug-loads-deadlock-on-memory.md)
+- [N161: An inclusive bound on a local time was refused under an aggregate grant](bug-local-time-bound-refused.md)
+- [H31: After concurrent `localnet up` commands, `down` stops nothing](bug-localnet-concurrent-up.md)
+- [N159: `localnet down` exited with 0 and left nodes running](bug-localnet-down-leaves-nodes.md)
+- [J8: Gaps of 10 s and more between headers with six faulty clusters of 60](bug-long-gaps-under-pressure.md)
+- [N94: A sum of 70 columns was refused](bug-long-sum-exceeds-plan-depth.md)
+- [H10: `SELECT * ... LIMIT 1` over long texts exceeded the budget, and failed](bug-long-texts-exceed-budget.md)
+- [New: a cluster's healthy node never replaced its lost one](bug-lost-node-not-replaced-in-cluster.md)
+- [X15: Packet loss fills a buyer's credit windows](bug-lost-replies-fill-window.md)
+- [X12: A running proxy ignores a lowered price limit](bug-lowered-price-limit.md)
+- [N60: Files with damaged headers were never deleted](bug-malformed-files-remain.md)
+- [A8: a query got another query's cached merge](bug-merge-cache-collision.md)
+- [N139: Small nodes refuse part of a table's 125 MiB of metadata](bug-metadata-quota-exceeds-small-nodes.md)
+- [N104: The first block of format 3 stopped the chain for 16 to 69 s](bug-migration-stops-chain.md)
+- [J54: only review prevented an extension field before raw bytes](bug-misplaced-extension-undetected.md)
+- [Lead: A misspelled system relation had no rows instead of an error](bug-misspelled-catalog-is-empty.md)
+- [Lead: Mixed line breaks added NULL rows](bug-mixed-line-breaks-add-nulls.md)
+- [D3: Validators with different timeouts finalized nothing](bug-mixed-timeouts.md)
+- [N6: A validator exited if `chain/votes` was a mount point](bug-mounted-vote-journal.md)
+- [H23: a nested Parquet column overflowed the stack](bug-nested-parquet-overflows-stack.md)
+- [H29: The documented 48 levels of parentheses were 22](bug-nesting-limit.md)
+- [J11: a new key renews the budget and credit window of a `PUBLIC` grant](bug-new-keys-renew-public-limits.md)
+- [N43: Concurrent `INSERT`s with new dimension values timed out](bug-new-values-serialize-inserts.md)
+- [N42: An older node did not exit on a snapshot in a newer format](bug-newer-format-taken-for-damage.md)
+- [J21: A node without `owner.v1` refused its own directory](bug-node-refuses-own-directory.md)
+- [N130: `--null 00000000` erased the zeros of a Parquet file](bug-null-code-erases-zeros.md)
+- [N141: `--null=-999` kept the JSON number `-999.0`](bug-null-flag-misses-json-floats.md)
+- [N151: A time offset with seconds was refused](bug-offset-with-seconds.md)
+- [D24: a load of release 0.1.0 that outlived the upgrade duplicated rows](bug-old-load-duplicates-rows.md)
+- [N108: A restarted validator did not sync its previous log](bug-old-log-not-synced.md)
+- [N132: A write to another column made two accepted loads block each other](bug-other-column-blocks-loads.md)
+- [N150: An outer aggregate in a subquery's `WHERE` was reported as misplaced](bug-outer-aggregate-error.md)
+- [N105: Concurrent loads of common values blocked each other halfway](bug-overlapping-loads-deadlock.md)
+- [N44: One load that exceeded the free disk space stopped the chain](bug-oversized-load-stops-chain.md)
+- [H30: an oversized view made honest nodes reject each other](bug-oversized-view-rejected.md)
+- [N31: A load that a repeated load overtook never ended](bug-overtaken-load-hangs.md)
+- [J6: rows that add nothing count toward the minimum group size](bug-padded-groups.md)
+- [A3: An untyped parameter took its type from WHERE](bug-parameter-type-order.md)
+- [H8: Nested position( hung the parser](bug-parser-backtracking.md)
+- [H7: One paused client blocks all statements of its key](bug-paused-client-blocks-key.md)
+- [A1: Beside a paused process, a client returns an answer that is 20 s old](bug-paused-client-stale-answer.md)
+- [A7: one buyer's query made another's fail verification](bug-piece-cache-collision.md)
+- [D7: a pipeline reported unsaved rows as inserted](bug-pipeline-completes-unsaved-inserts.md)
+- [H22: unfinished cursors outlived their transaction](bug-portals-outlive-transactions.md)
+- [X6: a change of price reset the buyer's claims](bug-price-change-resets-claims.md)
+- [N22: A price cut forfeited part of an advance](bug-price-cut-forfeits-advance.md)
+- [X18: A price increase leaves paid answers in the credit window](bug-price-increase-leaks-window.md)
+- [N5: Copying over `prover.key` ended running nodes](bug-prover-key-copy-ends-nodes.md)
+- [X24: After `credits close`, a running proxy times out on every query](bug-proxy-after-credits-close.md)
+- [The proxy misread parameters and ran stale statements](bug-proxy-differs-on-the-wire.md)
+- [J32: the proxy ignored the state of a transaction](bug-proxy-ignores-transaction-state.md)
+- [D21: the proxy saved U+FFFD for bytes that are not UTF-8](bug-proxy-replaces-invalid-utf8.md)
+- [Lead: `statement_timeout=1.5s` was fatal, and `pg_settings` lacked settings](bug-proxy-settings-differ.md)
+- [X25: a new `PUBLIC` grant left a key without any unlimited dimension](bug-public-grant-blocks-own-grant.md)
+- [N38: Python paid for an answer that it could not convert](bug-python-pays-for-unconvertible-answer.md)
+- [The Python package raised errors of other libraries](bug-python-raises-foreign-errors.md)
+- [X14: Two spellings of a table's name paid twice](bug-qualified-name-pays-twice.md)
+- [N36, N72, N73: Rare wrong values](bug-rare-differences-from-postgresql.md)
+- [A11: Eight rarer differences from PostgreSQL](bug-rare-postgresql-differences.md)
+- [N27: Transient read errors on a quorum forked the chain](bug-read-errors-fork-chain.md)
+- [N15: A distant node made a writer's receipts fall a minute behind](bug-receipts-fall-behind-chain.md)
+- [X11: The proxy charges for partial results that it refuses](bug-refused-partial-result-paid.md)
+- [A piece that every worker refused for memory was never split](bug-refused-piece-is-not-split.md)
+- [D9: A row that a write reports as not saved is saved later](bug-refused-rows-saved-later.md)
+- [H1: concurrent registrations of dimension values stalled the chain](bug-registrations-stall-chain.md)
+- [N64: The `GRANT` that a denial printed allowed only the statement's first plan](bug-remedy-covers-first-plan.md)
+- [N111: a repeated narrowing reset the buyer's claims](bug-repeated-narrowing-resets-claims.md)
+- [N84: An untyped parameter that was used twice lost its time of day](bug-repeated-parameter-truncated.md)
+- [N91: An expression with a subquery did not match its own text](bug-repeated-subquery-not-matched.md)
+- [N18: each replaced coordinator gives every buyer another `query_budget`](bug-replaced-coordinator-adds-budget.md)
+- [N154: A query of a table that had just been replaced failed](bug-replaced-table-fails-query.md)
+- [H5: A writer's own resends stop a stream on a slow uplink](bug-resends-saturate-uplink.md)
+- [N70: A paused load blocked writes of the same values](bug-reservation-blocks-same-values.md)
+- [J10: freed memory took nodes past their budget](bug-resident-size-exceeds-budget.md)
+- [D4: A wiped validator panicked on its restored finalize vote](bug-restored-finalize-vote.md)
+- [N95: Restoring the directory of `prover.key` ended running nodes](bug-restored-key-copy-ends-nodes.md)
+- [X13: A restored `state_dir` pays a second time](bug-restored-state-pays-twice.md)
+- [Lead: Results had no byte limit](bug-result-has-no-byte-limit.md)
+- [A18: results had no precision or scale](bug-results-lack-numeric-modifier.md)
+- [D17: a resumed stream advised a smaller `--skip-rows`](bug-resumed-stream-advises-smaller-skip.md)
+- [Right answers of 0.1.0 failed verification](bug-right-answers-of-format-1.md)
+- [Lead: The error of `ROLLBACK` hid the original error](bug-rollback-hides-error.md)
+- [D12: rows above a later, wider header were skipped](bug-rows-above-header-are-skipped.md)
+- [D12, N78: Rows that resemble comments, labels or headings were skipped](bug-rows-resemble-titles.md)
+- [Unnumbered: An answer saved with the window scope shown verified to other rows](bug-saved-window-scope.md)
+- [D13: `sql` dropped the end of a long script](bug-script-with-byte-order-mark-is-truncated.md)
+- [N147: A second latency spike stalled the chain for 14 to 28 s](bug-second-latency-spike.md)
+- [J49: separators ignored `min_contributors` and minimums above 256](bug-separators-ignore-suppression.md)
+- [J34: `load --create` made serial dates an integer measure](bug-serial-dates-become-measure.md)
+- [X16: Two machines with one key lock it out by their free discards](bug-shared-key-discards.md)
+- [X17: Machines with one key empty an escrow that none refills](bug-shared-key-escrow.md)
+- [J25: two machines with one key underpaid a coordinator that lost a voucher](bug-shared-key-underpays.md)
+- [N10: the shell dropped lines that arrived together](bug-shell-drops-lines.md)
+- [Lead: The shell dropped tabs](bug-shell-drops-tabs.md)
+- [N142: The shell ran a line that the terminal had truncated](bug-shell-runs-truncated-line.md)
+- [D20, N78: An unquoted delimiter in every row still shifted fields](bug-shift-check-has-exemptions.md)
+- [N131: the default grant withheld every sum of a table whose debit or credit measure is named `sign`](bug-sign-column-withholds-large-groups.md)
+- [Unnumbered: x>-18 was refused](bug-signed-operand.md)
+- [Regression of H5: A silent sequencer delayed a large batch for longer](bug-silent-sequencer-delays-resend.md)
+- [N76: one silent holder stalled a long query or an audit until its timeout](bug-silent-worker-stalls-job.md)
+- [N40: With round trips of 260 ms, a partition or restart halted the chain](bug-simultaneous-dials.md)
+- [N63: One failed read of a snapshot let an older one replace it](bug-single-snapshot-read-error.md)
+- [N79, N80: Skipping a stream's invalid row lost a row or saved a total](bug-skipped-rows-change-stream.md)
+- [X9: A client that is short of CPU pays for answers that it never returns](bug-slow-client-overpays.md)
+- [N100: One coordinator with a slow uplink made a query fail at every attempt](bug-slow-coordinator-starves-query.md)
+- [N101: Over a slow link, each statement after the 16th was paid twice](bug-slow-delivery-is-paid-twice.md)
+- [N4, N7: No client connected while the first name server was silent](bug-slow-name-resolution.md)
+- [N20: A slow or censoring sequencer kept its lane](bug-slow-sequencer-keeps-lane.md)
+- [N102: A statement that took over 10 s on the client never finished if it named a view](bug-slow-view-query-never-finishes.md)
+- [X22: A small balance is denied a statement that it covers, and then every query](bug-small-balance-lockout.md)
+- [D5: A node never caught up once the state exceeded 12.75% of its peers' memory budget](bug-snapshot-over-message-budget.md)
+- [A16: A denial or "does not exist" from one stale node](bug-stale-denial.md)
+- [N157: An answer that went stale during its payment was paid for twice](bug-stalled-payment-is-repeated.md)
+- [N86: One node with a hung disk made loads time out](bug-stalled-replica-blocks-loads.md)
+- [J13: A caller that stopped sending held its request's memory for 60 s](bug-stalled-upload-holds-memory.md)
+- [N136: At the limit on the chain's state, an owner could not narrow a grant](bug-state-limit-refuses-narrowing.md)
+- [N96: The limit on the chain's state refused what the manual promises](bug-state-limit-refuses-valid-use.md)
+- [N135: A load just above the limit on the chain's state left its values behind](bug-state-limit-stops-load-halfway.md)
+- [D14: the proxy dropped the statement after a missing semicolon](bug-statement-after-begin-is-dropped.md)
+- [D6: `status` reports a node as repaired while its files are corrupt](bug-status-hides-corrupt-files.md)
+- [H3: A validator whose clock was stepped and corrected did not vote](bug-stepped-clock.md)
+- [Lead: a stream could not be resumed past an invalid row](bug-stream-cannot-skip-invalid-row.md)
+- [N74, N75: Two kinds of subquery raise needless errors](bug-subqueries-raise-needless-errors.md)
+- [N81: Superset's time grains of several minutes or seconds were refused under every aggregate grant](bug-superset-grains-refused.md)
+- [H33: a short outage left a surplus copy for good](bug-surplus-copies-after-outage.md)
+- [N62: Two owners' tables of one name could not be joined without aliases](bug-tables-of-one-name-are-refused.md)
+- [N16: A restarted node on a slow link never caught up](bug-tail-copy-saturates-link.md)
+- [N6: A node exited if it could not delete a temporary file](bug-temporary-file-ends-node.md)
+- [H27: `text IN ('a', 'b')` was refused once a table had a full segment](bug-text-list-refused.md)
+- [N144: A `real` parameter in text format gained digits](bug-text-real-gains-digits.md)
+- [J36: A tzdata update broke saved answers in the changed zones](bug-time-zone-rules.md)
+- [N97: After a latency spike, one faulty leader caused gaps of 8 to 16 s](bug-timeouts-outlast-spike.md)
+- [N85: `to_char` of a `timestamp` was refused on a connection with a local time zone](bug-to-char-refused-in-local-zone.md)
+- [X20: The default grant denies a total over filtered groups](bug-total-of-filtered-groups-denied.md)
+- [N143: Two inputs that release 0.2 had read correctly were refused](bug-unambiguous-inputs-refused.md)
+- [N13, N14: Coordinators that never answered made queries time out](bug-unanswered-attempts-block-call.md)
+- [Leads: an answer could name another source plan, or circuit version 1](bug-unchecked-answer-fields.md)
+- [J31: Unconfirmed rows can be saved after a query has missed them](bug-unconfirmed-rows-saved-after-query.md)
+- [D1: Legal grants made every node write a snapshot that it could not read](bug-undecodable-snapshot.md)
+- [J10: unfetched answers were outside the memory pool](bug-unfetched-answers-outside-pool.md)
+- [D2: After 1,024 notarized blocks without a finalization the chain halted for good](bug-unfinalized-blocks.md)
+- [N2: A writer that could not reach the sequencer saved under one batch a second](bug-unreachable-sequencer-throttles-writer.md)
+- [A4: A top-N over withheld groups was not flagged](bug-unreached-limit-not-partial.md)
+- [H16: One unreadable file in `chain/` ended the node at every start](bug-unreadable-chain-file.md)
+- [J16, J53 and J17: checks that no test needed](bug-untested-verifier-checks.md)
+- [N28: `append` added a frame again that release 0.2 had saved](bug-upgrade-repeats-append.md)
+- [D25: a file that release 0.1 loaded was added again](bug-upgrade-repeats-load.md)
+- [N52: The fixes of D12 and D20 refused valid files](bug-valid-files-refused.md)
+- [A9: stddev(x / c) was wrong from the first digit](bug-variance-of-quotient.md)
+- [N49: `verifier.json` had no checksum](bug-verifier-key-file-checksum.md)
+- [N110: `verify` printed other rows than a query with a rounded time bound had returned](bug-verify-changes-window-scope.md)
+- [N90: A coordinator on slow links never copied an index](bug-view-copy-times-out.md)
+- [H9: deriving one view took its holders past twice their budget](bug-view-derivation-memory.md)
+- [A6: A view that was read by name ran other SQL than its definition](bug-view-text-changed.md)
+- [H4: A validator whose clock was 3 s ahead was reported as voting](bug-voting-status.md)
+- [J2: the default grant gave whole rows of a new, slowly written table](bug-whole-rows-of-slow-tables.md)
+- [N99: An idle network with a wide table sent megabytes a second](bug-wide-audits-fetch-objects.md)
+- [H13: Completing a wide block exceeded the memory budget](bug-wide-block-exceeds-budget.md)
+- [H15: On a slow processor, a wide table never completed a block](bug-wide-block-rotates-sequencer.md)
+- [N152: A buyer cannot get the variance of a `DECIMAL` of over 30 digits](bug-wide-variance-is-refused.md)
+- [A2: Two references to one WITH query saw different rows](bug-with-query-evaluated-twice.md)
+- [J35: Withheld cells looked like NULL in JSON and CSV](bug-withheld-cells-in-json.md)
+- [J19: A holder that withheld its copies cancelled their repair](bug-withholder-cancels-repair.md)

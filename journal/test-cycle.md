@@ -1,0 +1,25 @@
+# The test cycle
+
+**Problem.** `.ci/run` took 23 minutes on 32 cores. Its stages ran one after another, `cargo test` ran its test binaries one at a time, and pytest had four workers.
+
+**Where the time went.** Measured on a loaded 32-core Zen 5 with `ifma`:
+
+| Stage | CPU minutes | Longest item |
+|---|---|---|
+| Building all tests | 71 | The chain `proof`, `circuit`, `query` |
+| Building the Python wheel | 21 | Its features differ from the workspace's, so it compiles most dependencies again |
+| 921 Rust tests | 33 | 198 s: the benchmark under every kind of fault |
+| 453 Python tests | 12 | 222 s: `test_payments.py`, whose tests share one network |
+
+So the tests mostly wait for blocks and timeouts, and the build is two thirds of the work.
+
+**Chosen.**
+
+- One integration binary for each crate, which saves links.
+- `cargo nextest`, which schedules the tests of all binaries together. A test with a network counts as three threads, and the longest start first.
+- pytest runs beside it, with a worker for every three cores. The lints run beside both, in their own target directory, because Cargo locks it.
+- `scripts/test --quick` leaves out Python and five modules of fault tests.
+
+**Not done.** Importing the workspace's own build of the Python module would save the wheel's 21 minutes, but nothing would then test the wheel.
+
+**What more load exposed.** A first run at a load average of 300 failed `test_data_directory.py`. Coordinators copy loaded rows after five idle seconds, and the test took such a copy for a holder. It now counts only synced files.
