@@ -27,12 +27,21 @@ impl QueryService {
     }
 
     /// Makes a worker prove other units than those that it was asked for.
-    pub(crate) fn corrupt_piece(&self, mut piece: PieceUnits) -> PieceUnits {
+    pub(crate) fn corrupt_piece(&self, query: &AdmittedQuery, mut piece: PieceUnits) -> PieceUnits {
         if self.misbehavior.is_active(Misbehavior::WrongResult) {
             // Where it can, it keeps the number of units, so that only the proof shows the change.
-            piece.units.extend_from_within(..1);
-            if piece.units.len() > 2 {
-                piece.units.remove(1);
+            match &mut piece.units[..] {
+                [first, second, ..] => *second = first.clone(),
+                [only] => {
+                    let units = query.list_units(query.compiled.manifest_query());
+                    let is_substitute =
+                        |x: &Arc<Unit>| x.id != only.id && self.store.has_unit(x.content);
+                    match units.into_iter().flatten().find(is_substitute) {
+                        Some(other) => *only = other,
+                        None => piece.units.extend_from_within(..),
+                    }
+                }
+                [] => {}
             }
         } else if self.misbehavior.is_active(Misbehavior::OmitSegment) {
             piece.units.pop();

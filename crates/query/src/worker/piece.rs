@@ -272,7 +272,7 @@ impl Job for PieceTask {
         id: PieceId,
     ) -> Result<Arc<Self>, RpcError> {
         service.delay_if_slow().await;
-        let piece = service.corrupt_piece(PieceUnits::from_id(service, &query, &id)?);
+        let piece = service.corrupt_piece(&query, PieceUnits::from_id(service, &query, &id)?);
         let ticket = query.ticket.clone();
         let build = move || Self::new(&query, piece, JobCost::default()).map(Arc::new);
         (service
