@@ -205,15 +205,23 @@ pub(super) mod tests {
         assert_eq!(buy_answer(directory.path(), 20), build_voucher(21));
     }
 
+    /// Starts no `cp`, since a child process holds the file locks of concurrent tests until its `exec`.
+    fn copy_directory(source: &Path, destination: &Path) {
+        fs::create_dir(destination).unwrap();
+        for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+            let (path, copy) = (entry.path(), destination.join(entry.file_name()));
+            match path.is_dir() {
+                true => copy_directory(&path, &copy),
+                false => _ = fs::copy(path, copy).unwrap(),
+            }
+        }
+    }
+
     /// Copies the directory of a wallet that has an unsigned debt, and returns that wallet.
     fn copy_pending_debt(original: &Path, copy: &Path) -> Arc<Wallet> {
         let wallet = open_wallet(original);
         (wallet.update_and_pay(TABLE, NODE, |x| x.pay_answer(5, 32))).unwrap();
-        let status = std::process::Command::new("cp")
-            .arg("-a")
-            .args([original, copy])
-            .status();
-        assert!(status.unwrap().success());
+        copy_directory(original, copy);
         wallet
     }
 
