@@ -249,6 +249,7 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
+    use crate::{DEFAULT_TIMEOUT, admission::StatementProgress};
 
     const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -295,9 +296,17 @@ mod tests {
         }
         assert_eq!(queue.admit_attempt(false), Ok(()));
         tokio::time::sleep(crate::admission::BATCH_DURATION).await;
-        assert_eq!(queue.admit_attempt(false).unwrap_err().sqlstate, "53000");
+        let start_statement = async |timeout| {
+            let deadline = tokio::time::Instant::now() + timeout;
+            (StatementProgress::default().wait_for_admission(&queue, deadline)).await
+        };
+        let refusal = start_statement(DEFAULT_TIMEOUT).await.unwrap_err();
+        assert_eq!(refusal.sqlstate, "53000");
+        let mut waiting = Box::pin(start_statement(HOUR));
+        assert!(futures::poll!(&mut waiting).is_pending());
         drop(release);
         jobs.await;
+        assert_eq!(waiting.await, Ok(()));
         assert_eq!(queue.admit_attempt(false), Ok(()));
     }
 
