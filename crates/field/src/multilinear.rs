@@ -25,17 +25,10 @@ pub fn build_eq_table(point: &[Scalar]) -> Vec<Scalar> {
     table
 }
 
-/// Returns [`build_eq_table`] times `factor`. Lanes past its end are zero.
-pub(crate) fn build_packed_eq_table<P: Packed>(point: &[Scalar], factor: Scalar) -> Vec<P> {
-    let (lane_point, upper_point) =
-        (point.split_at_checked(LANE_COUNT.ilog2() as usize)).unwrap_or((point, &[]));
-    let lanes = pad_lanes(
-        build_eq_table(lane_point)
-            .iter()
-            .map(|weight| weight * factor),
-    );
-    let mut table = vec![P::from_scalars(&lanes); 1 << upper_point.len()];
-    for (bit, coordinate) in upper_point.iter().enumerate() {
+/// Returns each entry of [`build_eq_table`] times `factor`.
+pub(crate) fn build_packed_eq_table<P: Packed>(point: &[Scalar], factor: P) -> Vec<P> {
+    let mut table = vec![factor; 1 << point.len()];
+    for (bit, coordinate) in point.iter().enumerate() {
         let coordinate = P::broadcast(*coordinate);
         let (lows, highs) = table.split_at_mut_checked(1 << bit).unwrap_or_default();
         P::vectorize(
@@ -51,6 +44,15 @@ pub(crate) fn build_packed_eq_table<P: Packed>(point: &[Scalar], factor: Scalar)
     table
 }
 
+/// Returns [`build_eq_table`] of the first three coordinates of `point`, extended with zeros, and
+/// the other coordinates.
+pub(crate) fn split_lane_weights<P: Packed>(point: &[Scalar]) -> (P, &[Scalar]) {
+    let (lane_point, upper_point) =
+        (point.split_at_checked(LANE_COUNT.ilog2() as usize)).unwrap_or((point, &[]));
+    let lanes = pad_lanes(build_eq_table(lane_point).into_iter());
+    (P::from_scalars(&lanes), upper_point)
+}
+
 /// Returns the first eight `values`, extended with zeros.
 #[inline(always)]
 pub(crate) fn pad_lanes<T: Default>(mut values: impl Iterator<Item = T>) -> [T; LANE_COUNT] {
@@ -63,7 +65,8 @@ impl Kernel for EqTable<'_> {
     type Output = Vec<Scalar>;
 
     fn run<P: Packed>(self) -> Vec<Scalar> {
-        let table = build_packed_eq_table::<P>(self.0, Scalar::ONE);
+        let (lane_weights, upper_point) = split_lane_weights::<P>(self.0);
+        let table = build_packed_eq_table(upper_point, lane_weights);
         Vec::from_iter(table.iter().map(P::to_scalars)).into_flattened()
     }
 }

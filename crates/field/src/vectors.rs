@@ -4,8 +4,8 @@ use tallyhouse_primitives::IntSlice;
 
 use crate::{
     Backend, Scalar, ScalarExt, evaluate_multilinear,
-    multilinear::{build_packed_eq_table, pad_lanes},
-    packed::{Kernel, LANE_COUNT, Packed},
+    multilinear::{build_packed_eq_table, pad_lanes, split_lane_weights},
+    packed::{Kernel, LANE_COUNT, Packed, SmallTerm},
 };
 
 /// log2 of the integers that share one table of weights and one reduction.
@@ -91,16 +91,23 @@ impl<T: Copy + Into<i64>> Kernel for ScaleIntegers<'_, T> {
 
     fn run<P: Packed>(self) -> Vec<Scalar> {
         let factor = self.1 * P::get_small_scale();
-        let [low_factor, high_factor, offset] =
+        let [factors @ .., offset] =
             [factor, factor.shl(32), -factor * Scalar::from(BIAS)].map(P::broadcast);
         map_lanes(
             self.0,
             #[inline(always)]
             |chunk| {
-                let ([low, high], mut sum) = (split_halves(chunk), P::new_small_sum(&offset));
-                P::add_small_product(&mut sum, &low_factor, &low);
-                P::add_small_product(&mut sum, &high_factor, &high);
-                let [product] = P::reduce_small_sums([&sum]);
+                let halves = split_halves(chunk);
+                let [product] = P::sum_small_products(
+                    [&offset],
+                    factors.iter().zip(&halves),
+                    #[inline(always)]
+                    |(factor, &integers), _| SmallTerm {
+                        factor,
+                        integers,
+                        bits: 32,
+                    },
+                );
                 product
             },
         )
@@ -116,21 +123,39 @@ impl<T: Copy + Into<i64>> Kernel for EvaluateIntegers<'_, T> {
         let Self(values, point) = self;
         let chunk_bits = CHUNK_BITS.min(values.len().next_power_of_two().ilog2() as usize);
         let (inner_point, outer_point) = point.split_at_checked(chunk_bits).unwrap_or((point, &[]));
-        let weights = build_packed_eq_table::<P>(inner_point, P::get_small_scale());
+        let (lane_weights, vector_point) = split_lane_weights::<P>(inner_point);
+        let weights = build_packed_eq_table(vector_point, P::broadcast(P::get_small_scale()));
+        let mut halves = vec![[[0; LANE_COUNT]; 2]; weights.len()];
         let (radix, bias) = (P::broadcast(Scalar::from(1 << 32)), Scalar::from(BIAS));
+        let high_weights = P::vectorize(
+            #[inline(always)]
+            || lane_weights.mul(&radix),
+        );
         let evaluate_chunk = |chunk: &[T]| {
             let mut vectors = chunk.chunks(LANE_COUNT);
             let total = P::vectorize(
                 #[inline(always)]
                 || {
-                    let [mut low_sum, mut high_sum] = [P::new_small_sum(&P::zero()); 2];
-                    for weight in &weights {
-                        let [low, high] = split_halves(vectors.next().unwrap_or_default());
-                        P::add_small_product(&mut low_sum, weight, &low);
-                        P::add_small_product(&mut high_sum, weight, &high);
+                    for halves in &mut halves {
+                        *halves = split_halves(vectors.next().unwrap_or_default());
                     }
-                    let [low, high] = P::reduce_small_sums([&low_sum, &high_sum]);
-                    low.add(&high.mul(&radix))
+                    let [low, high] = P::sum_small_products(
+                        [&P::zero(); 2],
+                        weights.iter().zip(&halves),
+                        #[inline(always)]
+                        |(factor, [low, high]), index| SmallTerm {
+                            factor,
+                            integers: *if index == 0 { low } else { high },
+                            bits: 32,
+                        },
+                    );
+                    let [total] = P::sum_two_products_each([
+                        [&low],
+                        [&lane_weights],
+                        [&high],
+                        [&high_weights],
+                    ]);
+                    total
                 },
             );
             // The weights sum to one.

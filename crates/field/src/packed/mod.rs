@@ -7,16 +7,32 @@
 //! # Value ranges
 //!
 //! Every operation takes and returns *reduced* values, except that [`Packed::sub_lazy`] returns a
-//! *lazy* one, which is valid only as a factor of a product. A violated range or term limit gives a
-//! wrong field element, never undefined behaviour.
+//! *lazy* one, which is valid only where an operation says so. A violated range or term limit gives
+//! a wrong field element, never undefined behaviour.
 
+/// Repeats `$body` for each listed index, because the optimizer does not unroll nested loops of
+/// this size and would keep their limbs in memory.
+macro_rules! unroll {
+    ($index:ident in [$($value:literal),*] $body:block) => {
+        $({
+            let $index: usize = $value;
+            $body
+        })*
+    };
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod portable;
 #[cfg(test)]
 mod tests;
+mod words;
 
 use crate::{Backend, Challenge, Scalar};
+#[cfg(target_arch = "x86_64")]
+pub(crate) use avx2::ChallengeMultiples;
 
 /// The number of field elements in a [`Packed`] value.
 pub const LANE_COUNT: usize = 8;
@@ -26,6 +42,16 @@ pub const MAX_PRODUCT_TERMS: usize = 64;
 pub const MAX_SMALL_TERMS: usize = 512;
 /// The integers in a [`Packed::SmallSum`] are below `2^SMALL_BITS`.
 pub const SMALL_BITS: u32 = 52;
+
+/// The product of one field element and a small integer in each lane.
+pub struct SmallTerm<'a, P> {
+    /// All its lanes must be equal.
+    pub factor: &'a P,
+    pub integers: [u64; LANE_COUNT],
+    /// The integers must be below `2^bits`, and `bits` at most [`SMALL_BITS`]. On AVX2,
+    /// up to 29 bits cost half as much as more.
+    pub bits: u32,
+}
 
 mod sealed {
     /// Implemented only by types for which every bit pattern is a valid value.
@@ -100,33 +126,52 @@ pub trait Packed: sealed::PlainData + Copy + Send + Sync + 'static {
     }
 
     fn new_product_sum() -> Self::ProductSum;
-    /// Adds `left * right` to `sum`. At most one of the two may be lazy.
+    /// Adds `left * right` to `sum`. Neither may be lazy.
     fn add_product(sum: &mut Self::ProductSum, left: &Self, right: &Self);
     fn reduce_product_sum(sum: &Self::ProductSum) -> Self;
 
-    /// Returns `left - right` modulo 2^64. Unlike a plain loop, it always uses the backend's vectors.
+    /// Returns `left + right` modulo 2^64. Unlike a plain loop, it always uses the backend's vectors.
+    #[inline(always)]
+    #[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
+    fn add_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
+        std::array::from_fn(|lane| left[lane].wrapping_add(right[lane]))
+    }
+
+    /// Returns `left - right` modulo 2^64, as [`Packed::add_integers`] does.
     #[inline(always)]
     #[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
     fn subtract_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
         std::array::from_fn(|lane| left[lane].wrapping_sub(right[lane]))
     }
 
-    /// Returns `left * right` modulo 2^64, as [`Packed::subtract_integers`] does.
+    /// Returns the product of the signed low 32 bits, as [`Packed::add_integers`] does.
     #[inline(always)]
     #[expect(clippy::indexing_slicing, reason = "arrays of eight lanes")]
     fn multiply_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
-        std::array::from_fn(|lane| left[lane].wrapping_mul(right[lane]))
+        std::array::from_fn(|lane| (left[lane] as i32 as i64 * right[lane] as i32 as i64) as u64)
     }
 
-    /// Returns the constant that [`Packed::reduce_small_sums`] divides by. Callers multiply their
+    /// Returns the constant that [`Packed::reduce_small_sum`] divides by. Callers multiply their
     /// factors by it in advance.
     fn get_small_scale() -> Scalar;
-    /// Starts a sum whose first term is `factor * 1`.
+    /// Starts a sum whose first term is `factor * 1`. All lanes of `factor` must be equal.
     fn new_small_sum(factor: &Self) -> Self::SmallSum;
-    /// Adds `factor * integers` to `sum`. The integers must be below `2^SMALL_BITS`.
-    fn add_small_product(sum: &mut Self::SmallSum, factor: &Self, integers: &[u64; LANE_COUNT]);
-    /// Returns each `sum / get_small_scale()`.
-    fn reduce_small_sums<const N: usize>(sums: [&Self::SmallSum; N]) -> [Self; N];
+    /// Adds `get_term(item)` to `sum`, for each of `items`. A backend may make several passes, so
+    /// `get_term` should only load its result.
+    fn add_small_products<'a, T>(
+        sum: &mut Self::SmallSum,
+        items: impl Iterator<Item = T> + Clone,
+        get_term: impl Fn(T) -> SmallTerm<'a, Self>,
+    );
+    /// Returns `sum / get_small_scale()`.
+    fn reduce_small_sum(sum: &Self::SmallSum) -> Self;
+    /// Returns, for each `index`, the reduced small sum that starts with `constants[index]` and has
+    /// the terms `get_term(item, index)`.
+    fn sum_small_products<'a, T: Copy, const N: usize>(
+        constants: [&Self; N],
+        items: impl Iterator<Item = T> + Clone,
+        get_term: impl Fn(T, usize) -> SmallTerm<'a, Self>,
+    ) -> [Self; N];
 }
 
 /// An algorithm that can run on any backend.
@@ -142,7 +187,7 @@ impl Backend {
         match self {
             Self::Portable => body(),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx2(_) => body(),
+            Self::Avx2(_) => avx2::Avx2::vectorize(body),
             #[cfg(target_arch = "x86_64")]
             Self::Ifma(_) => ifma::Ifma::vectorize(body),
         }
@@ -152,7 +197,7 @@ impl Backend {
         match self {
             Self::Portable => kernel.run::<portable::Portable>(),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx2(_) => kernel.run::<portable::Portable>(),
+            Self::Avx2(_) => kernel.run::<avx2::Avx2>(),
             #[cfg(target_arch = "x86_64")]
             Self::Ifma(_) => kernel.run::<ifma::Ifma>(),
         }

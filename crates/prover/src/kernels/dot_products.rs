@@ -54,7 +54,7 @@ fn compute_round<P: Packed>(pairs: &[[Vec<P>; 2]]) -> [Scalar; 2] {
                     let mut sums = [P::new_product_sum(); 2];
                     for ([x0, x1], [y0, y1]) in left.iter().zip(right) {
                         P::add_product(&mut sums[0], x0, y0);
-                        P::add_product(&mut sums[1], &x1.sub(x0), &y1.sub_lazy(y0));
+                        P::add_product(&mut sums[1], &x1.sub(x0), &y1.sub(y0));
                     }
                     for (total, sum) in totals.iter_mut().zip(&sums) {
                         *total = total.add(&P::reduce_product_sum(sum));

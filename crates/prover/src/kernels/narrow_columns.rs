@@ -1,6 +1,6 @@
 //! Evaluates and combines columns of at most 32 bits, straight from their storage.
 
-use tallyhouse_field::packed::{LANE_COUNT, MAX_PRODUCT_TERMS, Packed};
+use tallyhouse_field::packed::{LANE_COUNT, MAX_PRODUCT_TERMS, Packed, SmallTerm};
 use tallyhouse_field::{Field, Scalar, prefetch};
 use tallyhouse_primitives::IntSlice;
 
@@ -93,17 +93,16 @@ pub fn add_unsigned_terms<P: Packed, T: Copy + Into<i64>>(
             #[inline(always)]
             || {
                 for (index, totals) in totals.iter_mut().enumerate() {
-                    let mut sums = [P::new_small_sum(&P::zero()); 2];
-                    for (weight, values) in &terms {
-                        prefetch(values, index + 8, 1);
-                        let [low, high] = &values[index];
-                        P::add_small_product(&mut sums[0], weight, &widen_lanes(low, 0));
-                        P::add_small_product(&mut sums[1], weight, &widen_lanes(high, 0));
-                    }
-                    for (total, sum) in totals
-                        .iter_mut()
-                        .zip(&P::reduce_small_sums(sums.each_ref()))
-                    {
+                    let sums = P::sum_small_products(
+                        [&P::zero(); 2],
+                        terms.iter(),
+                        #[inline(always)]
+                        |(weight, values), vector| {
+                            prefetch(values, index + 8, usize::from(vector == 0));
+                            create_term(weight, &values[index][vector], 0)
+                        },
+                    );
+                    for (total, sum) in totals.iter_mut().zip(&sums) {
                         *total = total.add(sum);
                     }
                 }
@@ -146,16 +145,18 @@ impl<P: Packed> Weights<P> {
                         pair = &padded;
                     }
                     let (low, high) = pair.as_chunks::<LANE_COUNT>().0.split_at(1 << SPAN_BITS);
-                    let mut sums = [P::new_small_sum(&correction); 2];
-                    for (index, (weight, (low, high))) in
-                        self.vectors.iter().zip(low.iter().zip(high)).enumerate()
-                    {
-                        prefetch(rest, 2 * LANE_COUNT * index, 1);
-                        P::add_small_product(&mut sums[0], weight, &widen_lanes(low, OFFSET));
-                        P::add_small_product(&mut sums[1], weight, &widen_lanes(high, OFFSET));
-                    }
+                    let sums = P::sum_small_products(
+                        [&correction; 2],
+                        self.vectors.iter().zip(low.iter().zip(high)),
+                        #[inline(always)]
+                        |(weight, (low, high)), span| {
+                            let values = if span == 0 { low } else { high };
+                            prefetch(values, PAIR_ROWS, 1);
+                            create_term(weight, values, OFFSET)
+                        },
+                    );
                     let weights = &self.spans[first_row / PAIR_ROWS * 2..];
-                    for (sum, weight) in P::reduce_small_sums(sums.each_ref()).iter().zip(weights) {
+                    for (sum, weight) in sums.iter().zip(weights) {
                         P::add_product(&mut total, sum, weight);
                     }
                     (first_row, values) = (first_row + PAIR_ROWS - start, rest);
@@ -166,11 +167,20 @@ impl<P: Packed> Weights<P> {
     }
 }
 
+/// Adding `offset` must map the range of `T` to that of the unsigned type of its size.
 #[inline(always)]
-fn widen_lanes<T: Copy + Into<i64>>(values: &[T; LANE_COUNT], offset: i64) -> [u64; LANE_COUNT] {
-    let mut lanes = [0; LANE_COUNT];
-    for (lane, value) in lanes.iter_mut().zip(values) {
+fn create_term<'a, P, T: Copy + Into<i64>>(
+    factor: &'a P,
+    values: &[T; LANE_COUNT],
+    offset: i64,
+) -> SmallTerm<'a, P> {
+    let mut integers = [0; LANE_COUNT];
+    for (lane, value) in integers.iter_mut().zip(values) {
         *lane = ((*value).into() + offset) as u64;
     }
-    lanes
+    SmallTerm {
+        factor,
+        integers,
+        bits: u8::BITS * size_of::<T>() as u32,
+    }
 }

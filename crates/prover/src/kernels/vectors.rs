@@ -1,6 +1,6 @@
 //! Linear functions of columns: evaluations, linear combinations and pushforwards.
 
-use tallyhouse_field::packed::{LANE_COUNT, Packed};
+use tallyhouse_field::packed::{LANE_COUNT, Packed, SMALL_BITS, SmallTerm};
 use tallyhouse_field::{Field, Scalar, ScalarExt, prefetch};
 use tallyhouse_primitives::IntSlice;
 
@@ -210,20 +210,31 @@ fn flush_buckets<P: Packed>(
     P::vectorize(
         #[inline(always)]
         || {
-            let factors = digit_weights.mul(&weight);
+            let mut factors = [digit_weights.mul(&weight); 8];
+            for (digit, factor) in factors.iter_mut().enumerate() {
+                *factor = factor.broadcast_lane(digit);
+            }
             for (total, buckets) in totals
                 .iter_mut()
                 .zip(buckets.as_chunks_mut::<LANE_COUNT>().0)
             {
-                let mut sum = P::new_small_sum(&P::zero());
-                for digit in 0..8 {
-                    let mut integers = [0; LANE_COUNT];
-                    for (integer, bucket) in integers.iter_mut().zip(buckets.iter()) {
-                        *integer = bucket.0[digit];
-                    }
-                    P::add_small_product(&mut sum, &factors.broadcast_lane(digit), &integers);
-                }
-                *total = total.add(&P::reduce_small_sums([&sum])[0]);
+                let [sum] = P::sum_small_products(
+                    [&P::zero()],
+                    factors.iter().enumerate(),
+                    #[inline(always)]
+                    |(digit, factor), _| {
+                        let mut integers = [0; LANE_COUNT];
+                        for (integer, bucket) in integers.iter_mut().zip(buckets.iter()) {
+                            *integer = bucket.0[digit];
+                        }
+                        SmallTerm {
+                            factor,
+                            integers,
+                            bits: SMALL_BITS,
+                        }
+                    },
+                );
+                *total = total.add(&sum);
                 buckets.fill(Bucket::default());
             }
         },

@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use rayon::prelude::*;
+use tallyhouse_field::Backend;
 use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, StepFunction};
 
 use super::{
@@ -60,15 +61,20 @@ fn random_plans_are_proved_in_the_formats_of_earlier_releases() {
 }
 
 #[test]
-fn random_plans_are_proved_on_the_portable_backend() {
-    // The backend is chosen once per process.
+fn random_plans_are_proved_on_every_other_backend() {
+    let backends = Backend::list_supported().into_iter();
+    (backends.filter(|backend| *backend != Backend::default())).for_each(prove_in_child_process);
+}
+
+/// The backend is chosen once per process.
+fn prove_in_child_process(backend: Backend) {
     let output = Command::new(std::env::current_exe().unwrap())
         .args([
             "--exact",
             "tests::completeness::random_plans_are_proved_and_verified",
         ])
         .envs([
-            ("TALLYHOUSE_BACKEND", "portable"),
+            ("TALLYHOUSE_BACKEND", backend.get_name()),
             ("TALLYHOUSE_CIRCUIT_SEEDS", "24"),
         ])
         .output()

@@ -49,7 +49,10 @@ impl<const N: usize> Limb<N> {
 
     define_operation!(add(x, y) = _mm512_add_epi64(x, y));
     define_operation!(sub(x, y) = _mm512_sub_epi64(x, y));
-    define_operation!(mul(x, y) = _mm512_mullo_epi64(x, y));
+    define_operation!(
+        /// Multiplies the signed low 32 bits.
+        mul(x, y) = _mm512_mul_epi32(x, y)
+    );
     define_operation!(and(x, y) = _mm512_and_si512(x, y));
     define_operation!(
         /// Returns the signed bits above the low 52.

@@ -14,22 +14,11 @@ macro_rules! intrinsic {
     };
 }
 
-/// Repeats `$body` for each listed index, because the optimizer does not unroll nested loops of
-/// this size and would keep their limbs in memory.
-macro_rules! unroll {
-    ($index:ident in [$($value:literal),*] $body:block) => {
-        $({
-            let $index: usize = $value;
-            $body
-        })*
-    };
-}
-
 mod limbs;
 
 use std::sync::LazyLock;
 
-use super::{LANE_COUNT, Packed, sealed};
+use super::{LANE_COUNT, Packed, SmallTerm, sealed};
 use crate::{Challenge, Field, Scalar, ScalarExt};
 use limbs::{
     LIMB_MASK, Limb, MODULUS, add_product, add_row, clear_limb, divide_by_radix, interleave,
@@ -266,6 +255,13 @@ impl Packed for Ifma {
     }
 
     #[inline(always)]
+    fn add_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
+        *Limb::from_lanes(left)
+            .add(Limb::from_lanes(right))
+            .as_lanes()
+    }
+
+    #[inline(always)]
     fn subtract_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
         *Limb::from_lanes(left)
             .sub(Limb::from_lanes(right))
@@ -298,24 +294,64 @@ impl Packed for Ifma {
     }
 
     #[inline(always)]
-    fn add_small_product(sum: &mut Self::SmallSum, factor: &Self, integers: &[u64; LANE_COUNT]) {
-        add_row(sum, 0, Limb::from_lanes(*integers), &factor.0);
+    #[expect(clippy::indexing_slicing, reason = "constant limb indexes")]
+    fn add_small_products<'a, T>(
+        sum: &mut Self::SmallSum,
+        items: impl Iterator<Item = T> + Clone,
+        get_term: impl Fn(T) -> SmallTerm<'a, Self>,
+    ) {
+        // Separate sums of the low and the high halves hide each other's latency.
+        let (mut low, mut high) = (*sum, Self::zero().0);
+        for item in items {
+            let term = get_term(item);
+            let (digit, factor) = (Limb::from_lanes(term.integers), &term.factor.0);
+            unroll!(index in [0, 1, 2, 3, 4] {
+                low[index] = low[index].add_low(digit, factor[index]);
+                high[index] = high[index].add_high(digit, factor[index]);
+            });
+        }
+        unroll!(index in [0, 1, 2, 3, 4] { low[index + 1] = low[index + 1].add(high[index]); });
+        *sum = low;
     }
 
     #[inline(always)]
-    fn reduce_small_sums<const N: usize>(sums: [&Self::SmallSum; N]) -> [Self; N] {
-        // At most (512 * 2.001 / 2^52 + 1)p.
-        let sum = interleave(sums);
-        let mut sum = [
-            sum[0],
-            sum[1],
-            sum[2],
-            sum[3],
-            sum[4],
-            sum[5],
-            Limb::splat(0),
-        ];
-        unroll!(offset in [0, 1] { clear_limb(&mut sum, offset); });
-        normalize([sum[2], sum[3], sum[4], sum[5], sum[6]])
+    fn reduce_small_sum(sum: &Self::SmallSum) -> Self {
+        reduce_small_sums([sum])[0]
     }
+
+    #[inline(always)]
+    fn sum_small_products<'a, T: Copy, const N: usize>(
+        constants: [&Self; N],
+        items: impl Iterator<Item = T> + Clone,
+        get_term: impl Fn(T, usize) -> SmallTerm<'a, Self>,
+    ) -> [Self; N] {
+        let mut sums = [[Limb::splat(0); 6]; N];
+        for (sum, constant) in sums.iter_mut().zip(&constants) {
+            *sum = Self::new_small_sum(constant);
+        }
+        for item in items {
+            for (index, sum) in sums.iter_mut().enumerate() {
+                let term = get_term(item, index);
+                add_row(sum, 0, Limb::from_lanes(term.integers), &term.factor.0);
+            }
+        }
+        reduce_small_sums(sums.each_ref())
+    }
+}
+
+#[inline(always)]
+fn reduce_small_sums<const N: usize>(sums: [&[Limb<1>; 6]; N]) -> [Ifma; N] {
+    // At most (512 * 2.001 / 2^52 + 1)p.
+    let sum = interleave(sums);
+    let mut sum = [
+        sum[0],
+        sum[1],
+        sum[2],
+        sum[3],
+        sum[4],
+        sum[5],
+        Limb::splat(0),
+    ];
+    unroll!(offset in [0, 1] { clear_limb(&mut sum, offset); });
+    normalize([sum[2], sum[3], sum[4], sum[5], sum[6]])
 }

@@ -4,12 +4,12 @@ use std::collections::HashMap;
 
 use tallyhouse_field::{
     Field, Scalar, ScalarExt,
-    packed::{LANE_COUNT, MAX_SMALL_TERMS, Packed},
+    packed::{LANE_COUNT, MAX_SMALL_TERMS, Packed, SmallTerm},
     prefetch,
 };
 use tallyhouse_proof::{multilinear::sum_eq_below, variables::LANE_BITS};
 
-use super::{BLOCK_LENGTH, Block, Form, ProgramBuilder, Register, program::Program};
+use super::{BLOCK_LENGTH, Block, Bounds, Form, ProgramBuilder, Register, program::Program};
 use crate::kernels::{
     packed_slices::{add_weighted, build_lane_weights, build_weight_table, total_partial_sums},
     parallel::map_ranges,
@@ -22,27 +22,39 @@ const _: () = assert!(1 << SPAN_BITS < MAX_SMALL_TERMS);
 /// The number of groups whose forms are evaluated together, to hide their latency.
 const INTERLEAVED_SUMS: usize = 2;
 
-/// A register as a non-negative integer: `blocks[block] - offset`.
+/// The values of a register minus `offset` are non-negative and below `2^bits`.
+#[derive(Clone, Copy)]
+struct UnsignedRange {
+    offset: i64,
+    bits: u32,
+}
+
+impl UnsignedRange {
+    fn new(bounds: Bounds) -> Self {
+        let offset = bounds.min.min(0);
+        let bits = i64::BITS - (bounds.max - offset).leading_zeros();
+        Self { offset, bits }
+    }
+
+    #[inline(always)]
+    fn create_term<'a, P: Packed>(
+        self,
+        factor: &'a P,
+        values: &[i64; LANE_COUNT],
+    ) -> SmallTerm<'a, P> {
+        let offsets = [self.offset as u64; LANE_COUNT];
+        SmallTerm {
+            factor,
+            integers: P::subtract_integers(bytemuck::cast(*values), offsets),
+            bits: self.bits,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Operand {
     block: usize,
-    offset: i64,
-}
-
-impl Operand {
-    #[inline(always)]
-    fn load(self, blocks: &[Block], group: usize) -> [u64; LANE_COUNT] {
-        subtract_offset(&blocks[self.block].0[group], self.offset)
-    }
-}
-
-#[inline(always)]
-fn subtract_offset(values: &[i64; LANE_COUNT], offset: i64) -> [u64; LANE_COUNT] {
-    let mut lanes = [0; LANE_COUNT];
-    for (lane, value) in lanes.iter_mut().zip(values) {
-        *lane = value.wrapping_sub(offset) as u64;
-    }
-    lanes
+    range: UnsignedRange,
 }
 
 /// Compiles the program of `forms`, and returns the operand of each of their terms in order.
@@ -55,7 +67,7 @@ fn compile_forms<'a>(builder: &ProgramBuilder<'a>, forms: &[Form]) -> (Program<'
         .zip(blocks)
         .map(|(register, block)| Operand {
             block,
-            offset: builder.get_bounds(*register).min.min(0),
+            range: UnsignedRange::new(builder.get_bounds(*register)),
         });
     (program, operands.collect())
 }
@@ -77,8 +89,8 @@ impl<P: Packed> PackedForm<P> {
         };
         let mut constant = form.constant;
         for ((coefficient, _), operand) in form.terms.iter().zip(&operands) {
-            if operand.offset != 0 {
-                constant += coefficient * Scalar::from_i64(operand.offset);
+            if operand.range.offset != 0 {
+                constant += coefficient * Scalar::from_i64(operand.range.offset);
             }
         }
         let pack = |value: &Scalar| P::broadcast(value * scale);
@@ -104,20 +116,23 @@ impl<P: Packed> PackedForm<P> {
         let coefficients = self.coefficients.chunks(MAX_SMALL_TERMS - 1);
         let batches = coefficients.zip(self.operands.chunks(MAX_SMALL_TERMS - 1));
         for (batch, (coefficients, operands)) in batches.enumerate() {
-            let constant = if batch == 0 { self.constant } else { P::zero() };
+            let constant = if batch == 0 {
+                &self.constant
+            } else {
+                &P::zero()
+            };
             let steps = (0..BLOCK_LENGTH).step_by(INTERLEAVED_SUMS);
             for (group, rows) in steps.zip(output.chunks_mut(INTERLEAVED_SUMS * width)) {
-                let mut sums = [P::new_small_sum(&constant); INTERLEAVED_SUMS];
-                for (coefficient, operand) in coefficients.iter().zip(operands) {
-                    for (index, sum) in sums.iter_mut().enumerate() {
-                        P::add_small_product(
-                            sum,
-                            coefficient,
-                            &operand.load(blocks, group + index),
-                        );
-                    }
-                }
-                for (index, value) in P::reduce_small_sums(sums.each_ref()).iter().enumerate() {
+                let values = P::sum_small_products(
+                    [constant; INTERLEAVED_SUMS],
+                    coefficients.iter().zip(operands),
+                    #[inline(always)]
+                    |(coefficient, operand), index| {
+                        let values = &blocks[operand.block].0[(group + index) % BLOCK_LENGTH];
+                        operand.range.create_term(coefficient, values)
+                    },
+                );
+                for (index, value) in values.iter().enumerate() {
                     prefetch(rows, (BLOCK_LENGTH + index) * width + column, 1);
                     if let Some(target) = rows.get_mut(index * width + column) {
                         *target = if batch == 0 {
@@ -214,29 +229,33 @@ pub fn sum_forms<P: Packed>(
         });
     }
     let program = builder.compile_stream(&registers);
-    let offsets = Vec::from_iter(registers.iter().map(|x| builder.get_bounds(*x).min.min(0)));
+    let ranges = Vec::from_iter(
+        registers
+            .iter()
+            .map(|x| UnsignedRange::new(builder.get_bounds(*x))),
+    );
 
     let (group_point, lane_point) = point.split_at(point.len() - LANE_BITS);
     let (inner_point, outer_point) = group_point.split_at(group_point.len().min(SPAN_BITS));
     let inner = build_weight_table(inner_point, P::broadcast(P::get_small_scale()));
     let outer = build_weight_table(outer_point, build_lane_weights::<P>(lane_point));
-    let span_cost_ns = inner.len() * (program.count_operations() + 6 * offsets.len()) / 3;
+    let span_cost_ns = inner.len() * (program.count_operations() + 6 * ranges.len()) / 3;
     let partial_sums = map_ranges(group_count.div_ceil(inner.len()), span_cost_ns, |spans| {
         let mut blocks = program.create_blocks();
-        let mut totals = vec![P::zero(); offsets.len()];
+        let mut totals = vec![P::zero(); ranges.len()];
         for span in spans {
             let first_group = span * inner.len();
             let weights = &inner[..inner.len().min(group_count - first_group)];
-            let sums = sum_span(&program, &offsets, first_group, weights, &mut blocks);
+            let sums = sum_span(&program, &ranges, first_group, weights, &mut blocks);
             add_weighted(&mut totals, &outer[span], &sums);
         }
         totals
     });
 
     let total_weight = sum_eq_below(group_point, group_count);
-    let mut sums = total_partial_sums(&partial_sums, offsets.len());
-    for (sum, offset) in sums.iter_mut().zip(&offsets) {
-        *sum += total_weight * Scalar::from_i64(*offset);
+    let mut sums = total_partial_sums(&partial_sums, ranges.len());
+    for (sum, range) in sums.iter_mut().zip(&ranges) {
+        *sum += total_weight * Scalar::from_i64(range.offset);
     }
     let sum_form = |form: &Form| {
         let terms = form.terms.iter();
@@ -253,7 +272,7 @@ pub fn sum_forms<P: Packed>(
 /// Returns the weighted sum of each output of `program` minus its offset, over one group per weight.
 fn sum_span<P: Packed>(
     program: &Program,
-    offsets: &[i64],
+    ranges: &[UnsignedRange],
     first_group: usize,
     weights: &[P],
     blocks: &mut [Block],
@@ -261,42 +280,27 @@ fn sum_span<P: Packed>(
     P::vectorize(
         #[inline(always)]
         || {
-            // Even and odd groups have separate sums, which hide each other's latency.
-            let mut sums = vec![[P::new_small_sum(&P::zero()); 2]; offsets.len()];
+            let mut sums = vec![P::new_small_sum(&P::zero()); ranges.len()];
             for (index, weights) in weights.chunks(BLOCK_LENGTH).enumerate() {
-                let (weight_pairs, last_weight) = weights.as_chunks::<2>();
                 program.stream_outputs(
                     first_group + index * BLOCK_LENGTH,
                     weights.len(),
                     blocks,
                     #[inline(always)]
                     |output, block| {
-                        let (mut pair, offset) = (sums[output], offsets[output]);
-                        for (weights, values) in weight_pairs.iter().zip(block.0.as_chunks::<2>().0)
-                        {
-                            P::add_small_product(
-                                &mut pair[0],
-                                &weights[0],
-                                &subtract_offset(&values[0], offset),
-                            );
-                            P::add_small_product(
-                                &mut pair[1],
-                                &weights[1],
-                                &subtract_offset(&values[1], offset),
-                            );
-                        }
-                        if let [weight] = last_weight {
-                            let values = subtract_offset(&block.0[weights.len() - 1], offset);
-                            P::add_small_product(&mut pair[0], weight, &values);
-                        }
-                        sums[output] = pair;
+                        let range = ranges[output];
+                        P::add_small_products(
+                            &mut sums[output],
+                            weights.iter().zip(&block.0),
+                            #[inline(always)]
+                            |(weight, values)| range.create_term(weight, values),
+                        );
                     },
                 );
             }
             let mut values = Vec::with_capacity(sums.len());
-            for pair in &sums {
-                let [even, odd] = P::reduce_small_sums(pair.each_ref());
-                values.push(even.add(&odd));
+            for sum in &sums {
+                values.push(P::reduce_small_sum(sum));
             }
             values
         },

@@ -16,6 +16,8 @@ enum Operator {
     Add,
     Subtract,
     Multiply,
+    /// Both operands fit `i32`, which saves six of seven instructions on AVX2.
+    MultiplyNarrow,
     ShiftRight,
     And,
 }
@@ -94,7 +96,12 @@ impl<'a> ProgramBuilder<'a> {
 
     pub fn multiply(&mut self, left: Register, right: Register) -> Option<Register> {
         let bounds = self.get_bounds(left).multiply(self.get_bounds(right))?;
-        Some(self.define_commutative(Operator::Multiply, 1, [left, right], bounds))
+        let is_narrow = |register| self.get_bounds(register).count_bits() < i32::BITS;
+        let operator = match is_narrow(left) && is_narrow(right) {
+            true => Operator::MultiplyNarrow,
+            false => Operator::Multiply,
+        };
+        Some(self.define_commutative(operator, 1, [left, right], bounds))
     }
 
     /// Returns `[low, high]` with `register = low + high * 2^bits`.
@@ -335,6 +342,9 @@ impl<'a> Program<'a> {
                     Operator::Add => apply(blocks, *indexes, i64::wrapping_add),
                     Operator::Subtract => apply(blocks, *indexes, i64::wrapping_sub),
                     Operator::Multiply => apply(blocks, *indexes, i64::wrapping_mul),
+                    Operator::MultiplyNarrow => apply(blocks, *indexes, |x, y| {
+                        i64::from(x as i32) * i64::from(y as i32)
+                    }),
                     Operator::ShiftRight => apply(blocks, *indexes, |x, y| x >> (y & 63)),
                     Operator::And => apply(blocks, *indexes, |x, y| x & y),
                 }

@@ -1,45 +1,54 @@
-//! Wrapping arithmetic on one integer per lane, and the integer terms of a node.
+//! Arithmetic on one integer per lane, and the integer terms of a node.
 
+use std::marker::PhantomData;
 use std::ops::{Add, Mul, Sub};
 
-use tallyhouse_field::packed::{LANE_COUNT, Packed};
+use tallyhouse_field::packed::{LANE_COUNT, Packed, SmallTerm};
 use tallyhouse_field::{Field, Scalar};
 
 use super::{LookupRows, split_slots};
 
+/// Sums and differences wrap. The factors of a product must fit `i32`.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
-pub struct Lanes(pub [u64; LANE_COUNT]);
+pub struct Lanes<P>([u64; LANE_COUNT], PhantomData<P>);
 
 macro_rules! implement_operator {
-    ($operator:ident, $method:ident, $wrapping:ident) => {
-        impl $operator for Lanes {
+    ($operator:ident, $method:ident, $packed:ident) => {
+        impl<P: Packed> $operator for Lanes<P> {
             type Output = Self;
 
             #[inline(always)]
-            fn $method(mut self, other: Self) -> Self {
-                for (lane, other) in self.0.iter_mut().zip(other.0) {
-                    *lane = lane.$wrapping(other);
-                }
-                self
+            fn $method(self, other: Self) -> Self {
+                Self(P::$packed(self.0, other.0), PhantomData)
             }
         }
     };
 }
 
-implement_operator!(Add, add, wrapping_add);
-implement_operator!(Sub, sub, wrapping_sub);
-implement_operator!(Mul, mul, wrapping_mul);
+implement_operator!(Add, add, add_integers);
+implement_operator!(Sub, sub, subtract_integers);
+implement_operator!(Mul, mul, multiply_integers);
 
 /// The weight of the upper half of a product of four indexes.
 const HALF_BITS: u32 = 32;
 
-impl Lanes {
-    pub const ZERO: Self = Self([0; LANE_COUNT]);
+impl<P: Packed> Lanes<P> {
+    pub const ZERO: Self = Self([0; LANE_COUNT], PhantomData);
 
     #[inline(always)]
     pub fn splat(value: i64) -> Self {
-        Self([value as u64; LANE_COUNT])
+        Self([value as u64; LANE_COUNT], PhantomData)
+    }
+
+    /// The lanes must be non-negative and below `2^bits`.
+    #[inline(always)]
+    pub fn create_term(self, factor: &P, bits: u32) -> SmallTerm<'_, P> {
+        SmallTerm {
+            factor,
+            integers: self.0,
+            bits,
+        }
     }
 
     #[inline(always)]
@@ -63,16 +72,27 @@ impl Lanes {
     }
 }
 
-/// Returns `constant` plus the products of `coefficients` and `terms`, for two lists of terms. All
-/// field elements must be multiplied by the small scale, and the terms must not be negative.
+/// Evaluates each of two `forms`, a constant and then coefficients, on its `terms`. All field
+/// elements must be multiplied by the small scale, and the terms must fit the unsigned `term_bits`.
 #[inline(always)]
-pub fn evaluate_forms<P: Packed>(constant: &P, coefficients: &[P], terms: [&[Lanes]; 2]) -> [P; 2] {
-    let mut sums = [P::new_small_sum(constant); 2];
-    for (coefficient, (first, second)) in coefficients.iter().zip(terms[0].iter().zip(terms[1])) {
-        P::add_small_product(&mut sums[0], coefficient, &first.0);
-        P::add_small_product(&mut sums[1], coefficient, &second.0);
-    }
-    P::reduce_small_sums(sums.each_ref())
+pub fn evaluate_forms<P: Packed>(
+    forms: [&[P]; 2],
+    terms: [&[Lanes<P>]; 2],
+    term_bits: &[u32],
+) -> [P; 2] {
+    let [first, second] = [
+        forms[0][1..].iter().zip(terms[0]),
+        forms[1][1..].iter().zip(terms[1]),
+    ];
+    P::sum_small_products(
+        [&forms[0][0], &forms[1][0]],
+        first.zip(second).zip(term_bits),
+        #[inline(always)]
+        |((first, second), bits), form| {
+            let (coefficient, term) = if form == 0 { first } else { second };
+            term.create_term(coefficient, *bits)
+        },
+    )
 }
 
 /// Returns `value` as [`evaluate_forms`] takes it.
@@ -81,10 +101,10 @@ pub fn pack_coefficient<P: Packed>(value: Scalar) -> P {
 }
 
 /// The four indexes of a node, and then the product of each pair. Pairs are linear in these.
-pub type Factors = [Lanes; 6];
+pub type Factors<P> = [Lanes<P>; 6];
 
 #[inline(always)]
-pub fn list_factors(&[x0, x1, x2, x3]: &[Lanes; 4]) -> Factors {
+pub fn list_factors<P: Packed>(&[x0, x1, x2, x3]: &[Lanes<P>; 4]) -> Factors<P> {
     [x0, x1, x2, x3, x0 * x1, x2 * x3]
 }
 
@@ -94,16 +114,20 @@ pub const DENOMINATOR_TERM_COUNT: usize = 5;
 pub const LINEAR_TERM_COUNTS: [usize; 2] = [4, 1];
 
 /// The integers in which `P` and `Q` of a node are affine.
-pub struct Terms {
-    pub numerator: [Lanes; NUMERATOR_TERM_COUNT],
+pub struct Terms<P> {
+    pub numerator: [Lanes<P>; NUMERATOR_TERM_COUNT],
     /// The last is zero unless `splits_product`.
-    pub denominator: [Lanes; DENOMINATOR_TERM_COUNT],
+    pub denominator: [Lanes<P>; DENOMINATOR_TERM_COUNT],
 }
 
 /// Returns the terms of a node. With `is_slope`, `factors` are differences of nodes, and the terms
 /// after the linear ones are the leading coefficients along that line.
 #[inline(always)]
-pub fn list_terms(factors: &Factors, is_slope: bool, splits_product: bool) -> Terms {
+pub fn list_terms<P: Packed>(
+    factors: &Factors<P>,
+    is_slope: bool,
+    splits_product: bool,
+) -> Terms<P> {
     let [x0, x1, x2, x3, m, n] = *factors;
     let (s, t) = (x0 + x1, x2 + x3);
     let [linear_m, linear_n] = if is_slope { [Lanes::ZERO; 2] } else { [m, n] };
@@ -141,6 +165,8 @@ pub fn list_terms(factors: &Factors, is_slope: bool, splits_product: bool) -> Te
 pub struct AffineForm {
     pub constant: Scalar,
     pub coefficients: Vec<Scalar>,
+    /// Bounds the bit length of each term of a node. A slope's magnitude has at most two bits more.
+    pub term_bits: Vec<u32>,
 }
 
 impl LookupRows<'_> {
@@ -160,18 +186,27 @@ impl LookupRows<'_> {
             .concat();
         let linear = (0..4).map(|slot| square * (weights[slot] + halves[1 - slot / 2]));
         let quadratic = weights.iter().map(|weight| shift * weight);
+        let bits = self.count_index_bits();
         let numerator = AffineForm {
             constant: square * shift,
             coefficients: linear.chain(quadratic).chain(weights.clone()).collect(),
+            term_bits: [[bits; 4], [2 * bits + 2; 4], [3 * bits; 4]].concat(),
         };
         let mut coefficients = vec![square * shift, square, shift, Scalar::ONE];
-        coefficients.extend(self.splits_product().then(|| Scalar::from(1 << HALF_BITS)));
+        let mut term_bits = vec![bits + 2, 2 * bits + 3, 3 * bits + 2];
+        if self.splits_product() {
+            coefficients.push(Scalar::from(1 << HALF_BITS));
+            term_bits.extend([HALF_BITS, 4 * bits - HALF_BITS]);
+        } else {
+            term_bits.push(4 * bits);
+        }
         let constant = square.square();
         [
             numerator,
             AffineForm {
                 constant,
                 coefficients,
+                term_bits,
             },
         ]
     }

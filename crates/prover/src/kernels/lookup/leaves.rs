@@ -54,17 +54,20 @@ impl<P: Packed> Layer<P> for LeafLayer<'_> {
 
     fn fill_rows(&self, coefficients: &[P], first_row: usize, output: &mut [P]) {
         let (shifts, weights) = coefficients.split_at(2);
+        let bits = self.rows.count_index_bits();
         P::vectorize(
             #[inline(always)]
             || {
                 for (row, output) in (first_row..).zip(output.as_chunks_mut::<2>().0) {
-                    let mut sums = [P::new_small_sum(&shifts[0]), P::new_small_sum(&shifts[1])];
-                    for (pair, weight) in (row * weights.len()..).zip(weights) {
-                        let [x0, x1] = self.rows.load_vectors(pair);
-                        P::add_small_product(&mut sums[0], weight, &x0.0);
-                        P::add_small_product(&mut sums[1], weight, &x1.0);
-                    }
-                    *output = P::reduce_small_sums(sums.each_ref());
+                    *output = P::sum_small_products(
+                        [&shifts[0], &shifts[1]],
+                        weights.iter().zip(row * weights.len()..),
+                        #[inline(always)]
+                        |(weight, pair), slot| {
+                            let [indexes] = self.rows.load_vectors(2 * pair + slot);
+                            indexes.create_term(weight, bits)
+                        },
+                    );
                 }
             },
         );
@@ -91,18 +94,15 @@ impl<P: Packed> Layer<P> for LeafLayer<'_> {
 }
 
 #[inline(always)]
-fn subtract_pairs<P: Packed>(high: [Lanes; 2], low: [Lanes; 2]) -> [Lanes; 2] {
-    [
-        Lanes(P::subtract_integers(high[0].0, low[0].0)),
-        Lanes(P::subtract_integers(high[1].0, low[1].0)),
-    ]
+fn subtract_pairs<P: Packed>(high: [Lanes<P>; 2], low: [Lanes<P>; 2]) -> [Lanes<P>; 2] {
+    [high[0] - low[0], high[1] - low[1]]
 }
 
 /// Extends four pairs of indexes to the nine grid points of two variables.
 #[inline(always)]
-fn extend_face<P: Packed>(pairs: &[[Lanes; 2]]) -> [[Lanes; 2]; 9] {
+fn extend_face<P: Packed>(pairs: &[[Lanes<P>; 2]]) -> [[Lanes<P>; 2]; 9] {
     let [a, b, c, d] = [pairs[0], pairs[1], pairs[2], pairs[3]];
-    let (low, high) = (subtract_pairs::<P>(b, a), subtract_pairs::<P>(d, c));
+    let (low, high) = (subtract_pairs(b, a), subtract_pairs(d, c));
     [
         a,
         b,
@@ -110,9 +110,9 @@ fn extend_face<P: Packed>(pairs: &[[Lanes; 2]]) -> [[Lanes; 2]; 9] {
         c,
         d,
         high,
-        subtract_pairs::<P>(c, a),
-        subtract_pairs::<P>(d, b),
-        subtract_pairs::<P>(high, low),
+        subtract_pairs(c, a),
+        subtract_pairs(d, b),
+        subtract_pairs(high, low),
     ]
 }
 
@@ -126,15 +126,14 @@ fn compute_grid<P: Packed>(layer: &LeafLayer, point: &[Scalar]) -> Grid {
             || {
                 let mut terms = [[Lanes::ZERO; TERM_COUNT]; BLOCK_GROUPS];
                 for (group, terms) in groups.zip(&mut terms) {
-                    let vectors: [Lanes; 2 * GRID_ROW_COUNT] = layer.rows.load_vectors(group);
+                    let vectors: [Lanes<P>; 2 * GRID_ROW_COUNT] = layer.rows.load_vectors(group);
                     let pairs = vectors.as_chunks::<2>().0;
-                    let (low, high) =
-                        (extend_face::<P>(&pairs[..4]), extend_face::<P>(&pairs[4..]));
+                    let (low, high) = (extend_face(&pairs[..4]), extend_face(&pairs[4..]));
                     for (point, (&x, &y)) in low.iter().zip(&high).enumerate() {
-                        let slope = subtract_pairs::<P>(y, x);
-                        terms[point] = Lanes(P::multiply_integers(x[0].0, x[1].0));
-                        terms[point + 9] = Lanes(P::multiply_integers(y[0].0, y[1].0));
-                        terms[point + 18] = Lanes(P::multiply_integers(slope[0].0, slope[1].0));
+                        let slope = subtract_pairs(y, x);
+                        terms[point] = x[0] * x[1];
+                        terms[point + 9] = y[0] * y[1];
+                        terms[point + 18] = slope[0] * slope[1];
                     }
                     terms[GRID_POINT_COUNT..].copy_from_slice(&vectors);
                 }
@@ -144,8 +143,12 @@ fn compute_grid<P: Packed>(layer: &LeafLayer, point: &[Scalar]) -> Grid {
     };
     let (grid_point, group_point) = point.split_at(GRID_ROUND_COUNT);
     let group_count = layer.rows.count_vectors() / (2 * GRID_ROW_COUNT);
+    // A slope in three variables is below four times the greatest index in magnitude.
+    let bits = layer.rows.count_index_bits();
+    let mut term_bits = vec![2 * bits + 4; GRID_POINT_COUNT];
+    term_bits.resize(TERM_COUNT, bits);
     let (mut values, total_weight) =
-        sum_terms::<P>(&[group_point], &[TERM_COUNT], group_count, add_block).remove(0);
+        sum_terms::<P>(&[group_point], &[term_bits], group_count, add_block).remove(0);
     let indexes = values.split_off(GRID_POINT_COUNT);
     let [shift0, shift1] = layer.shifts;
     let constant = (shift0 * shift1 - Layer::<P>::get_padding(layer).1[0]) * total_weight;

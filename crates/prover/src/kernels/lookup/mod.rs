@@ -24,13 +24,17 @@ pub(super) use leaves::LeafSumcheck;
 pub(super) use nodes::NodeSource;
 pub(super) use pairs::PairSumcheck;
 
-use tallyhouse_field::{Challenge, Scalar, ScalarExt, packed::LANE_COUNT, prefetch};
+use tallyhouse_field::{
+    Challenge, Scalar, ScalarExt,
+    packed::{LANE_COUNT, Packed},
+    prefetch,
+};
 use tallyhouse_proof::variables::{SLOT_BITS, split_slots};
 
 use super::Indexes;
 use lanes::Lanes;
 
-/// Up to this length, products of four indexes fit in 64 bits on a grid.
+/// Up to this length, products of two indexes fit `i32` on a grid.
 pub(super) const MAX_NARROW_LENGTH: usize = 1 << 15;
 /// The first rounds over a smaller table do not repay a grid.
 const MIN_GRID_ROW_BITS: usize = 10;
@@ -52,13 +56,18 @@ impl LookupRows<'_> {
         self.indexes.differences.len() / LANE_COUNT
     }
 
+    /// Returns the bit length of the greatest index.
+    fn count_index_bits(&self) -> u32 {
+        self.length.next_power_of_two().ilog2()
+    }
+
     fn get_padding_denominator(&self) -> Scalar {
         self.shift + Scalar::from_i64(self.indexes.offset.into())
     }
 
     /// Returns the indexes of `N` consecutive vectors, of which the first is `N * group`.
     #[inline(always)]
-    fn load_vectors<const N: usize>(&self, group: usize) -> [Lanes; N] {
+    fn load_vectors<P: Packed, const N: usize>(&self, group: usize) -> [Lanes<P>; N] {
         const PREFETCH_ROWS: usize = 512;
         let differences = &self.indexes.differences[group * N * LANE_COUNT..][..N * LANE_COUNT];
         prefetch(differences, PREFETCH_ROWS, N * LANE_COUNT);

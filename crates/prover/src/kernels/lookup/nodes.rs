@@ -17,10 +17,11 @@ const SPAN_BITS: usize = 8;
 
 pub struct NodeSource<'a, P> {
     rows: LookupRows<'a>,
-    /// The weights of the nodes within a span, and of the spans with their lanes.
+    /// The weights of the nodes within a span with their lanes, and of the spans.
     weights: [Vec<P>; 2],
     /// For the numerator and the denominator: the constant, and then the coefficients.
     forms: [Vec<P>; 2],
+    term_bits: [Vec<u32>; 2],
     /// The coefficients of the pairs, for indexes that are too wide for the forms.
     pair_coefficients: Option<Vec<P>>,
 }
@@ -30,18 +31,20 @@ impl<'a, P: Packed> NodeSource<'a, P> {
         let (_, point) = split_slots(rows.point);
         let (lane_point, point) = point.split_at(LANE_BITS);
         let (inner_point, outer_point) = point.split_at(point.len().min(SPAN_BITS));
-        let forms = rows.list_node_forms().map(|form| {
-            let values = std::iter::once(form.constant).chain(form.coefficients);
+        let node_forms = rows.list_node_forms();
+        let forms = node_forms.each_ref().map(|form| {
+            let values = std::iter::once(form.constant).chain(form.coefficients.iter().copied());
             values.map(pack_coefficient).collect()
         });
         let is_wide = rows.length > MAX_NARROW_LENGTH;
         Self {
             rows,
             weights: [
-                build_weight_table(inner_point, P::broadcast(Scalar::ONE)),
-                build_weight_table(outer_point, build_lane_weights(lane_point)),
+                build_weight_table(inner_point, build_lane_weights(lane_point)),
+                build_weight_table(outer_point, P::broadcast(Scalar::ONE)),
             ],
             forms,
+            term_bits: node_forms.map(|form| form.term_bits),
             pair_coefficients: is_wide.then(|| PairLayer(rows).compile_rows(&[Scalar::ONE])),
         }
     }
@@ -114,15 +117,15 @@ impl<'a, P: Packed> NodeSource<'a, P> {
                     );
                     prefetch(output, first + 8, 1);
                     let p = evaluate_forms(
-                        &numerator[0],
-                        &numerator[1..],
+                        [&numerator; 2],
                         [&x.numerator, &y.numerator],
+                        &self.term_bits[0],
                     );
                     prefetch(output, first + 9, 1);
                     [output[first][1], output[second][1]] = evaluate_forms(
-                        &denominator[0],
-                        &denominator[1..],
+                        [denominator; 2],
                         [&x.denominator, &y.denominator],
+                        &self.term_bits[1],
                     );
                     [output[first][0], output[second][0]] =
                         P::mul_each(p.each_ref(), [&weights[first], &weights[second]]);

@@ -67,24 +67,27 @@ impl<P: Packed> Layer<P> for PairLayer<'_> {
         let (numerators, q) = coefficients.split_at(2 * form_length);
         let (p0, p1) = numerators.split_at(form_length);
         let node_count = form_length / 2;
+        let bits = self.0.count_index_bits();
+        let (p_bits, q_bits) = (
+            [bits; 2 * GRID_NODE_COUNT],
+            [[bits + 1, 2 * bits]; GRID_NODE_COUNT],
+        );
         P::vectorize(
             #[inline(always)]
             || {
-                let mut terms = [[Lanes::ZERO; 2 * GRID_NODE_COUNT]; 2];
+                let [p0_terms, q0_terms, p1_terms, q1_terms] =
+                    &mut [[[Lanes::ZERO; 2]; GRID_NODE_COUNT]; 4];
                 for (row, output) in (first_row..).zip(output.as_chunks_mut::<4>().0) {
-                    let mut sums = [P::new_small_sum(&p0[0]), P::new_small_sum(&p1[0])];
                     for node in 0..node_count {
                         let [x0, x1, x2, x3, m, n] =
                             list_factors(&self.0.load_vectors(row * node_count + node));
-                        P::add_small_product(&mut sums[0], &p0[1 + 2 * node], &x0.0);
-                        P::add_small_product(&mut sums[1], &p1[1 + 2 * node], &x2.0);
-                        P::add_small_product(&mut sums[0], &p0[2 + 2 * node], &x1.0);
-                        P::add_small_product(&mut sums[1], &p1[2 + 2 * node], &x3.0);
-                        (terms[0][2 * node], terms[0][2 * node + 1]) = (x0 + x1, m);
-                        (terms[1][2 * node], terms[1][2 * node + 1]) = (x2 + x3, n);
+                        (p0_terms[node], q0_terms[node]) = ([x0, x1], [x0 + x1, m]);
+                        (p1_terms[node], q1_terms[node]) = ([x2, x3], [x2 + x3, n]);
                     }
-                    [output[0], output[2]] = P::reduce_small_sums(sums.each_ref());
-                    [output[1], output[3]] = evaluate_forms(&q[0], &q[1..], [&terms[0], &terms[1]]);
+                    let p_terms = [p0_terms.as_flattened(), p1_terms.as_flattened()];
+                    let q_terms = [q0_terms.as_flattened(), q1_terms.as_flattened()];
+                    [output[0], output[2]] = evaluate_forms([p0, p1], p_terms, &p_bits);
+                    [output[1], output[3]] = evaluate_forms([q; 2], q_terms, q_bits.as_flattened());
                 }
             },
         );
@@ -123,7 +126,7 @@ const fn is_slope(point: usize) -> bool {
 }
 
 #[inline(always)]
-fn subtract_factors(mut high: Factors, low: &Factors) -> Factors {
+fn subtract_factors<P: Packed>(mut high: Factors<P>, low: &Factors<P>) -> Factors<P> {
     for (high, low) in high.iter_mut().zip(low) {
         *high = *high - *low;
     }
@@ -132,7 +135,7 @@ fn subtract_factors(mut high: Factors, low: &Factors) -> Factors {
 
 /// Returns the factors at `position` 0, 1 or 2 on the line through `low` and `high`.
 #[inline(always)]
-fn select_factors(low: &Factors, high: &Factors, position: usize) -> Factors {
+fn select_factors<P: Packed>(low: &Factors<P>, high: &Factors<P>, position: usize) -> Factors<P> {
     match position {
         0 => *low,
         1 => *high,
@@ -146,10 +149,11 @@ fn compute_grids<P: Packed>(rows: LookupRows, points: &[Vec<Scalar>]) -> Vec<Gri
     let term_counts = forms.each_ref().map(|form| form.coefficients.len());
     let find_first_term =
         |summand: usize, point| LINEAR_TERM_COUNTS[summand] * usize::from(is_slope(point));
-    let total_counts = [0, 1].map(|summand| {
-        (0..GRID_POINT_COUNT)
-            .map(|x| term_counts[summand] - find_first_term(summand, x))
-            .sum()
+    let term_bits = [0, 1].map(|summand| {
+        Vec::from_iter((0..GRID_POINT_COUNT).flat_map(|point| {
+            let term_bits = &forms[summand].term_bits[find_first_term(summand, point)..];
+            (term_bits.iter()).map(move |bits| bits + 2 * u32::from(is_slope(point)))
+        }))
     });
     let add_block = |groups: std::ops::Range<usize>, sums: &mut TermSums<P>| {
         P::vectorize(
@@ -185,7 +189,7 @@ fn compute_grids<P: Packed>(rows: LookupRows, points: &[Vec<Scalar>]) -> Vec<Gri
     };
     let group_points = Vec::from_iter(points.iter().map(|point| &point[GRID_ROUND_COUNT..]));
     let group_count = rows.count_vectors() >> (SLOT_BITS + GRID_ROUND_COUNT);
-    let results = sum_terms::<P>(&group_points, &total_counts, group_count, add_block);
+    let results = sum_terms::<P>(&group_points, &term_bits, group_count, add_block);
     let (_, paddings) = Layer::<P>::get_padding(&PairLayer(rows));
     let build_grid = |(summand, (sums, total_weight)): (usize, (Vec<Scalar>, Scalar))| {
         let (form, mut sums) = (&forms[summand], &sums[..]);

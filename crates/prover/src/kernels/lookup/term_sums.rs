@@ -10,8 +10,6 @@ use crate::kernels::{packed_slices::total_partial_sums, parallel::map_ranges};
 
 /// log2 of the groups whose integer sums are reduced together.
 const SPAN_BITS: usize = 8;
-/// Makes every term on a grid non-negative.
-const TERM_OFFSET: i64 = 1 << 51;
 /// The number of groups whose terms are computed before they are added up.
 pub const BLOCK_GROUPS: usize = 8;
 
@@ -20,52 +18,47 @@ pub struct TermSums<'w, P: Packed> {
     /// By summand, from the block's first group on.
     weights: Vec<&'w [P]>,
     sums: Vec<Vec<P::SmallSum>>,
+    term_bits: &'w [Vec<u32>],
     /// The number of terms of each summand that the current block has added.
     counts: Vec<usize>,
 }
 
 impl<P: Packed> TermSums<'_, P> {
-    /// Adds `range` of each group's `terms` as the next terms of `summand`. Their magnitudes must be
-    /// below 2^51.
+    /// Adds `range` of each group's `terms` as the next terms of `summand`.
     #[inline(always)]
     pub fn add_terms<const N: usize>(
         &mut self,
         summand: usize,
-        terms: &[[Lanes; N]; BLOCK_GROUPS],
+        terms: &[[Lanes<P>; N]; BLOCK_GROUPS],
         range: Range<usize>,
     ) {
         let sums = &mut self.sums[summand][self.counts[summand]..][..range.len()];
+        let term_bits = &self.term_bits[summand][self.counts[summand]..];
         self.counts[summand] += range.len();
-        let (weights, offset) = (self.weights[summand], Lanes::splat(TERM_OFFSET));
-        let (sum_pairs, last_sum) = sums.as_chunks_mut::<2>();
-        // Two sums at a time share the loads of the weights and hide each other's latency.
-        for (stored, index) in sum_pairs.iter_mut().zip(range.clone().step_by(2)) {
-            let mut pair = *stored;
-            for (weight, terms) in weights.iter().zip(terms) {
-                P::add_small_product(&mut pair[0], weight, &(terms[index] + offset).0);
-                P::add_small_product(&mut pair[1], weight, &(terms[index + 1] + offset).0);
-            }
-            *stored = pair;
-        }
-        if let [stored] = last_sum {
-            let mut sum = *stored;
-            for (weight, terms) in weights.iter().zip(terms) {
-                P::add_small_product(&mut sum, weight, &(terms[range.end - 1] + offset).0);
-            }
-            *stored = sum;
+        let weights = self.weights[summand];
+        for ((sum, &bits), index) in sums.iter_mut().zip(term_bits).zip(range) {
+            // The offset makes the term non-negative.
+            let offset = Lanes::splat(1 << bits);
+            P::add_small_products(
+                sum,
+                weights.iter().zip(terms),
+                #[inline(always)]
+                |(weight, terms)| (terms[index] + offset).create_term(weight, bits + 1),
+            );
         }
     }
 }
 
-/// Returns, for each of `points`, the sums of `term_counts` terms over `group_count` groups, and
-/// the total weight of those groups. `add_block` adds all terms of a range of groups, in a fixed
-/// order, and must be vectorized.
+/// Returns, for each of `points`, the sums of its terms over `group_count` groups, and the total
+/// weight of those groups. `term_bits` bounds the bit length of each term's magnitude, by at most
+/// 51. `add_block` adds all terms of a range of groups, in that order, and must be vectorized.
 pub fn sum_terms<P: Packed>(
     points: &[&[Scalar]],
-    term_counts: &[usize],
+    term_bits: &[Vec<u32>],
     group_count: usize,
     add_block: impl Fn(Range<usize>, &mut TermSums<P>) + Sync,
 ) -> Vec<(Vec<Scalar>, Scalar)> {
+    let term_counts = Vec::from_iter(term_bits.iter().map(Vec::len));
     let scale = P::get_small_scale();
     let weights = Vec::from_iter(
         points
@@ -84,6 +77,7 @@ pub fn sum_terms<P: Packed>(
                 let mut sums = TermSums {
                     weights: vec![&[][..]; points.len()],
                     sums: term_counts.iter().map(|count| vec![zero; *count]).collect(),
+                    term_bits,
                     counts: vec![0; points.len()],
                 };
                 let end = group_count.min((span + 1) * span_groups);
@@ -100,8 +94,8 @@ pub fn sum_terms<P: Packed>(
                         #[inline(always)]
                         || {
                             for (total, sum) in totals.iter_mut().zip(sums) {
-                                *total = total
-                                    .add(&P::reduce_small_sums([sum])[0].mul(&weights.outer[span]));
+                                *total =
+                                    total.add(&P::reduce_small_sum(sum).mul(&weights.outer[span]));
                             }
                         },
                     );
@@ -111,13 +105,12 @@ pub fn sum_terms<P: Packed>(
         },
     );
     let mut sums = total_partial_sums(&partial_sums, term_count).into_iter();
-    let finish = |(point, count): (&&[Scalar], &usize)| {
+    let finish = |(point, term_bits): (&&[Scalar], &Vec<u32>)| {
         let total_weight = sum_eq_below(&point[..point.len() - LANE_BITS], group_count);
-        let offset = total_weight * Scalar::from(TERM_OFFSET as u64);
-        (
-            sums.by_ref().take(*count).map(|sum| sum - offset).collect(),
-            total_weight,
-        )
+        let remove_offset =
+            |(bits, sum): (&u32, Scalar)| sum - total_weight * Scalar::from(1 << bits);
+        let sums = term_bits.iter().zip(&mut sums).map(remove_offset);
+        (sums.collect(), total_weight)
     };
-    points.iter().zip(term_counts).map(finish).collect()
+    points.iter().zip(term_bits).map(finish).collect()
 }
