@@ -10,7 +10,7 @@ Commit 8de29e5 and release 0.3.0 both grew from format 2. The commit changed enc
 |---|---|---|
 | Where a format is defined | `FormatRules`, one named flag for each rule | Comparisons of numbers. `has_format_3_plans` alone stood for six unrelated rules |
 | Keeping new records out of old blocks | The marker of `Extension::<4>` on each new field and variant, `LaneId::Generation` and `Average` included | A check in each operation. A failed transaction still enters its block, which 0.3.0 could not decode |
-| Spread holders | Only with a genesis file of format 4 | The header's format. Placement is computed, not stored, so the upgrade would reassign every segment |
+| Spread holders | With a genesis file of format 4, and for [stored placements](membership-state.md) | The header's format for computed placements: the upgrade would reassign every segment |
 | Indexes with `INCLUDE` or a measure key | The client refuses them before format 4 | A ledger rule. 0.3.0 accepts any valid plan as a definition, so a refusal would fork the chain |
 | Numbering segments | A queue in the state, with at most 131,072 hashes a block | 1,024 units for each backfill record, which bounded neither a block nor a wide table. A charge in `estimate_work` would change which blocks of format 3 are valid |
 | Views of an upgraded network | They stay unmerged. A new merged view numbers the old segments | Merging at the upgrade shows their groups to more operators before the owner can object |

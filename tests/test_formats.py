@@ -32,7 +32,7 @@ from format_fixture import (
     get_dwell,
 )
 from network import Network, User, run_network, wait_until
-from test_operations import read_status
+from test_operations import check_membership, read_status
 
 FORMAT_VERSIONS = (1, 2, 3)
 
@@ -108,6 +108,7 @@ def test_stored_network_keeps_its_rows_grants_and_views(directory: Path) -> None
         answer = buyer.query_json(SUM_BY_PORT)
         assert (answer["rows"], answer["price"]) == (compute_sums(ROW_COUNT + 300), PRICE)
         buyer.run_sql(SELECT_ROWS, expected_code=3)
+        check_membership(network)
 
 
 @pytest.mark.parametrize("version", FORMAT_VERSIONS)

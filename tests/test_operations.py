@@ -54,6 +54,30 @@ def fetch_page(address: str, path: str) -> str:
         connection.close()
 
 
+def check_membership(network: Network) -> str:
+    """Compare the rows of `cluster show` with the genesis file, and return its summary."""
+    genesis = json.loads((network.directory / "genesis.json").read_text())
+    result = network.buyer.run_command("cluster", "show", "--format=json")
+    assert json.loads(result.stdout)["rows"] == [
+        [
+            cluster_id,
+            index,
+            "active",
+            node["address"],
+            None if index else cluster["consensus_address"],
+            bytes(node["identity"]).hex(),
+            bytes(cluster["operator"]).hex(),
+        ]
+        for cluster_id, cluster in enumerate(genesis["clusters"])
+        for index, node in enumerate(cluster["nodes"])
+    ]
+    return result.stderr
+
+
+def test_cluster_show_prints_the_verified_membership(network: Network) -> None:
+    assert "membership version 0, 4 clusters, f = 1" in check_membership(network)
+
+
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
 def test_systemd_accepts_the_unit(tmp_path: Path) -> None:
     path = tmp_path / "tallyhouse@example.service"

@@ -10,13 +10,16 @@ use moka::{
 use parking_lot::Mutex;
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Replication, TableId, TableName};
+use tallyhouse_ledger::{TableId, TableName};
 use tallyhouse_plan::{CodeLimits, QueryPlan};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_sql::PlanOutput;
 use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache};
 
-use crate::{pending_requests::PendingRequests, plan_changes::FirstPlans, remote::PurchaseQueue};
+use crate::{
+    pending_requests::PendingRequests, plan_changes::FirstPlans, remote::PurchaseQueue,
+    session::membership::Coordinators,
+};
 
 /// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
 /// round of replacements.
@@ -49,7 +52,7 @@ pub(crate) struct QueryCaches {
     /// Free answers by plan and table version, such as the rows of a joined table.
     pub answers: Cache<(Digest, Digest), (Arc<PlanOutput>, Bytes)>,
     /// The candidates of each table's first stream lane and its replication, from a verified state.
-    pub coordinators: Cache<TableId, (Vec<NodeId>, Replication)>,
+    pub coordinators: Cache<TableId, Arc<Coordinators>>,
     /// The tables that have begun a query under an aggregate grant, which needs a release point.
     pub release_tables: Cache<TableName, ()>,
     /// By statement and table.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table, TableId};
+use tallyhouse_ledger::{Grant, Membership, ProvenState, StateQuery, StateReader, Table, TableId};
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_schema::{Column, Role, TableSchema};
 use tallyhouse_sql::{
@@ -11,7 +11,7 @@ use tallyhouse_sql::{
 use tokio::time::Instant;
 
 use crate::{
-    Advance, Client, ClientError, QueryResponse,
+    Advance, Client, ClientError, QueryResponse, StateRead,
     catalog::{compile_query, compute_plan_id},
     query::{Attempt, RemoteCatalog},
     retry_until,
@@ -29,6 +29,7 @@ pub(crate) enum Listing {
     Plan,
     Account,
     Audit,
+    Membership,
 }
 
 impl Listing {
@@ -97,6 +98,15 @@ impl Listing {
                 ("answers_or_rows", BigInt),
                 ("credits", BigInt),
                 ("last_settled_at", TimestampTz),
+            ],
+            Self::Membership => &[
+                ("cluster", BigInt),
+                ("node", BigInt),
+                ("status", Text),
+                ("address", Text),
+                ("consensus_address", Text),
+                ("identity", Text),
+                ("operator", Text),
             ],
             Self::Plan => &[("QUERY PLAN", Text)],
         };
@@ -174,6 +184,31 @@ fn describe_allowance(allowance: Option<DimensionAllowance>, schema: &TableSchem
 }
 
 impl Client {
+    /// Returns one row for each node of the verified membership, and that membership.
+    pub async fn show_membership(
+        &self,
+        deadline: Instant,
+    ) -> Result<(QueryResponse, StateRead<Arc<Membership>>), ClientError> {
+        let read = retry_until(deadline, || self.session().read_membership(0)).await?;
+        let membership = &read.value;
+        let rows = membership.list_all_nodes().filter_map(|(id, node)| {
+            let cluster = membership.get_cluster(id.cluster)?;
+            Some(vec![
+                to_integer(u64::from(id.cluster.0)),
+                to_integer(u64::from(id.index)),
+                to_text(membership.get_status(id)?.get_name()),
+                to_text(&node.address),
+                match id.index {
+                    0 => to_text(&cluster.consensus_address),
+                    _ => Datum::Null,
+                },
+                to_text(node.identity),
+                to_text(cluster.operator),
+            ])
+        });
+        Ok((Listing::Membership.build_response(rows), read))
+    }
+
     /// Returns the tables of the default namespace, in order of name.
     pub async fn list_tables(&self, deadline: Instant) -> Result<Vec<Table>, ClientError> {
         let namespace = self.namespace();

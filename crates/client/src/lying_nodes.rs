@@ -1,6 +1,7 @@
 //! The client against a network in which every node sends the same false or late reply.
 
 mod concurrency;
+mod membership;
 
 use std::{sync::Arc, time::Duration};
 
@@ -53,11 +54,16 @@ pub(crate) struct Network {
     answer_count: watch::Sender<usize>,
     /// The flag `is_continuation` of each request for an answer.
     continuation_flags: Mutex<Vec<bool>>,
+    /// The coordinator of each request for an answer.
+    coordinators: Mutex<Vec<NodeId>>,
+    state_queries: Mutex<Vec<StateQuery>>,
 }
 
 #[derive(Clone, Copy)]
 struct Edits {
     format_version: u16,
+    /// Runs before the tables are created.
+    prepare_chain: fn(&mut TestChain),
     evidence: fn(&mut StateEvidence),
     receipt: fn(&mut ReceiptProof),
     /// Gets the index of the request, and the encoded answer.
@@ -75,6 +81,7 @@ struct Edits {
 
 const HONEST: Edits = Edits {
     format_version: FORMAT_VERSION,
+    prepare_chain: |_| (),
     evidence: |_| (),
     receipt: |_| (),
     answer: |_, _| (),
@@ -100,6 +107,7 @@ impl Network {
         config.version = edits.format_version;
         config.verifier_key = codec::encode(key.verifier_key());
         let mut chain = TestChain::from_config(config);
+        (edits.prepare_chain)(&mut chain);
         let schema = TableSchema::new(vec![Column::new("x", DataType::Integer, Role::Measure)]);
         let [.., table] =
             ["a", "b", "c"].map(|name| chain.create_table(&owner, name, schema.clone().unwrap()));
@@ -127,6 +135,8 @@ impl Network {
             edits,
             answer_count: watch::Sender::new(0),
             continuation_flags: Mutex::default(),
+            coordinators: Mutex::default(),
+            state_queries: Mutex::default(),
         });
         let (genesis, namespace) = (network.chain.genesis.clone(), owner.identity());
         let pool = Pool::from_transport(network.clone());
@@ -154,11 +164,12 @@ impl Network {
     }
 
     fn prove_state(&self, request: ReadState) -> StateEvidence {
-        let (state, quorum) = (self.get_state(), self.chain.genesis.validator_quorum());
+        let (state, quorum) = (self.get_state(), self.chain.genesis.validators().quorum());
         let mut evidence = StateEvidence {
             certified: self.chain.certify_header(state.header(), quorum),
             proof: state.prove(&request.queries).unwrap(),
         };
+        self.state_queries.lock().extend(request.queries);
         (self.edits.evidence)(&mut evidence);
         evidence
     }
@@ -189,6 +200,9 @@ impl Network {
     fn reply_to_query(&self, call: AnswerQuery) -> Result<QueryReply, RpcError> {
         let index = self.continuation_flags.lock().len();
         self.continuation_flags.lock().push(call.is_continuation);
+        self.coordinators
+            .lock()
+            .push(call.request.message.coordinator);
         if self.edits.refused_requests.contains(&index) {
             return Err(RpcError::over_capacity("an injected refusal"));
         }

@@ -329,7 +329,7 @@ impl<'a> RemoteSource<'a> {
                     errors.extend(failures);
                     // The call ends after `f + 1` refusals, but each cluster has its own budget.
                     let refusers = refusers.lock();
-                    if refusers.len() > self.session.genesis().max_faulty_clusters()
+                    if refusers.len() > self.session.get_membership().max_faulty_clusters()
                         && (table.get_aggregate_terms()).is_some_and(|x| x.query_budget.is_some())
                     {
                         coordinators.retain(|coordinator| !refusers.contains(coordinator));
@@ -385,7 +385,7 @@ impl<'a> RemoteSource<'a> {
                 }
             }
         }
-        let max_faulty = self.session.genesis().max_faulty_clusters();
+        let max_faulty = self.session.get_membership().max_faulty_clusters();
         let is_refused = (errors.iter())
             .any(|x| matches!(x.get_class(), ErrorClass::Benign | ErrorClass::Refusal));
         let count_errors = |cause| errors.iter().filter(|x| x.cause == Some(cause)).count();

@@ -1,9 +1,8 @@
 //! The order in which a plan is sent to a table's coordinators.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Lane, LaneId, Replication, StateQuery, StateReader, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::messages::state::HeaderChoice;
 
@@ -44,23 +43,21 @@ pub(crate) async fn rank_coordinators(
     plan_id: Digest,
 ) -> Result<Vec<NodeId>, ClientError> {
     let id = table.table.id;
-    let (candidates, replication) = match caches.coordinators.get(&id) {
+    let coordinators = match caches.coordinators.get(&id) {
         Some(cached) => cached,
         None => {
-            let read = read_coordinators(session, id, table.header().height).await?;
+            let choice = HeaderChoice::AtHeight(table.header().height);
+            let read = Arc::new(session.read_coordinators(&table.table.head, choice).await?);
             caches.coordinators.insert(id, read.clone());
             read
         }
     };
     let replicas = match table.get_aggregate_terms() {
         Some(terms) if terms.query_budget.is_some() => Vec::new(),
-        _ => (session.genesis()).list_read_replicas(
-            id,
-            table.table.head.row_count,
-            &candidates,
-            replication,
-        ),
+        _ => coordinators
+            .list_read_replicas(session.genesis().geometry(), table.table.head.row_count),
     };
+    let candidates = &coordinators.candidates;
     // The candidates also ingest. So they come last if the replicas can do without them, and
     // otherwise for a quarter of the plans.
     let min_replica_ratio = if plan_id.0[0] < 64 { 1 } else { 2 };
@@ -73,22 +70,4 @@ pub(crate) async fn rank_coordinators(
         )
     });
     Ok(nodes)
-}
-
-async fn read_coordinators(
-    session: &Session,
-    table: TableId,
-    height: u64,
-) -> Result<(Vec<NodeId>, Replication), ClientError> {
-    let lane = LaneId::Stream(0);
-    let queries = vec![
-        StateQuery::Lane { table, lane },
-        StateQuery::Replication(table),
-    ];
-    let read = session.read_state(HeaderChoice::AtHeight(height), queries, |state| {
-        (state.find_lane(table, lane), state.get_replication(table))
-    });
-    let (stored, replication) = read.await?.value;
-    let lane = stored.unwrap_or_else(|| Lane::new(session.genesis(), table, lane));
-    Ok((lane.candidates, replication))
 }

@@ -1,5 +1,6 @@
 //! One identity's connection to a network: verified state reads and transactions.
 
+pub(crate) mod membership;
 pub(crate) mod statement;
 mod transaction;
 
@@ -13,8 +14,8 @@ use std::{
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tallyhouse_ledger::{
-    CertifiedHeader, Genesis, Header, Lane, LaneId, ProvenState, StateQuery, StateReader,
-    TableHead, TableId,
+    CertifiedHeader, Genesis, Header, Lane, LaneId, Membership, ProvenState, StateQuery,
+    StateReader, TableHead, TableId,
 };
 use tallyhouse_primitives::{Digest, Identity, NodeId, Signable, Signed, SigningKey, codec};
 use tallyhouse_rpc::{
@@ -55,6 +56,7 @@ pub struct StateRead<T> {
 /// Share it through an [`Arc`]. Every method may run concurrently.
 pub struct Session {
     genesis: Arc<Genesis>,
+    membership: Mutex<Arc<Membership>>,
     pool: Pool,
     key: SigningKey,
     clock: Clock,
@@ -85,9 +87,11 @@ impl Session {
     pub fn new(genesis: Arc<Genesis>, pool: Pool, key: SigningKey, state_directory: &Path) -> Self {
         let state_directory = state_directory.join(genesis.network_id().to_string());
         let key_directory = state_directory.join(key.identity().to_string());
+        let membership = genesis.initial_membership().clone();
         Self {
-            failover: Failover::new(genesis.max_faulty_clusters()).with_probes(pool.clone()),
-            read_nodes: Mutex::new(choose_read_nodes(&genesis)),
+            failover: Failover::new(membership.max_faulty_clusters()).with_probes(pool.clone()),
+            read_nodes: Mutex::new(choose_read_nodes(&membership)),
+            membership: Mutex::new(membership),
             verified_headers: Mutex::default(),
             holds: Arc::new(Holds::new(key_directory.join("holds"))),
             marks: Arc::new(HighWaterMarks::new(key_directory)),
@@ -173,7 +177,7 @@ impl Session {
     ) -> Result<T, ClientError> {
         let result = self.failover.call_hedged(nodes, hedge_delay, attempt).await;
         result.map_err(|errors| {
-            ClientError::from_attempts(errors, self.genesis.max_faulty_clusters())
+            ClientError::from_attempts(errors, self.get_membership().max_faulty_clusters())
         })
     }
 
@@ -185,7 +189,7 @@ impl Session {
     ) -> Result<T, ClientError> {
         let nodes = self.read_nodes.lock().clone();
         let result = self.call_any(nodes, hedge_delay, attempt).await;
-        result.inspect_err(|_| *self.read_nodes.lock() = choose_read_nodes(&self.genesis))
+        result.inspect_err(|_| *self.read_nodes.lock() = choose_read_nodes(&self.get_membership()))
     }
 
     /// Runs `read` on a verified proof of `queries`. It makes one hedged round of attempts, of a few
@@ -243,7 +247,11 @@ impl Session {
     ) -> Result<Lane, ClientError> {
         let queries = vec![StateQuery::Lane { table, lane }];
         let read = self.read_state(header, queries, |state| state.find_lane(table, lane));
-        Ok((read.await?.value).unwrap_or_else(|| Lane::new(&self.genesis, table, lane)))
+        let read = read.await?;
+        let height = read.header().height;
+        let lane = (read.value).unwrap_or_else(|| Lane::new(&self.genesis, table, lane));
+        self.resolve_nodes(&lane.candidates, height).await?;
+        Ok(lane)
     }
 
     /// Raises the high-water marks to `heads`, which were verified at `height`. Call it before
@@ -417,19 +425,23 @@ impl Session {
         let timeout = CALL_TIMEOUT + compute_max_transfer_time(byte_count);
         let hedge_delay = READ_HEDGE_DELAY + compute_link_time(byte_count);
         let submit = async |node| Ok(self.pool.call(node, request, timeout).await?);
-        self.call_any(choose_read_nodes(&self.genesis), hedge_delay, submit)
-            .await
+        self.call_any(
+            choose_read_nodes(&self.get_membership()),
+            hedge_delay,
+            submit,
+        )
+        .await
     }
 }
 
-fn choose_read_nodes(genesis: &Genesis) -> Vec<NodeId> {
-    let mut nodes = Vec::from_iter(genesis.list_nodes().map(|(node, _)| node));
+fn choose_read_nodes(membership: &Membership) -> Vec<NodeId> {
+    let mut nodes = Vec::from_iter(membership.list_nodes().map(|(node, _)| node));
     nodes.shuffle(&mut rand::rng());
     let mut clusters = std::collections::HashSet::new();
     nodes
         .into_iter()
         .filter(|node| clusters.insert(node.cluster))
-        .take(genesis.candidate_count())
+        .take(membership.candidate_count())
         .collect()
 }
 

@@ -220,9 +220,10 @@ impl Fetcher {
         let mut delay = HEDGE_DELAY;
         loop {
             sleep(delay).await;
-            let source = std::iter::repeat_with(|| choose_source(&self.replica.genesis, self.node))
-                .find(|source| source.cluster != slow_source.cluster)
-                .expect("the iterator is infinite");
+            let source =
+                std::iter::repeat_with(|| choose_source(&self.replica.get_tip(), self.node))
+                    .find(|source| source.cluster != slow_source.cluster)
+                    .expect("the iterator is infinite");
             let download = download_snapshot(&self.pool, source, after_height, &self.directory);
             match timeout(delay / 4, download).await {
                 Ok(Ok(download)) => return download,
@@ -271,12 +272,22 @@ impl Fetcher {
     }
 }
 
+/// Keeps the keys and addresses of the node's connections current.
+pub(crate) async fn follow_membership(node: Arc<Node>) {
+    let mut tip = node.replica.subscribe();
+    tip.mark_changed();
+    while tip.changed().await.is_ok() {
+        let membership = tip.borrow_and_update().membership().clone();
+        node.config.pool.update_membership(&membership);
+    }
+}
+
 /// Keeps the replica current. A node has one poll in progress, whatever the size of the network.
 pub(crate) async fn follow_chain(node: Arc<Node>) {
-    let (genesis, id) = (&node.config.genesis, node.config.node);
+    let id = node.config.node;
     let own_validator = get_validator(id.cluster);
     let mut source = match id == own_validator {
-        true => choose_source(genesis, id),
+        true => choose_source(&node.replica.get_tip(), id),
         false => own_validator,
     };
     loop {
@@ -286,7 +297,7 @@ pub(crate) async fn follow_chain(node: Arc<Node>) {
         }
         let polling = poll_until_stale(&node, source);
         source = tokio::select! {
-            () = polling => choose_source(genesis, id),
+            () = polling => choose_source(&node.replica.get_tip(), id),
             () = wait_for_recovery(&node, own_validator),
                 if source != own_validator && id != own_validator => own_validator,
         };

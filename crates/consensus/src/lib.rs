@@ -28,7 +28,7 @@ use std::{
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Genesis, ValidatorKey};
+use tallyhouse_ledger::{Genesis, Membership, ValidatorKey};
 use tallyhouse_primitives::{NodeId, SigningKey};
 use tallyhouse_rpc::{
     Chain, Clock, MisbehaviorSwitch, Pool, Router,
@@ -117,9 +117,15 @@ impl Consensus {
         sync_server::register_sync_handlers(router, &node.replica, node.config.directory.clone());
         let storing = store::store_blocks(node.store.clone(), node.replica.clone(), height);
         let following = follower::follow_chain(node.clone());
+        let updating = follower::follow_membership(node.clone());
         let replica = node.replica.clone();
         tasks.spawn(async move {
-            tokio::join!(storing, following, clock::report_clock_offset(&replica));
+            tokio::join!(
+                storing,
+                following,
+                updating,
+                clock::report_clock_offset(&replica)
+            );
             Ok(())
         });
         if node.config.validator.is_some() {
@@ -163,6 +169,11 @@ impl Consensus {
     /// Lets [`NodeStatus::is_ready`] become true.
     pub fn mark_services_started(&self) {
         self.0.has_started_services.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns the membership at the highest finalized block, even before the node has caught up.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.0.replica.get_tip().membership().clone()
     }
 
     pub fn is_validator(&self) -> bool {

@@ -33,11 +33,11 @@ impl Participation {
     /// Returns whether this refusal is the first that must include an honest leader.
     pub fn record_refused_timestamp(&mut self, genesis: &Genesis, leader: ClusterId) -> bool {
         self.refused_leaders.insert(leader)
-            && self.refused_leaders.len() == genesis.max_faulty_clusters() + 1
+            && self.refused_leaders.len() == genesis.validators().max_faulty_clusters() + 1
     }
 
     pub fn is_voting(&self, genesis: &Genesis, tip_view: u64) -> bool {
-        self.refused_leaders.len() <= genesis.max_faulty_clusters()
+        self.refused_leaders.len() <= genesis.validators().max_faulty_clusters()
             && self
                 .voted_view
                 .is_some_and(|view| tip_view <= view + MAX_MISSED_VIEWS)

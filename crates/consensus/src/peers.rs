@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use tallyhouse_ledger::Genesis;
+use tallyhouse_ledger::{Genesis, State};
 use tallyhouse_primitives::{ClusterId, NodeId};
 use tallyhouse_rpc::{MAX_ROUND_TRIP, Pool, messages::chain::GetStatus};
 
@@ -24,6 +24,7 @@ pub(crate) fn get_validator(cluster: ClusterId) -> NodeId {
 /// Returns the validators of all clusters but `excluded`.
 pub(crate) fn list_other_validators(genesis: &Genesis, excluded: ClusterId) -> Vec<NodeId> {
     let clusters = genesis
+        .validators()
         .list_clusters()
         .filter(|cluster| *cluster != excluded);
     clusters.map(get_validator).collect()
@@ -38,12 +39,13 @@ pub(crate) fn choose_validator(genesis: &Genesis, excluded: ClusterId) -> NodeId
 }
 
 /// Returns a random node other than `own`. Three in four are validators, which have blocks first.
-pub(crate) fn choose_source(genesis: &Genesis, own: NodeId) -> NodeId {
+pub(crate) fn choose_source(state: &State, own: NodeId) -> NodeId {
     if rand::random_ratio(3, 4) {
-        return choose_validator(genesis, own.cluster);
+        return choose_validator(state.genesis(), own.cluster);
     }
     let nodes = Vec::from_iter(
-        genesis
+        state
+            .membership()
             .list_nodes()
             .map(|(id, _)| id)
             .filter(|id| *id != own),

@@ -30,7 +30,7 @@ fn main() -> anyhow::Result<()> {
         let lanes = Vec::from_iter(lanes.into_iter().map(|id| Lane::new(&genesis, table, id)));
         let windows = views
             .clone()
-            .zip(leaders.windows(genesis.max_faulty_clusters()));
+            .zip(leaders.windows(genesis.initial_membership().max_faulty_clusters()));
         let choices = windows.flat_map(|(view, window)| {
             lanes.iter().map(move |lane| {
                 let replicas = lane.candidates.iter();

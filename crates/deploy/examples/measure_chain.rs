@@ -122,13 +122,14 @@ impl Experiment {
     ) -> anyhow::Result<(Vec<NodeId>, NodeId)> {
         let genesis = self.network.genesis();
         let view = self.wait_for_header(observer, 0).await?.view + 10;
-        let views = (view..).take(genesis.max_faulty_clusters());
+        let views = (view..).take(genesis.initial_membership().max_faulty_clusters());
         let leaders = Vec::from_iter(views.map(|view| NodeId {
             cluster: elect_leader(genesis, view),
             index: 0,
         }));
         let is_honest = |cluster: &ClusterId| leaders.iter().all(|node| node.cluster != *cluster);
         let cluster = genesis
+            .initial_membership()
             .list_clusters()
             .find(is_honest)
             .context("no honest cluster")?;

@@ -132,7 +132,11 @@ impl LocalNetwork {
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        self.genesis.list_nodes().map(|(node, _)| node).collect()
+        self.genesis
+            .initial_membership()
+            .list_nodes()
+            .map(|(node, _)| node)
+            .collect()
     }
 
     pub fn list_cluster_nodes(&self, cluster: ClusterId) -> Vec<NodeId> {

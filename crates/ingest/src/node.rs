@@ -86,7 +86,7 @@ impl Node {
             store,
             executor,
             metrics,
-            repair: Repair::new(&context.genesis),
+            repair: Repair::new(&context.chain.get_membership()),
             lanes: Mutex::default(),
             observations: Observations::default(),
             block_arrival: Notify::new(),

@@ -1,11 +1,11 @@
 //! The genesis file: the only trust anchor of nodes and clients.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{ClusterId, Digest, Geometry, Identity, NodeId};
+use tallyhouse_primitives::{ClusterId, Digest, FormatRules, Geometry, Identity};
 
-use crate::{FORMAT_VERSION, ValidatorPublicKey};
+use crate::{FORMAT_VERSION, Membership, Placement, ValidatorPublicKey, ValidatorSet};
 
 /// The time in which a header becomes final, and an answer at it is proved, fetched and verified.
 const MIN_ANSWER_TIME_MS: u64 = 2_000;
@@ -39,7 +39,7 @@ pub struct GenesisConfig {
 pub struct ClusterConfig {
     /// The account that receives the cluster's revenue.
     pub operator: Identity,
-    /// Indexed by [`NodeId::index`]. Node 0 is the validator.
+    /// Indexed by `NodeId::index`. Node 0 is the validator.
     pub nodes: Vec<NodeConfig>,
     pub validator_key: ValidatorPublicKey,
     /// The `host:port` of the validator's consensus listener.
@@ -200,13 +200,29 @@ pub enum GenesisError {
     SupplyOverflow,
 }
 
-/// A validated genesis file.
+/// The fields of a [`GenesisConfig`] other than its operator set. They never change.
+#[derive(Debug, Clone)]
+pub struct FixedConfig {
+    pub version: u16,
+    pub timestamp_ms: u64,
+    pub geometry: Geometry,
+    pub verifier_key: Vec<u8>,
+    pub treasury: Identity,
+    pub initial_balances: Vec<(Identity, u64)>,
+    pub parameters: Parameters,
+}
+
+/// A validated genesis file. The current clusters, nodes and `f` are in the state's [`Membership`].
 #[derive(Debug)]
 pub struct Genesis {
-    config: GenesisConfig,
+    config: FixedConfig,
     network_id: Digest,
     supported_version: u16,
-    pub(crate) validator_keys: Vec<blst::min_sig::PublicKey>,
+    /// As the file lists them.
+    clusters: Vec<ClusterConfig>,
+    membership: Arc<Membership>,
+    placement: Arc<Placement>,
+    validators: ValidatorSet,
 }
 
 impl GenesisConfig {
@@ -281,13 +297,7 @@ impl Genesis {
     /// Validates `config`, including every validator's proof of possession (about 1 ms each).
     pub fn new(config: GenesisConfig) -> Result<Self, GenesisError> {
         let genesis = Self::from_trusted(config)?;
-        let clusters = genesis.list_clusters().zip(&genesis.config.clusters);
-        for ((cluster, entry), key) in clusters.zip(&genesis.validator_keys) {
-            if !entry.validator_key.verify_possession(key) {
-                let reason = "has an invalid proof of possession";
-                return Err(GenesisError::InvalidValidatorKey { cluster, reason });
-            }
-        }
+        genesis.validators.verify_possession()?;
         Ok(genesis)
     }
 
@@ -307,27 +317,50 @@ impl Genesis {
             .try_fold(0u64, |sum, (_, balance)| sum.checked_add(*balance))
             .ok_or(GenesisError::SupplyOverflow)?;
         let mut identities = BTreeSet::new();
-        let mut encoded_keys = BTreeSet::new();
-        let mut validator_keys = Vec::new();
-        for (cluster, entry) in (0..).map(ClusterId).zip(&config.clusters) {
-            for node in &entry.nodes {
-                if !identities.insert(node.identity) {
-                    return Err(GenesisError::DuplicateNode(node.identity));
-                }
+        for node in config.clusters.iter().flat_map(|cluster| &cluster.nodes) {
+            if !identities.insert(node.identity) {
+                return Err(GenesisError::DuplicateNode(node.identity));
             }
-            let reject = |reason| GenesisError::InvalidValidatorKey { cluster, reason };
-            if !encoded_keys.insert(entry.validator_key.key) {
-                return Err(reject("equals that of another cluster"));
-            }
-            let key = blst::min_sig::PublicKey::uncompress(&entry.validator_key.key);
-            validator_keys.push(key.map_err(|_| reject("is not a point of G2"))?);
         }
+        let membership = Membership {
+            version: 0,
+            clusters: config.clusters.iter().cloned().map(Into::into).collect(),
+            max_faulty_clusters: config.max_faulty_clusters,
+        };
+        let rules = FormatRules::new(config.version);
         Ok(Self {
             network_id: Digest::hash_value("tallyhouse/genesis/v1", &config),
             supported_version: FORMAT_VERSION,
-            config,
-            validator_keys,
+            validators: ValidatorSet::new(&membership)?,
+            placement: Arc::new(Placement::new(&membership, &config.parameters, rules)),
+            membership: Arc::new(membership),
+            clusters: config.clusters,
+            config: FixedConfig {
+                version: config.version,
+                timestamp_ms: config.timestamp_ms,
+                geometry: config.geometry,
+                verifier_key: config.verifier_key,
+                treasury: config.treasury,
+                initial_balances: config.initial_balances,
+                parameters: config.parameters,
+            },
         })
+    }
+
+    /// Returns the content of the genesis file.
+    pub fn to_file_config(&self) -> GenesisConfig {
+        let config = self.config.clone();
+        GenesisConfig {
+            version: config.version,
+            timestamp_ms: config.timestamp_ms,
+            clusters: self.clusters.clone(),
+            max_faulty_clusters: self.membership.max_faulty_clusters,
+            geometry: config.geometry,
+            verifier_key: config.verifier_key,
+            treasury: config.treasury,
+            initial_balances: config.initial_balances,
+            parameters: config.parameters,
+        }
     }
 
     /// Imitates a release whose [`FORMAT_VERSION`] is `version`, for tests of upgrades.
@@ -341,7 +374,7 @@ impl Genesis {
         self.supported_version
     }
 
-    pub fn config(&self) -> &GenesisConfig {
+    pub fn config(&self) -> &FixedConfig {
         &self.config
     }
 
@@ -358,63 +391,24 @@ impl Genesis {
         &self.network_id
     }
 
-    pub fn cluster_count(&self) -> usize {
-        self.config.clusters.len()
+    /// The membership at height 0. It serves only the first contact with a network, and the tools
+    /// that create one.
+    pub fn initial_membership(&self) -> &Arc<Membership> {
+        &self.membership
     }
 
-    /// `f`.
-    pub fn max_faulty_clusters(&self) -> usize {
-        self.config.max_faulty_clusters.into()
+    /// The placement of every segment, lane and table for which the state stores none.
+    pub fn initial_placement(&self) -> &Arc<Placement> {
+        &self.placement
     }
 
-    /// The validators that a finalization needs: `n - (n - 1) / 3`, as in Simplex.
-    pub fn validator_quorum(&self) -> usize {
-        self.cluster_count() - (self.cluster_count() - 1) / 3
-    }
-
-    /// The clusters that an append certificate needs, and the holders that a segment needs: `f + 2`.
-    pub fn append_quorum(&self) -> usize {
-        self.max_faulty_clusters() + 2
-    }
-
-    /// The size of a replica set: `2f + 2`, which never exceeds the number of clusters.
-    pub fn candidate_count(&self) -> usize {
-        2 * self.max_faulty_clusters() + 2
+    /// The validators of consensus epoch 0, which is the only epoch.
+    pub fn validators(&self) -> &ValidatorSet {
+        &self.validators
     }
 
     /// Returns the namespace to construct the Simplex signing scheme with.
     pub fn get_consensus_namespace(&self) -> Vec<u8> {
         [b"tallyhouse/consensus/v1/".as_slice(), &self.network_id.0].concat()
-    }
-
-    pub fn get_cluster(&self, cluster: ClusterId) -> Option<&ClusterConfig> {
-        self.config.clusters.get(usize::from(cluster.0))
-    }
-
-    pub fn get_node(&self, node: NodeId) -> Option<&NodeConfig> {
-        self.get_cluster(node.cluster)?
-            .nodes
-            .get(usize::from(node.index))
-    }
-
-    /// Returns the node whose key is `identity`, by a linear search.
-    pub fn find_node(&self, identity: &Identity) -> Option<NodeId> {
-        let (id, _) = self
-            .list_nodes()
-            .find(|(_, node)| node.identity == *identity)?;
-        Some(id)
-    }
-
-    pub fn list_clusters(&self) -> impl Iterator<Item = ClusterId> + use<> {
-        (0..self.cluster_count() as u16).map(ClusterId)
-    }
-
-    pub fn list_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
-        let clusters = self.list_clusters().zip(&self.config.clusters);
-        clusters.flat_map(|(cluster, entry)| {
-            (0..)
-                .zip(&entry.nodes)
-                .map(move |(index, node)| (NodeId { cluster, index }, node))
-        })
     }
 }

@@ -19,6 +19,7 @@ mod generations;
 mod genesis;
 mod ids;
 mod inheritance;
+mod membership;
 mod placement;
 mod proofs;
 mod records;
@@ -30,6 +31,8 @@ pub use generations::*;
 pub use genesis::*;
 pub use ids::*;
 pub use inheritance::*;
+pub use membership::{MemberCluster, MemberNode, MemberStatus, Membership};
+pub use placement::{Placement, TablePlacement};
 pub use proofs::{
     ProofError,
     manifest::{Manifest, ManifestProof, ManifestQuery, ManifestUnit},

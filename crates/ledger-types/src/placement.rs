@@ -1,14 +1,36 @@
-//! The assignment of lanes and segments to nodes, as a function of the genesis file.
+//! The assignment of lanes and segments to nodes, as a function of one membership.
 //!
-//! Nodes are arranged in one cyclic sequence that visits the clusters round-robin. A replica set is
+//! Active nodes are arranged in one cyclic sequence that visits the clusters round-robin. A replica set is
 //! a window of `2f + 2` consecutive nodes, of which the first `f + 2` normally hold the rows.
 //! Consecutive runs start `f + 2` nodes apart, so their holders tile the network exactly.
 //! In a large network the sequence of the runs takes the clusters in another order than that of the
 //! stream lanes, so that few holders of any run are busy with ingest.
 
-use tallyhouse_primitives::{ClusterId, Digest, FormatRules, Level, NodeId};
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{Digest, FormatRules, Geometry, Level, NodeId};
 
-use crate::{Genesis, LaneId, Replication, SegmentId, TableId};
+use crate::{
+    Genesis, LaneId, MemberStatus, Membership, Parameters, Replication, SegmentId, TableId,
+};
+
+/// The sequence of the active nodes of one membership.
+#[derive(Debug)]
+pub struct Placement {
+    /// The active nodes of each cluster that has any.
+    clusters: Vec<Vec<NodeId>>,
+    append_quorum: usize,
+    pub(crate) candidate_count: usize,
+    run_length: u32,
+    /// The distance between the clusters of a run's consecutive holders.
+    run_stride: u64,
+}
+
+/// The nodes that were chosen to serve a table's queries and to merge its views.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TablePlacement {
+    /// At most `6f + 6` nodes in distinct clusters, in the order in which they become read replicas.
+    pub read_replica_order: Vec<NodeId>,
+}
 
 fn hash_to_integer(value: &impl serde::Serialize) -> usize {
     let Digest([first, second, third, ..]) = Digest::hash_value("tallyhouse/placement/v1", value);
@@ -42,18 +64,53 @@ impl Genesis {
     /// Returns the first lane of the group of `lane`. Each `run_length` consecutive bulk lanes are a
     /// group with common replica sets, so a load can fill the segments of one run in parallel.
     pub fn get_lane_group(&self, lane: LaneId) -> LaneId {
-        match lane {
-            LaneId::Bulk(index) => {
-                LaneId::Bulk(index - (u32::from(index) % self.parameters().run_length) as u16)
-            }
-            _ => lane,
+        get_lane_group(lane, self.parameters().run_length)
+    }
+}
+
+fn get_lane_group(lane: LaneId, run_length: u32) -> LaneId {
+    match lane {
+        LaneId::Bulk(index) => LaneId::Bulk(index - (u32::from(index) % run_length) as u16),
+        _ => lane,
+    }
+}
+
+/// Returns a stride near the golden section of the cycle, which spreads any number of holders evenly.
+fn compute_spread_stride(cluster_count: u64) -> u64 {
+    let is_coprime = |stride: &u64| {
+        (2..=*stride).all(|x| !(stride.is_multiple_of(x) && cluster_count.is_multiple_of(x)))
+    };
+    let mut strides = (cluster_count * 382).div_ceil(1_000)..cluster_count;
+    strides.find(is_coprime).unwrap_or(1)
+}
+
+impl Placement {
+    pub fn new(membership: &Membership, parameters: &Parameters, rules: FormatRules) -> Self {
+        let nodes = membership.list_all_nodes().map(|(node, _)| node);
+        let is_active = |node: &NodeId| membership.get_status(*node) == Some(MemberStatus::Active);
+        let nodes = Vec::from_iter(nodes.filter(is_active));
+        let clusters = nodes.chunk_by(|left, right| left.cluster == right.cluster);
+        let mut placement = Self {
+            clusters: clusters.map(Vec::from).collect(),
+            append_quorum: membership.append_quorum(),
+            candidate_count: membership.candidate_count(),
+            run_length: parameters.run_length,
+            run_stride: 1,
+        };
+        // With `f` = 1, consecutive holders keep the first runs of a table off its stream candidates.
+        if rules.has_spread_holders
+            && membership.max_faulty_clusters() >= 2
+            && placement.has_spare_clusters()
+        {
+            placement.run_stride = compute_spread_stride(placement.clusters.len() as u64);
         }
+        placement
     }
 
     /// Returns whether the network has enough clusters to keep other work off the stream lanes'
     /// candidates.
     fn has_spare_clusters(&self) -> bool {
-        self.cluster_count() >= 3 * self.candidate_count()
+        self.clusters.len() >= 3 * self.candidate_count
     }
 
     /// Returns whether the replica set of `run` is the lane's initial candidates, so that its
@@ -69,53 +126,30 @@ impl Genesis {
             LaneId::Bulk(index) => self.locate_run(table, index.into()),
             _ => {
                 let set = usize::from(lane.get_stream_set().unwrap_or_default());
-                (hash_to_integer(&table) + set * self.candidate_count()) as u64
+                (hash_to_integer(&table) + set * self.candidate_count) as u64
             }
         }
     }
 
     /// Returns the position in the node sequence of the first replica of a numbered segment.
     fn locate_run(&self, table: TableId, segment_number: u64) -> u64 {
-        let run = segment_number / u64::from(self.parameters().run_length);
-        (hash_to_integer(&table) + self.candidate_count()) as u64
-            + run * self.append_quorum() as u64
+        let run = segment_number / u64::from(self.run_length);
+        (hash_to_integer(&table) + self.candidate_count) as u64 + run * self.append_quorum as u64
     }
 
     /// As [`Self::list_repair_order`], for a numbered segment.
     pub fn list_run_order(&self, table: TableId, segment_number: u64) -> Vec<NodeId> {
-        self.list_nodes_from(
-            self.locate_run(table, segment_number),
-            self.compute_run_stride(),
-        )
-    }
-
-    /// Returns the distance between the clusters of a run's consecutive holders. Near the golden
-    /// section of the cycle, it spreads any number of them evenly. With `f` = 1 the holders stay
-    /// consecutive, which keeps the first runs of a table entirely off its stream candidates.
-    fn compute_run_stride(&self) -> u64 {
-        if !FormatRules::new(self.config().version).has_spread_holders
-            || self.max_faulty_clusters() < 2
-            || !self.has_spare_clusters()
-        {
-            return 1;
-        }
-        let cluster_count = self.cluster_count() as u64;
-        let is_coprime = |stride: &u64| {
-            (2..=*stride).all(|x| !(stride.is_multiple_of(x) && cluster_count.is_multiple_of(x)))
-        };
-        let mut strides = (cluster_count * 382).div_ceil(1_000)..cluster_count;
-        strides.find(is_coprime).unwrap_or(1)
+        self.list_nodes_from(self.locate_run(table, segment_number), self.run_stride)
     }
 
     /// Returns one node of every cluster, from `first_position` of the node sequence that advances
     /// by `stride` clusters.
     fn list_nodes_from(&self, first_position: u64, stride: u64) -> Vec<NodeId> {
-        let cluster_count = self.cluster_count() as u64;
+        let cluster_count = self.clusters.len() as u64;
         let get_node = |position: u64| {
-            let cluster = ClusterId((position % cluster_count * stride % cluster_count) as u16);
-            let node_count = self.get_cluster(cluster)?.nodes.len() as u64;
-            let index = (position / cluster_count % node_count) as u16;
-            Some(NodeId { cluster, index })
+            let cluster_index = position % cluster_count * stride % cluster_count;
+            let nodes = self.clusters.get(cluster_index as usize)?;
+            (nodes.get((position / cluster_count % nodes.len() as u64) as usize)).copied()
         };
         Vec::from_iter((first_position..first_position + cluster_count).filter_map(get_node))
     }
@@ -124,7 +158,7 @@ impl Genesis {
     /// if it has no number. The first `2f + 2` are the replica set of its run.
     pub fn list_repair_order(&self, segment: SegmentId) -> Vec<NodeId> {
         let SegmentId { table, lane, index } = segment;
-        let run = index / u64::from(self.parameters().run_length) % (1 << 32);
+        let run = index / u64::from(self.run_length) % (1 << 32);
         if self.is_run_on_candidates(lane, run) {
             return self.list_lane_order(table, lane);
         }
@@ -133,9 +167,9 @@ impl Genesis {
                 let set_size = u64::from(LaneId::STREAM_SET_SIZE);
                 run * set_size + u64::from(index) % set_size
             }
-            _ => run + hash_to_integer(&self.get_lane_group(lane)) as u64,
+            _ => run + hash_to_integer(&get_lane_group(lane, self.run_length)) as u64,
         };
-        let offset = self.candidate_count() as u64 + window_index * self.append_quorum() as u64;
+        let offset = self.candidate_count as u64 + window_index * self.append_quorum as u64;
         self.list_nodes_from(self.locate_candidates(table, lane) + offset, 1)
     }
 
@@ -154,18 +188,34 @@ impl Genesis {
         if !FormatRules::new(format_version).has_complete_repair {
             return order;
         }
-        for NodeId { cluster, index } in order.clone() {
-            let node_count = self
-                .get_cluster(cluster)
-                .map_or(0, |x| x.nodes.len() as u16);
-            order.extend((1..node_count).map(|offset| NodeId {
-                cluster,
-                index: (index + offset) % node_count,
-            }));
+        for first in order.clone() {
+            let index = (self.clusters).partition_point(|nodes| nodes.last() < Some(&first));
+            let nodes = self.clusters.get(index).into_iter().flatten();
+            order.extend(nodes.clone().filter(|node| **node > first));
+            order.extend(nodes.filter(|node| **node < first));
         }
         order
     }
 
+    /// Returns the initial candidates of a lane.
+    pub fn list_candidates(&self, table: TableId, lane: LaneId) -> Vec<NodeId> {
+        let order = self.list_lane_order(table, lane);
+        Vec::from_iter(order.iter().copied().take(self.candidate_count))
+    }
+
+    /// The order has the `4f + 4` nodes that can be read replicas at once, and one more for each
+    /// candidate that can move to one of their clusters. It omits the initial candidates, even after
+    /// they were replaced as lost.
+    pub fn place_table(&self, table: TableId) -> TablePlacement {
+        let order = self.list_lane_order(table, LaneId::Stream(0));
+        let others = order.iter().copied().skip(self.candidate_count);
+        TablePlacement {
+            read_replica_order: others.take(3 * self.candidate_count).collect(),
+        }
+    }
+}
+
+impl TablePlacement {
     /// Returns the read replicas of a table of `row_count` rows whose first stream lane has
     /// `candidates`: one for each segment of rows, in other clusters.
     ///
@@ -173,18 +223,16 @@ impl Genesis {
     /// and credit window for every buyer.
     pub fn list_read_replicas(
         &self,
-        table: TableId,
+        geometry: Geometry,
         row_count: u64,
         candidates: &[NodeId],
         replication: Replication,
     ) -> Vec<NodeId> {
-        let segment_count = row_count / self.geometry().row_capacity(Level::Segment) as u64;
-        // Candidates that were replaced as lost are skipped too.
-        let others = self.list_lane_order(table, LaneId::Stream(0)).into_iter();
-        (others.skip(self.candidate_count()))
+        let segment_count = row_count / geometry.row_capacity(Level::Segment) as u64;
+        (self.read_replica_order.iter().copied())
             .filter(|node| candidates.iter().all(|x| x.cluster != node.cluster))
             .take(replication.max_read_replicas.into())
-            .take(segment_count.min(2 * self.candidate_count() as u64) as usize)
+            .take(segment_count.min(2 * candidates.len() as u64) as usize)
             .collect()
     }
 }

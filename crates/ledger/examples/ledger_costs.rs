@@ -130,7 +130,9 @@ fn main() {
         let (next, apply_ms) =
             measure_best_ms(99, || state.apply_block(block).expect("the block is valid"));
         let (_, empty_ms) = measure_best_ms(99, || next.apply_block(empty_block));
-        let (_, check_ms) = measure_best_ms(9, || block.check_records(&chain.genesis, |_| false));
+        let (_, check_ms) = measure_best_ms(9, || {
+            block.check_records(&chain.genesis, chain.state.membership(), |_| false)
+        });
         println!(
             "  block of 2 chunks, 40 batches: {} bytes, apply {apply_ms:.3} ms, signatures {check_ms:.3} ms; \
              empty block {empty_ms:.4} ms",
@@ -149,9 +151,9 @@ fn main() {
         );
         let certified = chain.certify_head();
         let (_, finalization_ms) = measure_best_ms(9, || certified.verify(&chain.genesis).is_ok());
-        let (_, genesis_ms) = measure_best_ms(3, || Genesis::new(chain.genesis.config().clone()));
+        let (_, genesis_ms) = measure_best_ms(3, || Genesis::new(chain.genesis.to_file_config()));
         let (_, trusted_ms) =
-            measure_best_ms(3, || Genesis::from_trusted(chain.genesis.config().clone()));
+            measure_best_ms(3, || Genesis::from_trusted(chain.genesis.to_file_config()));
         println!(
             "  finalization {finalization_ms:.2} ms; genesis {genesis_ms:.1} ms, trusted {trusted_ms:.1} ms"
         );

@@ -15,18 +15,26 @@ impl State {
     pub fn list_read_replicas(&self, table: TableId) -> Result<Vec<NodeId>, Rejection> {
         let candidates = self.get_lane(table, LaneId::Stream(0))?.candidates;
         let row_count = self.get_content(table)?.row_count;
-        Ok(self.genesis().list_read_replicas(
-            table,
-            row_count,
-            &candidates,
-            self.get_replication(table),
-        ))
+        Ok(self.select_read_replicas(table, row_count, &candidates))
+    }
+
+    fn select_read_replicas(
+        &self,
+        table: TableId,
+        row_count: u64,
+        candidates: &[NodeId],
+    ) -> Vec<NodeId> {
+        let (genesis, replication) = (self.genesis(), self.get_replication(table));
+        let placement = self.get_table_placement(genesis, table);
+        placement.list_read_replicas(genesis.geometry(), row_count, candidates, replication)
     }
 
     /// Returns the nodes that may coordinate queries on `table`.
     pub fn list_coordinators(&self, table: TableId) -> Result<Vec<NodeId>, Rejection> {
         let candidates = self.get_lane(table, LaneId::Stream(0))?.candidates;
-        Ok([candidates, self.list_read_replicas(table)?].concat())
+        let row_count = self.get_content(table)?.row_count;
+        let replicas = self.select_read_replicas(table, row_count, &candidates);
+        Ok([candidates, replicas].concat())
     }
 
     pub fn is_coordinator(&self, table: TableId, node: NodeId) -> Result<bool, Rejection> {
@@ -64,12 +72,12 @@ impl State {
     /// Returns the nodes that derive and hold the generations of `table`: its coordinators once it is
     /// large. The candidates also ingest, so they are omitted if enough read replicas are active.
     pub fn list_merge_nodes(&self, table: TableId) -> Vec<NodeId> {
-        let (genesis, replication) = (self.genesis(), self.get_replication(table));
+        let replication = self.get_replication(table);
         let candidates = match self.get_lane(table, LaneId::Stream(0)) {
             Ok(lane) if replication.replicated_segments > 0 => lane.candidates,
             _ => return Vec::new(),
         };
-        let replicas = genesis.list_read_replicas(table, u64::MAX, &candidates, replication);
+        let replicas = self.select_read_replicas(table, u64::MAX, &candidates);
         let is_active = |node: &&NodeId| {
             self.get_liveness()
                 .is_none_or(|x| !x.inactive_nodes.contains(node))

@@ -9,9 +9,9 @@ use tallyhouse_schema::{DayRange, TableSchema};
 use crate::{
     BatchInfo, Block, BlockContext, Certificate, CertifiedHeader, ChunkHeader, ClusterConfig,
     CompressedPoint, FORMAT_VERSION, Finalization, Genesis, GenesisConfig, Header, Lane,
-    MESSAGE_CIPHERSUITE, NodeConfig, NodeSigned, Operation, Parameters, Record, Rejection, State,
-    StateReader, TableId, TableName, Transaction, TransactionId, Unit, UnitId, ValidatorKey,
-    list_changed_units,
+    MESSAGE_CIPHERSUITE, Membership, NodeConfig, NodeSigned, Operation, Parameters, Record,
+    Rejection, State, StateReader, TableId, TableName, Transaction, TransactionId, Unit, UnitId,
+    ValidatorKey, list_changed_units,
 };
 
 /// The number of users, from index 0, that [`build_genesis_config`] funds.
@@ -38,29 +38,38 @@ pub fn derive_validator_key(cluster: ClusterId) -> ValidatorKey {
     ValidatorKey::from_seed(derive_seed("validator", cluster))
 }
 
+fn build_cluster_config(cluster: ClusterId, node_count: u16) -> ClusterConfig {
+    let get_identity = |index| derive_node_key(NodeId { cluster, index }).identity();
+    let build_node = |index| NodeConfig {
+        identity: get_identity(index),
+        address: String::new(),
+    };
+    ClusterConfig {
+        operator: get_identity(0),
+        nodes: (0..node_count).map(build_node).collect(),
+        validator_key: derive_validator_key(cluster).compute_public_key(),
+        consensus_address: String::new(),
+    }
+}
+
+/// Appends active clusters like those of [`build_genesis_config`].
+pub fn add_clusters(membership: &mut Membership, cluster_count: u16, nodes_per_cluster: u16) {
+    for _ in 0..cluster_count {
+        let cluster = ClusterId(membership.cluster_count() as u16);
+        (membership.clusters).push(build_cluster_config(cluster, nodes_per_cluster).into());
+    }
+}
+
 /// Returns a genesis with the derived keys, [`Geometry::SMALLEST`], default parameters, an empty
 /// verifier key and empty addresses. Each cluster's operator is its node 0.
 pub fn build_genesis_config(cluster_count: u16, nodes_per_cluster: u16) -> GenesisConfig {
-    let build_cluster = |cluster| {
-        let get_identity = |index| derive_node_key(NodeId { cluster, index }).identity();
-        let build_node = |index| NodeConfig {
-            identity: get_identity(index),
-            address: String::new(),
-        };
-        ClusterConfig {
-            operator: get_identity(0),
-            nodes: (0..nodes_per_cluster).map(build_node).collect(),
-            validator_key: derive_validator_key(cluster).compute_public_key(),
-            consensus_address: String::new(),
-        }
-    };
     let users = (0..FUNDED_USER_COUNT).map(derive_user_key);
     GenesisConfig {
         version: FORMAT_VERSION,
         timestamp_ms: 1_700_000_000_000,
         clusters: (0..cluster_count)
             .map(ClusterId)
-            .map(build_cluster)
+            .map(|cluster| build_cluster_config(cluster, nodes_per_cluster))
             .collect(),
         max_faulty_clusters: GenesisConfig::compute_default_max_faulty(cluster_count.into()),
         geometry: Geometry::SMALLEST,
@@ -103,7 +112,8 @@ impl TestChain {
 
     /// Finalizes a block of those `records` that apply, and returns the result of each.
     pub fn commit_records(&mut self, records: &[Record]) -> Vec<Result<(), Rejection>> {
-        let mut results = Vec::from_iter(records.iter().map(|record| record.check(&self.genesis)));
+        let mut results =
+            Vec::from_iter(records.iter().map(|record| self.state.check_record(record)));
         let checked = Vec::from_iter((0..records.len()).filter(|index| results[*index].is_ok()));
         let context = BlockContext {
             view: self.state.header().view + 1,
@@ -131,6 +141,16 @@ impl TestChain {
     /// Finalizes a block with `record`, or an empty block if it is rejected.
     pub fn commit_record(&mut self, record: Record) -> Result<(), Rejection> {
         self.commit_records(&[record]).remove(0)
+    }
+
+    /// Changes the membership in the next block. No record does that, so the block does not replay.
+    pub fn change_membership(&mut self, change: impl FnOnce(&mut Membership)) {
+        let rules = self.state.header().get_rules();
+        assert!(rules.has_stored_membership);
+        let mut membership = Membership::clone(self.state.membership());
+        membership.version += 1;
+        change(&mut membership);
+        self.state.set_membership(membership, rules);
     }
 
     /// Signs a transaction with a new nonce and a lifetime of one minute.
@@ -237,9 +257,10 @@ impl TestChain {
             .state
             .get_lane(chunk.table, chunk.lane)
             .expect("the lane exists");
-        Record::Append(
-            self.sign_certificate(&lane.candidates[..self.genesis.append_quorum()], chunk),
-        )
+        Record::Append(self.sign_certificate(
+            &lane.candidates[..self.state.membership().append_quorum()],
+            chunk,
+        ))
     }
 
     pub fn sign_as_node<T: Signable>(&self, node: NodeId, message: T) -> NodeSigned<T> {
@@ -261,12 +282,12 @@ impl TestChain {
 
     /// Returns the last header with a quorum's finalization.
     pub fn certify_head(&self) -> CertifiedHeader {
-        self.certify_header(self.state.header(), self.genesis.validator_quorum())
+        self.certify_header(self.state.header(), self.genesis.validators().quorum())
     }
 
     /// Returns any `header` with the signatures of the first `signer_count` validators.
     pub fn certify_header(&self, header: &Header, signer_count: usize) -> CertifiedHeader {
-        let signers = || self.genesis.list_clusters().take(signer_count);
+        let signers = || self.genesis.validators().list_clusters().take(signer_count);
         let mut finalization = Finalization::new(
             &self.genesis,
             header.view,

@@ -221,6 +221,7 @@ impl Materializer {
             },
         ));
         let (genesis, mut submitted) = (&self.context.genesis, Vec::new());
+        let membership = self.context.chain.get_membership();
         while submitted.len() < drafts.len()
             && let Some((node, indexes, signatures)) = responses.next().await
         {
@@ -233,19 +234,19 @@ impl Materializer {
                     signatures,
                 } = certificate;
                 let is_useful = |signature: &Signature| {
-                    signatures.len() < genesis.append_quorum()
+                    signatures.len() < membership.append_quorum()
                         && signatures
                             .iter()
                             .all(|(other, _)| other.cluster != node.cluster)
-                        && genesis
-                            .verify_node_signature(node, message, signature)
+                        && membership
+                            .verify_node_signature(genesis, node, message, signature)
                             .is_ok()
                 };
                 let Some(signature) = signature.filter(is_useful) else {
                     continue;
                 };
                 signatures.push((node, signature));
-                if signatures.len() == genesis.append_quorum() {
+                if signatures.len() == membership.append_quorum() {
                     let (chain, record) = (
                         self.context.chain.clone(),
                         Record::ViewBackfill(certificate.clone()),

@@ -225,7 +225,7 @@ impl Exchange {
             }
             // A signer computes the view instead of waiting.
             request.is_link_slow =
-                !task.is_signer && self.is_link_slow(state.genesis().max_faulty_clusters());
+                !task.is_signer && self.is_link_slow(state.membership().max_faulty_clusters());
             match self
                 .fetch_commitments(&service.context.pool, source, &request)
                 .await

@@ -150,9 +150,8 @@ fn infer_owner(data_dir: &Path, genesis: &Arc<Genesis>, node: NodeId) -> anyhow:
 
 /// Returns whether `node` may have a synced copy of `segment`, even one that awaits deletion.
 fn may_store_segment(state: &State, segment: SegmentId, node: NodeId) -> bool {
-    let genesis = state.genesis();
-    let mut nodes = genesis.list_lane_order(segment.table, segment.lane);
-    nodes.truncate(genesis.candidate_count());
+    let placements = [state.genesis().initial_placement(), state.placement()];
+    let mut nodes = (placements.map(|x| x.list_candidates(segment.table, segment.lane))).concat();
     nodes.extend(state.list_assigned_nodes(segment));
     nodes.extend(state.get_holders(segment).iter().flat_map(|x| &x.lost));
     let lane = state.get_lane(segment.table, segment.lane);

@@ -103,7 +103,7 @@ fn build_validator_config(
     if node.index != 0 {
         return Ok(None);
     }
-    Genesis::new(genesis.config().clone()).context("invalid genesis file")?;
+    Genesis::new(genesis.to_file_config()).context("invalid genesis file")?;
     let missing = || format!("node {node} is a validator, so consensus_listen is required");
     Ok(Some(ValidatorConfig {
         key: derive_validator_key(key),
@@ -129,7 +129,7 @@ async fn start_tasks(
     let backend = Backend::get_selected()?;
     let genesis = Arc::new(read_genesis_file(&config.genesis)?);
     let key = read_key_file(&config.key)?;
-    let node = genesis.find_node(&key.identity());
+    let node = genesis.initial_membership().find_node(&key.identity());
     let node = node.with_context(|| format!("the genesis file has no node {}", key.identity()))?;
     let prover_key = ProverKey::load(&config.prover_key, &decode_verifier_key(&genesis)?);
     let prover_key = prover_key.with_context(|| config.prover_key.display().to_string())?;
@@ -150,7 +150,9 @@ async fn start_tasks(
         misbehavior: misbehavior.clone(),
     };
     let consensus = Consensus::start(consensus_config, router, tasks)?;
-    let server = serve_router(listener, genesis.clone(), key.clone(), router.clone());
+    let follower = consensus.clone();
+    let get_membership = move || follower.get_membership();
+    let server = serve_router(listener, get_membership, key.clone(), router.clone());
     tasks.spawn(async { Ok(server.await?) });
     let metrics = Arc::new(Mutex::new(Registry::with_prefix("tallyhouse")));
     register_metrics(&mut metrics.lock(), router.memory());

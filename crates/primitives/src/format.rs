@@ -131,8 +131,12 @@ define_format_rules! {
         has_measure_indexes,
         /// The operation that creates a table can set its replication.
         has_initial_replication,
-        /// The holders of a run are not consecutive clusters. It follows the genesis file's format.
+        /// The holders of a run are not consecutive clusters.
         has_spread_holders,
+        /// The state has the clusters, their nodes and `f`.
+        has_stored_membership,
+        /// The state has the nodes that were chosen for new segments, lanes and tables.
+        has_stored_placement,
         /// Validators send their votes through relays.
         has_vote_relays,
         /// Requests and jobs carry a query's weight, and load reports describe the node's machine.

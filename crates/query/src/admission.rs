@@ -158,7 +158,9 @@ impl QueryService {
             }
         }
         let (signer, coordinator) = (query.request.signer, query.request.message.coordinator);
-        let is_own_request = genesis
+        let is_own_request = self
+            .chain
+            .get_membership()
             .get_cluster(coordinator.cluster)
             .is_some_and(|cluster| {
                 cluster.operator == signer

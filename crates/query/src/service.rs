@@ -68,11 +68,11 @@ pub fn start_service(
     let memory = &context.memory;
     start_prefaulting(&store, memory)?;
     start_precomputing_masks(&context.prover_key)?;
-    let chain = context.chain.clone();
+    let (chain, membership) = (context.chain.clone(), context.chain.get_membership());
     let scheduler = Scheduler::new(
         context.node,
         rayon::current_num_threads(),
-        context.genesis.max_faulty_clusters(),
+        membership.max_faulty_clusters(),
         memory.clone(),
         context.pool.clone(),
         move || FormatRules::new(chain.get_latest().header().version),
@@ -81,7 +81,7 @@ pub fn start_service(
     scheduler.register_methods(&context.router);
     scheduler.start_measuring_background();
     if let Some(machine) = Machine::detect_current() {
-        let nodes = context.genesis.list_nodes().map(|(node, _)| node);
+        let nodes = membership.list_nodes().map(|(node, _)| node);
         let cluster_nodes = Vec::from_iter(nodes.filter(|x| x.cluster == context.node.cluster));
         scheduler.share_machine(machine, &cluster_nodes);
     }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
-use tallyhouse_ledger::{CertifiedHeader, Genesis, Header, Record, State};
+use tallyhouse_ledger::{CertifiedHeader, Genesis, Header, Membership, Record, State};
 use tokio::sync::watch;
 
 use crate::{Clock, RpcError};
@@ -57,6 +57,11 @@ pub struct ChainPublisher(Chain);
 impl Chain {
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.0.genesis
+    }
+
+    /// Returns the membership at the highest finalized block.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.0.latest.borrow().state.membership().clone()
     }
 
     /// The clock against which the age of a header is measured.

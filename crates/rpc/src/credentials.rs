@@ -58,7 +58,8 @@ pub fn read_key_file(path: &Path) -> Result<SigningKey, FileError> {
 }
 
 pub fn write_genesis_file(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
-    let text = serde_json::to_string(genesis.config()).map_err(FileError::attribute_to(path))?;
+    let text =
+        serde_json::to_string(&genesis.to_file_config()).map_err(FileError::attribute_to(path))?;
     fs::write(path, text + "\n").map_err(FileError::attribute_to(path))
 }
 

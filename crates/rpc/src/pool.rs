@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tallyhouse_ledger::Genesis;
+use tallyhouse_ledger::{Genesis, Membership};
 use tallyhouse_primitives::{NodeId, SigningKey, codec};
 use tokio::time::Instant;
 
@@ -44,6 +44,9 @@ pub trait Transport: Send + Sync + 'static {
     ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
         self.send_request(node, method, body, max_response_bytes)
     }
+
+    /// See [`Pool::update_membership`]. A transport that needs no keys or addresses ignores it.
+    fn update_membership(&self, _membership: &Arc<Membership>) {}
 }
 
 /// Connections to the nodes of a network: one per node, opened on first use and reopened after a
@@ -59,7 +62,10 @@ pub struct Pool {
 impl Pool {
     /// `node_key` is the key of the calling node, or `None` for a user.
     pub fn new(genesis: Arc<Genesis>, node_key: Option<&SigningKey>) -> Self {
-        Self::from_transport(Arc::new(TlsTransport::new(genesis, node_key)))
+        Self::from_transport(Arc::new(TlsTransport::new(
+            genesis.initial_membership().clone(),
+            node_key,
+        )))
     }
 
     pub fn from_transport(transport: Arc<dyn Transport>) -> Self {
@@ -69,6 +75,11 @@ impl Pool {
             round_trips: Arc::default(),
             responses: Arc::default(),
         }
+    }
+
+    /// Adopts the keys and addresses of a verified `membership`, if it is newer than the pool's.
+    pub fn update_membership(&self, membership: &Arc<Membership>) {
+        self.transport.update_membership(membership);
     }
 
     pub fn transport(&self) -> &Arc<dyn Transport> {

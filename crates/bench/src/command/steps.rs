@@ -146,8 +146,8 @@ impl Bench<'_> {
         );
         let network = format!(
             "{} nodes in {} clusters",
-            genesis.list_nodes().count(),
-            genesis.cluster_count()
+            genesis.initial_membership().list_nodes().count(),
+            genesis.initial_membership().cluster_count()
         );
         if options.is_replay() {
             return format!("replay on {network}");

@@ -100,7 +100,7 @@ pub async fn rank_clusters(
         )
     };
     let lane = retry_until(Instant::now() + SETUP_TIMEOUT, read_lane).await?;
-    let mut clusters = Vec::from_iter(session.genesis().list_clusters());
+    let mut clusters = Vec::from_iter(session.get_membership().list_clusters());
     clusters.sort_by_key(|cluster| {
         let is_candidate = lane.candidates.iter().any(|node| node.cluster == *cluster);
         (*cluster != lane.get_sequencer().cluster, !is_candidate)

@@ -161,8 +161,8 @@ pub fn draw_random_faults(
     duration_ms: u64,
 ) -> anyhow::Result<Vec<FaultSpec>> {
     let (cluster_count, faulty_count) = (
-        network.genesis().cluster_count(),
-        network.genesis().max_faulty_clusters(),
+        network.genesis().initial_membership().cluster_count(),
+        network.genesis().initial_membership().max_faulty_clusters(),
     );
     let byzantine_faults = if cfg!(feature = "byzantine") {
         &BYZANTINE_FAULTS[..]
@@ -171,7 +171,12 @@ pub fn draw_random_faults(
     };
     let kinds = [&PROCESS_FAULTS[..], &PROCESS_FAULTS, byzantine_faults].concat();
     let (mut rng, mut faults) = (derive_rng("faults", &[seed]), Vec::new());
-    let rank_limits = [1, 1, network.genesis().candidate_count(), cluster_count];
+    let rank_limits = [
+        1,
+        1,
+        network.genesis().initial_membership().candidate_count(),
+        cluster_count,
+    ];
     // Drawing without replacement makes every kind occur before any has a further turn.
     let mut remaining_kinds = Vec::new();
     for _ in 0..faulty_count {

@@ -114,7 +114,11 @@ impl LocalOptions {
             _ if self.faults.is_empty() => vec![DEFAULT_FAULT.parse()?],
             _ => self.faults.clone(),
         };
-        faults::list_fault_steps(&faults, network.genesis().cluster_count(), duration_ms)
+        faults::list_fault_steps(
+            &faults,
+            network.genesis().initial_membership().cluster_count(),
+            duration_ms,
+        )
     }
 }
 

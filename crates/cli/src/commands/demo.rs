@@ -190,7 +190,7 @@ async fn run_steps(network: &mut LocalNetwork, directory: &Path) -> anyhow::Resu
     print_line(format!(
         "{} node processes in {} clusters are ready",
         network.list_nodes().len(),
-        network.genesis().cluster_count()
+        network.genesis().initial_membership().cluster_count()
     ))?;
     let (owner, writer, buyer) = (
         Party::open(network, "owner")?,

@@ -79,7 +79,7 @@ impl UpArguments {
             false => LocalNetwork::create(&self.dir, &executable, &self.network.to_options())?,
         };
         let (cluster_count, node_count) = (
-            network.genesis().cluster_count(),
+            network.genesis().initial_membership().cluster_count(),
             network.list_nodes().len(),
         );
         for (flag, requested, actual) in [

@@ -3,6 +3,7 @@
 mod bench;
 mod ceremony;
 mod client_arguments;
+mod cluster;
 mod completions;
 mod credits;
 mod demo;
@@ -48,6 +49,9 @@ pub enum Command {
     Localnet(localnet::Arguments),
     /// Show each node's height and readiness
     Status(status::Arguments),
+    /// Show the network's clusters
+    #[command(subcommand)]
+    Cluster(cluster::Arguments),
     /// Run a node
     Node(node::Arguments),
     /// Create the key of a user or a node
@@ -88,6 +92,7 @@ impl Command {
             Self::Completions(arguments) => arguments.run(),
             Self::Localnet(arguments) => block_on(arguments.run()),
             Self::Status(arguments) => block_on(arguments.run()),
+            Self::Cluster(arguments) => block_on(arguments.run()),
             Self::Node(arguments) => arguments.run(),
             Self::Keygen(arguments) => arguments.run(),
             Self::Ceremony(arguments) => arguments.run(),

@@ -124,7 +124,12 @@ impl Arguments {
             Some(path) => Profile::load(&path)?.genesis,
             None => Arc::new(read_genesis_file(&self.genesis.unwrap_or_default())?),
         };
-        let nodes = Vec::from_iter(genesis.list_nodes().map(|(node, _)| node));
+        let nodes = Vec::from_iter(
+            genesis
+                .initial_membership()
+                .list_nodes()
+                .map(|(node, _)| node),
+        );
         let pool = Pool::new(genesis.clone(), None);
         let statuses = query_statuses(&pool, &nodes, &GetStatus, FIRST_CALL_TIMEOUT).await;
         let (storages, avoided_workers, versions) = tokio::join!(
@@ -178,7 +183,9 @@ impl Arguments {
             }
         }
         let reports = statuses.into_iter().zip(storages.iter().zip(&versions));
-        for ((node, config), (status, (storage, version))) in genesis.list_nodes().zip(reports) {
+        for ((node, config), (status, (storage, version))) in
+            genesis.initial_membership().list_nodes().zip(reports)
+        {
             let (node, address) = (node.to_string(), &config.address);
             match status {
                 Ok(status) => {

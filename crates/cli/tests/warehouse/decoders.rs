@@ -66,7 +66,7 @@ fn blocks_and_snapshots() {
 
 #[test]
 fn genesis_file() {
-    let text = serde_json::to_vec(TestChain::new(4, 1).genesis.config()).unwrap();
+    let text = serde_json::to_vec(&TestChain::new(4, 1).genesis.to_file_config()).unwrap();
     fuzz_decoder(&text, |bytes| {
         _ = serde_json::from_slice(bytes).map(Genesis::new)
     });

@@ -320,8 +320,10 @@ async fn a_node_gets_partial_results_only_once_it_is_a_read_replica() {
     let (buyer, plan) = (&fixture.buyer, build_allowed_plan());
     let table = fixture.read_table(buyer).await;
     let candidates = fixture.list_coordinators(&table);
-    let replicas = (fixture.network.genesis()).list_read_replicas(
-        table.table.id,
+    let genesis = fixture.network.genesis();
+    let placement = genesis.initial_placement().place_table(table.table.id);
+    let replicas = placement.list_read_replicas(
+        genesis.geometry(),
         u64::MAX,
         &candidates,
         Default::default(),

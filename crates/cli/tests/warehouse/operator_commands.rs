@@ -151,7 +151,7 @@ fn node_refuses_the_data_directory_of_another_network_or_node() {
     shell.expect_success(up);
     shell.expect_success("localnet down --dir net");
     let genesis = read_genesis_file(&shell.0.path().join("net/genesis.json")).unwrap();
-    let mut config = genesis.config().clone();
+    let mut config = genesis.to_file_config();
     config.parameters.max_clock_skew_ms += 1;
     fs::write(
         shell.0.path().join("other.json"),
@@ -242,6 +242,7 @@ fn ceremony_and_public_keys_give_a_genesis_file() {
     let genesis = read_genesis_file(&shell.0.path().join("genesis.json")).unwrap();
     assert_eq!(genesis.network_id().to_string(), network_id);
     let actual = genesis
+        .initial_membership()
         .list_nodes()
         .map(|(_, node)| node.identity.to_string());
     assert_eq!(Vec::from_iter(actual), identities);

@@ -77,7 +77,7 @@ async fn wait_for_repair(fixture: &Fixture, table: TableId, destroyed: &[NodeId]
             .list_segments(table)
             .map(|(_, holders)| &holders.nodes);
         let incomplete = Vec::from_iter(holders.chain([&coordinators]).filter(|nodes| {
-            nodes.len() < state.genesis().append_quorum()
+            nodes.len() < state.membership().append_quorum()
                 || nodes.iter().any(|node| destroyed.contains(node))
         }));
         if incomplete.is_empty() {

@@ -344,7 +344,13 @@ async fn answers_that_killed_processes_lost_do_not_lock_a_buyer_out() {
     run_sql(&fixture.buyer, COUNT_ROWS).await.unwrap();
     wait_until_spent(&fixture.buyer, 5).await;
     let fill_window = async |index| while take_answer(&fixture, index).await.is_some() {};
-    let indexes = Vec::from_iter(0..fixture.network.genesis().candidate_count());
+    let indexes = Vec::from_iter(
+        0..fixture
+            .network
+            .genesis()
+            .initial_membership()
+            .candidate_count(),
+    );
     join_all(indexes.repeat(4).into_iter().map(fill_window)).await;
     let result = timeout(TIMEOUT / 24, run_sql(&fixture.buyer, COUNT_ROWS)).await;
     assert!(matches!(result, Ok(Ok(_))), "the buyer is locked out");
@@ -447,7 +453,11 @@ async fn a_query_budget_a_low_balance_and_a_price_limit_deny_answers() {
     assert_eq!(read_account(&fixture.buyer).await.balance, balance);
 
     fixture.grant_aggregate("query_budget = 1").await;
-    let coordinator_count = fixture.network.genesis().candidate_count();
+    let coordinator_count = fixture
+        .network
+        .genesis()
+        .initial_membership()
+        .candidate_count();
     let mut answer_count = 0;
     while run_sql(&fixture.buyer, COUNT_ROWS).await.is_ok() {
         answer_count += 1;

@@ -87,7 +87,14 @@ async fn an_audit_fails_only_if_no_holder_proves_a_unit() {
     wait_for_views(&fixture).await;
     #[cfg(feature = "byzantine")]
     {
-        let nodes = Vec::from_iter(fixture.network.genesis().list_nodes().map(|(node, _)| node));
+        let nodes = Vec::from_iter(
+            fixture
+                .network
+                .genesis()
+                .initial_membership()
+                .list_nodes()
+                .map(|(node, _)| node),
+        );
         let mode = tallyhouse_rpc::Misbehavior::WrongResult;
         fixture.set_misbehavior(&nodes[..1], mode);
         let report = query_lines(&fixture.owner, "AUDIT VIEW daily")

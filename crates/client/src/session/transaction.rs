@@ -111,7 +111,7 @@ impl Session {
             });
             let id = TransactionId::compute(&signed);
             let request = SubmitRecord(Record::Transaction(signed));
-            request.0.check(self.genesis())?;
+            request.0.check(self.genesis(), &self.get_membership())?;
 
             let interval = RESUBMIT_INTERVAL + compute_link_time(codec::encode(&request).len());
             let submit_repeatedly = async {

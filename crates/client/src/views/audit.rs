@@ -207,15 +207,16 @@ impl Auditor<'_> {
         last_clusters: &BTreeSet<ClusterId>,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, ClientError> {
-        let (session, genesis) = (self.client.session(), self.client.session().genesis());
-        let mut nodes = Vec::from_iter(genesis.list_nodes().map(|(node, _)| node));
+        let session = self.client.session();
+        let membership = session.get_membership();
+        let mut nodes = Vec::from_iter(membership.list_nodes().map(|(node, _)| node));
         nodes.shuffle(&mut rand::rng());
         nodes.sort_by_cached_key(|node| {
             last_clusters.contains(&node.cluster) || self.unanswered_nodes.lock().contains(node)
         });
         let call = (session.failover()).call_with_retries(nodes, HEDGE_DELAY, None, attempt);
         (call.await)
-            .map_err(|errors| ClientError::from_attempts(errors, genesis.max_faulty_clusters()))
+            .map_err(|errors| ClientError::from_attempts(errors, membership.max_faulty_clusters()))
     }
 
     async fn call_node<R: Rpc>(

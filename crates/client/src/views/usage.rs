@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use tallyhouse_ledger::{LaneId, StateQuery, StateReader};
+use tallyhouse_ledger::{StateQuery, StateReader};
 use tallyhouse_rpc::messages::usage::{ListScanUsage, ScanShape, ScanUsage, ScanUsageRequest};
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 use tallyhouse_sql::{Datum, TableName};
@@ -69,25 +69,15 @@ impl Client {
             let message = format!("only the owner of table {:?} can see its usage", name.name);
             return Err(ClientError::denied(message));
         }
-        let queries = vec![StateQuery::Views(id), StateQuery::Replication(id)];
-        let read = self.read_current_state(queries, deadline, |state| {
-            (state.list_views(id), state.get_replication(id))
-        });
-        let (views, replication) = read.await?;
-        let read_lane = || {
-            session.read_lane(
-                id,
-                LaneId::Stream(0),
-                session.choose_recent_header(false, 0),
-            )
-        };
-        let mut nodes = retry_until(deadline, read_lane).await?.candidates;
-        nodes.extend(session.genesis().list_read_replicas(
-            id,
-            table.head.row_count,
-            &nodes,
-            replication,
-        ));
+        let queries = vec![StateQuery::Views(id)];
+        let read = self.read_current_state(queries, deadline, |state| state.list_views(id));
+        let views = read.await?;
+        let read_coordinators =
+            || session.read_coordinators(&table.head, session.choose_recent_header(false, 0));
+        let coordinators = retry_until(deadline, read_coordinators).await?;
+        let geometry = session.genesis().geometry();
+        let replicas = coordinators.list_read_replicas(geometry, table.head.row_count);
+        let nodes = [coordinators.candidates, replicas].concat();
         let reports = join_all(nodes.into_iter().map(async |node| {
             let request = ListScanUsage(session.sign(ScanUsageRequest { table: id, node }));
             session.pool().call(node, &request, CALL_TIMEOUT).await
@@ -106,7 +96,6 @@ impl Client {
         let mut totals = Vec::from_iter(totals);
         totals.sort_by_key(|(_, usage)| Reverse(usage.row_count));
 
-        let geometry = session.genesis().geometry();
         let layouts = Vec::from_iter(
             views
                 .iter()

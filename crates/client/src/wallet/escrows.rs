@@ -347,7 +347,7 @@ impl Wallet {
                     .get_lost_amount(price))
             })
             .collect::<Result<Vec<_>, ClientError>>()?;
-        let max_faulty = self.session.genesis().max_faulty_clusters();
+        let max_faulty = self.session.get_membership().max_faulty_clusters();
         let mut operations = Vec::new();
         for ((node, credits), lost) in coordinators.iter().zip(available).zip(&lost_amounts) {
             if *lost > price * answer_count / 2

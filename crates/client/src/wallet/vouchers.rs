@@ -192,8 +192,11 @@ impl Wallet {
         self.flush_tasks().await;
         let session = &self.session;
         self.read_funds(table, 0, deadline).await?;
+        let membership = retry_until(deadline, || session.read_membership(0))
+            .await?
+            .value;
         // An account does not record which node of its cluster was the coordinator.
-        let nodes = session.genesis().list_nodes().map(|(node, _)| node);
+        let nodes = membership.list_nodes().map(|(node, _)| node);
         let nodes = nodes.filter(|node| self.get_escrow(table, node.cluster).balance > 0);
         let reconcile_account = |node: NodeId| async move {
             self.wait_for_embargo(table, node.cluster).await?;
@@ -203,7 +206,7 @@ impl Wallet {
         let submit_unsettled = || async {
             self.read_funds(table, 0, deadline).await?;
             let mut unsettled_count = 0;
-            for cluster in session.genesis().list_clusters() {
+            for cluster in membership.list_clusters() {
                 let escrow = self.get_escrow(table, cluster);
                 if escrow.balance == 0 {
                     continue;

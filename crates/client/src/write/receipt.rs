@@ -136,6 +136,7 @@ pub(super) async fn fetch_recent_receipt(
         Err(_) if has_inexact_receipt.load(Ordering::Relaxed) => fetch_from_any(false).await?,
         result => result?,
     };
+    (session.resolve_nodes(&proven.lane.candidates, proven.header.height)).await?;
     if let Some(head) = proven
         .head
         .clone()

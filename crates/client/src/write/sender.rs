@@ -831,7 +831,7 @@ impl SessionTask {
         if sequence == self.mark.next_sequence {
             self.refusals.insert(node.cluster, error.clone());
         }
-        match self.refusals.len() > self.config.client.genesis().max_faulty_clusters() {
+        match self.refusals.len() > self.config.client.get_membership().max_faulty_clusters() {
             true => Err(error.into()),
             false => Ok(()),
         }

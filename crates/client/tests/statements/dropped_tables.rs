@@ -29,7 +29,7 @@ async fn fund_and_replace_table(fixture: &mut Fixture, table: TableId) {
 }
 
 async fn upgrade_to_format_3(fixture: &mut Fixture) {
-    for (node, _) in fixture.network.genesis().list_nodes() {
+    for (node, _) in fixture.network.genesis().initial_membership().list_nodes() {
         let ledger = &mut fixture.network.ledger;
         let report = ledger.sign_as_node(
             node,

@@ -118,7 +118,7 @@ async fn newer_format_in_a_snapshot_or_at_a_peer_is_fatal() {
     let (source, router) = (create_replica(&chain), Router::default());
     extend_replica(&mut chain, &source, 2);
     let version = source.get_header().version;
-    let genesis = tallyhouse_ledger::Genesis::new(chain.genesis.config().clone()).unwrap();
+    let genesis = tallyhouse_ledger::Genesis::new(chain.genesis.to_file_config()).unwrap();
     chain.genesis = Arc::new(genesis.with_supported_version(version - 1));
     let expected = tallyhouse_ledger::CertificateError::UnsupportedVersion(version);
 

@@ -94,7 +94,7 @@ impl Application {
         let node = &self.validator.node;
         let elapsed = self.join_time.map_or(Duration::MAX, |time| time.elapsed());
         let has_quorum =
-            self.connected_clusters.lock().len() >= node.config.genesis.validator_quorum();
+            self.connected_clusters.lock().len() >= node.config.genesis.validators().quorum();
         let limit = if has_quorum {
             MIN_CONNECTING_TIME
         } else {
@@ -143,6 +143,10 @@ impl Application {
             timestamp_ms,
         };
         let (proposal, rejected) = run_blocking(move || {
+            offered.retain(|entry| {
+                entry.membership_version == parent.membership().version
+                    || parent.check_record(&entry.record).is_ok()
+            });
             let records = offered.iter().map(|entry| &entry.record);
             let proposal = parent.propose_block(block_context, records).ok()?;
             let rejected = proposal
@@ -199,21 +203,22 @@ impl Application {
             }
             return Some(false);
         }
+        let (_, parent_state) = candidates.execute_path(&parent, &self.pool).await?;
         let (validator, checked) = (self.validator.clone(), candidate.clone());
         let check_records = move || {
+            let membership = parent_state.membership();
             let is_checked = |record: &Record| {
                 let digest = record.compute_digest();
-                validator.mempool.lock().contains(&digest)
+                validator.mempool.lock().is_checked(&digest, membership)
             };
             checked
                 .block
-                .check_records(&validator.node.config.genesis, is_checked)
+                .check_records(parent_state.genesis(), membership, is_checked)
         };
         if let Err(error) = run_blocking(check_records).await {
             tracing::warn!(%error, view = id.view, "refusing a proposal's records");
             return Some(false);
         }
-        candidates.execute_path(&parent, &self.pool).await?;
         let is_valid = candidates.execute_path(&id, &self.pool).await.is_some();
         if is_valid {
             // Overlaps the fsync with the exchange of notarize votes.

@@ -52,8 +52,10 @@ impl Committee {
     /// `genesis` comes from `Genesis::new`, which checks the proofs of possession.
     pub fn new(genesis: &Genesis, own: ClusterId, key: &ValidatorKey) -> anyhow::Result<Self> {
         let (mut members, mut signing_keys) = (Vec::new(), Vec::new());
-        for (cluster, config) in genesis.list_clusters().zip(&genesis.config().clusters) {
-            let node_key = PublicKey::decode(config.nodes[0].identity.0.to_vec())?;
+        let validators = genesis.validators().as_slice();
+        for config in validators {
+            let cluster = config.cluster;
+            let node_key = PublicKey::decode(config.identity.0.to_vec())?;
             signing_keys.push((
                 node_key.clone(),
                 G2::decode(config.validator_key.key.to_vec())?,
@@ -74,7 +76,7 @@ impl Committee {
         );
         let scheme = scheme.context("the validator key is not in the genesis file")?;
         let addresses = members.iter().map(|(_, cluster)| {
-            let config = &genesis.config().clusters[usize::from(cluster.0)];
+            let config = &validators[usize::from(cluster.0)];
             AddressResolver::new(config.consensus_address.clone())
         });
         let addresses = MeshAddresses::new(addresses.collect())?;

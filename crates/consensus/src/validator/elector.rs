@@ -14,9 +14,9 @@ use super::committee::Scheme;
 /// Returns the cluster that leads `view`. Each rotation of `n` views is a new permutation of the
 /// clusters, so faulty clusters that are consecutive in one rotation are not in the next.
 pub fn elect_leader(genesis: &Genesis, view: u64) -> ClusterId {
-    let cluster_count = genesis.cluster_count() as u64;
+    let cluster_count = genesis.validators().cluster_count() as u64;
     let rotation = view / cluster_count;
-    let mut clusters = Vec::from_iter(genesis.list_clusters());
+    let mut clusters = Vec::from_iter(genesis.validators().list_clusters());
     clusters.sort_by_cached_key(|cluster| {
         Digest::hash_value(
             "tallyhouse/leader/v1",
@@ -69,7 +69,7 @@ mod tests {
         assert_ne!(first, second);
         first.sort();
         second.sort();
-        assert_eq!(first, Vec::from_iter(genesis.list_clusters()));
+        assert_eq!(first, Vec::from_iter(genesis.validators().list_clusters()));
         assert_eq!(first, second);
     }
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::seq::IteratorRandom;
-use tallyhouse_ledger::{Genesis, MAX_BLOCK_RECORDS, Record, RecordSource};
+use tallyhouse_ledger::{Genesis, MAX_BLOCK_RECORDS, Membership, Record, RecordSource};
 use tallyhouse_primitives::{ClusterId, Digest, codec};
 use tallyhouse_rpc::RpcError;
 
@@ -34,6 +34,8 @@ const REBROADCAST_INTERVAL_MS: u64 = 1_000;
 pub(super) struct CheckedRecord {
     pub record: Record,
     pub digest: Digest,
+    /// The version of the membership against which it was checked.
+    pub membership_version: u64,
     pub byte_count: usize,
     /// Whether peers receive the digest, and fetch the record.
     pub is_announced: bool,
@@ -48,12 +50,13 @@ pub(super) struct Pending {
 }
 
 impl CheckedRecord {
-    pub fn new(record: Record, digest: Digest) -> Arc<Self> {
+    pub fn new(record: Record, digest: Digest, membership_version: u64) -> Arc<Self> {
         let byte_count = codec::encode(&record).len();
         let is_user = is_user_source(&record.get_source());
         Arc::new(Self {
             record,
             digest,
+            membership_version,
             byte_count,
             is_announced: is_user && byte_count > MAX_BROADCAST_BYTES,
             cost_bytes: byte_count.max(MIN_COST_BYTES),
@@ -87,6 +90,11 @@ pub(super) fn is_user_source(source: &RecordSource) -> bool {
 impl Mempool {
     pub fn contains(&self, digest: &Digest) -> bool {
         self.pending.contains_key(digest)
+    }
+
+    /// Returns whether a pending record has passed `Record::check` against `membership`.
+    pub fn is_checked(&self, digest: &Digest, membership: &Membership) -> bool {
+        (self.find_record(digest)).is_some_and(|x| x.entry.membership_version == membership.version)
     }
 
     pub fn find_record(&self, digest: &Digest) -> Option<&Pending> {
@@ -206,7 +214,10 @@ impl Mempool {
     /// record precedes any second one. Users and nodes get equal numbers when both have enough.
     /// A record is left out until its broadcast can have finished, or until peers have fetched it.
     pub fn select_records(&self, now_ms: u64, genesis: &Genesis) -> Vec<Arc<CheckedRecord>> {
-        let (validator_count, quorum) = (genesis.cluster_count(), genesis.validator_quorum());
+        let (validator_count, quorum) = (
+            genesis.validators().cluster_count(),
+            genesis.validators().quorum(),
+        );
         let get_received_at_ms = |entry: &CheckedRecord| self.pending[&entry.digest].received_at_ms;
         let is_broadcast = |entry: &CheckedRecord| {
             if entry.is_announced {
@@ -305,7 +316,7 @@ pub(super) mod tests {
             signature: Signature([0; 64]),
         });
         let digest = record.compute_digest();
-        CheckedRecord::new(record, digest)
+        CheckedRecord::new(record, digest, 0)
     }
 
     fn select_records(mempool: &Mempool) -> Vec<Arc<CheckedRecord>> {
@@ -359,7 +370,7 @@ pub(super) mod tests {
         });
         let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
         let chunk = chain.build_synthetic_chunk(&mut lane, batches.collect(), |_| DayRange::EMPTY);
-        let entry = CheckedRecord::new(chain.certify_chunk(chunk), Digest::default());
+        let entry = CheckedRecord::new(chain.certify_chunk(chunk), Digest::default(), 0);
         assert!(entry.byte_count > 32 << 10);
         assert!(!entry.is_announced);
     }

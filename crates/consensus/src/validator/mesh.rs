@@ -138,16 +138,19 @@ pub(super) fn connect_validators(
         version: sake::Version::V1,
     };
     // Quotas are per peer, and commonware preallocates two slots per peer and message of a burst.
-    let burst = (CHANNEL_CAPACITY / node.genesis.cluster_count() as u32).max(64);
+    let burst = (CHANNEL_CAPACITY / node.genesis.validators().cluster_count() as u32).max(64);
     let mut config = lookup::Config::recommended(
         Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
         &[node.genesis.get_consensus_namespace().as_slice(), b"/mesh"].concat(),
         validator.config().listen_address,
-        NZUsize!(node.genesis.cluster_count()),
+        NZUsize!(node.genesis.validators().cluster_count()),
         MAX_MESSAGE_BYTES as u32,
         NZUsize!(burst as usize),
     );
-    adapt_config(&mut config, node.genesis.cluster_count() as u32);
+    adapt_config(
+        &mut config,
+        node.genesis.validators().cluster_count() as u32,
+    );
     let (mut network, oracle) = Network::new(context, config);
     let quota = Quota::per_second(NZU32!(1_024)).allow_burst(NZU32!(burst));
     let engine_channels = [0, 1, 2].map(|id| {
@@ -238,8 +241,12 @@ async fn receive_records(
         let validator = validator.clone();
         let result = run_blocking(move || {
             let record = codec::decode(message.as_ref()).map_err(RpcError::invalid)?;
-            // The sender's state and mempool may differ, so a refusal here is not its fault.
-            _ = admit_record(&validator, check_record(&validator, record)?);
+            // The sender's membership, state and mempool may differ, so it is not at fault for an
+            // unknown signer or a refused admission.
+            match check_record(&validator, record) {
+                Err(Rejection::UnknownNode(_)) => {}
+                result => _ = admit_record(&validator, result?),
+            }
             Ok::<_, RpcError>(())
         });
         if let Err(error) = result.await {
@@ -253,11 +260,19 @@ pub(super) fn check_record(
     record: Record,
 ) -> Result<Arc<CheckedRecord>, Rejection> {
     let digest = record.compute_digest();
-    let is_checked = validator.mempool.lock().contains(&digest);
+    let state = validator.node.replica.get_tip();
+    let is_checked = validator
+        .mempool
+        .lock()
+        .is_checked(&digest, state.membership());
     if !is_checked {
-        record.check(&validator.node.config.genesis)?;
+        state.check_record(&record)?;
     }
-    Ok(CheckedRecord::new(record, digest))
+    Ok(CheckedRecord::new(
+        record,
+        digest,
+        state.membership().version,
+    ))
 }
 
 /// Adds `entry` to the mempool, and returns it if it is due for a broadcast.

@@ -80,7 +80,7 @@ async fn wait_for_stopped_chain(node: &Node) -> BTreeSet<Bytes> {
     let has_quorum = |reports: &BTreeMap<NodeId, PeerReport>| {
         let tip_height = node.replica.get_header().height;
         let heights = reports.values().filter_map(|report| report.stopped_height);
-        1 + heights.filter(|height| *height <= tip_height).count() >= genesis.validator_quorum()
+        1 + heights.filter(|height| *height <= tip_height).count() >= genesis.validators().quorum()
     };
     let mut receiver = reports.subscribe();
     let quorum = async {

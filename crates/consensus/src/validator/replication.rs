@@ -58,7 +58,7 @@ pub(super) async fn replicate_records(validator: Arc<Validator>, mesh: Arc<Mesh>
                     () = validator.wait_for_record(&digest) => Some(()),
                 };
                 let announcements = &mut validator.mempool.lock().announcements;
-                let max_faulty_count = node.config.genesis.max_faulty_clusters();
+                let max_faulty_count = node.config.genesis.validators().max_faulty_clusters();
                 match result {
                     Some(()) => announcements.record_fetch(
                         peer,

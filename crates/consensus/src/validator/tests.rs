@@ -88,7 +88,12 @@ impl Fixture {
                 .unwrap()
                 .scheme
         };
-        let schemes = chain.genesis.list_clusters().map(create_scheme).collect();
+        let schemes = chain
+            .genesis
+            .validators()
+            .list_clusters()
+            .map(create_scheme)
+            .collect();
         Self {
             chain,
             schemes,
@@ -97,7 +102,7 @@ impl Fixture {
     }
 
     fn list_quorum(&self) -> Range<usize> {
-        0..self.chain.genesis.validator_quorum()
+        0..self.chain.genesis.validators().quorum()
     }
 
     fn get_directory(&self, index: usize) -> PathBuf {
@@ -212,15 +217,16 @@ async fn start_validator(
 ) -> Consensus {
     let (node, addresses) = (
         get_validator(cluster),
-        &genesis.config().clusters[usize::from(cluster.0)],
+        &genesis.initial_membership().clusters[usize::from(cluster.0)],
     );
     let (key, router) = (derive_node_key(node), Router::default());
     let listener = TcpListener::bind(&addresses.nodes[0].address)
         .await
         .unwrap();
+    let membership = genesis.initial_membership().clone();
     tokio::spawn(serve_router(
         listener,
-        genesis.clone(),
+        move || membership.clone(),
         key.clone(),
         router.clone(),
     ));

@@ -56,7 +56,7 @@ impl TimeoutScale {
 
     /// Returns the wait for a certified notarization, from the start of a view.
     pub fn get_view_timeout(self, genesis: &Genesis) -> Duration {
-        let share = FAULTY_LEADER_BUDGET / genesis.max_faulty_clusters() as u32;
+        let share = FAULTY_LEADER_BUDGET / genesis.validators().max_faulty_clusters() as u32;
         share.clamp(MIN_VIEW_TIMEOUT, MAX_VIEW_TIMEOUT) * self.view_factor
     }
 
@@ -158,7 +158,7 @@ impl ViewMonitor {
         Self {
             scale,
             genesis: genesis.clone(),
-            sample_size: MIN_SAMPLE_VIEWS.max(6 * genesis.max_faulty_clusters() + 2),
+            sample_size: MIN_SAMPLE_VIEWS.max(6 * genesis.validators().max_faulty_clusters() + 2),
             decay_time: draw_decay_time(now),
             last_view: 0,
             last_view_time: now,
@@ -248,7 +248,7 @@ impl ViewMonitor {
                 || scale.compute_utilization(&self.genesis, timing) > 1.0
         });
         failed.clone().any(|x| x.certification_delay.is_some())
-            && count_leaders(failed) > self.genesis.max_faulty_clusters()
+            && count_leaders(failed) > self.genesis.validators().max_faulty_clusters()
     }
 
     /// Returns the lowest scale with a shorter view timeout, if a slowdown has ended and a few
@@ -256,7 +256,10 @@ impl ViewMonitor {
     /// stop the chain in each rotation. Without such leaders the scale stays, because growing again
     /// in the next slowdown takes several failed views.
     fn find_recovered_scale(&self) -> Option<TimeoutScale> {
-        let (genesis, max_faulty) = (&*self.genesis, self.genesis.max_faulty_clusters());
+        let (genesis, max_faulty) = (
+            &*self.genesis,
+            self.genesis.validators().max_faulty_clusters(),
+        );
         let is_sufficient = |scale: &TimeoutScale| {
             let leader_timeout = scale.get_leader_timeout(genesis);
             let is_fast = |timing: &&ViewTiming| {
@@ -283,7 +286,7 @@ impl ViewMonitor {
     /// Returns whether an honest leader must have been late.
     fn record_late_view(&mut self, view: u64) -> bool {
         self.late_leaders.insert(elect_leader(&self.genesis, view));
-        self.late_leaders.len() > self.genesis.max_faulty_clusters()
+        self.late_leaders.len() > self.genesis.validators().max_faulty_clusters()
     }
 
     /// Returns whether so many other leaders are absent that every quorum includes that of `view`.
@@ -291,7 +294,8 @@ impl ViewMonitor {
         let (genesis, leader) = (&self.genesis, elect_leader(&self.genesis, view));
         let absent = (self.sample.iter())
             .filter(|x| x.leader != leader && x.proposal_delay.or(x.certification_delay).is_none());
-        count_leaders(absent) + genesis.validator_quorum() >= genesis.cluster_count()
+        count_leaders(absent) + genesis.validators().quorum()
+            >= genesis.validators().cluster_count()
     }
 
     /// Returns whether the sample is complete, and most of its views satisfy `predicate`.
@@ -335,7 +339,7 @@ mod tests {
     /// Returns the first new factor, and the seconds until then.
     fn simulate_views(factor: u32, views: &[(u64, ViewOutcome)]) -> Option<(u32, u64)> {
         let (genesis, start_time) = (TestChain::new(60, 1).genesis, Instant::now());
-        assert_eq!(genesis.max_faulty_clusters(), 6);
+        assert_eq!(genesis.validators().max_faulty_clusters(), 6);
         let mut monitor = ViewMonitor::new(build_scale(factor, factor), &genesis, start_time);
         let mut elapsed = Duration::ZERO;
         for (view, (duration_ms, outcome)) in (1..).zip(views.iter().cycle()) {

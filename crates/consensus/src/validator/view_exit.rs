@@ -158,7 +158,7 @@ impl EvidenceCollector<'_> {
             .entry(vote.proposal.clone())
             .or_default();
         votes.insert(vote.signer(), vote);
-        if votes.len() < node.config.genesis.validator_quorum() {
+        if votes.len() < node.config.genesis.validators().quorum() {
             return None;
         }
         let notarization = Notarization::from_notarizes(

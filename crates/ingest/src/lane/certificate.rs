@@ -95,7 +95,7 @@ pub(super) fn request_signatures(
         )
     });
     let target_count = match lane.id {
-        LaneId::Bulk(_) => node.context.genesis.append_quorum() - 1,
+        LaneId::Bulk(_) => node.context.chain.get_membership().append_quorum() - 1,
         _ => replicas.len(),
     };
     let row_bytes: usize = proposal.batches.iter().map(|batch| batch.rows.len()).sum();
@@ -179,21 +179,21 @@ pub(super) async fn certify_chunk(
     mut replies: mpsc::Receiver<Reply>,
     is_certified: Arc<AtomicBool>,
 ) {
-    let genesis = &node.context.genesis;
+    let (genesis, membership) = (&node.context.genesis, node.context.chain.get_membership());
     let check_decided = || {
         let lane = node.get_state().get_lane(active.table, active.id);
         (!lane.is_ok_and(|lane| chunk.is_undecided(&lane))).then_some(())
     };
     let mut signatures = vec![(node.context.node, chunk.signature)];
     let mut refusal_count = 0;
-    while signatures.len() < genesis.append_quorum() {
+    while signatures.len() < membership.append_quorum() {
         let (replica, reply) = match tokio::time::timeout(RESUBMIT_INTERVAL, replies.recv()).await {
             Ok(Some(reply)) => reply,
             Err(_) if check_decided().is_none() => continue,
             _ => return,
         };
         let verify = |signature| {
-            genesis.verify_node_signature(replica, &chunk.header, &signature)?;
+            membership.verify_node_signature(genesis, replica, &chunk.header, &signature)?;
             Ok(signature)
         };
         match reply.and_then(verify) {
@@ -203,7 +203,7 @@ pub(super) async fn certify_chunk(
                 active.record_failure(replica);
                 refusal_count += 1;
                 // An honest replica refused, as after a revocation. A new epoch discards the chunk.
-                if refusal_count > genesis.max_faulty_clusters()
+                if refusal_count > membership.max_faulty_clusters()
                     && node.context.misbehavior.get_mode().is_none()
                 {
                     active.complain(&node, chunk.header.epoch, &error.message);

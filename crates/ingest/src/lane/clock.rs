@@ -170,7 +170,8 @@ impl LaneClock {
         let maximum_step = self.used_maximum.add_step(step, maximum);
         let measured_step = self.used_measured.add_step(step, measured);
         let is_measured = lane.get_sequencer() != node.context.node
-            && self.slow_sequencer_count <= node.context.genesis.max_faulty_clusters();
+            && self.slow_sequencer_count
+                <= node.context.chain.get_membership().max_faulty_clusters();
         let stopped_step = if is_measured {
             measured_step
         } else {

@@ -110,7 +110,7 @@ async fn measure_uplink(node: Arc<Node>, lane: Lane) -> Option<Sample> {
     peers.rotate_left(own_index);
     peers.retain(|peer| ![node.context.node, lane.get_sequencer()].contains(peer));
     let samples = stream::iter(peers).filter_map(|peer| measure_link(&node, peer));
-    let samples = samples.take(node.context.genesis.max_faulty_clusters());
+    let samples = samples.take(node.context.chain.get_membership().max_faulty_clusters());
     (samples.collect::<Vec<_>>().await.into_iter())
         .min_by_key(|sample| sample.extrapolate_time(ProbeLink::MAX_PADDING_BYTES))
 }

@@ -25,7 +25,7 @@ impl Assignment {
         (holders.reports).retain(|report| report.expires_at_height >= state.header().height);
         // If too few replicas survive to reach `f + 1` reports, the other clusters add theirs.
         let is_witness = !holders.reports.is_empty()
-            && state.genesis().list_repair_order(segment).contains(&node);
+            && state.placement().list_repair_order(segment).contains(&node);
         let is_listed = [&replica_set, &holders.nodes, &holders.lost]
             .iter()
             .any(|nodes| nodes.contains(&node));

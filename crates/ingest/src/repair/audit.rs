@@ -181,7 +181,7 @@ impl PeerAuditor {
     /// reported, where one more report may be decisive.
     fn select_suspects(&mut self) -> BTreeSet<SegmentId> {
         let now_ms = self.node.get_progress_ms();
-        let max_count = get_max_round_votes(&self.node.context.genesis);
+        let max_count = get_max_round_votes(&self.node.context.chain.get_membership());
         let mut segments = BTreeSet::new();
         if let Some(duties) = self.node.repair.duties.lock().by_peer.get(&self.peer) {
             let is_due = |x: &Suspect| {

@@ -45,7 +45,7 @@ fn list_saved_objects(node: &Node, state: &State, segment: SegmentId) -> Option<
     let is_copy_needed = || {
         state.get_holders(segment).is_some_and(|holders| {
             holders.nodes.contains(&node.context.node)
-                || holders.nodes.len() < state.genesis().append_quorum()
+                || holders.nodes.len() < state.membership().append_quorum()
         })
     };
     if lacks_root && is_copy_needed() {

@@ -116,7 +116,7 @@ impl Maintainer {
         let (state, now_ms) = (&latest.state, node.get_progress_ms());
         // Before the store's changes are read, so that a damaged segment is in one of the two.
         let mut unverified_segments = list_unverified_segments(&node);
-        self.remaining_vote_count = get_max_round_votes(state.genesis());
+        self.remaining_vote_count = get_max_round_votes(state.membership());
         while self.remaining_vote_count > 0
             && let Some((_, segment)) = self.deferred_attestations.pop_first()
         {
@@ -249,11 +249,11 @@ impl Maintainer {
         let is_holder = holders.nodes.contains(&id);
         let reachable_holders = (holders.nodes.iter()).filter(|x| !self.silent_peers.contains(x));
         let lacks_copies =
-            !units.is_empty() && reachable_holders.count() < state.genesis().append_quorum();
+            !units.is_empty() && reachable_holders.count() < state.membership().append_quorum();
         // A reported holder that has returned completes the segment, although its repair goes on.
         let assigned_holders = holders.nodes.iter().filter(|x| replica_set.contains(x));
         let lacks_holders =
-            *deficit > 0 && assigned_holders.count() < state.genesis().append_quorum();
+            *deficit > 0 && assigned_holders.count() < state.membership().append_quorum();
         work.is_incomplete = lacks_holders || lacks_copies || is_holder && !has_copy;
         let needs_repair = work.is_incomplete || *deficit > 0;
         work.deficit_since_ms = (*deficit > 0).then(|| work.deficit_since_ms.unwrap_or(now_ms));
@@ -318,7 +318,7 @@ impl Maintainer {
         } = assignment;
         let store = &self.node.store;
         // Queries follow the holders, and would scan raw rows here. No copy is missing meanwhile.
-        let is_awaiting_views = holders.nodes.len() >= state.genesis().append_quorum()
+        let is_awaiting_views = holders.nodes.len() >= state.membership().append_quorum()
             && !assignment.is_open
             && now_ms - work.deficit_since_ms.unwrap_or(now_ms) < MAX_VIEW_WAIT_MS
             && !state.list_views(segment.table).is_empty()

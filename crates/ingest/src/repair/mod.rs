@@ -16,7 +16,7 @@ mod verification;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Genesis, MAX_BLOCK_RECORDS};
+use tallyhouse_ledger::{MAX_BLOCK_RECORDS, Membership};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::Failover;
 pub(crate) use transfer::{Purpose, download_units, handle_fetch, probe_peer};
@@ -42,7 +42,7 @@ pub(crate) struct Repair {
 }
 
 impl Repair {
-    pub fn new(genesis: &Genesis) -> Self {
+    pub fn new(membership: &Membership) -> Self {
         Self {
             downloads: DownloadQueue::default(),
             duties: Mutex::default(),
@@ -50,7 +50,7 @@ impl Repair {
             pacer: Pacer::default(),
             silent_peers: Mutex::default(),
             large_audit_lock: Default::default(),
-            sources: Failover::new(genesis.max_faulty_clusters()).with_bounded_responses(),
+            sources: Failover::new(membership.max_faulty_clusters()).with_bounded_responses(),
         }
     }
 }
@@ -67,6 +67,6 @@ pub(crate) fn start_tasks(node: &Arc<Node>) {
 
 /// Returns the number of attestations, and of loss reports on one peer, that a node submits in one
 /// round. All nodes together then leave room in blocks and in the validators' mesh for appends.
-fn get_max_round_votes(genesis: &Genesis) -> usize {
-    (MAX_BLOCK_RECORDS / 4 / genesis.list_nodes().count()).clamp(2, 48)
+fn get_max_round_votes(membership: &Membership) -> usize {
+    (MAX_BLOCK_RECORDS / 4 / membership.list_nodes().count()).clamp(2, 48)
 }

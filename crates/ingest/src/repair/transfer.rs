@@ -289,7 +289,7 @@ fn is_urgent(node: &Node, segment: SegmentId, purpose: Purpose) -> bool {
         Purpose::QueryHistory => false,
         Purpose::Repair => {
             let holders = node.get_state().get_reported_holders(segment);
-            2 * holders.nodes.len() <= node.context.genesis.append_quorum()
+            2 * holders.nodes.len() <= node.context.chain.get_membership().append_quorum()
         }
     }
 }

@@ -5,7 +5,7 @@
 mod links;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, btree_map::Entry},
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -15,7 +15,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_commit::{ProverKey, Trapdoor};
 use tallyhouse_ledger::{
-    CertifiedHeader, Genesis, GenesisConfig, Record,
+    CertifiedHeader, Genesis, GenesisConfig, Membership, Record,
     testing::{TestChain, derive_node_key},
 };
 use tallyhouse_primitives::{Geometry, NodeId};
@@ -102,23 +102,32 @@ impl TestNetwork {
             run_count: 0,
             ledger,
         };
-        for (id, _) in network.genesis().list_nodes() {
-            let disk = MemoryDisk::default();
-            let (store, misbehavior) = (open_store(&disk), MisbehaviorSwitch::default());
-            network.nodes.insert(
-                id,
-                TestNode {
+        network.add_missing_nodes();
+        network
+    }
+
+    /// Finalizes a block that changes the membership, and starts the nodes that it adds.
+    pub async fn change_membership(&mut self, change: impl FnOnce(&mut Membership)) {
+        self.ledger.change_membership(change);
+        self.advance_block().await;
+        self.add_missing_nodes();
+    }
+
+    fn add_missing_nodes(&mut self) {
+        for (id, _) in self.ledger.state.membership().clone().list_nodes() {
+            if let Entry::Vacant(entry) = self.nodes.entry(id) {
+                let disk = MemoryDisk::default();
+                entry.insert(TestNode {
+                    store: open_store(&disk),
                     disk,
                     disk_delay: Arc::default(),
-                    store,
-                    misbehavior,
+                    misbehavior: MisbehaviorSwitch::default(),
                     max_job_delay: Arc::default(),
                     process: None,
-                },
-            );
-            network.start_node(id);
+                });
+                self.start_node(id);
+            }
         }
-        network
     }
 
     pub fn genesis(&self) -> Arc<Genesis> {
@@ -226,7 +235,7 @@ impl TestNetwork {
         let node = self
             .nodes
             .get_mut(&id)
-            .expect("the genesis file has the node");
+            .expect("the membership has the node");
         if let Some((process, _)) = node.process.take() {
             process.stop();
         }
@@ -264,7 +273,7 @@ impl TestNetwork {
         records.truncate(tallyhouse_ledger::MAX_BLOCK_RECORDS);
         let (ledger, mut work) = (&mut self.ledger, 0);
         let deferred = records.extract_if(.., |record| {
-            work += record.estimate_work(&ledger.genesis);
+            work += record.estimate_work(ledger.state.membership());
             work > tallyhouse_ledger::MAX_BLOCK_WORK
         });
         self.links.lock().records.extend(deferred);

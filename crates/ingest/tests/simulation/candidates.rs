@@ -84,6 +84,7 @@ fn a_candidate_that_was_reported_before_is_replaced_again() {
         for node in fixture
             .network
             .genesis()
+            .initial_placement()
             .list_lane_order(fixture.table, lane)
         {
             fixture.network.crash_node(node);

@@ -232,9 +232,9 @@ impl Fixture {
                         .is_ok()
             };
             let copies = self.list_copies(*segment, unit);
-            copies.len() >= self.network.genesis().append_quorum()
+            copies.len() >= self.get_state().membership().append_quorum()
                 && copies.into_iter().filter(is_intact).count()
-                    >= self.network.genesis().append_quorum()
+                    >= self.get_state().membership().append_quorum()
         })
     }
 

@@ -4,6 +4,7 @@ mod candidates;
 mod fixture;
 mod full_disks;
 mod growth;
+mod membership;
 mod old_loads;
 mod random;
 mod read_replicas;

@@ -52,7 +52,13 @@ impl Simulation {
             rng.random(),
         )
         .await;
-        let mut faulty_clusters = Vec::from_iter(fixture.network.genesis().list_clusters());
+        let mut faulty_clusters = Vec::from_iter(
+            fixture
+                .network
+                .genesis()
+                .initial_membership()
+                .list_clusters(),
+        );
         faulty_clusters.shuffle(&mut rng);
         faulty_clusters.truncate(max_faulty.into());
         let lanes = [
@@ -246,9 +252,12 @@ impl Simulation {
         self.destroy_clusters(&destroyed);
         self.wait_for_repair().await;
         let genesis = self.fixture.network.genesis();
-        if genesis.cluster_count() >= 2 * destroyed.len() + genesis.append_quorum() {
+        if genesis.initial_membership().cluster_count()
+            >= 2 * destroyed.len() + genesis.initial_membership().append_quorum()
+        {
             let survivors = Vec::from_iter(
                 genesis
+                    .initial_membership()
                     .list_clusters()
                     .filter(|cluster| !destroyed.contains(cluster)),
             );

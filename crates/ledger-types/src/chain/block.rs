@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, FormatRules};
 
-use crate::{Genesis, MAX_BLOCK_WORK, Record, Rejection};
+use crate::{Genesis, MAX_BLOCK_WORK, Membership, Record, Rejection};
 
 /// The limit on the sum of [`Record::compute_charged_bytes`] over a block's records.
 pub const MAX_BLOCK_BYTES: usize = 2 << 20;
@@ -97,10 +97,12 @@ impl Block {
     }
 
     /// Checks the size limits, and runs [`Record::check`] on every record for which `is_checked`
-    /// returns false. A validator calls this before it votes; followers do not need to.
+    /// returns false. A validator calls this before it votes, with the `membership` of the parent
+    /// state. Followers do not need to.
     pub fn check_records(
         &self,
         genesis: &Genesis,
+        membership: &Membership,
         mut is_checked: impl FnMut(&Record) -> bool,
     ) -> Result<(), BlockError> {
         let record_count = self.records.len();
@@ -111,13 +113,17 @@ impl Block {
                 byte_count,
             });
         }
-        let work = self.records.iter().map(|x| x.estimate_work(genesis)).sum();
+        let work = self
+            .records
+            .iter()
+            .map(|x| x.estimate_work(membership))
+            .sum();
         if work > MAX_BLOCK_WORK && self.header.get_rules().has_work_limits {
             return Err(BlockError::TooMuchWork(work));
         }
         for (index, record) in self.records.iter().enumerate() {
             if !is_checked(record) {
-                let result = record.check(genesis);
+                let result = record.check(genesis, membership);
                 result.map_err(|rejection| BlockError::InvalidRecord { index, rejection })?;
             }
         }

@@ -64,7 +64,7 @@ impl Finalization {
         signing_clusters: impl IntoIterator<Item = ClusterId>,
         signature: [u8; 48],
     ) -> Self {
-        let mut signers = vec![0; genesis.cluster_count().div_ceil(8)];
+        let mut signers = vec![0; genesis.validators().cluster_count().div_ceil(8)];
         for ClusterId(cluster) in signing_clusters {
             if let Some(byte) = signers.get_mut(usize::from(cluster / 8)) {
                 *byte |= 1 << (cluster % 8);
@@ -104,18 +104,20 @@ impl Finalization {
         genesis: &Genesis,
         header_digest: &Digest,
     ) -> Result<(), CertificateError> {
-        let invalid_signers = CertificateError::InvalidSigners(genesis.cluster_count());
-        if self.signers.len() != genesis.cluster_count().div_ceil(8) {
+        let validators = genesis.validators();
+        let invalid_signers = CertificateError::InvalidSigners(validators.cluster_count());
+        if self.signers.len() != validators.cluster_count().div_ceil(8) {
             return Err(invalid_signers);
         }
         let keys = self
             .list_signers()
-            .map(|cluster| genesis.validator_keys.get(usize::from(cluster.0)))
+            .map(|cluster| validators.as_slice().get(usize::from(cluster.0)))
+            .map(|validator| Some(&validator?.decompressed_key))
             .collect::<Option<Vec<_>>>()
             .ok_or(invalid_signers)?;
-        if keys.len() < genesis.validator_quorum() {
+        if keys.len() < validators.quorum() {
             return Err(CertificateError::BelowQuorum {
-                expected: genesis.validator_quorum(),
+                expected: validators.quorum(),
                 actual: keys.len(),
             });
         }

@@ -5,6 +5,7 @@ use tallyhouse_primitives::Identity;
 
 use crate::{
     EscrowId, Grantee, LaneId, SessionId, StateReader, TableId, TableName, TransactionId, ViewId,
+    state::entry::TablePlacements,
 };
 
 /// The limit on the queries of one proof.
@@ -76,6 +77,10 @@ pub enum StateQuery {
     ValueReservations(TableId),
     /// `list_generations` and `get_generation`. From format 4 on.
     Generations { table: TableId, view: ViewId },
+    /// `find_membership`. From format 4 on.
+    Membership,
+    /// `get_table_placement`. From format 4 on.
+    TablePlacement(TableId),
 }
 
 impl StateQuery {
@@ -134,6 +139,8 @@ impl StateQuery {
             }
             Self::DroppedTables(namespace) => _ = state.list_dropped_tables(namespace),
             Self::Generations { table, view } => _ = state.list_generations(table, view),
+            Self::Membership => _ = state.find_membership(),
+            Self::TablePlacement(table) => _ = state.get::<TablePlacements>(&(), &table),
             Self::Escrow(id) => _ = state.get_escrow(id),
             Self::Escrows { table, buyer } => _ = state.list_escrows(table, buyer),
             Self::Contribution { table, writer } => {

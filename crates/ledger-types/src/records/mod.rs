@@ -1,4 +1,4 @@
-//! The records that blocks contain, and the checks that need no state.
+//! The records that blocks contain, and the checks that need only the membership.
 
 mod append;
 mod node_signed;
@@ -27,7 +27,8 @@ pub use voucher::{EscrowId, Voucher};
 pub use work::{MAX_BLOCK_WORK, MAX_TRANSACTION_VALUES};
 
 use crate::{
-    GenerationChange, Genesis, LaneId, MAX_BLOCK_BYTES, Rejection, TableId, rejection::check_limit,
+    GenerationChange, Genesis, LaneId, MAX_BLOCK_BYTES, Membership, Rejection, TableId,
+    rejection::check_limit,
 };
 
 const OPERATION_CHARGE_BYTES: usize = 2_048;
@@ -97,9 +98,9 @@ impl Record {
         }
     }
 
-    /// Checks the size and every signature. The result depends only on `genesis` and the record,
-    /// so it can be cached by [`Record::compute_digest`].
-    pub fn check(&self, genesis: &Genesis) -> Result<(), Rejection> {
+    /// Checks the size and every signature. The result depends only on the arguments, so it
+    /// can be cached by [`Record::compute_digest`] and [`Membership::version`].
+    pub fn check(&self, genesis: &Genesis, membership: &Membership) -> Result<(), Rejection> {
         let byte_count = codec::encode(self).len();
         check_limit("record bytes", byte_count, MAX_BLOCK_BYTES)?;
         match self {
@@ -113,13 +114,13 @@ impl Record {
                 Ok(signed.verify_signature(genesis.network_id())?)
             }
             Self::Settlement(signed) => Ok(signed.verify_signature(genesis.network_id())?),
-            Self::Append(certificate) => certificate.verify(genesis),
-            Self::ViewBackfill(certificate) => certificate.verify(genesis),
-            Self::GenerationChange(certificate) => certificate.verify(genesis),
-            Self::Complaint(signed) => signed.verify(genesis),
-            Self::HolderAttestation(signed) => signed.verify(genesis),
-            Self::LossReport(signed) => signed.verify(genesis),
-            Self::VersionReport(signed) => signed.verify(genesis),
+            Self::Append(certificate) => certificate.verify(genesis, membership),
+            Self::ViewBackfill(certificate) => certificate.verify(genesis, membership),
+            Self::GenerationChange(certificate) => certificate.verify(genesis, membership),
+            Self::Complaint(signed) => signed.verify(genesis, membership),
+            Self::HolderAttestation(signed) => signed.verify(genesis, membership),
+            Self::LossReport(signed) => signed.verify(genesis, membership),
+            Self::VersionReport(signed) => signed.verify(genesis, membership),
         }
     }
 }

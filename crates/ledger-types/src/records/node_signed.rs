@@ -1,9 +1,9 @@
-//! Messages signed by nodes of the genesis file.
+//! Messages signed by nodes.
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{NodeId, Signable, Signature, SigningKey};
 
-use crate::{Genesis, Rejection};
+use crate::{Genesis, Membership, Rejection};
 
 /// A message with one node's signature, which has not necessarily been verified.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,19 +21,21 @@ pub struct Certificate<T> {
     pub signatures: Vec<(NodeId, Signature)>,
 }
 
-impl Genesis {
-    /// Checks that `signature` is the signature of `node` on `message`.
+impl Membership {
+    /// Checks that `signature` is the signature of the authorized `node` on `message`.
     pub fn verify_node_signature<T: Signable>(
         &self,
+        genesis: &Genesis,
         node: NodeId,
         message: &T,
         signature: &Signature,
     ) -> Result<(), Rejection> {
         let identity = self
             .get_node(node)
+            .filter(|_| self.is_authorized(node))
             .ok_or(Rejection::UnknownNode(node))?
             .identity;
-        Ok(identity.verify_signature(self.network_id(), message, signature)?)
+        Ok(identity.verify_signature(genesis.network_id(), message, signature)?)
     }
 }
 
@@ -46,8 +48,8 @@ impl<T: Signable> NodeSigned<T> {
         }
     }
 
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), Rejection> {
-        genesis.verify_node_signature(self.node, &self.message, &self.signature)
+    pub fn verify(&self, genesis: &Genesis, membership: &Membership) -> Result<(), Rejection> {
+        membership.verify_node_signature(genesis, self.node, &self.message, &self.signature)
     }
 }
 
@@ -60,20 +62,20 @@ impl<T: Signable> Certificate<T> {
     }
 
     /// Checks the signatures and their number. The state machine checks who may sign.
-    pub fn verify(&self, genesis: &Genesis) -> Result<(), Rejection> {
+    pub fn verify(&self, genesis: &Genesis, membership: &Membership) -> Result<(), Rejection> {
         let signers = self.list_signers();
         let mut pairs = signers.iter().zip(signers.iter().skip(1));
         if let Some((node, _)) = pairs.find(|(left, right)| left.cluster == right.cluster) {
             return Err(Rejection::DuplicateCluster(node.cluster));
         }
-        if signers.len() < genesis.append_quorum() {
+        if signers.len() < membership.append_quorum() {
             return Err(Rejection::TooFewSignatures {
-                expected: genesis.append_quorum() as u64,
+                expected: membership.append_quorum() as u64,
                 actual: signers.len() as u64,
             });
         }
         self.signatures.iter().try_for_each(|(node, signature)| {
-            genesis.verify_node_signature(*node, &self.message, signature)
+            membership.verify_node_signature(genesis, *node, &self.message, signature)
         })
     }
 }

@@ -1,6 +1,6 @@
 //! The work of executing a record, in units of one new dictionary value: about 2 µs.
 
-use crate::{GenerationAction, Genesis, Operation, Record};
+use crate::{GenerationAction, Membership, Operation, Record};
 
 /// The limit on the work of one block. It leaves most of a proposal's timeout to a busy machine.
 pub const MAX_BLOCK_WORK: usize = 49_152;
@@ -23,14 +23,14 @@ impl Operation {
         }
     }
 
-    fn estimate_work(&self, genesis: &Genesis) -> usize {
+    fn estimate_work(&self, membership: &Membership) -> usize {
         let variable_work = match self {
             Self::CreateTable { .. } | Self::CreateIndexedTable { .. } | Self::DropTable { .. } => {
                 TABLE_WORK
             }
             Self::FundEscrows { clusters, .. } => clusters.len() * ESCROW_WORK,
             Self::CloseEscrows { .. } | Self::WithdrawEscrows { .. } => {
-                genesis.cluster_count() * ESCROW_WORK
+                membership.cluster_count() * ESCROW_WORK
             }
             Self::ReserveValues { usage, .. } => usage.value_counts.len(),
             Self::PublishFingerprints { page, .. } => page.len() / FINGERPRINTS_PER_WORK_UNIT,
@@ -43,10 +43,10 @@ impl Operation {
 impl Record {
     /// Returns what the record counts toward [`MAX_BLOCK_WORK`]. The largest leaves room for the
     /// appends, which precede it in every block.
-    pub fn estimate_work(&self, genesis: &Genesis) -> usize {
+    pub fn estimate_work(&self, membership: &Membership) -> usize {
         let work = match self {
             Self::Transaction(signed) => (signed.message.operations.iter())
-                .map(|operation| operation.estimate_work(genesis))
+                .map(|operation| operation.estimate_work(membership))
                 .sum(),
             Self::Append(certificate) => certificate.message.batches.len() * BATCH_WORK,
             Self::GenerationChange(certificate) => match &certificate.message.action {

@@ -16,10 +16,10 @@ use super::{
     value_reservation::{FingerprintPage, ValueReservation, ValueReservationId},
 };
 use crate::{
-    Account, Contribution, Escrow, Generation, Grant, Grantee, Lane, LaneId, Liveness, Outcome,
-    Privilege, Purchases, Rejection, Replication, Reservation, Revenue, SegmentHolders, Session,
-    SessionId, TableDefinition, TableHead, TableId, TableUsage, Totals, TransactionId,
-    VersionReport, View, ViewId,
+    Account, Contribution, Escrow, Generation, Grant, Grantee, Lane, LaneId, Liveness, Membership,
+    Outcome, Privilege, Purchases, Rejection, Replication, Reservation, Revenue, SegmentHolders,
+    Session, SessionId, TableDefinition, TableHead, TableId, TablePlacement, TableUsage, Totals,
+    TransactionId, VersionReport, View, ViewId,
 };
 
 pub type Path = [u8; 64];
@@ -140,6 +140,10 @@ define_collections! {
     PendingNumberings: (), TableId => ();
     /// Grouped by signer and keyed by scope. From format 4 on.
     StatementFences: Identity, Digest => StatementFence;
+    /// From format 4 on.
+    Memberships: (), () => Arc<Membership>;
+    /// Of the tables that were created in format 4 or later.
+    TablePlacements: (), TableId => TablePlacement;
 }
 
 /// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.

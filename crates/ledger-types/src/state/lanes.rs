@@ -7,7 +7,7 @@ use tallyhouse_primitives::{
     ClusterId, Digest, FormatRules, Geometry, Level, NodeId, codec::Extension,
 };
 
-use crate::{BatchInfo, Genesis, LaneId, Rejection, SegmentId, TableId};
+use crate::{BatchInfo, Genesis, LaneId, Membership, Placement, Rejection, SegmentId, TableId};
 
 /// How long after a session's expiry the state keeps it. Chunks signed before the expiry are still
 /// accepted, and receipts are still provable, during this time.
@@ -17,6 +17,9 @@ pub const SESSION_RETENTION_MS: u64 = 600_000;
 pub struct Lane {
     pub table: TableId,
     pub id: LaneId,
+    /// The version of the membership from which all candidates were last chosen.
+    #[serde(with = "Extension::<4>")]
+    pub membership_version: u64,
     /// Increases when the sequencer or a candidate is replaced.
     pub epoch: u64,
     /// Increases when the sequencer is replaced.
@@ -54,6 +57,10 @@ pub struct Session {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentHolders {
+    /// The replica set of a full segment that was sealed, or lost a node, in format 4 or later.
+    /// Read it with [`Self::select_replica_set`].
+    #[serde(with = "Extension::<4>")]
+    pub replicas: Vec<NodeId>,
     /// The number that a streamed segment got when it was sealed, which selects its replica set.
     /// Any other segment is placed by its lane.
     #[serde(with = "Extension::<2>")]
@@ -68,11 +75,11 @@ pub struct SegmentHolders {
 impl Lane {
     /// Returns a lane as it is before any record names it.
     pub fn new(genesis: &Genesis, table: TableId, id: LaneId) -> Self {
-        let mut candidates = genesis.list_lane_order(table, id);
-        candidates.truncate(genesis.candidate_count());
+        let candidates = genesis.initial_placement().list_candidates(table, id);
         Self {
             table,
             id,
+            membership_version: 0,
             epoch: 0,
             rotation_count: 0,
             head: Digest::default(),
@@ -154,7 +161,7 @@ impl Session {
 
 impl SegmentHolders {
     /// Returns the `2f + 2` nodes that are assigned `segment`: the lane's candidates while it is
-    /// open, and then the first nodes of its repair order that are not lost, in distinct clusters.
+    /// open, and then the stored ones, or else those of the placement of `genesis`.
     pub fn select_replica_set(
         &self,
         genesis: &Genesis,
@@ -165,18 +172,39 @@ impl SegmentHolders {
         if lane.get_open_segment(genesis.geometry()) == segment {
             return lane.candidates.clone();
         }
+        match self.replicas.is_empty() {
+            true => self.choose_replicas(genesis.initial_placement(), segment, &[], format_version),
+            false => self.replicas.clone(),
+        }
+    }
+
+    /// Returns the first `2f + 2` nodes that are not lost, in distinct clusters, of `preferred`
+    /// followed by the repair order of the full `segment`.
+    pub fn choose_replicas(
+        &self,
+        placement: &Placement,
+        segment: SegmentId,
+        preferred: &[NodeId],
+        format_version: u16,
+    ) -> Vec<NodeId> {
         let mut order = match self.number {
-            Some(number) => genesis.list_run_order(segment.table, number),
-            None => genesis.list_repair_order(segment),
+            Some(number) => placement.list_run_order(segment.table, number),
+            None => placement.list_repair_order(segment),
         };
         if !self.lost.is_empty() {
-            order = genesis.extend_order(order, format_version);
+            order = placement.extend_order(order, format_version);
+        }
+        if !preferred.is_empty() {
+            order = [preferred, &order].concat();
         }
         // Nodes that are not lost come first, then lost nodes by the age of their report.
         order.sort_by_key(|node| self.lost.iter().position(|lost| lost == node));
         let mut clusters = BTreeSet::new();
         let nodes = order.into_iter().filter(|x| clusters.insert(x.cluster));
-        nodes.take(genesis.candidate_count()).collect()
+        // Collecting would keep the capacity of `order` in the state.
+        let mut replicas = Vec::with_capacity(placement.candidate_count);
+        replicas.extend(nodes.take(placement.candidate_count));
+        replicas
     }
 
     /// Returns the replicas whose copies count toward the `f + 2` that `segment` needs. From format 3
@@ -185,6 +213,7 @@ impl SegmentHolders {
     pub fn select_counted_replicas(
         &self,
         genesis: &Genesis,
+        membership: &Membership,
         lane: &Lane,
         segment: SegmentId,
         format_version: u16,
@@ -194,14 +223,14 @@ impl SegmentHolders {
             && lane.get_open_segment(genesis.geometry()) != segment
         {
             let unreported_count = replicas.partition_point(|node| !self.lost.contains(node));
-            replicas.truncate(unreported_count.max(genesis.append_quorum()));
+            replicas.truncate(unreported_count.max(membership.append_quorum()));
         }
         replicas
     }
 
     /// Returns the number of further holders that `counted_replicas` must have.
-    pub fn compute_deficit(&self, genesis: &Genesis, counted_replicas: &[NodeId]) -> usize {
+    pub fn compute_deficit(&self, membership: &Membership, counted_replicas: &[NodeId]) -> usize {
         let holders = self.nodes.iter().filter(|x| counted_replicas.contains(x));
-        genesis.append_quorum().saturating_sub(holders.count())
+        membership.append_quorum().saturating_sub(holders.count())
     }
 }

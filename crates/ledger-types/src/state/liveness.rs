@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::NodeId;
 
-use crate::Genesis;
+use crate::Membership;
 
 /// About 10 seconds.
 const MIN_HEARTBEAT_INTERVAL_BLOCKS: u64 = 50;
@@ -19,10 +19,10 @@ pub struct Liveness {
     pub remaining_id_count: u128,
 }
 
-impl Genesis {
+impl Membership {
     /// Returns the blocks between a node's heartbeats. All nodes together send at most one a block.
     pub fn compute_heartbeat_interval(&self) -> u64 {
-        let node_counts = self.config().clusters.iter().map(|x| x.nodes.len() as u64);
+        let node_counts = self.clusters.iter().map(|x| x.nodes.len() as u64);
         MIN_HEARTBEAT_INTERVAL_BLOCKS.max(node_counts.sum())
     }
 }

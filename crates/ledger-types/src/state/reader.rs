@@ -1,6 +1,6 @@
 //! Typed reads that work on a node's full state and on a client's verified proof alike.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
@@ -9,10 +9,10 @@ use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
 use super::entry::*;
 use crate::{
     Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId,
-    FingerprintPage, Generation, GenerationId, Grant, Grantee, Lane, LaneId, Privilege, Purchases,
-    Rejection, Replication, Reservation, Revenue, Session, SessionId, Table, TableHead, TableId,
-    TableName, TableUsage, Totals, TransactionId, ValueReservation, ValueReservationId, View,
-    ViewId,
+    FingerprintPage, Generation, GenerationId, Genesis, Grant, Grantee, Lane, LaneId, Membership,
+    Privilege, Purchases, Rejection, Replication, Reservation, Revenue, Session, SessionId, Table,
+    TableHead, TableId, TableName, TablePlacement, TableUsage, Totals, TransactionId,
+    ValueReservation, ValueReservationId, View, ViewId,
 };
 
 /// The result of an executed transaction.
@@ -61,6 +61,18 @@ pub trait StateReader: EntrySource {
         self.get::<NetworkTotals>(&(), &())
             .copied()
             .unwrap_or_default()
+    }
+
+    /// `None` means [`Genesis::initial_membership`].
+    fn find_membership(&self) -> Option<&Arc<Membership>> {
+        self.get::<Memberships>(&(), &())
+    }
+
+    fn get_table_placement(&self, genesis: &Genesis, table: TableId) -> Cow<'_, TablePlacement> {
+        match self.get::<TablePlacements>(&(), &table) {
+            Some(stored) => Cow::Borrowed(stored),
+            None => Cow::Owned(genesis.initial_placement().place_table(table)),
+        }
     }
 
     fn get_replication(&self, table: TableId) -> Replication {

@@ -84,16 +84,19 @@ impl Executor {
                 && is_sealed
                 && segment.lane.get_stream_set().is_some()
             {
+                let placement = self.state.placement().clone();
                 self.state.update::<RunAllocators>((), table, |allocator| {
-                    number = number_stream_segment(allocator, &self.genesis);
+                    number = number_stream_segment(allocator, &self.genesis, &placement);
                 });
             }
-            self.state
-                .update::<Holders>(table, (segment.lane, segment.index), |holders| {
-                    holders.number = number;
-                    holders.nodes.clone_from(&signers);
-                    holders.lost.retain(|node| !signers.contains(node));
-                });
+            let mut holders = self.state.get_reported_holders(segment);
+            holders.number = number;
+            holders.nodes.clone_from(&signers);
+            holders.lost.retain(|node| !signers.contains(node));
+            if is_sealed {
+                self.place_segment(&mut holders, &lane, segment);
+            }
+            (self.state).put::<Holders>(table, (segment.lane, segment.index), holders);
         }
         lane.head = chunk.compute_digest();
         self.state.put::<Lanes>(table, chunk.lane, lane);

@@ -117,6 +117,7 @@ impl Executor {
         self.state
             .put::<TableDefinitions>((), table, Arc::new(definition));
         self.state.put::<Revenues>((), table, Revenue::new(owner));
+        self.place_table(table)?;
         self.scan_lanes(table);
         self.add_deposit(owner, table, deposit)
     }
@@ -163,6 +164,7 @@ impl Executor {
         state.remove::<TableHeads>(&(), &table);
         state.remove::<TableUsages>(&(), &table);
         state.remove::<Replications>(&(), &table);
+        state.remove::<TablePlacements>(&(), &table);
         state.remove_group::<Views>(&table);
         state.remove_group::<Generations>(&table);
         state.remove_group::<Grants>(&table);

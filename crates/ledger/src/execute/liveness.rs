@@ -31,7 +31,8 @@ impl State {
     /// Returns whether a heartbeat that `node` signs at `height` would be accepted.
     pub fn is_heartbeat_due(&self, node: NodeId, height: u64) -> bool {
         self.header.get_rules().has_heartbeats
-            && height >= self.get_heartbeat_height(node) + self.genesis.compute_heartbeat_interval()
+            && height
+                >= self.get_heartbeat_height(node) + self.membership().compute_heartbeat_interval()
     }
 
     /// Returns the height of the last heartbeat of `node`, or else that at which heartbeats began.
@@ -59,8 +60,12 @@ impl Executor {
     }
 
     fn list_inactive_nodes(&self) -> BTreeSet<NodeId> {
-        let timeout = TIMEOUT_INTERVALS * self.genesis.compute_heartbeat_interval();
-        let nodes = self.genesis.list_nodes().map(|(node, _)| node);
+        let timeout = TIMEOUT_INTERVALS * self.state.membership().compute_heartbeat_interval();
+        let nodes = self
+            .state
+            .membership()
+            .list_all_nodes()
+            .map(|(node, _)| node);
         nodes
             .filter(|node| self.state.get_heartbeat_height(*node) + timeout < self.height)
             .collect()

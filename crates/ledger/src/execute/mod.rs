@@ -8,6 +8,7 @@ mod liveness;
 mod metadata_recount;
 mod metadata_size;
 mod payments;
+mod placement;
 mod repair;
 mod reservation;
 mod runs;
@@ -72,7 +73,7 @@ impl State {
     ///
     /// # Soundness
     ///
-    /// Every record must have passed [`Record::check`].
+    /// Every record must have passed [`Self::check_record`] on a state with the same membership.
     pub fn propose_block<'a>(
         &self,
         context: BlockContext,
@@ -87,10 +88,10 @@ impl State {
             (BlockCapacity::FULL, self.compute_append_capacity(&offered));
         for (index, record) in offered {
             let remaining_for_appends = match record {
-                Record::Append(_) => append_capacity.subtract_record(record, &self.genesis),
+                Record::Append(_) => append_capacity.subtract_record(record, self.membership()),
                 _ => Some(append_capacity),
             };
-            let remaining = capacity.subtract_record(record, &self.genesis);
+            let remaining = capacity.subtract_record(record, self.membership());
             let Some(remaining) = remaining.zip(remaining_for_appends) else {
                 continue;
             };

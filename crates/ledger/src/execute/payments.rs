@@ -132,7 +132,7 @@ impl Executor {
         check_limit(
             "the number of clusters",
             clusters.len(),
-            self.genesis.cluster_count(),
+            self.state.membership().cluster_count(),
         )?;
         if balance == 0 {
             return Err(Rejection::InvalidInput(
@@ -140,7 +140,8 @@ impl Executor {
             ));
         }
         for &cluster in clusters {
-            self.genesis
+            self.state
+                .membership()
                 .get_cluster(cluster)
                 .ok_or(Rejection::UnknownCluster(cluster))?;
             let mut escrow = self.state.get_escrow(EscrowId {
@@ -221,7 +222,8 @@ impl Executor {
     ) -> Result<(), Rejection> {
         let Voucher { table, cluster, .. } = *voucher;
         let operator = self
-            .genesis
+            .state
+            .membership()
             .get_cluster(cluster)
             .ok_or(Rejection::UnknownCluster(cluster))?
             .operator;

@@ -38,7 +38,7 @@ impl Executor {
             .iter()
             .filter(|other| other.subject == vote.subject)
             .count();
-        let is_decided = vote_count > self.genesis.max_faulty_clusters();
+        let is_decided = vote_count > self.state.membership().max_faulty_clusters();
         if is_decided {
             votes.retain(|other| other.subject != vote.subject);
         }
@@ -119,9 +119,10 @@ impl Executor {
 
     /// Removes the other holders once the counted replicas have enough copies by themselves.
     fn release_holders(&self, holders: &mut SegmentHolders, lane: &Lane, segment: SegmentId) {
-        let version = self.state.header.version;
-        let replicas = holders.select_counted_replicas(&self.genesis, lane, segment, version);
-        if holders.compute_deficit(&self.genesis, &replicas) == 0 {
+        let (version, membership) = (self.state.header.version, self.state.membership());
+        let replicas =
+            holders.select_counted_replicas(&self.genesis, membership, lane, segment, version);
+        if holders.compute_deficit(membership, &replicas) == 0 {
             holders.nodes.retain(|holder| replicas.contains(holder));
         }
     }
@@ -161,6 +162,7 @@ impl Executor {
             if lane.get_open_segment(self.genesis.geometry()) == segment {
                 self.replace_candidates(&mut lane, &[node], &holders.lost);
             } else if self.get_rules().has_complete_repair {
+                self.update_replica_set(&mut holders, segment, &replica_set);
                 self.release_holders(&mut holders, &lane, segment);
             }
         }
@@ -179,13 +181,16 @@ impl Executor {
         replaced: &[NodeId],
         all_lost: &[NodeId],
     ) {
-        let order = self.genesis.list_lane_order(lane.table, lane.id);
-        let (cluster_count, first_cluster) = (order.len(), usize::from(order[0].cluster.0));
-        let get_index = |node: &NodeId| {
-            (usize::from(node.cluster.0) + cluster_count - first_cluster) % cluster_count
-        };
+        let placement = self.state.placement();
+        let order = placement.list_lane_order(lane.table, lane.id);
+        let cluster_count = order.len();
+        let mut indexes = vec![0; self.state.membership().cluster_count()];
+        for (index, node) in order.iter().enumerate() {
+            indexes[usize::from(node.cluster.0)] = index;
+        }
+        let get_index = |node: &NodeId| indexes[usize::from(node.cluster.0)];
         let is_in_order = |node: &NodeId| order[get_index(node)] == *node;
-        let mut active = self.genesis.extend_order(order.clone(), self.version);
+        let mut active = placement.extend_order(order.clone(), self.version);
         if let Some(liveness) = self.state.get_liveness() {
             active.retain(|node| !liveness.inactive_nodes.contains(node));
         }

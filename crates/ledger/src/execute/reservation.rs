@@ -55,6 +55,7 @@ impl Executor {
             parts = runs::reserve_rows(allocator, genesis, row_count, days);
         });
         for (lane, _) in &parts {
+            self.place_lane(table, *lane)?;
             self.replace_inactive_candidates(table, *lane);
         }
         self.state

@@ -8,7 +8,7 @@ use tallyhouse_primitives::Level;
 use tallyhouse_schema::DayRange;
 
 use crate::{
-    Genesis, LaneId,
+    Genesis, LaneId, Placement,
     state::runs::{OpenRun, RunAllocator},
 };
 
@@ -20,11 +20,12 @@ const MAX_OPEN_RUNS: usize = 64;
 pub(super) fn number_stream_segment(
     allocator: &mut RunAllocator,
     genesis: &Genesis,
+    placement: &Placement,
 ) -> Option<u64> {
     let run_length = u64::from(genesis.parameters().run_length);
     let run = allocator.sealed_stream_count / run_length;
     allocator.sealed_stream_count += 1;
-    if genesis.is_run_on_candidates(LaneId::Stream(0), run) {
+    if placement.is_run_on_candidates(LaneId::Stream(0), run) {
         return None;
     }
     if allocator.next_stream_number.is_multiple_of(run_length) {

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crate::{Genesis, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, MAX_BLOCK_WORK, Record, State};
+use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, MAX_BLOCK_WORK, Membership, Record, State};
 
 /// What remains of the limits of a block.
 #[derive(Clone, Copy)]
@@ -20,10 +20,10 @@ impl BlockCapacity {
     };
 
     /// Returns `None` if `record` does not fit.
-    pub fn subtract_record(self, record: &Record, genesis: &Genesis) -> Option<Self> {
+    pub fn subtract_record(self, record: &Record, membership: &Membership) -> Option<Self> {
         Some(Self {
             record_count: self.record_count.checked_sub(1)?,
-            work: self.work.checked_sub(record.estimate_work(genesis))?,
+            work: self.work.checked_sub(record.estimate_work(membership))?,
             byte_count: self
                 .byte_count
                 .checked_sub(record.compute_charged_bytes())?,
@@ -60,7 +60,7 @@ impl State {
             BlockCapacity::FULL,
         );
         let subtract_record =
-            |capacity: BlockCapacity, x| capacity.subtract_record(x, &self.genesis);
+            |capacity: BlockCapacity, x| capacity.subtract_record(x, self.membership());
         if self.header.height.is_multiple_of(2)
             || records
                 .clone()

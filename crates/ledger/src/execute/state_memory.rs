@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tallyhouse_primitives::Identity;
+use tallyhouse_primitives::{Identity, NodeId};
 
 use super::Executor;
 use crate::{
@@ -75,6 +75,7 @@ pub(super) fn is_account_empty(account: &Account) -> bool {
 }
 
 /// Lanes and holders count through their units instead, since one faulty node can add empty ones.
+/// An empty lane counts if a new table or a reservation has placed it.
 pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
     match entry {
         Entry::Accounts(.., account) if is_account_empty(account) => {
@@ -87,7 +88,11 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::Contributions(..)
         | Entry::Sessions(..)
         | Entry::Reservations(..) => Some(EntryCategory::Activity),
+        Entry::Lanes(.., lane) if lane.membership_version > 0 && lane.row_count == 0 => {
+            Some(EntryCategory::Catalog)
+        }
         Entry::TableNames(..)
+        | Entry::TablePlacements(..)
         | Entry::ViewNames(..)
         | Entry::TableDefinitions(..)
         | Entry::TableHeads(..)
@@ -108,6 +113,7 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::Revenues(..)
         | Entry::NodeVersions(..)
         | Entry::Upgrades(..)
+        | Entry::Memberships(..)
         | Entry::ReservationCounts(..)
         | Entry::DroppedTables(..)
         | Entry::NodeLiveness(..)
@@ -201,7 +207,13 @@ impl State {
         let generations = self
             .list_entries(&prefix)
             .filter_map(Generations::match_entry);
+        // Each full segment stores one replica set, and the table's placement is as long as three.
+        let set_count = match self.header.get_rules().has_stored_placement {
+            true => content.numbered_segments.len() + content.unnumbered_segments.len() + 3,
+            false => 0,
+        };
         let byte_count = schema.columns().len() * COLUMN_BYTES
+            + set_count * self.membership().candidate_count() * size_of::<NodeId>()
             + unit_count.min(1) * vector_count * VECTOR_LAYOUT_BYTES
             + unit_count * (UNIT_BYTES + vector_count * UNIT_VECTOR_BYTES)
             + generations.map(|(_, x)| x.len()).sum::<usize>() * GENERATION_BYTES
@@ -215,7 +227,7 @@ impl State {
     /// Returns the bytes that every active node has, except in `f` clusters, which may lie. A node
     /// without a report has no limit.
     pub(crate) fn compute_memory_budget(&self) -> u64 {
-        let mut budgets_mib = vec![u64::MAX; self.genesis.cluster_count()];
+        let mut budgets_mib = vec![u64::MAX; self.membership().cluster_count()];
         for (node, report) in self.list::<NodeVersions>(&()) {
             if let Some(budget_mib) = budgets_mib.get_mut(usize::from(node.cluster.0))
                 && !self.is_node_inactive(node)
@@ -227,7 +239,7 @@ impl State {
             }
         }
         budgets_mib.sort_unstable();
-        budgets_mib[self.genesis.max_faulty_clusters()].saturating_mul(1 << 20)
+        budgets_mib[self.membership().max_faulty_clusters()].saturating_mul(1 << 20)
     }
 
     /// Precedes a new session, reservation or escrow of `key`, which has `privilege` on `table`. Keys

@@ -6,7 +6,7 @@ use tallyhouse_primitives::{FormatRules, NodeId};
 
 use super::Executor;
 use crate::{
-    ChunkHeader, Rejection, Replication, State, StateReader, Unit, VersionReport,
+    ChunkHeader, Membership, Rejection, Replication, State, StateReader, Unit, VersionReport,
     internal::check_limit,
     state::entry::{
         DroppedTables, MetadataRecounts, NodeVersions, Replications, Revenues, Upgrades,
@@ -79,10 +79,11 @@ impl Executor {
 
     /// Sets, moves or cancels the height at which the next format starts.
     fn schedule_upgrade(&mut self) {
-        let (genesis, version) = (&self.genesis, self.version + 1);
-        let nodes = genesis.list_nodes().map(|(node, _)| node);
+        let (membership, version) = (self.state.membership(), self.version + 1);
+        let nodes = membership.list_nodes().map(|(node, _)| node);
         let outdated = Vec::from_iter(nodes.filter(|x| self.state.get_node_version(*x) < version));
-        if outdated.iter().filter(|node| node.index == 0).count() > genesis.max_faulty_clusters() {
+        if outdated.iter().filter(|node| node.index == 0).count() > membership.max_faulty_clusters()
+        {
             return self.state.remove::<Upgrades>(&(), &version);
         }
         let (height, is_unanimous) = (self.height, outdated.is_empty());
@@ -102,6 +103,11 @@ impl Executor {
         (self.state).update::<Upgrades>((), self.version, |x| x.first_height = height);
         let (old, new) = (self.state.header.get_rules(), self.get_rules());
         let is_added = |get_flag: fn(FormatRules) -> bool| get_flag(new) && !get_flag(old);
+        if is_added(|rules| rules.has_stored_membership) {
+            let mut membership = Membership::clone(self.state.membership());
+            membership.version += 1;
+            self.state.set_membership(membership, new);
+        }
         for (table, mut content) in self.state.tables.clone() {
             if is_added(|rules| rules.has_read_replicas) {
                 // Copies would show rows to more operators before the owner could object.

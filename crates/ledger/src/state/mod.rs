@@ -1,6 +1,7 @@
 //! The state after a block, and the reads that only nodes need.
 
 pub(crate) mod content;
+mod membership;
 pub(crate) mod snapshot;
 pub(crate) mod trie;
 
@@ -17,9 +18,9 @@ use self::{
 };
 pub(crate) use crate::internal::{accounts, entry, manifest, reader, runs};
 use crate::{
-    BatchInfo, Block, Genesis, Header, Lane, LaneId, MAX_SESSION_LIFETIME_MS, Privilege, Rejection,
-    SegmentHolders, SegmentId, SessionId, StateReader, TableId, Unit, UnitId,
-    execute::state_memory::classify_entry, internal::check_limit,
+    BatchInfo, Block, Genesis, Header, Lane, LaneId, MAX_SESSION_LIFETIME_MS, Membership,
+    Placement, Privilege, Rejection, SegmentHolders, SegmentId, SessionId, StateReader, TableId,
+    Unit, UnitId, execute::state_memory::classify_entry, internal::check_limit,
 };
 
 /// The state after one block. It is immutable, and cloning takes constant time.
@@ -31,6 +32,9 @@ pub struct State {
     pub(crate) tables: imbl::OrdMap<TableId, TableContent>,
     /// The deletion time and path of each entry that expires. Derived from `entries`.
     pub(crate) deletions: imbl::OrdSet<(u64, Path)>,
+    /// Derived from `entries`, as is `placement`.
+    membership: Arc<Membership>,
+    placement: Arc<Placement>,
 }
 
 /// An entry with its path.
@@ -82,12 +86,18 @@ impl State {
                 account.received += balance;
             });
         }
+        if header.get_rules().has_stored_membership {
+            let membership = Membership::clone(genesis.initial_membership());
+            state.set_membership(membership, header.get_rules());
+        }
         state.header.state_root = state.compute_root();
         state
     }
 
     fn new_empty(genesis: Arc<Genesis>, header: Header) -> Self {
         Self {
+            membership: genesis.initial_membership().clone(),
+            placement: genesis.initial_placement().clone(),
             genesis,
             header,
             entries: Trie::default(),
@@ -285,11 +295,12 @@ impl State {
             .map_or(0, |(lane, holders)| {
                 let replicas = holders.select_counted_replicas(
                     &self.genesis,
+                    &self.membership,
                     &lane,
                     segment,
                     self.header.version,
                 );
-                holders.compute_deficit(&self.genesis, &replicas)
+                holders.compute_deficit(&self.membership, &replicas)
             })
     }
 
@@ -307,7 +318,7 @@ impl State {
         let replica_set =
             holders.select_replica_set(&self.genesis, &lane, segment, self.header.version);
         let assigned = (holders.nodes.iter()).filter(|node| replica_set.contains(node));
-        assigned.count() < self.genesis.append_quorum()
+        assigned.count() < self.membership.append_quorum()
             && candidates.any(|node| !replica_set.contains(node))
     }
 
@@ -326,7 +337,7 @@ impl State {
                     && self.compute_holder_deficit(segment) == 0
                     && (self.find_lane(segment.table, segment.lane))
                         .is_some_and(|x| x.get_open_segment(self.genesis.geometry()) != segment);
-                holders.nodes.len() >= self.genesis.append_quorum()
+                holders.nodes.len() >= self.membership.append_quorum()
                     && !holders.nodes.contains(&node)
                     && (is_surplus || !replica_set.contains(&node))
             }

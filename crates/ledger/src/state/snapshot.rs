@@ -144,6 +144,7 @@ impl State {
             ..self.read_entries(decoder)?
         };
         check_root(header, state.compute_root())?;
+        state.load_membership(header.get_rules());
 
         let heads = state.list::<TableHeads>(&());
         let (expected, actual) = (heads.len(), decoder.decode_value()?);

@@ -145,7 +145,10 @@ fn block_with_a_wrong_header_or_signature_is_rejected() {
     let chain = Fixture::new().chain;
     let parent = State::from_genesis(chain.genesis.clone());
     let valid = &chain.blocks[0];
-    assert_eq!(valid.check_records(&chain.genesis, |_| false), Ok(()));
+    assert_eq!(
+        valid.check_records(&chain.genesis, chain.state.membership(), |_| false),
+        Ok(())
+    );
     let changes: [fn(&mut Block); 6] = [
         |block| block.header.state_root = Digest::default(),
         |block| block.header.parent = Digest::default(),
@@ -170,7 +173,7 @@ fn block_with_a_wrong_header_or_signature_is_rejected() {
     };
     signed.signer = derive_user_key(1).identity();
     assert_error!(
-        forged.check_records(&chain.genesis, |_| false),
+        forged.check_records(&chain.genesis, chain.state.membership(), |_| false),
         BlockError::InvalidRecord { index: 0, .. }
     );
 }
@@ -192,10 +195,13 @@ fn proposal_respects_the_block_limits() {
         ..
     } = chain.state.propose_block(context, &records).unwrap();
     assert_eq!((block.records.len(), rejected.len()), (3, 0));
-    assert_eq!(block.check_records(&chain.genesis, |_| true), Ok(()));
+    assert_eq!(
+        block.check_records(&chain.genesis, chain.state.membership(), |_| true),
+        Ok(())
+    );
     block.records = records;
     assert_error!(
-        block.check_records(&chain.genesis, |_| true),
+        block.check_records(&chain.genesis, chain.state.membership(), |_| true),
         BlockError::TooLarge { .. }
     );
 }
@@ -210,33 +216,47 @@ fn replica_sets_have_distinct_clusters_and_spread_evenly() {
         let mut sequencer_clusters = BTreeSet::new();
         let group_size = genesis.parameters().run_length as u16;
         for index in (0..1_000).map(|group| group * group_size) {
-            let order = genesis.list_lane_order(table, LaneId::Bulk(index));
+            let order = genesis
+                .initial_placement()
+                .list_lane_order(table, LaneId::Bulk(index));
             assert_eq!(
-                genesis.list_lane_order(table, LaneId::Bulk(index + group_size - 1)),
+                genesis
+                    .initial_placement()
+                    .list_lane_order(table, LaneId::Bulk(index + group_size - 1)),
                 order
             );
             let clusters = BTreeSet::from_iter(order.iter().map(|node| node.cluster));
-            assert_eq!(clusters.len(), genesis.cluster_count());
+            assert_eq!(clusters.len(), genesis.initial_membership().cluster_count());
             let lane = Lane::new(&genesis, table, LaneId::Bulk(index));
             for index in index..index + group_size {
                 let sequencer = Lane::new(&genesis, table, LaneId::Bulk(index)).get_sequencer();
                 sequencer_clusters.insert(sequencer.cluster);
             }
-            for node in &lane.candidates[..genesis.append_quorum()] {
+            for node in &lane.candidates[..genesis.initial_membership().append_quorum()] {
                 *set_counts.entry(*node).or_insert(0) += 1;
             }
         }
-        assert_eq!(set_counts.len(), genesis.list_nodes().count());
-        assert!(set_counts.values().max().unwrap() - set_counts.values().min().unwrap() <= 1);
-        assert_eq!(sequencer_clusters.len(), genesis.cluster_count());
-
-        let tail_order = genesis.list_lane_order(table, LaneId::Late);
         assert_eq!(
-            genesis.list_lane_order(table, LaneId::Stream(1)),
+            set_counts.len(),
+            genesis.initial_membership().list_nodes().count()
+        );
+        assert!(set_counts.values().max().unwrap() - set_counts.values().min().unwrap() <= 1);
+        assert_eq!(
+            sequencer_clusters.len(),
+            genesis.initial_membership().cluster_count()
+        );
+
+        let tail_order = genesis
+            .initial_placement()
+            .list_lane_order(table, LaneId::Late);
+        assert_eq!(
+            genesis
+                .initial_placement()
+                .list_lane_order(table, LaneId::Stream(1)),
             tail_order
         );
         let get_order = |index| {
-            genesis.list_repair_order(SegmentId {
+            genesis.initial_placement().list_repair_order(SegmentId {
                 table,
                 lane: STREAM,
                 index,
@@ -249,7 +269,7 @@ fn replica_sets_have_distinct_clusters_and_spread_evenly() {
         };
         assert!(is_disjoint(&list_candidates(LaneId::Stream(2))));
         assert_eq!(
-            is_disjoint(&get_order(0)[..genesis.candidate_count()]),
+            is_disjoint(&get_order(0)[..genesis.initial_membership().candidate_count()]),
             cluster_count == 60
         );
         assert_eq!(get_order(8), get_order(15));
@@ -267,8 +287,13 @@ fn few_holders_of_a_run_share_a_cluster_with_the_stream_if_the_genesis_has_forma
         let candidates = Lane::new(&genesis, table, STREAM).candidates;
         let is_candidate = |node: &&NodeId| candidates.iter().any(|x| x.cluster == node.cluster);
         let count_candidates = |segment_number| {
-            let order = genesis.list_run_order(table, segment_number);
-            (order[..genesis.append_quorum()].iter().filter(is_candidate)).count()
+            let order = genesis
+                .initial_placement()
+                .list_run_order(table, segment_number);
+            (order[..genesis.initial_membership().append_quorum()]
+                .iter()
+                .filter(is_candidate))
+            .count()
         };
         assert_eq!((0..1_000).map(count_candidates).max(), Some(expected_count));
     }
@@ -309,20 +334,31 @@ fn placement_of_released_formats_is_pinned() {
             for lane in lanes {
                 let initial = Lane::new(&genesis, table, lane);
                 orders.push(vec![initial.get_sequencer()]);
-                orders.push(genesis.list_read_replicas(
-                    table,
-                    u64::MAX,
-                    &initial.candidates,
-                    Replication::default(),
-                ));
-                orders.push(initial.candidates);
-                orders.push(genesis.extend_order(genesis.list_lane_order(table, lane), version));
-                orders.extend(
-                    [0, 9, 99]
-                        .map(|index| genesis.list_repair_order(SegmentId { table, lane, index })),
+                orders.push(
+                    genesis
+                        .initial_placement()
+                        .place_table(table)
+                        .list_read_replicas(
+                            genesis.geometry(),
+                            u64::MAX,
+                            &initial.candidates,
+                            Replication::default(),
+                        ),
                 );
+                orders.push(initial.candidates);
+                orders.push(genesis.initial_placement().extend_order(
+                    genesis.initial_placement().list_lane_order(table, lane),
+                    version,
+                ));
+                orders.extend([0, 9, 99].map(|index| {
+                    genesis
+                        .initial_placement()
+                        .list_repair_order(SegmentId { table, lane, index })
+                }));
             }
-            orders.extend((0..500).map(|number| genesis.list_run_order(table, number)));
+            orders.extend(
+                (0..500).map(|number| genesis.initial_placement().list_run_order(table, number)),
+            );
         }
         format!(
             "{:?}",

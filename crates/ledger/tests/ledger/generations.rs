@@ -490,9 +490,10 @@ fn enough_merge_nodes_stay_active_after_the_first_ones_are_lost() {
                 height: chain.state.header().height,
                 memory_budget_mib: Default::default(),
             };
-            let due_nodes = (chain.genesis.list_nodes().map(|(node, _)| node)).filter(|x| {
-                !lost_nodes.contains(x) && chain.state.is_heartbeat_due(*x, report.height)
-            });
+            let due_nodes =
+                (chain.state.membership().list_nodes().map(|(node, _)| node)).filter(|x| {
+                    !lost_nodes.contains(x) && chain.state.is_heartbeat_due(*x, report.height)
+                });
             let heartbeats =
                 due_nodes.map(|x| Record::VersionReport(chain.sign_as_node(x, report)));
             chain.commit_records(&Vec::from_iter(heartbeats));
@@ -500,7 +501,7 @@ fn enough_merge_nodes_stay_active_after_the_first_ones_are_lost() {
         chain.commit_records(&[]);
         let nodes = chain.state.list_merge_nodes(table);
         let active_count = nodes.iter().filter(|x| !lost_nodes.contains(x)).count();
-        assert_eq!(active_count, chain.genesis.candidate_count());
+        assert_eq!(active_count, chain.state.membership().candidate_count());
         assert_eq!(
             BTreeSet::from_iter(nodes.iter().map(|x| x.cluster)).len(),
             nodes.len()

@@ -115,7 +115,11 @@ fn pipelined_chunks_land_in_one_block_in_any_order() {
 fn certificate_needs_a_quorum_of_candidates_in_distinct_clusters() {
     let mut fixture = Fixture::new();
     let chunk = fixture.build_chunk(&mut fixture.get_lane(STREAM), 5);
-    let order = fixture.chain.genesis.list_lane_order(fixture.table, STREAM);
+    let order = fixture
+        .chain
+        .state
+        .placement()
+        .list_lane_order(fixture.table, STREAM);
     let sibling = NodeId {
         index: 1 - order[0].index,
         ..order[0]
@@ -270,7 +274,11 @@ fn sequencer_rotates_on_enough_complaints_or_its_own() {
             .copied()
             .filter(|node| *node != lane.get_sequencer()),
     );
-    let outsider = fixture.chain.genesis.list_lane_order(fixture.table, STREAM)[4];
+    let outsider = fixture
+        .chain
+        .state
+        .placement()
+        .list_lane_order(fixture.table, STREAM)[4];
     let complain = |fixture: &mut Fixture, node, epoch, lifetime: u64| {
         let expires_at_height = fixture.chain.state.header().height + lifetime;
         let complaint = Complaint {
@@ -333,7 +341,7 @@ fn check_holder_replacement(format_version: u16) {
         lane: STREAM,
         index: 0,
     };
-    let order = fixture.chain.genesis.list_repair_order(segment);
+    let order = fixture.chain.state.placement().list_repair_order(segment);
     assert_error!(
         attest_segment(&mut fixture, segment, order[4], SEGMENT_ROWS),
         Rejection::NotAssigned { .. }
@@ -385,7 +393,11 @@ fn lost_candidate_is_replaced_even_in_an_empty_lane() {
         lane: STREAM,
         index: 0,
     };
-    let order = fixture.chain.genesis.list_lane_order(fixture.table, STREAM);
+    let order = fixture
+        .chain
+        .state
+        .placement()
+        .list_lane_order(fixture.table, STREAM);
     for (node, sequencer) in [(order[0], order[1]), (order[1], order[2])] {
         order[2..4]
             .iter()
@@ -454,7 +466,11 @@ fn view_attestations_come_with_chunks_or_backfills_and_never_change() {
     let unit = chunk.units[0].id;
     fixture.commit_chunk(chunk).unwrap();
 
-    let order = fixture.chain.genesis.list_lane_order(table, STREAM);
+    let order = fixture
+        .chain
+        .state
+        .placement()
+        .list_lane_order(table, STREAM);
     let mut backfill = |signers: &[NodeId], views| {
         let certificate = fixture
             .chain
@@ -544,7 +560,7 @@ fn a_table_gains_a_read_replica_with_each_segment_up_to_a_limit() {
         let replicas = state.list_read_replicas(table).unwrap();
         assert_eq!(replicas.len() as u64, index.min(8));
         let mut coordinators = [fixture.get_lane(STREAM).candidates, replicas.clone()].concat();
-        for (node, _) in genesis.list_nodes() {
+        for (node, _) in genesis.initial_membership().list_nodes() {
             let is_coordinator = state.is_coordinator(table, node).unwrap();
             assert_eq!(is_coordinator, coordinators.contains(&node));
             let can_copy =
@@ -575,7 +591,7 @@ fn a_holder_that_returns_during_its_repair_leaves_no_surplus_copy() {
         lane: STREAM,
         index: 0,
     };
-    let order = fixture.chain.genesis.list_repair_order(segment);
+    let order = fixture.chain.state.placement().list_repair_order(segment);
     for reporter in &order[1..3] {
         report_loss(&mut fixture, segment, order[0], *reporter).unwrap();
     }
@@ -595,7 +611,7 @@ fn of_two_replicas_that_repair_a_segment_only_the_first_becomes_a_holder() {
         lane: STREAM,
         index: 0,
     };
-    let order = fixture.chain.genesis.list_repair_order(segment);
+    let order = fixture.chain.state.placement().list_repair_order(segment);
     for reporter in &order[1..3] {
         report_loss(&mut fixture, segment, order[0], *reporter).unwrap();
     }

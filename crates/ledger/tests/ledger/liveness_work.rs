@@ -18,7 +18,7 @@ fn scan_does_not_read_the_state_for_each_node() {
         let tables = Vec::from_iter((0..20).map(|index| {
             chain.create_table(&derive_user_key(0), &format!("t{index}"), schema.clone())
         }));
-        let nodes = chain.genesis.list_nodes().enumerate();
+        let nodes = chain.state.membership().list_nodes().enumerate();
         let active_nodes = Vec::from_iter(nodes.filter_map(|(index, (node, _))| {
             (index * 37 % 100 < active_percentage).then_some(node)
         }));

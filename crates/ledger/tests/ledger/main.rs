@@ -10,6 +10,7 @@ mod grant_work;
 mod lanes;
 mod liveness_work;
 mod manifest_forgeries;
+mod membership;
 mod migration_work;
 mod payments;
 mod proofs;

@@ -93,7 +93,13 @@ fn voucher_pays_once_and_at_most_the_escrow() {
     );
 
     let (state, table) = (&fixture.chain.state, fixture.table);
-    let operator = fixture.chain.genesis.get_cluster(CLUSTER).unwrap().operator;
+    let operator = fixture
+        .chain
+        .state
+        .membership()
+        .get_cluster(CLUSTER)
+        .unwrap()
+        .operator;
     assert_eq!(state.get_account(operator).operator_revenue, 200);
     assert_eq!(
         get_account(&fixture, 0).contributor_revenue,

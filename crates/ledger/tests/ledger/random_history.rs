@@ -118,7 +118,7 @@ impl History {
             .choose(&mut self.rng)
             .unwrap();
         let lane = state.get_lane(table, lane).unwrap();
-        let nodes = state.genesis().list_lane_order(table, lane.id);
+        let nodes = state.placement().list_lane_order(table, lane.id);
         let [signer, node] = [(); 2].map(|()| *nodes.choose(&mut self.rng).unwrap());
         let mut segment = lane.get_open_segment(state.genesis().geometry());
         segment.index = self.rng.random_range(0..=segment.index);
@@ -328,7 +328,7 @@ fn changed_record_fails_its_check_and_executes_without_panic() {
         let original = history.draw_record();
         let state = &history.fixture.chain.state;
         check_mutations(&original, |record| {
-            assert_eq!(record.check(state.genesis()).is_ok(), record == original);
+            assert_eq!(state.check_record(&record).is_ok(), record == original);
             applied_count += usize::from(state.simulate_record(&record).is_ok());
         });
     }

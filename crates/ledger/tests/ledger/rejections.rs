@@ -164,13 +164,16 @@ fn chunks_records_and_blocks_have_limits() {
         (build_record(1, MAX_TRANSACTION_BYTES), "transaction bytes"),
         (build_record(1, MAX_BLOCK_BYTES), "record bytes"),
     ] {
-        assert_refused(record.check(&genesis), reason);
+        assert_refused(record.check(&genesis, genesis.initial_membership()), reason);
     }
     let block = Block {
         records: vec![build_record(0, 0); MAX_BLOCK_RECORDS + 1],
         header: *fixture.chain.state.header(),
     };
-    assert_refused(block.check_records(&genesis, |_| true), "expected at most");
+    assert_refused(
+        block.check_records(&genesis, genesis.initial_membership(), |_| true),
+        "expected at most",
+    );
     let queries = vec![StateQuery::Totals; MAX_STATE_QUERIES + 1];
     assert_refused(fixture.chain.state.prove(&queries), "state queries");
 }
@@ -180,7 +183,7 @@ fn votes_and_attestations_name_a_current_holder_and_expire() {
     let mut fixture = Fixture::new();
     fixture.append_rows(STREAM, 5);
     let (table, chain) = (fixture.table, &mut fixture.chain);
-    let order = chain.genesis.list_lane_order(table, STREAM);
+    let order = chain.state.placement().list_lane_order(table, STREAM);
     let segment = SegmentId {
         table,
         lane: STREAM,

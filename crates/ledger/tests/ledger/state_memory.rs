@@ -6,18 +6,24 @@ use tallyhouse_ledger::{
     AggregateTerms, BatchInfo, Complaint, DictionaryUsage, Grant, GrantUpdate, Grantee, LaneId,
     Operation, Privilege, Record, Rejection, ReservationRequest, SessionId, State, StateReader,
     TableId, TransactionId, VersionReport, Voucher,
-    testing::{TestChain, build_genesis_config, derive_user_key},
+    testing::{TestChain, add_clusters, build_genesis_config, derive_user_key},
 };
 use tallyhouse_plan::{AggregatePolicy, DimensionUse};
 use tallyhouse_primitives::{ClusterId, Digest};
 use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema, Value};
 
 fn report_budgets(chain: &mut TestChain, budgets_mib: impl IntoIterator<Item = u64>) {
-    for _ in 0..=chain.genesis.compute_heartbeat_interval() {
+    for _ in 0..=chain.state.membership().compute_heartbeat_interval() {
         chain.commit_records(&[]);
     }
     let header = *chain.state.header();
-    for ((node, _), budget_mib) in chain.genesis.clone().list_nodes().zip(budgets_mib) {
+    for ((node, _), budget_mib) in chain
+        .state
+        .membership()
+        .clone()
+        .list_nodes()
+        .zip(budgets_mib)
+    {
         let report = VersionReport {
             version: header.version,
             memory_budget_mib: Some(budget_mib),
@@ -178,7 +184,7 @@ fn complaints_of_one_node_fill_no_limit() {
     let mut chain = TestChain::new(4, 1);
     let table = create_table(&mut chain, "t");
     report_budgets(&mut chain, [1; 4]);
-    let (node, _) = chain.genesis.list_nodes().next().unwrap();
+    let (node, _) = chain.state.membership().list_nodes().next().unwrap();
     let records = Vec::from_iter((0..500).map(|index| {
         let complaint = Complaint {
             table,
@@ -621,4 +627,28 @@ fn the_default_budget_of_one_thread_admits_the_metadata_quota_as_short_texts() {
     };
     report_budgets(&mut chain, [1_024; 4]);
     (chain.execute_operation(&owner, operation)).expect("the metadata quota is refused");
+}
+
+#[test]
+fn lanes_that_a_new_table_stores_count_toward_the_limit() {
+    let count_tables = |added_cluster_count| {
+        let mut chain = TestChain::new(4, 1);
+        chain.change_membership(|membership| add_clusters(membership, added_cluster_count, 1));
+        report_budgets(&mut chain, std::iter::repeat(1));
+        let create_table = |index: &usize| {
+            let (name, schema) = (format!("t{index}"), crate::fixture::build_schema());
+            let operation = Operation::CreateTable { name, schema };
+            let result = chain.execute_operation(&derive_user_key(0), operation);
+            result
+                .map_err(|error| assert_memory_limit(Err(error)))
+                .is_ok()
+        };
+        (0..150).take_while(create_table).count()
+    };
+    // A table has 5 entries, and after a change also 17 lanes.
+    let (unchanged_count, changed_count) = (count_tables(0), count_tables(33));
+    assert!(
+        (1..unchanged_count / 3).contains(&changed_count),
+        "{changed_count} of {unchanged_count}"
+    );
 }

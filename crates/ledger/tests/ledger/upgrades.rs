@@ -12,7 +12,7 @@ const NEXT_VERSION: u16 = FORMAT_VERSION + 1;
 
 /// Restarts the chain from its blocks, in a release that supports `version`.
 pub fn install_release(chain: &mut TestChain, version: u16) -> Result<(), BlockError> {
-    let genesis = Genesis::from_trusted(chain.genesis.config().clone()).unwrap();
+    let genesis = Genesis::from_trusted(chain.genesis.to_file_config()).unwrap();
     chain.genesis = Arc::new(genesis.with_supported_version(version));
     let initial = State::from_genesis(chain.genesis.clone());
     chain.state = (chain.blocks.iter()).try_fold(initial, |state, x| state.apply_block(x))?;
@@ -39,7 +39,7 @@ fn sign_report(chain: &TestChain, node: NodeId, version: u16) -> Record {
 /// Makes every node report the next format, and stops before the first block of that format.
 pub fn prepare_upgrade(chain: &mut TestChain) {
     let version = chain.state.header().version + 1;
-    for (node, _) in chain.genesis.clone().list_nodes() {
+    for (node, _) in chain.state.membership().clone().list_nodes() {
         (chain.commit_record(sign_report(chain, node, version))).unwrap();
     }
     while Some(chain.state.header().height + 1) < chain.state.get_upgrade_height(version) {
@@ -115,7 +115,7 @@ fn format_1_refuses_newer_records_and_migrates_in_one_block() {
 fn an_upgrade_starts_at_the_height_that_the_reports_determine() {
     let chain = &mut Fixture::from_config(build_genesis_config(4, 2)).chain;
     install_release(chain, NEXT_VERSION).unwrap();
-    let mut nodes = Vec::from_iter(chain.genesis.list_nodes().map(|(node, _)| node));
+    let mut nodes = Vec::from_iter(chain.state.membership().list_nodes().map(|(node, _)| node));
     nodes.sort_by_key(|node| node.index);
     let first_report = sign_report(chain, nodes[0], NEXT_VERSION);
     let delays = Vec::from_iter(

@@ -37,8 +37,8 @@ fn an_oversized_transaction_of_an_old_client_fits_beside_an_append_but_not_twice
         }],
     };
     let registration = Record::Transaction(owner.sign(chain.genesis.network_id(), transaction));
-    let [append_work, registration_work] =
-        [chain.certify_chunk(chunk), registration].map(|x| x.estimate_work(&chain.genesis));
+    let [append_work, registration_work] = [chain.certify_chunk(chunk), registration]
+        .map(|x| x.estimate_work(chain.state.membership()));
     assert!(append_work + registration_work <= MAX_BLOCK_WORK);
     assert!(2 * registration_work > MAX_BLOCK_WORK);
 }

@@ -155,7 +155,7 @@ impl Materializer {
     async fn collect_votes(&self, merge: &Arc<Merge>) -> Result<ShardVotes, RpcError> {
         let (genesis, shard_count) = (&self.context.genesis, merge.get_plan().count_shards());
         let mut votes = ShardVotes {
-            quorum: genesis.append_quorum(),
+            quorum: self.context.chain.get_membership().append_quorum(),
             shards: vec![Vec::new(); shard_count as usize],
         };
         let request = &ListShardSignatures(merge.generation.merge_id);
@@ -172,12 +172,13 @@ impl Materializer {
         );
         while let Some((node, response)) = responses.next().await {
             let (genesis, voted_merge) = (genesis.clone(), merge.clone());
+            let membership = self.context.chain.get_membership();
             let add_votes = move || {
                 for shard in response.into_iter().flatten().take(shard_count as usize) {
                     let attestation =
                         ShardAttestation::new(&voted_merge, shard.index, &shard.summary);
-                    if genesis
-                        .verify_node_signature(node, &attestation, &shard.signature)
+                    if membership
+                        .verify_node_signature(&genesis, node, &attestation, &shard.signature)
                         .is_ok()
                     {
                         votes.add_vote(node.cluster, shard.index, shard.summary);
@@ -252,6 +253,7 @@ impl Materializer {
         action: GenerationAction,
     ) -> Result<(), RpcError> {
         let (genesis, chain) = (&self.context.genesis, &self.context.chain);
+        let membership = chain.get_membership();
         let expires_at_height = chain.get_fresh()?.height() + CHANGE_LIFETIME_BLOCKS;
         let message = GenerationChange {
             table,
@@ -263,13 +265,13 @@ impl Materializer {
             |node| async move { (node, self.generations.peers.call_node(node, request).await) };
         let nodes = chain.get_latest().state.list_merge_nodes(table);
         let mut responses = FuturesUnordered::from_iter(nodes.into_iter().map(call_node));
-        while signatures.len() < genesis.append_quorum() {
+        while signatures.len() < membership.append_quorum() {
             let (node, response) = responses.next().await.ok_or_else(|| {
                 RpcError::unavailable(format!("{} nodes signed, expected f + 2", signatures.len()))
             })?;
             if let Ok(Some(signature)) = response
-                && genesis
-                    .verify_node_signature(node, &message, &signature)
+                && membership
+                    .verify_node_signature(genesis, node, &message, &signature)
                     .is_ok()
             {
                 signatures.push((node, signature));

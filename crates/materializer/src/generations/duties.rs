@@ -228,7 +228,7 @@ impl ViewPass<'_> {
             merge.progress.lock(),
         );
 
-        let genesis = self.state.genesis();
+        let membership = self.state.membership();
         let interval =
             MIN_ESCALATION_INTERVAL + 2 * *self.service.generations.last_derivation_time.lock();
         let escalation_count = progress.idle_time.div_duration_f64(interval) as usize;
@@ -240,7 +240,7 @@ impl ViewPass<'_> {
                 .values()
                 .filter(|x| x.signed_shards.contains(&index))
                 .count();
-            is_signed &= signer_count >= genesis.append_quorum();
+            is_signed &= signer_count >= membership.append_quorum();
             if progress.signed_shards.contains_key(&index) {
                 own.signed_shards.insert(index);
                 self.keep_file(generation, MergeFile::Commitments(index));
@@ -254,10 +254,10 @@ impl ViewPass<'_> {
             // The first candidate computes the commitments, and the others then only check them.
             let builder_count = match signer_count {
                 _ if progress.certified_generation.is_some() => 0,
-                _ if progress.uncertified_shards.contains(&index) => genesis.candidate_count(),
+                _ if progress.uncertified_shards.contains(&index) => membership.candidate_count(),
                 0 => 1 + escalation_count,
-                count if count < genesis.append_quorum() => {
-                    genesis.append_quorum() + escalation_count
+                count if count < membership.append_quorum() => {
+                    membership.append_quorum() + escalation_count
                 }
                 _ => 0,
             };

@@ -7,7 +7,7 @@ use futures::{FutureExt, future::BoxFuture};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::{pki_types::ServerName, sign::CertifiedKey};
-use tallyhouse_ledger::{Genesis, NodeConfig};
+use tallyhouse_ledger::{MemberNode, Membership};
 use tallyhouse_primitives::{NodeId, SigningKey};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -31,33 +31,38 @@ const PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) struct TlsTransport {
-    genesis: Arc<Genesis>,
     key: Arc<CertifiedKey>,
-    channels: Mutex<HashMap<NodeId, Channel>>,
+    peers: Mutex<Peers>,
+}
+
+struct Peers {
+    membership: Arc<Membership>,
+    channels: HashMap<NodeId, Channel>,
 }
 
 impl TlsTransport {
-    /// A user authenticates with a random key, which no server finds in the genesis file.
-    pub(crate) fn new(genesis: Arc<Genesis>, node_key: Option<&SigningKey>) -> Self {
+    /// A user authenticates with a random key, which no server finds in its membership.
+    pub(crate) fn new(membership: Arc<Membership>, node_key: Option<&SigningKey>) -> Self {
         Self {
-            genesis,
             key: tls::convert_key(&node_key.cloned().unwrap_or_else(SigningKey::generate)),
-            channels: Mutex::default(),
+            peers: Mutex::new(Peers {
+                membership,
+                channels: HashMap::new(),
+            }),
         }
     }
 
     fn get_channel(&self, node: NodeId) -> Result<Channel, RpcError> {
-        let config = self.genesis.get_node(node);
-        let config = config
-            .ok_or_else(|| RpcError::invalid(format!("the genesis file has no node {node}")))?;
-        let mut channels = self.channels.lock();
-        let channel = channels.entry(node);
+        let peers = &mut *self.peers.lock();
+        let member = (peers.membership.get_node(node))
+            .ok_or_else(|| RpcError::invalid(format!("the membership has no node {node}")))?;
+        let channel = peers.channels.entry(node);
         Ok(channel
-            .or_insert_with(|| self.build_channel(config))
+            .or_insert_with(|| self.build_channel(member))
             .clone())
     }
 
-    fn build_channel(&self, node: &NodeConfig) -> Channel {
+    fn build_channel(&self, node: &MemberNode) -> Channel {
         let config = tls::build_client_config(node.identity, self.key.clone());
         let connector = TlsConnector::from(Arc::new(config));
         let resolver = AddressResolver::new(node.address.clone());
@@ -84,6 +89,19 @@ impl TlsTransport {
 }
 
 impl Transport for TlsTransport {
+    fn update_membership(&self, membership: &Arc<Membership>) {
+        let peers = &mut *self.peers.lock();
+        if membership.version <= peers.membership.version {
+            return;
+        }
+        let previous = std::mem::replace(&mut peers.membership, membership.clone());
+        peers.channels.retain(|node, _| {
+            (previous.get_node(*node).zip(membership.get_node(*node))).is_some_and(|(old, new)| {
+                old.identity == new.identity && old.address == new.address
+            })
+        });
+    }
+
     fn send_request(
         &self,
         node: NodeId,

@@ -12,8 +12,8 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future, stream};
 use http_body_util::BodyExt;
-use tallyhouse_ledger::Genesis;
-use tallyhouse_primitives::{Identity, NodeId, SigningKey, codec};
+use tallyhouse_ledger::Membership;
+use tallyhouse_primitives::{NodeId, SigningKey, codec};
 use tallyhouse_runtime::{Consumer, MemoryPool};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -48,32 +48,26 @@ const MAX_CONNECTIONS_PER_NODE: usize = 64;
 
 /// Users share one limit, so that they cannot exhaust the descriptors that nodes and files need.
 struct ConnectionLimits {
-    nodes: HashMap<Identity, (NodeId, Arc<Semaphore>)>,
+    nodes: HashMap<NodeId, Arc<Semaphore>>,
     memory: MemoryPool,
 }
 
 impl ConnectionLimits {
-    fn new(genesis: &Genesis, memory: MemoryPool) -> Self {
-        let create_permits = |count| Arc::new(Semaphore::new(count));
-        let nodes = genesis.list_nodes().map(|(id, node)| {
-            (
-                node.identity,
-                (id, create_permits(MAX_CONNECTIONS_PER_NODE)),
-            )
-        });
-        Self {
-            nodes: nodes.collect(),
-            memory,
-        }
-    }
-
     /// Returns `None`, which closes `stream`, if its caller has reached its limit.
-    fn admit_connection(&self, stream: TlsStream<TcpStream>) -> Option<Connection> {
+    fn admit_connection(
+        &mut self,
+        stream: TlsStream<TcpStream>,
+        membership: &Membership,
+    ) -> Option<Connection> {
         let identity = tls::parse_identity(stream.get_ref().1.peer_certificates()?.first()?)?;
-        let (peer, _permit): (_, Box<dyn Send + Sync>) = match self.nodes.get(&identity) {
-            Some((node, permits)) => {
-                let permit = permits.clone().try_acquire_owned();
-                (Some(*node), Box::new(permit.ok()?))
+        let (peer, _permit): (_, Box<dyn Send + Sync>) = match membership.find_node(&identity) {
+            Some(node) => {
+                let create_permits = || Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_NODE));
+                let permits = self.nodes.entry(node).or_insert_with(create_permits);
+                (
+                    Some(node),
+                    Box::new(permits.clone().try_acquire_owned().ok()?),
+                )
             }
             None => {
                 let reservation =
@@ -89,10 +83,11 @@ impl ConnectionLimits {
     }
 }
 
-/// Answers calls on `listener` as the node `key`, until the future is dropped.
+/// Answers calls on `listener` as the node `key`, until the future is dropped. A caller is a node
+/// if `get_membership` authorizes its key when it connects.
 pub async fn serve_router(
     listener: TcpListener,
-    genesis: Arc<Genesis>,
+    get_membership: impl Fn() -> Arc<Membership>,
     key: SigningKey,
     router: Router,
 ) -> Result<(), RpcError> {
@@ -100,13 +95,18 @@ pub async fn serve_router(
     let connections = stream::unfold(listener, async |listener| {
         Some((accept_connection(&listener).await, listener))
     });
-    let limits = ConnectionLimits::new(&genesis, router.memory().clone());
+    let mut limits = ConnectionLimits {
+        nodes: HashMap::new(),
+        memory: router.memory().clone(),
+    };
     let incoming = connections
         .map(move |stream| timeout(CONNECT_TIMEOUT, acceptor.accept(stream)))
         .buffer_unordered(MAX_CONCURRENT_HANDSHAKES)
         .filter_map(move |handshake| {
             let stream = handshake.ok().and_then(Result::ok);
-            future::ready(stream.and_then(|stream| limits.admit_connection(stream)))
+            future::ready(
+                stream.and_then(|stream| limits.admit_connection(stream, &get_membership())),
+            )
         })
         .map(io::Result::Ok);
     let service = tower::service_fn(move |request: http::Request<Body>| {

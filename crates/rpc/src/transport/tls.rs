@@ -1,4 +1,4 @@
-//! TLS 1.3 with raw Ed25519 public keys (RFC 7250), pinned to the node identities of genesis.
+//! TLS 1.3 with raw Ed25519 public keys (RFC 7250), pinned to the node identities of the membership.
 
 use std::sync::Arc;
 

@@ -78,7 +78,13 @@ async fn start_server_with(key: SigningKey, memory: MemoryPool) -> (Arc<Genesis>
     let genesis = Arc::new(Genesis::new(config).unwrap());
     let router = Router::new(memory);
     router.register(async |peer, Echo(payload)| Ok((peer, payload)));
-    tokio::spawn(serve_router(listener, genesis.clone(), key, router.clone()));
+    let membership = genesis.initial_membership().clone();
+    tokio::spawn(serve_router(
+        listener,
+        move || membership.clone(),
+        key,
+        router.clone(),
+    ));
     (genesis, router)
 }
 
@@ -107,6 +113,44 @@ async fn server_with_another_key_is_refused() {
         .unwrap_err();
     assert_eq!(error.kind, ErrorKind::Unavailable);
     assert!(error.message.contains("from the genesis file"), "{error}");
+}
+
+#[tokio::test]
+async fn pool_and_server_follow_the_newest_membership() {
+    let (genesis, _) = start_server(testing::derive_node_key(SERVER)).await;
+    let added = NodeId {
+        cluster: ClusterId(4),
+        index: 0,
+    };
+    let pool = Pool::new(genesis.clone(), Some(&testing::derive_node_key(added)));
+    let get_peer = async || {
+        (pool.call(SERVER, &Echo(Bytes::new()), TIMEOUT).await)
+            .unwrap()
+            .0
+    };
+    assert_eq!(get_peer().await, None);
+
+    let (listener, key) = (
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+        SigningKey::generate(),
+    );
+    let mut membership = genesis.initial_membership().clone();
+    let changed = Arc::make_mut(&mut membership);
+    changed.version = 1;
+    changed.clusters[0].nodes[0].address = listener.local_addr().unwrap().to_string();
+    changed.clusters[0].nodes[0].identity = key.identity();
+    testing::add_clusters(changed, 1, 1);
+    pool.update_membership(&membership);
+    pool.update_membership(genesis.initial_membership());
+    let router = Router::default();
+    router.register(async |peer, Echo(payload)| Ok((peer, payload)));
+    tokio::spawn(serve_router(
+        listener,
+        move || membership.clone(),
+        key,
+        router,
+    ));
+    assert_eq!(get_peer().await, Some(added));
 }
 
 #[tokio::test]
@@ -244,7 +288,7 @@ async fn limits_apply_and_dropped_call_cancels_handler() {
 async fn stalled_upload_releases_its_memory() {
     let (genesis, router) = start_server(testing::derive_node_key(SERVER)).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut config = genesis.config().clone();
+    let mut config = genesis.to_file_config();
     let proxy_address = listener.local_addr().unwrap().to_string();
     let address = std::mem::replace(&mut config.clusters[0].nodes[0].address, proxy_address);
     let stalled_pool = Pool::new(Arc::new(Genesis::new(config).unwrap()), None);

@@ -221,7 +221,7 @@ impl Auditor<'_> {
             }
         };
         let result = self.call_any_node(&BTreeSet::new(), attempt).await;
-        let max_faulty_clusters = self.client.session().genesis().max_faulty_clusters();
+        let max_faulty_clusters = self.client.session().get_membership().max_faulty_clusters();
         match result {
             Ok(()) => audit.is_proved = true,
             Err(_) => {
