@@ -52,3 +52,17 @@ Not read: the changes to the packed field and curve arithmetic, the prover's ker
 Each further proof commits to one more field element a row, which adds 12 KB of commitments for a segment. Its time was not measured. An audit that fits one job pays nothing.
 
 The first test of the partial key changed an input in place of the witness. It passed with the constraint removed, because a range check rejected the change too.
+
+### Second review
+
+A model that did not write the division read its circuits, its prover, the node's calls and the client's challenge. It found no defect. It assumed that the proof system and its masks are correct.
+
+| Question | Finding |
+|---|---|
+| Can a prover skip or repeat a vector? | It chooses only the number of proofs. The verifier derives the shares, which partition the vectors for every number |
+| Can it change a partial key, or reorder its rows? | The verifier passes each proof's output pages to the next, whose transcript starts with them. The constraint is linear, holds on every row, and assumes no bounds. Outputs are never committed as blocks, so the page counts agree |
+| Can a partial key pass for the fingerprint? | Only the last substatement outputs a total, and the verifier builds it. The source rows are declared first, so the last output is never theirs |
+| Does a shard need source rows? | No. All shares read the same row of the same pages. Each proves its own vectors of the blocks, and the first proves the page bounds |
+| Partial keys are committed after the challenge. Does that help? | No. They follow from vectors that the roots fixed before it. With 128-bit coefficients, a comparison of `n` rows errs with a probability on the order of `n` / 2^128 |
+| What does a requester learn who chooses the challenge? | A partial key would reveal narrow values, but each of its pages has a fresh blinder and is only an input of the next proof. The node keeps only the opening of the total |
+| What does the shape reveal? | Classes are fixed. The number of proofs follows from the public statement and the node's memory limit, so it bounds only that limit. The time to commit depends on the rows, as elsewhere |
