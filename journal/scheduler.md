@@ -124,7 +124,7 @@ The successor is not kept warm. It may prove only what a buyer has signed for it
 
 In `dashboards` on ten machines, a repeated query took 7 ms of planning and a final step of 44 ms, over 56,000 rows. With 22,000 rows that step took 33 ms. So about 25 ms are the fixed cost of a proof, and making pieces sooner would only add proofs.
 
-- **Compilation** was 3 ms, of which nine tenths decided which views can answer the plan. Nodes cache those decisions. In one local profile each, of different builds, compilation fell from 10% to 5.6% of the final steps' time, new plans included. The circuit itself takes about 0.2 ms, and is not cached. A first key included all dictionaries, and hardly changed the profile: a stream keeps adding entries.
+- **Compilation** was 3 ms, of which nine tenths decided which views can answer the plan. Nodes cache those decisions. In one local profile each, of different builds, compilation fell from 10% to 5.6% of the final steps' time, new plans included. The circuit itself takes about 0.2 ms, and is not cached. A first key included all dictionaries, and hardly changed the profile: a stream keeps adding entries. The second left out the dictionaries that the plan does not read, which was wrong: a view's filter can read another one, and is dropped while it holds for every code. The cache then kept offering that view after the dictionary had grown. The check is now a method of `LayoutChecker`, which is hashed whole. Its circuit has rounded dictionary sizes, so the key changes only when a dictionary doubles or a range of days grows. The time to hash the circuit was not measured.
 - **The history.** A reply has the manifest of all selected units, so its cost stays linear in them. In a development build at the smallest geometry, a repeated `GROUP BY` took 2 to 4 ms of planning for 590 segments and 23 to 35 ms for 5,900, with a final step of 4 to 8 ms for both. 500 million rows are about 500 segments. The first query was linear too, at 0.3 and 3.2 core-seconds.
 - **Threads.** In wide scans, 13% of the samples lay outside parallel loops: 4 points in the opening, 3 in witnesses, and most of the rest in short sumcheck rounds. Splitting the opening over two threads would save about 5 ms of a proof, and was not built. Nor were batched checks, which would save a coordinator about a quarter of each.
 

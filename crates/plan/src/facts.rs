@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::Serialize;
 use tallyhouse_primitives::Level;
 use tallyhouse_schema::{ColumnIndex, DayRange};
 
@@ -11,7 +12,7 @@ use crate::Expr;
 pub type DaysByColumn = BTreeMap<ColumnIndex, DayRange>;
 
 /// The value, on a set of rows, of those conjuncts of a filter that read only one column.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum FilterOutcome {
     /// A row passes them exactly if the column is not NULL.
     PassesUnlessNull,

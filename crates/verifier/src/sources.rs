@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_circuit::{CircuitError, PieceStatement, Rollup};
 use tallyhouse_ledger_types::{ManifestUnit, ViewId};
-use tallyhouse_plan::{CodeLimits, DaysByColumn, RowFacts, RowSet};
+use tallyhouse_plan::{CodeLimits, DaysByColumn, RowSet};
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::{ColumnIndex, DayRange, UnitInfo, VectorIndex};
+use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
 use tallyhouse_views::{Cover, CoverError, PartVectors, SortOrder, ViewLayout, format1};
 
 use crate::{AnswerError, CompiledQuery};
@@ -64,29 +64,6 @@ impl CompiledQuery {
             .iter()
             .chain(time_column.map(|(index, _)| (index, days))))
         .collect()
-    }
-
-    /// Returns `None` unless a trusted `layout` can answer the query. Otherwise returns the columns
-    /// whose conditions a unit's days must decide: a view that is too coarse for a range of times
-    /// still serves the units that lie wholly inside it.
-    pub fn check_layout(&self, layout: &ViewLayout) -> Option<Vec<ColumnIndex>> {
-        let mut facts = RowFacts {
-            days: self.list_column_days(self.table().head.days, &self.table().head.column_days),
-            outcomes: BTreeMap::new(),
-        };
-        if !layout.can_answer(self.circuit(), &facts) {
-            facts.outcomes = self.filter().assume_days_pass();
-            if facts.outcomes.is_empty() || !layout.can_answer(self.circuit(), &facts) {
-                return None;
-            }
-            for (column, outcome) in facts.outcomes.clone() {
-                facts.outcomes.remove(&column);
-                if facts.outcomes.is_empty() || !layout.can_answer(self.circuit(), &facts) {
-                    facts.outcomes.insert(column, outcome);
-                }
-            }
-        }
-        Some(facts.outcomes.into_keys().collect())
     }
 
     /// Returns the statement of the piece over `units`, which come from this query's manifest with
