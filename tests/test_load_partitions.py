@@ -104,3 +104,16 @@ def test_file_that_was_loaded_without_its_keys_is_not_added_again(
     result = owner.run_command("load", "--ignore-extra-columns", table, tmp_path, expected_code=2)
     assert "without partition keys" in result.stderr
     assert owner.query_rows(f"SELECT teu FROM {table}") == [[5]]
+
+
+def test_directory_without_a_sign_of_a_dataset_is_no_partition(owner: User, tmp_path: Path) -> None:
+    write_files(tmp_path, dict.fromkeys(["user=ann/exports/0.csv", "copy.csv"], "teu\n5\n"))
+    owner.run_sql('CREATE TABLE plain (teu INT); CREATE TABLE keyed (teu INT, "user" TEXT)')
+    path = tmp_path / "user=ann/exports/0.csv"
+    owner.run_command("load", "plain", path)
+    owner.run_command("load", "plain", tmp_path / "copy.csv")
+    assert owner.query_rows("SELECT * FROM plain") == [[5]]
+    owner.run_command("load", "keyed", path)
+    assert owner.query_rows("SELECT * FROM keyed") == [[5, "ann"]]
+    (tmp_path / "user=bob").mkdir()
+    assert "--no-partitions" in owner.run_command("load", "plain", path, expected_code=2).stderr

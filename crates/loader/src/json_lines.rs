@@ -12,7 +12,7 @@ use tallyhouse_schema::{TableSchema, Value};
 use crate::{
     EmptyRows, InputError, ReadOptions, ReaderVersion,
     blocks::{Block, LineCounter},
-    columns::{find_column, list_column_names, report_extra_column},
+    columns::{build_name_key, find_column, list_column_names, report_extra_column},
     error::quote_text,
     null_numbers::NullNumbers,
     number::{convert_json_number, format_written_number},
@@ -73,8 +73,24 @@ pub(crate) fn split_lines(text: &str) -> impl Iterator<Item = (usize, &str)> {
     })
 }
 
+/// Finds a key at any depth of `json` that `is_match` accepts, and whose value is not null.
+fn find_nested_key<'a>(
+    json: &'a serde_json::Value,
+    is_match: &dyn Fn(&str) -> bool,
+) -> Option<&'a str> {
+    if let Some(elements) = json.as_array() {
+        return elements.iter().find_map(|x| find_nested_key(x, is_match));
+    }
+    (json.as_object()?.iter()).find_map(|(key, value)| match !value.is_null() && is_match(key) {
+        true => Some(key.as_str()),
+        false => find_nested_key(value, is_match),
+    })
+}
+
 pub(crate) struct JsonParser {
     schema: TableSchema,
+    /// By [`build_name_key`].
+    column_indexes: HashMap<String, usize>,
     parsers: Vec<ValueParser>,
     options: ReadOptions,
     null_numbers: NullNumbers,
@@ -88,8 +104,10 @@ impl JsonParser {
         options: &ReadOptions,
         pass: Pass,
     ) -> Self {
+        let name_keys = schema.columns().iter().map(|x| build_name_key(&x.name));
         Self {
             schema: schema.clone(),
+            column_indexes: name_keys.zip(0..).collect(),
             parsers,
             options: options.clone(),
             null_numbers: NullNumbers::new(options),
@@ -173,8 +191,45 @@ impl JsonParser {
                     ));
                 }
             }
+            if has_column {
+                self.check_skipped_members(&members, targets, rows)?;
+            }
         }
         rows.end_row(&self.parsers, self.pass)
+    }
+
+    /// Fails if a column would be NULL although a skipped member has a nested value of that name.
+    fn check_skipped_members(
+        &self,
+        members: &[(Text<'_>, &RawValue)],
+        targets: &HashMap<Cow<'_, str>, Option<usize>>,
+        rows: &ParsedRows,
+    ) -> Result<(), InputError> {
+        let is_missing =
+            |column: usize| !rows.has_value(column) && self.parsers[column].partition.is_none();
+        if self.options.allows_missing_columns
+            || self.options.version != ReaderVersion::Current
+            || !(0..self.parsers.len()).any(is_missing)
+        {
+            return Ok(());
+        }
+        let is_missing_name = |name: &str| {
+            (self.column_indexes.get(&build_name_key(name))).is_some_and(|x| is_missing(*x))
+        };
+        for (Text(key), json) in members {
+            if json.get().starts_with(['{', '['])
+                && targets[key].is_none()
+                && let Ok(value) = serde_json::from_str(json.get())
+                && let Some(name) = find_nested_key(&value, &is_missing_name)
+            {
+                return Err(InputError::new(format!(
+                    "the object has this key only inside {}; move it to the top level, or use --allow-missing-columns to fill the column with NULL",
+                    quote_text(key)
+                ))
+                .in_column(name));
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether `--null` applies to the number `json` in the column of `parser`.

@@ -93,11 +93,12 @@ fn serialize_rows(rows: &RowBatch) -> Vec<u8> {
 impl CheckedFile {
     /// Reads all of `source`, and reports the fraction that is read to `report_progress`.
     pub async fn check(
-        source: Source,
+        mut source: Source,
         schema: &TableSchema,
         options: &ReadOptions,
         report_progress: impl Fn(f64),
     ) -> Result<Self, InputError> {
+        source.partition_keys.retain(|key| key.applies_to(schema));
         let task_schema = schema.clone();
         let mut batches = source.read_batches(schema, options, move |rows| {
             let values = DimensionValues::from_rows(&task_schema, &rows);

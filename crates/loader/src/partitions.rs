@@ -2,7 +2,7 @@
 
 use std::{
     os::unix::ffi::OsStrExt,
-    path::{self, Component, Path},
+    path::{self, Component, Path, PathBuf},
 };
 
 use percent_encoding::percent_decode;
@@ -24,6 +24,9 @@ pub(crate) struct PartitionKey {
     /// `None` is NULL.
     pub text: Option<String>,
     directory_name: String,
+    /// Whether the directory shows no sign of a dataset, as in `/home/user=ann/exports/rows.csv`:
+    /// no sibling has its key, and another kind of directory lies between it and the file.
+    is_isolated: bool,
 }
 
 /// A key's value in the type of its column.
@@ -46,12 +49,27 @@ impl PartitionKey {
                 name: name.into_owned(),
                 text: (text != NULL_PARTITION).then(|| text.into_owned()),
                 directory_name,
+                is_isolated: false,
             })),
             _ => Some(Err(InputError::new(format!(
                 "the directory {} is not URL-escaped UTF-8; rename it, or use {ADVICE}",
                 quote_text(&directory_name)
             )))),
         }
+    }
+
+    /// Returns whether the directory is a partition of a table with `schema`.
+    pub fn applies_to(&self, schema: &TableSchema) -> bool {
+        !self.is_isolated || find_column(schema, &self.name).is_some()
+    }
+
+    /// Returns whether an entry beside `directory`, which is this key's, has the same name.
+    fn has_sibling(&self, directory: &Path) -> bool {
+        let entries = directory.parent().and_then(|parent| parent.read_dir().ok());
+        entries.into_iter().flatten().flatten().any(|entry| {
+            entry.path() != directory
+                && matches!(Self::parse(entry.file_name().as_bytes()), Some(Ok(other)) if other.name == self.name)
+        })
     }
 
     pub fn parse_value(
@@ -94,16 +112,25 @@ impl PartitionValue {
 /// Returns the keys of all directories above `file_path`, so that they do not depend on the working
 /// directory. Symbolic links are not resolved, because a link's own name may be the key.
 pub(crate) fn list_partition_keys(file_path: &Path) -> Result<Vec<PartitionKey>, InputError> {
-    let (absolute_path, mut names) = (path::absolute(file_path)?, Vec::new());
-    for component in absolute_path.components() {
+    let mut normal_path = PathBuf::new();
+    for component in path::absolute(file_path)?.components() {
         match component {
-            Component::Normal(name) => names.push(name.as_bytes()),
-            Component::ParentDir => drop(names.pop()),
-            Component::Prefix(_) | Component::RootDir | Component::CurDir => {}
+            Component::ParentDir => drop(normal_path.pop()),
+            _ => normal_path.push(component),
         }
     }
-    names.pop();
-    names.into_iter().filter_map(PartitionKey::parse).collect()
+    let (mut keys, mut is_adjacent) = (Vec::new(), true);
+    for directory in normal_path.ancestors().skip(1) {
+        let name = directory.file_name().unwrap_or_default();
+        match PartitionKey::parse(name.as_bytes()).transpose()? {
+            Some(mut key) => {
+                key.is_isolated = !is_adjacent && !key.has_sibling(directory);
+                keys.insert(0, key);
+            }
+            None => is_adjacent = false,
+        }
+    }
+    Ok(keys)
 }
 
 /// Returns a parser for each column of `schema`, with the values of `keys`.
@@ -113,7 +140,7 @@ pub(crate) fn build_parsers(
     options: &ReadOptions,
 ) -> Result<Vec<ValueParser>, InputError> {
     let mut parsers = ValueParser::build_for_schema(schema);
-    for key in keys {
+    for key in keys.iter().filter(|key| key.applies_to(schema)) {
         let parser = match find_column(schema, &key.name) {
             Some(column) => &mut parsers[column],
             None if options.ignores_extra_columns => continue,

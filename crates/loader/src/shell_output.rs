@@ -8,7 +8,7 @@ use crate::records::Field;
 
 pub(crate) const DISPLAY_TABLE_ERROR: &str = "is a ruler of a table that is formatted for display, which pads, wraps or omits values; export it as CSV, or use --shell-lines keep if it is CSV";
 /// Each has a space before its first comma, and a start that [`has_message_prefix`] accepts.
-const MESSAGE_PATTERNS: [&str; 14] = [
+const MESSAGE_PATTERNS: [&str; 15] = [
     // psql with its translations, sqlcmd, Trino and cqlsh.
     r"\(\d+ (rows?|row\(s\))( affected)?\)",
     r"\(\d+개? (Zeilen?|lignes?|filas?|rig(a|he)|linhas?|registros?|rad(er)?|wiersz[ey]?|řád\w+|строк[аи]?|ряд\w+|satır|行|行记录|행)( betroffen| affectées?| afectadas?)?\)",
@@ -26,6 +26,7 @@ const MESSAGE_PATTERNS: [&str; 14] = [
     r"Completion time: \d{4}-.*|Changed database context to '.*'\.",
     // SQLite and DuckDB.
     r"Run Time( \(s\))?: real \d.*",
+    r"changes: +\d+ +total_changes: \d+",
     // Hive, Spark and Impala.
     r"Time taken: [0-9.]+ seconds.*",
     r"Fetched \d+ row\(s\) in [0-9.]+s",
@@ -82,6 +83,8 @@ pub(crate) fn classify_shell_line(
             let is_long = |field: &Field<'_>| field.text.len() >= MIN_RULER_LENGTH;
             classify_ruler(fields, names).filter(|_| follows_header || fields.iter().any(is_long))
         }
+        // psql ends a transaction, and MySQL a session, with one word.
+        b"COMMIT" | b"ROLLBACK" | b"Bye" if fields.len() == 1 => Some(ShellLine::Message),
         bytes if fields.len() <= 2 && has_message_prefix(bytes) && bytes.contains(&b' ') => {
             MESSAGE.is_match(text.trim()).then_some(ShellLine::Message)
         }
@@ -104,6 +107,7 @@ fn has_message_prefix(bytes: &[u8]) -> bool {
                     | b"SQL"
                     | b"Com"
                     | b"Cha"
+                    | b"cha"
                     | b"Run"
                     | b"Fet"
             )

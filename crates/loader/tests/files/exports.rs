@@ -39,6 +39,10 @@ fn a_shell_message_is_skipped_unless_it_is_a_valid_row() {
         "Completion time: 2024-01-05T10:00:00.1+01:00",
         "Run Time: real 0.000 user 0.000061 sys 0.000000",
         "Run Time (s): real 0.001 user 0.0 sys 0.0",
+        "changes: 0   total_changes: 0",
+        "COMMIT",
+        "ROLLBACK",
+        "Bye",
     ] {
         let content = format!("port\nNLRTM\nDEHAM\n{message}\r\n");
         let count = |meaning| count_rows("port TEXT", &content, &build_options(meaning));
@@ -224,6 +228,31 @@ fn a_json_object_without_a_column_needs_an_option() {
     );
     assert_eq!(count(true, Some(EmptyRows::Null)), Ok(2));
     assert_eq!(count(true, Some(EmptyRows::Skip)), Ok(1));
+}
+
+#[test]
+fn a_column_whose_value_is_nested_needs_an_option() {
+    let count = |line: &str, allows_missing_columns| {
+        let options = ReadOptions {
+            ignores_extra_columns: true,
+            allows_missing_columns,
+            ..ReadOptions::default()
+        };
+        count_rows("id INT, amount INT", line, &options)
+    };
+    for line in [
+        r#"{"id":1,"after":{"amount":5}}"#,
+        r#"{"after":[{"row":{"Amount":5}}],"id":1}"#,
+    ] {
+        assert_error(count(line, false), "only inside \"after\"");
+        assert_eq!(count(line, true), Ok(1));
+    }
+    for line in [
+        r#"{"id":1,"before":{"amount":5},"amount":null}"#,
+        r#"{"id":1,"user":{"id":5,"amount":null}}"#,
+    ] {
+        assert_eq!(count(line, false), Ok(1));
+    }
 }
 
 #[test]
