@@ -6,8 +6,8 @@
 
 **Cause.** The value was widened to a double, of which the cast to `numeric` keeps 15 digits.
 
-**Fix.** It is read as its shortest decimal, like the same parameter in text format. PostgreSQL
-keeps only 6 digits in a cast to `numeric`; the proxy keeps all that the value has.
+**Fix.** It is read as its shortest decimal, like the same parameter in text format. The
+binder has since [replaced that](bug-proxy-differs-on-the-wire.md#parameters).
 
 **Test.** `test_binary_real_keeps_its_digits` in `tests/test_proxy_writes.py`.
 

@@ -23,9 +23,10 @@ A `real` of 2^30 became 1073741800 as a `bigint`, in both formats: since [19.99 
 | Always widen exactly | 19.99 is saved as 19.98999977 again |
 | Widen only integers exactly | `$1 + 1` and `$1 > 0.1` still differ from PostgreSQL |
 | Add the type `real` | Exact, but it changes saved answers and every numeric operator. Not built |
-| The binder counts each parameter's uses, and the proxy picks the value | Chosen. No plan changes |
+| The binder counts each parameter's uses, and the proxy picks the value | Built and replaced. `$1 = '19.99'`, `$1 IN (19.99, 5)` and `$1 + $2` used doubles, and a comparison with a `char(n)` kept the other side's padding |
+| `real` and `char(n)` exist only in the binder, which makes each rounding explicit | Chosen. No plan changes |
 
-What still differs: an operation that PostgreSQL performs in `real` (two such parameters, one with a quoted literal, `$1 IN (19.99, 5)`) is performed on doubles. A cast to `numeric` keeps all digits of the shortest decimal, where PostgreSQL keeps 6 and so saves 12345.67 as 12345.7. A comparison with a `char(n)` parameter does not ignore the other side's trailing spaces.
+As in PostgreSQL, a `real` that becomes a `numeric` keeps 6 digits. PostgreSQL compares a `char(n)` differently with `text` and `varchar`, which are one type here, so a text that ends in a space is an error there.
 
 ## Catalog queries
 

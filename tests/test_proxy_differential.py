@@ -269,14 +269,62 @@ def test_real_computes_with_its_exact_value(
         assert actual_number == expected_number, output
 
 
-def test_real_that_is_printed_and_computed_with_is_exact_or_refused(pair: ConnectionPair) -> None:
-    sql = "SELECT $1::text, $1::bigint"
-    pair.compare_replies(encode_call(sql, REAL_OID, b"2.5", 0))
-    assert ("E", "0A000") in pair.proxy.exchange_messages(
-        encode_call(sql, REAL_OID, b"1073741824", 0)
-    )
-    sql = "SELECT x::bigint FROM (SELECT $1 AS x) t WHERE x::text <> ''"
-    pair.compare_replies(encode_call(sql, REAL_OID, b"1073741824", 0))
+def exchange_call(
+    pair: ConnectionPair, output: str, oid: int, values: list[bytes]
+) -> tuple[list[Reply], list[Reply]]:
+    """Returns the rows and errors of the proxy, and those of PostgreSQL."""
+    parse = encode_parse(f"SELECT {output}", "", [oid] * len(values))
+    replies = pair.exchange_messages(parse, encode_bind(values=values), encode_execute(), SYNC)
+    return select_replies(replies[0], "DE"), select_replies(replies[1], "DE")
+
+
+REAL_EXPRESSIONS = [
+    *("$1", "$1::numeric", "$1::numeric(20, 3)", "$1::real::numeric", "$1::text || $1::bigint"),
+    *("$1 + $2", "$1 - $2", "$1 * $2", "$1 / $2", "$1 * '1.1'", "$1 * 1.1", "$1 * $2 + 1"),
+    *("-$1", "abs($1)", "sign($1) * $1", "round($1)", "sqrt($2)", "$2 ^ 2", "concat($1, $2)"),
+    *("$1 * '3e38'", "$1 * interval '1 s'", "$1 = '19.99'", "$1 BETWEEN '19.99' AND 20"),
+    *("$1 IN (19.99, 5)", "$1 IN (19.99)", "19.99 IN ($1, $2)", "$1 NOT IN (19.99, 5::float8)"),
+    *("$1 = ANY(ARRAY[19.99, 5])", "$1 = ANY(ARRAY[19.99, $2])", "$1 IN (SELECT 19.99)"),
+    *("$1 IS DISTINCT FROM 19.99", "CASE $1 WHEN 19.99 THEN 1 WHEN '19.99' THEN 2 END"),
+    *("nullif($1, 19.99)", "nullif($1, '19.99')", "nullif(0.1234567891, $1)"),
+    *("greatest($1, 16777217)", "least($1, 1e10::float8)", "CASE WHEN $2 < 1 THEN 0.1 ELSE $1 END"),
+    "(SELECT max(x) * min(x) FROM (VALUES ($1), (0.1234567891)) t (x))",
+    "(SELECT avg(x) FROM (SELECT $1 AS x UNION SELECT 19.99) t)",
+    "(SELECT x::numeric FROM (SELECT $1 AS x) t GROUP BY x)",
+    "(SELECT count(*) FROM (SELECT $1 AS x) a JOIN (SELECT 19.99 AS x) b USING (x))",
+    "percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY $1)",
+    "lag($1, 1, 0.1234567891) OVER ()",
+]
+
+
+@pytest.mark.parametrize(
+    "values", [[b"19.99", b"0.1"], [b"12345.67", b"3"], [b"-1073741824", b"1e-7"]]
+)
+def test_real_expressions(pair: ConnectionPair, values: list[bytes]) -> None:
+    for expression in REAL_EXPRESSIONS:
+        actual, expected = exchange_call(pair, f"({expression})::text", REAL_OID, values)
+        assert actual == expected, expression
+    assert exchange_call(pair, "sum($1)", REAL_OID, values)[0] == [("E", "42883")]
+
+
+def test_padded_characters(pair: ConnectionPair) -> None:
+    oid, values = PARAMETER_TYPES["bpchar"].oid, [b"a  ", b"a "]
+    definition = "CREATE TABLE codes (code VARCHAR, note VARCHAR)"
+    pair.proxy.exchange_messages(encode_query(f"{definition} WITH (dimensions = 'code')"))
+    pair.postgres.exchange_messages(encode_query(definition))
+    pair.compare_replies(encode_query("INSERT INTO codes VALUES ('a', 'a'), ('b', NULL)"))
+    counts = [f"count(*) FROM codes WHERE {column} = $1" for column in ("code", "note")]
+    for output in [
+        "$1, $1::text, $1 || '|', concat($1, '|'), length($1), octet_length($1), upper($1)",
+        "$1 = $2, $1 = 'a ', $1 < 'a    ', $1 IN ('a ', 'b'), max($1)",
+        *("$1 LIKE 'a', 'a' LIKE $1, $1 ~ ' $', $1::text = 'a '", *counts),
+    ]:
+        actual, expected = exchange_call(pair, output, oid, values)
+        assert actual == expected, output
+    pair.compare_replies(encode_query("INSERT INTO codes VALUES ('a ', 'a ')"))
+    for output in counts:
+        assert exchange_call(pair, output, oid, values)[0] == [("E", "22023")], output
+    assert exchange_call(pair, "$1 UNION SELECT $2", oid, values)[0] == [("E", "0A000")]
 
 
 def test_inserted_parameters(pair: ConnectionPair) -> None:

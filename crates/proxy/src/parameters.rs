@@ -3,7 +3,7 @@
 use pgwire::api::{Type, results::FieldFormat};
 use tallyhouse_client::{
     ClientError,
-    sql::{Datum, ParameterUses, SqlType, TimeInterval},
+    sql::{Datum, SqlType, TimeInterval},
 };
 use tallyhouse_schema::{DataType, Value};
 
@@ -40,16 +40,15 @@ pub(crate) fn decode_parameter(
     bytes: &[u8],
     wire_type: &Type,
     format: FieldFormat,
-    uses: ParameterUses,
 ) -> Result<Datum> {
-    let (sql_type, _) = find_type(wire_type.oid())?;
-    if format == FieldFormat::Binary && sql_type != SqlType::Text {
+    let sql_type = find_type(wire_type.oid())?.0;
+    if format == FieldFormat::Binary && sql_type.get_datum_type() != SqlType::Text {
         let mut reader = BinaryReader {
             bytes,
             offset: 0,
             wire_type,
         };
-        let datum = reader.read_value(sql_type, uses)?;
+        let datum = reader.read_value(sql_type)?;
         return match reader.offset == bytes.len() {
             true => Ok(datum),
             false => Err(reader.report_invalid(format!(
@@ -61,14 +60,7 @@ pub(crate) fn decode_parameter(
     }
     let text = decode_text(bytes)?;
     Ok(match *wire_type {
-        Type::FLOAT4 => convert_real(parse_real(text)?, uses)?,
-        // The padding is not part of the value.
-        Type::BPCHAR => select_by_use(
-            uses,
-            uses.output_count,
-            text.into(),
-            text.trim_end_matches(' ').into(),
-        )?,
+        Type::FLOAT4 => Datum::Double(parse_real(text)?.into()),
         Type::NAME if format == FieldFormat::Binary && text.len() > MAX_NAME_BYTES => {
             let message = format!(
                 "the name has {} bytes; the limit is {MAX_NAME_BYTES}",
@@ -79,7 +71,7 @@ pub(crate) fn decode_parameter(
         Type::NAME => text[..text.floor_char_boundary(MAX_NAME_BYTES)].into(),
         // Only the text shows whether the value depends on the session's time zone.
         Type::TIMESTAMPTZ => Datum::from(text).cast(sql_type).map(|_| text.into())?,
-        _ => Datum::from(text).cast(sql_type)?,
+        _ => Datum::from(text).cast(sql_type.get_datum_type())?,
     })
 }
 
@@ -108,34 +100,10 @@ fn parse_real(text: &str) -> Result<f32> {
         .ok_or_else(|| build_error("22003", format!("{text:?} is out of range for type real")))
 }
 
-/// Returns the double that stands for `real`. Computations need its exact value. Printing that
-/// would add digits, so a result column, a text and a `numeric` get its shortest decimal.
-fn convert_real(real: f32, uses: ParameterUses) -> Result<Datum> {
-    if !real.is_finite() {
-        return Err(report_non_finite());
-    }
-    let shortest = Datum::from(real.to_string()).cast(SqlType::Double)?;
-    let printed_count = uses.output_count + uses.decimal_count;
-    select_by_use(uses, printed_count, shortest, Datum::Double(real.into()))
-}
-
-/// Selects the value of a parameter whose type the SQL engine lacks. `printed_count` of its `uses`
-/// need `printed`, and the others need `operand`.
-fn select_by_use(
-    uses: ParameterUses,
-    printed_count: usize,
-    printed: Datum,
-    operand: Datum,
-) -> Result<Datum> {
-    match printed_count {
-        0 => Ok(operand),
-        _ if printed_count >= uses.total_count || printed == operand => Ok(printed),
-        _ => Err(build_error(
-            "0A000",
-            format!(
-                "the statement needs its value both as '{printed}' and as '{operand}'; use two parameters"
-            ),
-        )),
+fn convert_float(number: f64) -> Result<Datum> {
+    match number.is_finite() {
+        true => Ok(Datum::Double(number)),
+        false => Err(report_non_finite()),
     }
 }
 
@@ -164,7 +132,7 @@ impl BinaryReader<'_> {
         Ok(*chunk)
     }
 
-    fn read_value(&mut self, sql_type: SqlType, uses: ParameterUses) -> Result<Datum> {
+    fn read_value(&mut self, sql_type: SqlType) -> Result<Datum> {
         let build_datetime = |value: i64, epoch: i64, data_type| {
             Datum::from_value(
                 &Value::Integer(i128::from(value) + i128::from(epoch)),
@@ -177,13 +145,8 @@ impl BinaryReader<'_> {
             SqlType::Integer => Datum::Integer(i32::from_be_bytes(self.read_bytes()?).into()),
             SqlType::BigInt => Datum::Integer(i64::from_be_bytes(self.read_bytes()?)),
             SqlType::Numeric => Datum::from(self.read_numeric()?).cast(sql_type)?,
-            SqlType::Double if *self.wire_type == Type::FLOAT4 => {
-                convert_real(f32::from_be_bytes(self.read_bytes()?), uses)?
-            }
-            SqlType::Double => match f64::from_be_bytes(self.read_bytes()?) {
-                number if number.is_finite() => Datum::Double(number),
-                _ => return Err(report_non_finite()),
-            },
+            SqlType::Real => convert_float(f32::from_be_bytes(self.read_bytes()?).into())?,
+            SqlType::Double => convert_float(f64::from_be_bytes(self.read_bytes()?))?,
             SqlType::Date => {
                 let day = i32::from_be_bytes(self.read_bytes()?);
                 build_datetime(day.into(), EPOCH_DAY.into(), DataType::Date)?
@@ -206,7 +169,9 @@ impl BinaryReader<'_> {
                     months,
                 }),
             },
-            SqlType::Text | SqlType::Unknown => unreachable!("{sql_type} has no binary encoding"),
+            SqlType::Text | SqlType::Character | SqlType::Unknown => {
+                unreachable!("{sql_type} has no binary encoding")
+            }
         })
     }
 

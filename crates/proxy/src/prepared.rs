@@ -129,10 +129,7 @@ impl PreparedStatement {
             let Some(bytes) = &message.parameters[index] else {
                 return Ok(Datum::Null);
             };
-            let uses = self.description.parameter_uses.get(&index);
-            let uses = uses.copied().unwrap_or_default();
-            let result =
-                decode_parameter(bytes, &self.parameter_types[index], formats[index], uses);
+            let result = decode_parameter(bytes, &self.parameter_types[index], formats[index]);
             result.map_err(|error| ClientError {
                 message: format!("parameter ${}: {error}", index + 1),
                 ..error

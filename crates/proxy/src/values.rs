@@ -20,7 +20,7 @@ pub(crate) const NEGATIVE_SIGN: i16 = 0x4000;
 pub(crate) const WIRE_TYPES: [(SqlType, Type, i16); 15] = [
     (SqlType::Text, Type::TEXT, -1),
     (SqlType::Text, Type::VARCHAR, -1),
-    (SqlType::Text, Type::BPCHAR, -1),
+    (SqlType::Character, Type::BPCHAR, -1),
     (SqlType::Text, Type::NAME, 64),
     (SqlType::Boolean, Type::BOOL, 1),
     (SqlType::SmallInt, Type::INT2, 2),
@@ -28,7 +28,7 @@ pub(crate) const WIRE_TYPES: [(SqlType, Type, i16); 15] = [
     (SqlType::BigInt, Type::INT8, 8),
     (SqlType::Numeric, Type::NUMERIC, -1),
     (SqlType::Double, Type::FLOAT8, 8),
-    (SqlType::Double, Type::FLOAT4, 4),
+    (SqlType::Real, Type::FLOAT4, 4),
     (SqlType::Date, Type::DATE, 4),
     (SqlType::Timestamp, Type::TIMESTAMP, 8),
     (SqlType::TimestampTz, Type::TIMESTAMPTZ, 8),

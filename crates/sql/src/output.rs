@@ -45,10 +45,6 @@ pub struct ParameterUses {
     pub total_count: usize,
     /// The casts from `timestamptz` to `date`.
     pub date_count: usize,
-    /// The conversions from `double precision` to `text` or `numeric`.
-    pub decimal_count: usize,
-    /// The result columns that are the parameter itself.
-    pub output_count: usize,
 }
 
 impl Description {
@@ -149,8 +145,10 @@ fn build_array(values: &[&Datum], sql_type: SqlType) -> Result<ArrayRef> {
         }
         SqlType::BigInt => Arc::new(collect_array!(Int64Array, Datum::Integer(value) => *value)),
         SqlType::Numeric => build_decimal_array(values)?,
-        SqlType::Double => Arc::new(collect_array!(Float64Array, Datum::Double(value) => *value)),
-        SqlType::Text | SqlType::Unknown => {
+        SqlType::Double | SqlType::Real => {
+            Arc::new(collect_array!(Float64Array, Datum::Double(value) => *value))
+        }
+        SqlType::Text | SqlType::Character | SqlType::Unknown => {
             Arc::new(collect_array!(StringArray, Datum::Text(value) => value))
         }
         SqlType::Date => Arc::new(collect_array!(Date32Array, Datum::Date(value) => *value)),

@@ -13,12 +13,16 @@ use super::{
     from::{Column, Scope},
     run_statement,
 };
-use crate::settings::Settings;
+use crate::{error::build_error, settings::Settings};
 
 /// Returns a value of `sql_type`, or NULL for `unknown`.
 pub(super) fn build_sample(sql_type: SqlType) -> Result<Datum> {
     let text = match sql_type {
         SqlType::Unknown => return Ok(Datum::Null),
+        SqlType::Real | SqlType::Character => {
+            let message = format!("a catalog query cannot have a parameter of type {sql_type}");
+            return Err(build_error("0A000", message));
+        }
         SqlType::Date | SqlType::Timestamp | SqlType::TimestampTz => "2000-01-01",
         SqlType::Interval => "1 day",
         _ => "1",

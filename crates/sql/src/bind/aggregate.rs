@@ -158,7 +158,11 @@ impl<'a> Binder<'a> {
             .map(|argument| self.resolve_type(argument))
             .collect::<Result<Vec<_>>>()?;
         let is_additive = |value: &Scalar| value.sql_type.is_number() || value.sql_type == Interval;
-        let widen = |value: &Scalar| value.clone().cast(value.sql_type.max(Numeric));
+        let widen = |value: &Scalar| {
+            value
+                .clone()
+                .cast(value.sql_type.get_datum_type().max(Numeric))
+        };
         let keeps_digits = self.get_rules().has_postgres_binding;
         let convert_to_numeric = |value: &Scalar| match strip_double_cast(value).clone() {
             value if value.sql_type == Double && keeps_digits => {
@@ -173,14 +177,17 @@ impl<'a> Binder<'a> {
             (Formula::Count, [value]) => add(AggregateKind::Count, value),
             (Formula::Min, [value]) if value.sql_type != Boolean => add(AggregateKind::Min, value),
             (Formula::Max, [value]) if value.sql_type != Boolean => add(AggregateKind::Max, value),
-            (Formula::Sum, [value]) if is_additive(value) => add(
-                AggregateKind::Sum,
-                &if value.sql_type < BigInt {
-                    value.clone().cast(BigInt)
-                } else {
-                    widen(value)
-                },
-            ),
+            // The rounding of a sum in `real` depends on the order of the rows.
+            (Formula::Sum, [value]) if is_additive(value) && value.sql_type != SqlType::Real => {
+                add(
+                    AggregateKind::Sum,
+                    &if value.sql_type < BigInt {
+                        value.clone().cast(BigInt)
+                    } else {
+                        widen(value)
+                    },
+                )
+            }
             (Formula::Average, [value]) if value.sql_type == Interval => {
                 let fields = [
                     IntervalField::Months,
@@ -336,7 +343,8 @@ impl<'a> Binder<'a> {
         for element in elements {
             let fraction = self.bind_fraction(element)?;
             let is_null = fraction.clone().test(Operator::IsNull);
-            let text = add_percentile(self, fraction)?.cast(SqlType::Text);
+            let percentile = add_percentile(self, fraction)?;
+            let text = self.convert(percentile, SqlType::Text)?;
             parts.extend([
                 Scalar::from_text(if parts.is_empty() { "{" } else { "," }),
                 Scalar::new(
@@ -425,7 +433,9 @@ fn is_positive(value: Scalar) -> Scalar {
 fn strip_double_cast(value: &Scalar) -> &Scalar {
     match value.as_call() {
         Some((Function::Cast, [exact]))
-            if value.sql_type == SqlType::Double && exact.sql_type.is_number() =>
+            if value.sql_type == SqlType::Double
+                && exact.sql_type.is_number()
+                && exact.sql_type != SqlType::Real =>
         {
             exact
         }

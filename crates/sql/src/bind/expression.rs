@@ -8,6 +8,7 @@ use sqlparser::ast::{
 use super::{
     Binder, ScopeColumn, Table,
     literal::{find_signed_number, parse_number},
+    parameter_only_types::has_parameter_only_type,
 };
 use crate::{
     Datum, SqlType,
@@ -147,15 +148,16 @@ impl<'a> Binder<'a> {
                 expr,
                 list,
                 negated,
-            } => (self.bind_in_list(expr, list, *negated)?, *negated),
+            } => {
+                let values = self.bind_expressions([&**expr].into_iter().chain(list))?;
+                (self.bind_in_list(values, *negated)?, *negated)
+            }
             AnyOp {
                 left,
                 compare_op: BinaryOperator::Eq,
                 right,
                 ..
-            } if let Array(array) = &**right => {
-                (self.bind_in_list(left, &array.elem, false)?, false)
-            }
+            } if let Array(array) = &**right => (self.bind_any(left, &array.elem)?, false),
             InSubquery {
                 expr,
                 subquery,
@@ -163,7 +165,7 @@ impl<'a> Binder<'a> {
             } => {
                 let operand = self.bind_expression(expr)?;
                 let (relation, value) = self.bind_single_column(subquery)?;
-                let (mut values, _) = self.unify(vec![operand, value])?;
+                let mut values = self.unify_compared(operand, value)?;
                 let keys = relation.apply(Node::Project(vec![(
                     self.allocator.allocate(),
                     values.remove(1),
@@ -343,10 +345,9 @@ impl<'a> Binder<'a> {
                         if sql_type.is_number() || is_negated && sql_type == SqlType::Interval =>
                     {
                         let sign = Datum::Integer(if is_negated { -1 } else { 1 });
-                        self.resolve_call(
-                            "*",
-                            vec![value, Scalar::from_datum(sign, SqlType::SmallInt)],
-                        )
+                        let sign = Scalar::from_datum(sign, SqlType::SmallInt);
+                        let product = self.resolve_call("*", vec![value, sign])?;
+                        self.convert(product, sql_type)
                     }
                     sql_type => bail!(
                         UndefinedFunction,
@@ -425,19 +426,34 @@ impl<'a> Binder<'a> {
         let right = self.bind_expression(right)?;
         Ok(Scalar::call(
             Function::Compare(comparison),
-            self.unify(vec![left, right])?.0,
+            self.unify_compared(left, right)?,
             SqlType::Boolean,
         ))
     }
 
-    fn bind_in_list(
-        &mut self,
-        operand: &'a Expr,
-        list: &'a [Expr],
-        is_negated: bool,
-    ) -> Result<Scalar> {
-        let mut values = self.bind_expressions([operand].into_iter().chain(list))?;
-        if !self.get_rules().has_postgres_binding {
+    /// Binds `operand = ANY(ARRAY[elements])`.
+    fn bind_any(&mut self, operand: &'a Expr, elements: &'a [Expr]) -> Result<Scalar> {
+        let mut values = self.bind_expressions([operand].into_iter().chain(elements))?;
+        if !values.iter().any(has_parameter_only_type) {
+            return self.bind_in_list(values, false);
+        }
+        // Unlike a list, an array does not take the type of the operand.
+        let operand = values.remove(0);
+        operand.check_copies(values.len())?;
+        let elements = self.unify(values)?.0.into_iter();
+        let comparisons = elements.map(|element| self.build_equality(operand.clone(), element));
+        Ok(Scalar::any(comparisons.collect::<Result<Vec<_>>>()?))
+    }
+
+    pub(super) fn build_equality(&mut self, left: Scalar, right: Scalar) -> Result<Scalar> {
+        let mut pair = self.unify_compared(left, right)?;
+        Ok(pair.remove(0).compare(Comparison::EQUAL, pair.remove(0)))
+    }
+
+    /// Binds `values[0] IN (values[1..])`.
+    fn bind_in_list(&mut self, mut values: Vec<Scalar>, is_negated: bool) -> Result<Scalar> {
+        let has_character = values.iter().any(|x| x.sql_type == SqlType::Character);
+        if !self.get_rules().has_postgres_binding && !values.iter().any(has_parameter_only_type) {
             values = self.unify(values)?.0;
         }
         let operand = values.remove(0);
@@ -470,7 +486,8 @@ impl<'a> Binder<'a> {
             constants.clear();
         }
         let is_constant = |value: &Scalar| value.list_columns().is_subset(&constants);
-        let has_array = values.iter().filter(|value| is_constant(value)).count() > 1;
+        let has_array =
+            !has_character && values.iter().filter(|value| is_constant(value)).count() > 1;
         let mut array = vec![operand.clone()];
         if has_array {
             array.extend(values.iter().filter(|value| is_constant(value)).cloned());
@@ -482,13 +499,16 @@ impl<'a> Binder<'a> {
                 .then(|| elements.next())
                 .flatten();
             let is_explicit = !is_negated && element.is_none();
-            let mut pair = match element {
-                Some(element) => vec![array[0].clone(), element],
-                None => self.unify(vec![operand.clone(), value])?.0,
+            let equality = match element {
+                // Only the list is rounded to `real`, and not the operand.
+                Some(element) if element.sql_type != SqlType::Real => {
+                    array[0].clone().compare(Comparison::EQUAL, element)
+                }
+                element => self.build_equality(operand.clone(), element.unwrap_or(value))?,
             };
             Ok(Scalar {
                 is_explicit,
-                ..pair.remove(0).compare(Comparison::EQUAL, pair.remove(0))
+                ..equality
             })
         };
         let comparisons = values.into_iter().map(compare);

@@ -8,7 +8,7 @@ use super::{
 use crate::{
     Access, TableName,
     error::{Result, bail},
-    logical::{Comparison, JoinKind, ModifierRule, Node, Operator, Relation, Scalar, Scan},
+    logical::{JoinKind, ModifierRule, Node, Operator, Relation, Scalar, Scan},
     statement::{normalize_identifier, parse_table_name},
 };
 
@@ -68,14 +68,10 @@ impl<'a> Binder<'a> {
                     hide_column(&mut right, &name)?,
                 ];
                 let types = [values[0].sql_type, values[1].sql_type];
+                conjuncts.push(self.build_equality(values[0].clone(), values[1].clone())?);
                 let (mut values, sql_type) = self.unify(values)?;
                 // An inner join prefers the side that needs no cast.
                 let uses_right = is_swapped || kind == JoinKind::Inner && types[0] < types[1];
-                conjuncts.push(
-                    values[0]
-                        .clone()
-                        .compare(Comparison::EQUAL, values[1].clone()),
-                );
                 let merged = if kind == JoinKind::Full {
                     Scalar::new(Operator::Coalesce, values, sql_type)
                 } else {

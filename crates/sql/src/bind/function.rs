@@ -5,12 +5,15 @@ use std::cmp::Ordering;
 use bigdecimal::RoundingMode;
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::{Binder, Tables, intern};
+use super::{
+    Binder, Tables, find_common_type, intern,
+    parameter_only_types::{has_parameter_only_type, keep_padding, round_to_real},
+};
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
     local::Evaluator,
-    logical::{Comparison, Function, ModifierRule, Operator, Scalar},
+    logical::{Function, ModifierRule, Operator, Scalar},
     statement::normalize_identifier,
     value::calendar::Field,
 };
@@ -91,19 +94,18 @@ impl<'a> Binder<'a> {
                 ));
             }
             ("nullif", 2) => {
+                // This refuses a `char(n)`, whose padding depends on the other operand's type.
+                find_common_type(operands.iter().map(|operand| operand.sql_type))?;
                 let first = operands[0].clone();
-                let (mut values, common) = self.unify(operands)?;
-                let is_equal = Scalar::call(
-                    Function::Compare(Comparison::EQUAL),
-                    values.clone(),
-                    SqlType::Boolean,
-                );
-                let value = if common.is_integer() && first.sql_type.is_integer()
+                let is_equal = self.build_equality(operands.remove(0), operands.remove(0))?;
+                let compared = &is_equal.operands[0];
+                let value = if compared.sql_type.is_integer() && first.sql_type.is_integer()
                     || first.sql_type.is_datetime()
+                    || has_parameter_only_type(&first)
                 {
                     first
                 } else {
-                    values.remove(0)
+                    compared.clone()
                 };
                 let value = value.only_if(is_equal.test(Operator::IsTrue).negate());
                 return Ok(value.with_modifier_rule(ModifierRule::FirstResult));
@@ -121,7 +123,7 @@ impl<'a> Binder<'a> {
     fn bind_concatenation(&mut self, operands: Vec<Scalar>) -> Result<Scalar> {
         let to_text = |operand: Scalar| {
             let is_boolean = operand.sql_type == SqlType::Boolean;
-            let text = self.convert(operand, SqlType::Text)?;
+            let text = self.convert(keep_padding(operand), SqlType::Text)?;
             let text = if is_boolean {
                 text.combine(Function::Left, Scalar::from_integer(1))
             } else {
@@ -145,7 +147,8 @@ impl<'a> Binder<'a> {
 
     /// Resolves a function or operator: a signature that matches exactly, or else the first one
     /// that matches with implicit casts.
-    pub(super) fn resolve_call(&mut self, name: &str, operands: Vec<Scalar>) -> Result<Scalar> {
+    pub(super) fn resolve_call(&mut self, name: &str, mut operands: Vec<Scalar>) -> Result<Scalar> {
+        use Function::{Abs, Add, Divide, Like, MatchRegex, Multiply, OctetLength, Subtract};
         let types = Vec::from_iter(operands.iter().map(|operand| operand.sql_type));
         let is_text = |sql_type: &SqlType| matches!(sql_type, SqlType::Text | SqlType::Unknown);
         let accepts = |(parameters, _): &&Signature| {
@@ -167,15 +170,22 @@ impl<'a> Binder<'a> {
                 "the function or operator {name}({types}) does not exist or is not supported"
             );
         };
-        let operands = operands
-            .into_iter()
-            .zip(*parameters)
-            .map(|(operand, target)| self.convert(operand, *target));
-        Ok(Scalar::call(
-            function,
-            operands.collect::<Result<Vec<_>>>()?,
-            *result,
-        ))
+        if let Like { .. } | MatchRegex { .. } | OctetLength = function {
+            operands[0] = keep_padding(operands[0].clone());
+        }
+        // A `double precision` has enough bits that rounding its result gives the result in `real`.
+        let is_real = matches!(function, Add | Subtract | Multiply | Divide | Abs)
+            && types.contains(&SqlType::Real)
+            && (types.iter()).all(|x| matches!(x, SqlType::Real | SqlType::Unknown));
+        let mut converted = Vec::new();
+        for (operand, target) in operands.into_iter().zip(*parameters) {
+            converted.push(self.convert(operand, if is_real { SqlType::Real } else { *target })?);
+        }
+        let call = Scalar::call(function, converted, *result);
+        Ok(match is_real {
+            true => round_to_real(call, SqlType::Real),
+            false => call,
+        })
     }
 }
 

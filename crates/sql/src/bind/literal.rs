@@ -5,13 +5,13 @@ use sqlparser::ast::{self, CastKind, DateTimeField, Expr, UnaryOperator};
 use super::{
     Binder, bind_type,
     expression::strip_parentheses,
+    parameter_only_types::{cast_real, round_to_real},
     type_name::{TypeName, is_real},
 };
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
     logical::{Function, ModifierRule, Operator, Scalar},
-    value::real,
 };
 
 const MAX_PARAMETERS: usize = 65_535;
@@ -99,14 +99,8 @@ impl<'a> Binder<'a> {
     ) -> Result<Scalar> {
         let target = bind_type(syntax)?;
         let value = match find_real_operand(operand) {
-            Some(inner) if target.sql_type.is_integer() || target.sql_type == SqlType::Double => {
-                self.bind_real(inner)?
-            }
-            Some(inner) if target.sql_type == SqlType::Numeric => {
-                self.bind_real_text(inner, real::NUMERIC_DIGITS)?
-            }
-            Some(inner) if target.sql_type == SqlType::Text => {
-                self.bind_real_text(inner, real::TEXT_DIGITS)?
+            Some(inner) if target.sql_type.is_number() || target.sql_type == SqlType::Text => {
+                cast_real(self.bind_real(inner)?, target.sql_type)
             }
             _ => self.bind_expression(operand)?,
         };
@@ -143,7 +137,7 @@ impl<'a> Binder<'a> {
             _ => return self.bind_expressions(operands),
         };
         let mut values = vec![self.bind_expression(operands[1 - index])?];
-        if values[0].sql_type == SqlType::Unknown {
+        if matches!(values[0].sql_type, SqlType::Unknown | SqlType::Real) {
             bail!(
                 Unsupported,
                 "arithmetic in the type REAL is not supported; use DOUBLE PRECISION"
@@ -157,33 +151,20 @@ impl<'a> Binder<'a> {
     /// which becomes the `double precision` with the same digits.
     pub(super) fn bind_result_item(&mut self, syntax: &'a Expr) -> Result<Scalar> {
         match find_real_operand(syntax) {
-            Some(inner) if !self.get_rules().has_checked_casts => Ok(self
-                .bind_real_text(inner, real::TEXT_DIGITS)?
-                .cast(SqlType::Double)),
+            Some(inner) if !self.get_rules().has_checked_casts => {
+                Ok(cast_real(self.bind_real(inner)?, SqlType::Text).cast(SqlType::Double))
+            }
             _ => self.bind_expression(syntax),
         }
-    }
-
-    fn bind_real_text(&mut self, operand: &'a Expr, max_digits: u8) -> Result<Scalar> {
-        let function = Function::FormatReal { max_digits };
-        Ok(Scalar::call(
-            function,
-            [self.bind_real(operand)?],
-            SqlType::Text,
-        ))
     }
 
     /// Binds `operand::real::double precision`.
     fn bind_real(&mut self, operand: &'a Expr) -> Result<Scalar> {
         let mut value = self.bind_expression(operand)?;
-        if value.sql_type != SqlType::Double {
+        if value.sql_type.get_datum_type() != SqlType::Double {
             value = self.convert(value, SqlType::Numeric)?;
         }
-        Ok(Scalar::call(
-            Function::RoundToReal,
-            [value],
-            SqlType::Double,
-        ))
+        Ok(round_to_real(value, SqlType::Double))
     }
 }
 

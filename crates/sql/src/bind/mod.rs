@@ -7,6 +7,7 @@ mod from;
 mod function;
 mod grouping;
 mod literal;
+mod parameter_only_types;
 mod parameters;
 mod qualifier;
 mod query;
@@ -26,6 +27,7 @@ use tallyhouse_schema::{DataType, TableSchema};
 
 pub use constant_zone::{call_uses_zone, cast_uses_zone};
 pub use function::call_function;
+use parameter_only_types::{CHARACTER_ADVICE, cast_value, erase_types};
 use qualifier::Qualifier;
 pub use select::derive_column_name;
 pub use type_name::{TypeName, bind_type};
@@ -168,8 +170,8 @@ impl<'a> Binder<'a> {
             .map_or(&[], |select| &select.projection);
         let table = self.bind_query(query);
         self.check_namespaces()?;
-        let Table { relation, columns } = self.materialize(table?)?;
-        self.count_output_parameters(query);
+        let table = self.materialize(table?)?;
+        let Table { relation, columns } = self.erase_statement_types(table)?;
         let modifiers = infer_modifiers(&relation);
         let describe = |column: ScopeColumn| OutputColumn {
             name: column.name[..column.name.floor_char_boundary(MAX_NAME_BYTES)].into(),
@@ -204,7 +206,9 @@ impl<'a> Binder<'a> {
                 value.sql_type
             );
         }
-        self.convert(value, target)
+        let mut value = self.convert(value, target)?;
+        erase_types(&mut value)?;
+        Ok(value)
     }
 
     /// Binds an expression over one row of a table, and returns the identifiers of its columns.
@@ -298,7 +302,12 @@ impl<'a> Binder<'a> {
             match &mut value.operator {
                 Operator::Literal(datum) => {
                     self.has_local_literal |= lacks_zone(datum, target);
-                    (*datum, value.sql_type) = (datum.cast(target)?, target)
+                    value.sql_type = match target {
+                        // Parsing it as a `double precision` would round twice.
+                        SqlType::Real => SqlType::Numeric,
+                        _ => target,
+                    };
+                    *datum = datum.cast(value.sql_type.get_datum_type())?;
                 }
                 Operator::Parameter(index) => {
                     let inferred = &mut self.parameter_types[*index];
@@ -318,7 +327,7 @@ impl<'a> Binder<'a> {
                 value.sql_type
             );
         }
-        Ok(value.cast(target))
+        Ok(cast_value(value, target))
     }
 
     /// Casts implicitly.
@@ -361,6 +370,14 @@ fn resolve_unknown(sql_type: SqlType) -> SqlType {
 }
 
 fn find_common_type(types: impl IntoIterator<Item = SqlType>) -> Result<SqlType> {
+    let types = Vec::from_iter(types);
+    // Each `char(n)` expression then has one value, so grouping and sorting need not ignore padding.
+    if types.len() > 1 && types.contains(&SqlType::Character) {
+        bail!(
+            Unsupported,
+            "a choice between a char(n) and other values is not supported; {CHARACTER_ADVICE}"
+        );
+    }
     let unify = |common: SqlType, next| match common.unify(next) {
         Some(common) => Ok(common),
         None => bail!(

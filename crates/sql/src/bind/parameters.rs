@@ -4,13 +4,13 @@
 //! differs, and determines the order of a plan's aggregates. An earlier pass therefore binds the
 //! statement in PostgreSQL's order, and keeps only the types.
 
-use sqlparser::ast::{self, Distinct, Expr, NamedWindowExpr, SelectItem, WindowType};
+use sqlparser::ast::{self, Distinct, NamedWindowExpr, WindowType};
 
-use super::{Binder, ScopeColumn, Table, expression::strip_parentheses};
+use super::{Binder, ScopeColumn, Table};
 use crate::{
     Description, OutputColumn, SqlType,
     error::Result,
-    logical::{ModifierRule, Operator, Relation, Scalar},
+    logical::{Operator, Relation, Scalar},
 };
 
 /// The state of the pass that infers the types.
@@ -38,40 +38,12 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Counts the conversion to `target` of each parameter that can be the result of `value`.
+    /// Counts the conversion of `value` to `target` if it takes the date of a parameter.
     pub(super) fn count_conversion(&mut self, value: &Scalar, target: SqlType) {
-        use SqlType::{Date, Double, Numeric, Text, TimestampTz};
-        match (&value.operator, value.sql_type, target) {
-            (Operator::Parameter(index), TimestampTz, Date) => {
-                self.parameter_uses.entry(*index).or_default().date_count += 1;
-            }
-            // A cast to `double precision` has widened a `real` before this conversion.
-            _ if value.modifier_rule == ModifierRule::Removed => {}
-            (Operator::Parameter(index), Double, Text | Numeric) => {
-                self.parameter_uses.entry(*index).or_default().decimal_count += 1;
-            }
-            (Operator::Case | Operator::Coalesce | Operator::Extreme(_), Double, _) => {
-                for operand in &value.operands {
-                    self.count_conversion(operand, target);
-                }
-            }
-            _ => {}
-        }
-    }
-
-    pub(super) fn count_output_parameters(&mut self, query: &ast::Query) {
-        let select = query.body.as_select();
-        for item in select.iter().flat_map(|select| &select.projection) {
-            if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
-                && let Expr::Value(literal) = strip_parentheses(expr)
-                && let ast::Value::Placeholder(name) = &literal.value
-                && let Ok(number @ 1..) = name.trim_start_matches('$').parse::<usize>()
-            {
-                self.parameter_uses
-                    .entry(number - 1)
-                    .or_default()
-                    .output_count += 1;
-            }
+        if let (Operator::Parameter(index), SqlType::TimestampTz, SqlType::Date) =
+            (&value.operator, value.sql_type, target)
+        {
+            self.parameter_uses.entry(*index).or_default().date_count += 1;
         }
     }
 

@@ -218,7 +218,9 @@ impl<'a> Binder<'a> {
         match (units, order) {
             (WindowFrameUnits::Range, [key]) => {
                 let offset_type = match key.value.sql_type {
-                    sql_type if sql_type.is_number() => sql_type.max(SqlType::BigInt),
+                    sql_type if sql_type.is_number() => {
+                        sql_type.get_datum_type().max(SqlType::BigInt)
+                    }
                     _ => SqlType::Interval,
                 };
                 let offset = Scalar::call(

@@ -5,25 +5,39 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tallyhouse_schema::DataType;
 
-/// The type of an expression. Within a category, an earlier type casts implicitly to a later one.
+/// The type of an expression. Within a category, a type casts implicitly to one with a greater
+/// discriminant. Saved answers encode the order of the variants.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum SqlType {
     /// A string literal, NULL or parameter that has no type yet. No result column has this type.
-    Unknown,
-    Boolean,
-    SmallInt,
-    Integer,
-    BigInt,
-    Numeric,
-    Double,
-    Text,
-    Date,
-    Timestamp,
-    TimestampTz,
-    Interval,
+    Unknown = 0,
+    Boolean = 1,
+    SmallInt = 2,
+    Integer = 3,
+    BigInt = 4,
+    Numeric = 5,
+    Double = 7,
+    Text = 9,
+    Date = 10,
+    Timestamp = 11,
+    TimestampTz = 12,
+    Interval = 13,
+    /// Only for parameters. A result column gets the `Double` with the same digits.
+    Real = 6,
+    /// `char(n)`, only for parameters. A result column gets the `Text` with the padding.
+    Character = 8,
 }
 
 impl SqlType {
+    /// Returns the type of the [`Datum`](crate::Datum) that holds a value of this type.
+    pub fn get_datum_type(self) -> Self {
+        match self {
+            Self::Real => Self::Double,
+            Self::Character => Self::Text,
+            other => other,
+        }
+    }
+
     pub(crate) fn is_integer(self) -> bool {
         (Self::SmallInt..=Self::BigInt).contains(&self)
     }
@@ -44,6 +58,7 @@ impl SqlType {
     pub(crate) fn unify(self, other: Self) -> Option<Self> {
         let is_compatible = self == other
             || self.min(other) == Self::Unknown
+            || self.get_datum_type() == other.get_datum_type()
             || self.is_number() && other.is_number()
             || self.is_datetime() && other.is_datetime();
         is_compatible.then(|| self.max(other))
@@ -54,7 +69,7 @@ impl SqlType {
         self.unify(target).is_some()
             || matches!(
                 (self, target),
-                (Self::Text, _)
+                (Self::Text | Self::Character, _)
                     | (_, Self::Text)
                     | (Self::Boolean, Self::Integer)
                     | (Self::Integer, Self::Boolean)
@@ -93,6 +108,8 @@ impl fmt::Display for SqlType {
             Self::Timestamp => "timestamp without time zone",
             Self::TimestampTz => "timestamp with time zone",
             Self::Interval => "interval",
+            Self::Real => "real",
+            Self::Character => "character",
         })
     }
 }
