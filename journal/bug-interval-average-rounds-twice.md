@@ -35,7 +35,8 @@ A comparison of 126 forms with PostgreSQL 18 under `all_options` found more of t
 | `least`, `greatest` and `coalesce` of intervals | 1 µs off, or other fields | Exact: the days are summed for each branch of the equivalent `CASE` |
 | `percentile_cont` over sums of intervals, also for the owner | 1 µs off | Exact: interpolation counts as a product |
 | `t - date_trunc('day', t)`, `t - t::date` | Exact | Exact. The first fix denied them, although they have no days |
-| `now() - t`, `b - (a + interval '1 hour')` | Up to 1 µs off | Denied. No option allows rounding a single time or a shifted difference, so they need `extract(epoch ...)` or `SELECT` access |
+| `now() - t` | Up to 1 µs off | [Exact](wrong-value-review.md#hidden-inner-groups). The first fix denied it |
+| `b - (a + interval '1 hour')` | Up to 1 µs off | Denied. No option allows rounding a shifted time, so it needs `extract(epoch ...)` or `SELECT` access |
 
 **Test.** `crates/testkit/cases/buyers.txt`, and `a_denied_average_names_the_grant_that_gives_the_rounding_of_postgresql`.
 

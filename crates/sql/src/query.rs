@@ -81,10 +81,12 @@ impl Query {
         {
             result = Ok(output);
         }
-        if result.as_ref().is_err_and(SqlError::is_data_error)
-            && let Some(output) = with_totals.run_without_empty_joins(catalog).await?
+        if let Err(error) = &result
+            && error.is_data_error()
         {
-            result = Ok(output);
+            result = with_totals
+                .run_without_empty_joins(catalog, error.clone())
+                .await?;
         }
         let is_affected = |result: &Result<QueryOutput, SqlError>| match result {
             Ok(_) if bindings.window_scope == WindowScope::ShownData => false,

@@ -33,7 +33,12 @@ fn main() -> io::Result<()> {
                     .rows
                     .iter()
                     .map(|row| Vec::from_iter(row.iter().map(format_cell)));
-                json!({"rows": Vec::from_iter(rows)})
+                json!({
+                    "rows": Vec::from_iter(rows),
+                    "has_suppressed_groups": output.has_suppressed_groups,
+                    "withheld": Vec::from_iter(output.rows.iter().map(|row| Vec::from_iter(row.iter().map(Datum::is_withheld)))),
+                    "is_partial": output.partial_operation.is_some(),
+                })
             }
             Err(failure) => json!({"error": failure.to_string()}),
         };

@@ -245,8 +245,23 @@ impl PlanChecker<'_> {
         operand.map(strip_constants).is_some_and(|operand| {
             let columns = operand.list_columns();
             let is_time = columns.len() == 1 && columns.iter().all(|x| self.is_time_column(*x));
-            !is_time && self.is_simple(operand)
+            (!is_time || self.is_age_in_days(expression)) && self.is_simple(operand)
         })
+    }
+
+    /// Returns whether `expression` is the whole days of `now() - t`, or of an inner `max(t) - min(t)`.
+    /// [`Self::check_operand`] allows the first only at the granularity that exposes exact times.
+    fn is_age_in_days(&self, expression: &Expr) -> bool {
+        let Expr::FloorDivide(age, divisor) = expression else {
+            return false;
+        };
+        self.has_age_rounding
+            && **divisor == Expr::Constant(MICROSECONDS_PER_DAY.into())
+            && !self.is_timestamp(age)
+            && match strip_constants(age) {
+                Expr::Subtract(end, start) => end == start && self.is_timestamp(start),
+                time => self.is_timestamp(time),
+            }
     }
 
     /// Returns whether `expression` is like `base + coalesce(surcharge, 0)`: distinct measures in

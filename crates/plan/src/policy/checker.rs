@@ -21,6 +21,8 @@ pub(super) struct PlanChecker<'a> {
     pub schema: &'a TableSchema,
     /// The bounds that `all_time_columns` allows.
     pub time_bounds: TimeBounds,
+    /// Whether options can allow the whole days between a timestamp and a constant.
+    pub has_age_rounding: bool,
     /// The dimensions that the plan uses so far.
     dimensions: BTreeSet<ColumnIndex>,
     pub first_denied_usage: Option<String>,
@@ -36,6 +38,7 @@ impl<'a> PlanChecker<'a> {
             policy,
             schema,
             time_bounds: TimeBounds::LastSecond,
+            has_age_rounding: true,
             dimensions: BTreeSet::new(),
             first_denied_usage: None,
             missing_flags: BTreeSet::new(),

@@ -9,7 +9,7 @@ mod time;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::codec::Extension;
+use tallyhouse_primitives::{FormatRules, codec::Extension};
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 
 use self::{checker::PlanChecker, time::TimeBounds};
@@ -223,12 +223,22 @@ impl AggregatePolicy {
         plan: &QueryPlan,
         schema: &TableSchema,
     ) -> Result<(), PolicyViolation> {
+        self.check_plan_in_format(plan, schema, FormatRules::LATEST)
+    }
+
+    /// As [`Self::check_plan`], for a planner, whose choices must not change in an earlier format.
+    pub fn check_plan_in_format(
+        &self,
+        plan: &QueryPlan,
+        schema: &TableSchema,
+        rules: FormatRules,
+    ) -> Result<(), PolicyViolation> {
         let time_bounds = match plan.outer {
             Some(_) => TimeBounds::Inclusive,
             None => TimeBounds::LastSecond,
         };
         let schema = outer::extend_schema(plan, schema)?;
-        let checker = self.run_checker(plan, &schema, time_bounds)?;
+        let checker = self.run_checker(plan, &schema, time_bounds, rules)?;
         checker.into_dimensions().map(drop)
     }
 
@@ -239,7 +249,8 @@ impl AggregatePolicy {
         schema: &TableSchema,
     ) -> Result<BTreeSet<ColumnIndex>, PolicyViolation> {
         let schema = outer::extend_schema(plan, schema)?;
-        let mut checker = self.run_checker(plan, &schema, TimeBounds::Inclusive)?;
+        let mut checker =
+            self.run_checker(plan, &schema, TimeBounds::Inclusive, FormatRules::LATEST)?;
         let outer_aggregates = outer::list_row_aggregates(plan, &schema)?;
         for aggregate in plan.aggregates.iter().chain(&outer_aggregates) {
             if aggregate.function == AggregateFunction::CountDistinct {
@@ -254,6 +265,7 @@ impl AggregatePolicy {
         plan: &QueryPlan,
         schema: &'a TableSchema,
         time_bounds: TimeBounds,
+        rules: FormatRules,
     ) -> Result<PlanChecker<'a>, PolicyViolation> {
         if plan.suppression != Some(self.suppression) {
             return Err(PolicyViolation::new(
@@ -263,6 +275,7 @@ impl AggregatePolicy {
         }
         let mut checker = PlanChecker::new(self, schema);
         checker.time_bounds = time_bounds;
+        checker.has_age_rounding = rules.has_exact_rounding;
         checker.check_classifier(&plan.filter)?;
         match &plan.outer {
             Some(outer) => checker.check_outer_aggregation(plan, outer)?,

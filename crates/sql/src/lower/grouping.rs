@@ -231,7 +231,7 @@ impl SourcePlanner<'_> {
         }
         if let Some(policy) = lowerer.get_policy() {
             policy
-                .check_plan(&request.plan, &scan.table.schema)
+                .check_plan_in_format(&request.plan, &scan.table.schema, scan.table.get_rules())
                 .map_err(|violation| {
                     violation.with_statement(&scan.name.name, &scan.table.grantee)
                 })?;

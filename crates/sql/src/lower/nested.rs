@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bigdecimal::BigDecimal;
 use tallyhouse_plan::{AVERAGE_DIGITS, Aggregate, AggregateFunction, Expr, OuterAggregation};
 use tallyhouse_schema::{ColumnIndex, Role};
 
@@ -16,15 +17,18 @@ use super::{
     source::{find_main_input, is_source},
 };
 use crate::{
-    SqlType, TableInfo,
+    Datum, SqlType, TableInfo,
     error::{Result, bail},
     explain::list_children,
     local::Evaluator,
     logical::{
-        AggregateCall, AggregateKind, ColumnId, Function, Grouping, JoinKind, Node, Relation,
-        Scalar, fold::fold_scalar,
+        AggregateCall, AggregateKind, ColumnId, Comparison, Function, Grouping, JoinKind, Node,
+        Relation, Scalar, fold::fold_scalar,
     },
 };
+
+/// PostgreSQL rounds a quotient to at least this many significant digits.
+const MIN_QUOTIENT_DIGITS: u64 = 16;
 
 /// The filter and the aggregation above an inner aggregation, over that one's outputs.
 #[derive(Clone)]
@@ -179,6 +183,7 @@ impl OuterQuery {
         };
         let lowerer = Lowerer {
             bounds: rows.bounds.bound_groups(&request.plan)?,
+            uses_interval_rounding: rows.uses_interval_rounding,
             group_columns: (columns.iter())
                 .map(|column| Ok((column.id, read_group_column(request, column)?)))
                 .collect::<Result<_>>()?,
@@ -212,6 +217,12 @@ impl RequestBuilder<'_> {
         } else if let Some(call) = find_call(scalar, inner) {
             *scalar = self.add_call(call)?;
             fold_scalar(scalar, self.lowerer.evaluator)?;
+        } else if let Some((sum, comparison, quotient)) =
+            match_quotient_comparison(scalar, inner, self.lowerer.evaluator)
+        {
+            let (_, _, (scale, _)) = self.lowerer.lower_argument(&sum.argument)?;
+            let average = self.add_average(sum)?;
+            *scalar = compare_rounded(average, scale + AVERAGE_DIGITS, comparison, &quotient);
         } else {
             (scalar.operands.iter_mut()).try_for_each(|x| self.extract_group_columns(x, inner))?;
         }
@@ -241,13 +252,14 @@ impl RequestBuilder<'_> {
         let (argument, is_valid, (scale, factor)) = self.lowerer.lower_argument(&sum.argument)?;
         let aggregate = Aggregate {
             function: AggregateFunction::Average,
-            argument,
+            // A factor that is applied after the rounding would make `avg(3 * x)` 0.99… instead of 1.
+            argument: argument * Expr::Constant(factor),
             is_valid,
             filter: self.lowerer.lower_predicate(&sum.filter, true)?,
         };
         let coding = Coding::Number {
             scale: scale + AVERAGE_DIGITS,
-            factor,
+            factor: 1,
             offset: 0,
         };
         self.pair_validities.clear();
@@ -276,6 +288,56 @@ fn match_average<'a>(scalar: &Scalar, inner: &'a Grouping) -> Option<&'a Aggrega
     };
     (count.kind == AggregateKind::Count && !count.is_distinct && *sum == expected_sum)
         .then_some(sum)
+}
+
+/// Matches the comparison of an average of `inner` with a constant that has the digits of a quotient.
+fn match_quotient_comparison<'a>(
+    scalar: &Scalar,
+    inner: &'a Grouping,
+    evaluator: &Evaluator,
+) -> Option<(&'a AggregateCall, Comparison, BigDecimal)> {
+    let (Function::Compare(comparison), [left, right]) = scalar.as_call()? else {
+        return None;
+    };
+    let (sum, comparison, constant) = match match_average(left, inner) {
+        Some(sum) => (sum, comparison, right),
+        None => (
+            match_average(right, inner)?,
+            comparison.swap_operands(),
+            left,
+        ),
+    };
+    let mut constant = constant.clone();
+    fold_scalar(&mut constant, evaluator).ok()?;
+    match constant.as_literal()? {
+        Datum::Numeric(number)
+            if number.digits() >= MIN_QUOTIENT_DIGITS && number.fractional_digit_count() > 0 =>
+        {
+            Some((sum, comparison, number.clone()))
+        }
+        _ => None,
+    }
+}
+
+/// Compares `average`, which is rounded to `scale`, with the rounded `quotient`. PostgreSQL rounds equal
+/// quotients alike, so the two are equal if one number rounds to both.
+fn compare_rounded(
+    average: Scalar,
+    scale: u32,
+    comparison: Comparison,
+    quotient: &BigDecimal,
+) -> Scalar {
+    let tolerance = BigDecimal::new(5.into(), i64::from(scale) + 1)
+        + BigDecimal::new(5.into(), quotient.fractional_digit_count() + 1);
+    let compare = |comparison, bound| {
+        let bound = Scalar::from_datum(Datum::Numeric(bound), SqlType::Numeric);
+        average.clone().compare(comparison, bound)
+    };
+    let is_less = compare(Comparison::LESS, quotient - &tolerance);
+    let is_greater = compare(Comparison::GREATER, quotient + &tolerance);
+    let is_equal = Scalar::any([is_less.clone(), is_greater.clone()]).negate();
+    let outcomes = std::iter::zip(comparison.0, [is_less, is_equal, is_greater]);
+    Scalar::any(outcomes.filter_map(|(is_accepted, test)| is_accepted.then_some(test)))
 }
 
 /// Returns `column` of the complete inner plan of `request`, as the outer aggregation reads it.

@@ -76,9 +76,10 @@ impl<'a> RequestBuilder<'a> {
 
     /// Returns why the grant does not allow the plan so far.
     pub(super) fn find_violation(&self) -> Option<PolicyViolation> {
+        let table = self.lowerer.table;
         self.lowerer
             .get_policy()?
-            .check_plan(&self.request.plan, &self.lowerer.table.schema)
+            .check_plan_in_format(&self.request.plan, &table.schema, table.get_rules())
             .err()
     }
 

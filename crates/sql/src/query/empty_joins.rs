@@ -4,7 +4,7 @@
 
 use super::Execution;
 use crate::{
-    Catalog, Datum, QueryOutput, SqlType, WindowScope,
+    Catalog, Datum, QueryOutput, SqlError, SqlState, SqlType, WindowScope,
     logical::{
         AggregateCall, AggregateKind, ColumnSet, Grouping, JoinKind, Node, Operator, Relation,
         Scalar, SubqueryKind, empty::remove_rows, prune::prune_columns,
@@ -23,18 +23,23 @@ enum Effect {
 
 impl Execution {
     /// Removes the parts of the query that its empty inputs make irrelevant, and returns the result
-    /// if it then succeeds. The error is the catalog's.
+    /// if it then succeeds, or else `error`. The outer error is the catalog's.
     pub(super) async fn run_without_empty_joins<C: Catalog>(
         &mut self,
         catalog: &C,
-    ) -> Result<Option<QueryOutput>, C::Error> {
+        error: SqlError,
+    ) -> Result<Result<QueryOutput, SqlError>, C::Error> {
         let is_available = |request: &Request| request.can_execute(catalog);
-        let mut counted_inputs = Vec::new();
+        let (mut counted_inputs, mut has_hidden_count) = (Vec::new(), false);
         while let Some(input) = find_uncounted_input(&mut self.relation, &counted_inputs) {
             let count = self
                 .build_count(input.clone())
                 .run(catalog, is_available)
                 .await?;
+            has_hidden_count |= match &count {
+                Ok(output) => output.rows.iter().flatten().any(Datum::is_withheld),
+                Err(error) => error.state == SqlState::Denied,
+            };
             if count.is_ok_and(|x| x.rows == [[Datum::Integer(0)]] && x.partial_operation.is_none())
             {
                 self.relation
@@ -43,12 +48,17 @@ impl Execution {
                     prune_columns(&mut self.relation);
                 }
                 if let Ok(output) = self.clone().run(catalog, is_available).await? {
-                    return Ok(Some(output));
+                    return Ok(Ok(output));
                 }
             }
             counted_inputs.push(input);
         }
-        Ok(None)
+        Ok(Err(match has_hidden_count {
+            true => error.state.with_message(format!(
+                "{error}. PostgreSQL may skip that row if an input of a join is empty, which the aggregate grant does not show; exclude the row with a condition"
+            )),
+            false => error,
+        }))
     }
 
     /// Returns the execution of `SELECT count(*) FROM input`.

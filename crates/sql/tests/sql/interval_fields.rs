@@ -90,6 +90,24 @@ fn a_grant_without_rounding_allows_the_exact_mean_in_format_3() {
 }
 
 #[test]
+fn an_average_age_proves_its_days_only_from_format_4() {
+    let sql = "SELECT avg(timestamp '2026-02-01 03:00' - b) FROM calls";
+    for (format_version, aggregate_count) in [(3, 2), (4, 3)] {
+        let mut database = create_database_in_format("all_options", Some(format_version));
+        assert_eq!(
+            query_value(&mut database, User::Buyer, sql),
+            "30 days 03:00:00"
+        );
+        let plans = database.executed_plans.lock();
+        assert_eq!(plans[0].aggregates.len(), aggregate_count);
+    }
+    let result = create_database("arithmetic").run_statement(User::Buyer, sql);
+    let options = "(measure_thresholds = true, min_max = true, time_granularity = '1 seconds')";
+    let denial = result.unwrap_err();
+    assert!(denial.message.contains(options), "{denial}");
+}
+
+#[test]
 fn a_denied_average_names_the_grant_that_gives_the_rounding_of_postgresql() {
     let mut database = create_database("arithmetic");
     insert_rounded_durations(&mut database);
