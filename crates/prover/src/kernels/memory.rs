@@ -89,9 +89,11 @@ pub(super) fn choose_first_stored_level(leaf_count: usize, has_cheap_parents: bo
 
 /// Returns the number of variables that are bound when the recomputed `level` is first stored.
 pub(super) fn count_unstored_rounds(level: usize, first_stored_level: usize) -> usize {
+    // The level below the stored ones fits their memory unbound, and each lower one is twice as large.
+    let round_count = first_stored_level.saturating_sub(level + 1);
     match first_stored_level > MAX_FIRST_STORED_LEVEL {
-        true => first_stored_level.saturating_sub(level + 1).max(1),
-        false => 1,
+        true => round_count,
+        false => round_count.min(1),
     }
 }
 

@@ -106,6 +106,11 @@ impl<P: Packed> ChunkRounds<P> {
                 prefetch(&self.outer_weights, *index + 1, 1);
                 let source = match *origin {
                     Origin::Grid(_) if round < GRID_ROUND_COUNT => continue,
+                    Origin::Recomputed if round == 0 && stored_round == 0 => {
+                        let scratch = scratch.get_or_insert_with(|| create_scratch(self.level));
+                        leaves.fill_nodes(self.level, *index * CHUNK_LENGTH, memory, scratch);
+                        None
+                    }
                     Origin::Recomputed if round <= stored_round => {
                         let scratch = scratch.get_or_insert_with(|| create_scratch(self.level + 1));
                         let (nodes, scratch) = scratch.split_at_mut(CHUNK_LENGTH * NODE_WIDTH);
