@@ -12,6 +12,7 @@
 
 /// Repeats `$body` for each listed index, because the optimizer does not unroll nested loops of
 /// this size and would keep their limbs in memory.
+#[cfg(target_arch = "x86_64")]
 macro_rules! unroll {
     ($index:ident in [$($value:literal),*] $body:block) => {
         $({

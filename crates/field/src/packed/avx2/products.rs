@@ -35,8 +35,12 @@ fn sum_products([a, b]: [&Avx2; 2], second: Option<[&Avx2; 2]>) -> Avx2 {
             if second.is_some() {
                 add_row(&mut columns, offset, select_half(c.0[offset], half), rows[half][1]);
             }
-            eliminate_column(&mut columns, offset);
+            // Each step follows one row later, which hides the latency of its digit.
+            if let Some(previous) = offset.checked_sub(1) {
+                eliminate_column(&mut columns, previous);
+            }
         });
+        eliminate_column(&mut columns, 8);
         halves[half] = propagate_carries(columns);
     });
     Avx2::merge_halves(halves)

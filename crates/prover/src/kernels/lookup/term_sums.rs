@@ -73,7 +73,10 @@ pub fn sum_terms<P: Packed>(
             let mut totals =
                 Vec::from_iter(term_counts.iter().map(|count| vec![P::zero(); *count]));
             for span in spans {
-                let zero = P::new_small_sum(&P::zero());
+                let zero = P::vectorize(
+                    #[inline(always)]
+                    || P::new_small_sum(&P::zero()),
+                );
                 let mut sums = TermSums {
                     weights: vec![&[][..]; points.len()],
                     sums: term_counts.iter().map(|count| vec![zero; *count]).collect(),
