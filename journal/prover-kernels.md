@@ -94,4 +94,89 @@ The last goal is missed under that load. Integer programs take 21% of that query
 
 - Each look-up index costs a whole tree. Merging small indexes in the circuit saves about 30 ns a row for each one removed, far more than any kernel change left.
 - Filters are recomputed from their look-up columns in each of five passes of the bus tree. Storing them once would save an estimated 4 ns a row.
-- The portable backend multiplies small integers as full field elements, and is 15 to 25 times slower.
+
+## Without IFMA
+
+Zen 2 and 3 have no AVX-512, and 0.3.0 proved a scan there with one `blst` call for each element: eight times as slowly as with IFMA.
+
+All figures are from the same Zen 5 with `TALLYHOUSE_BACKEND` set, at load averages of 25 to 450. "Before" is 2244776. **Nothing ran on Zen 2, Zen 3 or Arm**; their figures come from `llvm-mca` 22.
+
+### Result
+
+`time_scans --rows 1048576 --query-count 12 --runs 2 --provers 2 --check`: mean thread CPU time in ns a row. The variants ran side by side, three times. Totals include the new curve backends; the last column has only buses, row sumchecks, pushforwards and look-ups of the first.
+
+| Backend | `--seed 21 --no-indexes` | `--seed 22` | Kernel stages |
+|---|---|---|---|
+| `portable`, before | 1,826, 1,868, 1,729 | 843, 765, 801 | 1,427, 1,450, 1,316 |
+| `portable` | 1,526, 1,399, 1,333 | | 1,202, 1,109, 1,059 |
+| **`avx2`** | **495, 499, 477** | **266, 246, 268** | **363, 358, 348** |
+| `ifma`, before | 239, 227, 216 | 137, 132, 139 | 153, 147, 139 |
+| `ifma` | 228, 223, 208 | 138, 132, 135 | 146, 141, 132 |
+
+`kernels 18`, fastest / slowest of three processes:
+
+| ns a row | `portable`, before | `portable` | `avx2` | `ifma`, before | `ifma` |
+|---|---|---|---|---|---|
+| Tree, count and sum | 207 / 215 | 189 / 195 | 61 / 62 | 25 / 30 | 24 / 31 |
+| Tree, 4 weights and 3 keys | 434 / 445 | 353 / 409 | 106 / 107 | 43 / 48 | 40 / 42 |
+| Look-up, 11 bits | 189 / 196 | 162 / 170 | 52 / 54 | 18 / 29 | 18 / 18 |
+| Row sumcheck, one filter | 63 / 64 | 53 / 70 | 18 / 23 | 8.7 / 9.6 | 8.5 / 10.5 |
+| Row sumcheck, five filters | 433 / 469 | 399 / 410 | 152 / 155 | 62 / 66 | 59 / 60 |
+| Fold of one column | 4.2 / 6.6 | 3.4 / 5.4 | 1.0 / 1.6 | 0.36 / 0.43 | 0.37 / 0.42 |
+
+A release build of the prover crate took 60, 61 and 63 CPU seconds with two backends, and takes 76, 78 and 80 with three.
+
+### Design
+
+- **Nine 29-bit limbs, stored in 32 bits.** Sums work on eight lanes at once, and products on the even and then the odd ones.
+- **Signed products** (`vpmuldq`, not `vpmuludq`) make a lazy difference 9 instructions instead of 42. AVX2 has no arithmetic shift of 64 bits, so columns start with a bias, which also holds the rounding of Montgomery reduction and the multiple of p that keeps the result positive.
+- **A challenge carries its multiples** for the four lowest limbs of the other factor. Binding takes 78 products, against 93 with six reduction steps and 153 for a general product. The last step also reduces the addend's range. A `Challenge` grows to 1.4 KB on x86.
+- **Small products take all their terms in one call**, with one factor for all lanes and each term's bit length. Two sums need 40 registers, so the earlier call for each term would have stored every column. Terms of up to 29 bits skip their upper digit.
+- **Long operations are called, not inlined.** Their operands pass through memory anyway, and one product is 900 instructions.
+
+The disassembly of `time_scans` has no AVX-512 instruction in the backend's functions, and no kernel calls an intrinsic.
+
+### Roofline
+
+Zen 3 and Zen 5 both run four 256-bit integer instructions a cycle, of which two may be products. Cycles for eight elements; the measured ones are from `cargo run --release -p tallyhouse-field --example time_operations`, at an assumed 3.1 GHz.
+
+| Operation | Products | Limit | Measured | Zen 3: ports / simulated | Zen 2: ports / simulated |
+|---|---|---|---|---|---|
+| Product | 306 | 182 | 189 | 187 / 280 | 306 / 359 |
+| Sum of two products | 468 | 268 | 267 | 296 / 367 | 468 / 527 |
+| Binding to a challenge | 156 | 108 | 122 | 120 / 148 | 156 / 214 |
+| Unreduced product | 162 | 89 | 92 | 102 / 119 | 162 / 168 |
+| 3 terms of 22 bits, reduced | 86 | 61 | 84 | | |
+| 12 terms of 22 bits | 248 | 142 | 157 | | |
+| 12 terms of 44 bits | 464 | 262 | 264 | | |
+
+So Zen 3 should need 1.0 to 1.5 times the cycles of Zen 5, and Zen 2, which the model gives one product a cycle, up to twice as many. An 11-bit look-up counts about 3,300 cycles for 32 rows, or 33 ns a row, against 49 at best. In a profile of `time_scans`, the five long operations take 38%, the loops over small terms and integer programs about 25%, and copies 1%.
+
+### What each change gains
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| An empty `asm!` after each intrinsic product | Product; 12 small terms, ns | 93; 223 | 76; 63 |
+| Two instructions of assembly with a memory operand instead | Product; binding, ns | 76; 61 | 72; 44 |
+| Results copied limb by limb | Tree, count and sum; look-up, ns a row | 84; 66 | 62; 50 |
+| No copy of an operand's odd lanes; one sum for each term, not two; 32-bit products in integer programs | The same | 62; 50 | 58; 49 |
+| Four limbs of an operand in registers | Unreduced product, ns; Zen 3 ports, cycles | 35; 132 | 32; 102 |
+| Each reduction step one row later | Product, ns; Zen 3 simulated, cycles | 64; 307 | 61; 280 |
+| The level below the stored ones is recomputed once, into their free memory | Look-up stage at 2^21 rows: `avx2`; `ifma` | 269; 94 | 248; 87 |
+| Portable: unreduced sums, short challenges, sums without `blst` | Look-up, ns a row | 173 | 165 |
+| Portable: two carry chains in a row, and no copy of the operand | Unreduced product; 12 small terms, ns | 69; 262 | 61; 211 |
+
+### Failures and wrong guesses
+
+- **LLVM copies more than 256 bytes with `memcpy`**, and a value has 288. The first kernels spent 20% of their time there. Each operation alone had looked fine.
+- **Intrinsics were expected to suffice.** LLVM reassociated the sums, and copied operands that both halves share to an unaligned stack.
+- **Short challenges gain little on the portable backend on x86.** Binding takes 142 ns with 20 products in Rust, and `blst`'s general product alone 115 with MULX and ADX. Arm has no such instructions, so the count of products should matter more there.
+- **`array::from_fn` for the portable lanes** made a sum take 56 ns instead of 19.
+- **Two bounds were first derived wrongly:** the sum of the modulus's limbs, and the number of small terms that need no range reduction (40 instead of 37). Random elements passed. The tests that caught them assert the assumptions, and the range of every result on all-ones limbs.
+- **Cost constants for each backend were expected to change the choice of levels and grids.** Halving the cost of narrow terms changed nothing measurable. One more grid variable gained about 7% of the row sumcheck, 1% of a scan. Neither was kept.
+- **Storing a look-up's nodes above 32 MiB** gains about 12% of that stage with `avx2`, 5% of a scan, for twice the memory. Storing one more level of the bus tree gains about 5% of its stage. Neither was kept: with equal thresholds, a coordinator's memory estimate holds for a worker with any backend.
+- **Karatsuba with three parts** was counted, not built: about 5% fewer instructions in a sum of two products, and more live columns than registers. It could pay on Zen 2.
+
+### Cost model
+
+At 2^21 rows, the kernel stages take 2.45 times as long with `avx2` as with `ifma`, and 7.7 times with `portable`. Commitments and the closing step take 2.0 and 5.0 times as long. `cost.rs` scales its two groups of constants accordingly. On the two other seeds above, the estimate is 1.3 to 1.6 times the measured time with `ifma`, and 1.5 to 1.7 times with the others; unscaled, it was 0.7 for `avx2` and 0.2 for `portable`. Memory estimates keep IFMA's 40 bytes an element, which covers 36 and 32.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tallyhouse_field::Backend;
 use tallyhouse_primitives::{Geometry, Level, match_int_slice};
 use tallyhouse_proof::{
     layout::{Layout, find_column_end},
@@ -39,21 +40,42 @@ const INDEX_BYTES: u64 = 4;
 /// The resources that [`prove`](crate::prove) needs besides its arguments.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ProverCost {
-    /// With AVX-512 IFMA and witnesses of small integers.
+    /// On the backend of this process, with witnesses of small integers.
     pub cpu_time: Duration,
-    /// Errs high, by up to a factor of two on large scans. Idle buffers in the arena are extra.
+    /// The same on every backend. Errs high, by up to a factor of two on large scans. Idle buffers
+    /// in the arena are extra.
     pub peak_memory_bytes: u64,
+}
+
+/// Returns how many times as long `backend` takes as IFMA, for the field kernels and for
+/// commitments and openings. See journal/prover-kernels.md.
+fn get_time_factors(backend: Backend) -> [f64; 2] {
+    match backend {
+        Backend::Portable => [7.5, 5.0],
+        #[cfg(target_arch = "x86_64")]
+        Backend::Avx2(_) => [2.5, 2.0],
+        #[cfg(target_arch = "x86_64")]
+        Backend::Ifma(_) => [1.0, 1.0],
+    }
 }
 
 /// Estimates the cost of proving `program`.
 pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost, ProgramError> {
+    estimate_backend_cost(Backend::default(), geometry, program)
+}
+
+pub(crate) fn estimate_backend_cost(
+    backend: Backend,
+    geometry: Geometry,
+    program: &Program,
+) -> Result<ProverCost, ProgramError> {
     let layout = Layout::new(geometry, program)?;
     let leaf_factor = match TreeStorage::get_current() {
         TreeStorage::Default => 1,
         TreeStorage::Compact => COMPACT_LEAF_FACTOR,
     };
     let mut bus_leaves = 0;
-    let (mut time_ns, mut sumcheck_bytes, mut derived_bytes) = (FIXED_NS, 0, 0);
+    let (mut field_ns, mut sumcheck_bytes, mut derived_bytes) = (0, 0, 0);
     for (index, table) in program.tables.iter().enumerate() {
         // The prover skips the rows on which all columns are zero.
         let columns = table.columns().iter();
@@ -63,7 +85,7 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
         for interaction in &table.interactions {
             let column_count =
                 (interaction.key.len() + interaction.weights.len()).min(MAX_COSTLY_LEAF_COLUMNS);
-            time_ns += leaf_factor * (LEAF_NS + LEAF_COLUMN_NS * column_count as u64) * row_count;
+            field_ns += leaf_factor * (LEAF_NS + LEAF_COLUMN_NS * column_count as u64) * row_count;
         }
         let column_bytes: u64 = table.columns().iter().map(count_derived_bytes).sum();
         let fused_bytes =
@@ -72,7 +94,7 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
         let degrees = layout.layers.iter().map(|layer| layer.tables[index].degree);
         if let Some(degree @ 1..) = degrees.max() {
             let product_count = count_products(table) * degree as u64;
-            time_ns += ROW_PRODUCT_NS * product_count * row_count;
+            field_ns += ROW_PRODUCT_NS * product_count * row_count;
             sumcheck_bytes += estimate_row_sumcheck_bytes(table, row_count as usize) as u64;
         }
     }
@@ -82,10 +104,11 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     derived_bytes += INDEX_BYTES * lookup_leaves;
     let upper_levels =
         (layout.opening_bits - layout.page_bits()) / usize::from(geometry.fanout_bits);
-    time_ns += LOOKUP_ROW_NS * lookup_leaves + LEVEL_NS * upper_levels as u64;
     let committed_values: usize = layout.units.iter().map(|unit| unit.row_count).sum();
     let witness_values: usize = program.witnesses.iter().map(|x| x.row_count).sum();
-    time_ns += COMMITTED_VALUE_NS * committed_values as u64
+    field_ns += LOOKUP_ROW_NS * lookup_leaves + COMMITTED_VALUE_NS * committed_values as u64;
+    let curve_ns = FIXED_NS
+        + LEVEL_NS * upper_levels as u64
         + WITNESS_VALUE_NS * witness_values as u64
         + FIELD_COMMITMENT_NS * layout.count_pushforward_entries() as u64;
     // The closing sumcheck holds four pages for each distinct witness length.
@@ -98,8 +121,10 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     let lookup_bytes = lookup_bytes + lookup_bytes.min(LARGE_TREE_BYTES);
     let tree_bytes = estimate_tree_bytes(bus_leaves as usize).max(lookup_bytes) as u64;
     let phase_bytes = tree_bytes.max(sumcheck_bytes).max(closing_bytes as u64);
+    let [field_factor, curve_factor] = get_time_factors(backend);
+    let time_ns = field_ns as f64 * field_factor + curve_ns as f64 * curve_factor;
     Ok(ProverCost {
-        cpu_time: Duration::from_nanos(time_ns),
+        cpu_time: Duration::from_nanos(time_ns as u64),
         peak_memory_bytes: FIXED_BYTES + derived_bytes + phase_bytes,
     })
 }

@@ -6,7 +6,8 @@ use tallyhouse_proof::program::Table;
 
 use super::{LANE_BITS, SLOT_BITS, lookup::MAX_NARROW_LENGTH};
 
-/// The size of a field element on the IFMA backend. The portable one needs 32 bytes.
+/// The size of a field element on the IFMA backend. AVX2 needs 36 bytes and the portable backend 32,
+/// but a coordinator's estimate must hold for a worker with any backend.
 const ELEMENT_BYTES: usize = 40;
 /// A tree of this size stays in the processor's caches, so recomputing gains nothing.
 const CACHED_TREE_BYTES: usize = 8 << 20;

@@ -3,6 +3,7 @@
 mod binding;
 mod blocks;
 mod completeness;
+mod estimates;
 mod generator;
 mod instance;
 mod layers;
