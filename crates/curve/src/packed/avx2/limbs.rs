@@ -80,18 +80,30 @@ pub(super) fn reduce_canonical(limbs: Limbs) -> Limbs {
     // only for a residue below 50 * 2^336.
     let top = _mm256_sub_pd(limbs[7], broadcast(32.0));
     let quotient = _mm256_floor_pd(_mm256_mul_pd(top, broadcast(1.0 / MODULUS_TOP)));
-    let result = propagate_carries(subtract_moduli(limbs, quotient));
-    let may_exceed = _mm256_cmp_pd::<_CMP_GE_OQ>(result[7], broadcast(MODULUS_TOP));
-    match _mm256_movemask_pd(may_exceed) {
+    let limbs = subtract_moduli(limbs, quotient);
+    // All carries at once. They are at most 13, so a random limb leaves its range once in 2^44.
+    let (mut result, mut signs, mut max) = (limbs, broadcast(0.0), broadcast(0.0));
+    unroll!(limb => {
+        let carry = _mm256_floor_pd(_mm256_mul_pd(limbs[limb], broadcast(1.0 / RADIX)));
+        result[limb] = _mm256_fnmadd_pd(carry, broadcast(RADIX), result[limb]);
+        result[limb + 1] = _mm256_add_pd(limbs[limb + 1], carry);
+        (signs, max) = (_mm256_or_pd(signs, result[limb]), _mm256_max_pd(max, result[limb]));
+    }; 0 1 2 3 4 5 6);
+    let overflows = _mm256_or_pd(
+        _mm256_cmp_pd::<_CMP_GE_OQ>(max, broadcast(RADIX)),
+        _mm256_cmp_pd::<_CMP_GE_OQ>(result[7], broadcast(MODULUS_TOP)),
+    );
+    match _mm256_movemask_pd(_mm256_or_pd(signs, overflows)) {
         0 => result,
-        _ => reduce_once(result),
+        _ => finish_reduction(result),
     }
 }
 
-/// Subtracts `p` from the lanes that are at least that large.
+/// Completes the carries, and subtracts `p` from the lanes that are at least that large.
 #[cold]
 #[target_feature(enable = "avx2,fma")]
-fn reduce_once(limbs: Limbs) -> Limbs {
+fn finish_reduction(limbs: Limbs) -> Limbs {
+    let limbs = propagate_carries(limbs);
     let difference = propagate_carries(subtract_moduli(limbs, broadcast(1.0)));
     let is_negative = _mm256_cmp_pd::<_CMP_LT_OQ>(difference[7], _mm256_setzero_pd());
     unroll!(limb => _mm256_blendv_pd(difference[limb], limbs[limb], is_negative))
