@@ -102,7 +102,7 @@ fn compute_lane_products<F: PackedField>(groups: &[BoundGroup<'_, F>]) -> Lanes<
     // are then one.
     let inverses = invert_batch(&Vec::from_iter(groups.iter().map(|group| group.doubled_y)));
     let groups = Vec::from_iter(groups.iter().zip(inverses).map(|(group, inverse)| {
-        let inverse = inverse.blend(group.identity_mask, &F::zero());
+        let inverse = vectorize!(F, inverse.blend(group.identity_mask, &F::zero()));
         (
             group.prepared.lines.wait(),
             [inverse, group.x.multiply(&inverse)],

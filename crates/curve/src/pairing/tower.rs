@@ -10,7 +10,7 @@ pub(super) struct PackedFp2<F>([F; 2]);
 
 impl<F: PackedField> PackedFp2<F> {
     fn from_real(real: F) -> Self {
-        Self([real, F::zero()])
+        vectorize!(F, Self([real, F::zero()]))
     }
 
     pub fn from_blst(lanes: Lanes<&blst_fp2>) -> Self {

@@ -57,7 +57,8 @@ struct Column {
     low: __m256d,
 }
 
-/// Adds `factor * limbs[INDEX]` to `column`, which is `None` while it is empty.
+/// Adds `factor * limbs[INDEX]` to `column`, which is `None` while it is empty. The first FMA rounds
+/// the product into `high`, and the second subtracts that rounded product from the exact one.
 ///
 /// The compiler may not reorder these blocks. With intrinsics, it spills four times as many
 /// registers, and a multiplication takes half as long again.
@@ -85,11 +86,13 @@ fn add_product<const INDEX: usize>(column: &mut Option<Column>, factor: __m256d,
                 options(readonly, nostack, preserves_flags),
             ),
             Some(sum) => asm!(
+                "vmovapd {limb}, [{middle} + {offset}]",
                 "vmovapd {remainder}, {high}",
-                "vfmadd231pd {high}, {factor}, [{middle} + {offset}]",
+                "vfmadd231pd {high}, {factor}, {limb}",
                 "vsubpd {remainder}, {remainder}, {high}",
-                "vfmadd231pd {remainder}, {factor}, [{middle} + {offset}]",
+                "vfmadd231pd {remainder}, {factor}, {limb}",
                 "vaddpd {low}, {low}, {remainder}",
+                limb = out(ymm_reg) _,
                 remainder = out(ymm_reg) _,
                 high = inout(ymm_reg) sum.high => high,
                 low = inout(ymm_reg) sum.low => low,
@@ -127,7 +130,7 @@ macro_rules! add_row {
 }
 
 /// Reduces the product whose terms in the columns `$block` are added by `$add_terms`. A block of
-/// five columns fits the registers, and has enough independent sums to hide their latency. This is
+/// four columns fits the registers, and has enough independent sums to hide their latency. This is
 /// a macro because a function with target features cannot be forced inline.
 macro_rules! reduce_product {
     (|$columns:ident, $block:ident| $add_terms:expr) => {{
@@ -139,16 +142,16 @@ macro_rules! reduce_product {
         let folded = balance_limbs(unroll!(limb => collect_limb(&$columns, limb)));
         let (mut quotient, mut carry) = (_mm256_setzero_pd(), _mm256_setzero_pd());
         unroll!(start => {
-            let $block = start..start + 5;
+            let $block = start..start + 4;
             $add_terms;
             unroll!(row => add_row!($columns, &$block, 7, folded[row], &FOLD_ROWS[row]); 0 1 2 3 4 5 6);
             if start == 7 {
                 $columns[6] = None;
                 (quotient, carry) = eliminate_limb(_mm256_add_pd(collect_limb(&$columns, 7), folded[7]));
             }
-        }; 7 12);
-        add_row!($columns, 12..15, 7, quotient, &MODULUS_ROW);
-        add_row!($columns, 8..12, 7, quotient, &MODULUS_ROW);
+        }; 7 11);
+        add_row!($columns, 11..15, 7, quotient, &MODULUS_ROW);
+        add_row!($columns, 8..11, 7, quotient, &MODULUS_ROW);
         let mut limbs = unroll!(limb => collect_limb(&$columns, 8 + limb));
         limbs[0] = _mm256_add_pd(limbs[0], carry);
         balance_limbs(limbs)
