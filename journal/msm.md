@@ -96,7 +96,7 @@ only in the fastest state of that machine. Sixteen witness pages of bits take 0.
 
 The same windows on blst's public additions were slower than its own MSM for each vector: 4.3 against
 3.1 ms for 500 rows, 23 against 18 ms for a page, and 38,000 against 60,000 rows/s for segments. The
-portable path therefore keeps separate MSMs, and subtracts a dominant value.
+portable path therefore kept separate MSMs, until it got [affine batches](#three-backends).
 
 **Roofline.** A window of `w` bits over `n` rows takes `n + 2^w` additions, so a bit costs 0.124
 additions per row in a page and 0.087 in a block. The three levels of `one_core` take about 19
@@ -117,6 +117,92 @@ Prefetching a base into L2 as it enters its bucket, in address order, gives 10 p
 13, and all of the block's. Loading and storing whole points without masks gives 2 to 3. These changed
 less than 2%, and were dropped: one set of batches for all of an opening's MSMs, batches of 2,048, a
 prefetch distance of 3, and prefetches between the multiplications.
+
+## Three backends
+
+**Problem.** Everything above needed IFMA. Zen 2, Zen 3 and Arm used blst's MSM, and committed at a
+tenth of the speed.
+
+**Design.** The algorithms are generic over a packed base field with 8 (`ifma`), 4 (`avx2`) or 1
+(`portable`) lanes. Buckets and windows are compiled once, and choose the backend for each batch. With
+a fixed count of eight lanes, `portable` would square eight Fp12 values in each step of a pairing.
+
+**Method.** One core of a Zen 5 virtual machine at 3.6 GHz, with a load average of 60 to 420. Separate
+runs differed by 60%, so versions ran pinned to one CPU, and started each operation together. Ratios
+then repeat within about 3% for similar code. Nothing ran on Zen 2, Zen 3 or Arm hardware: their cycles
+are from `llvm-mca` 22, and their tests ran under QEMU. Version 14 models one FMA a cycle for Zen 3,
+where version 22 has two.
+
+| Speed-up over 0.3.0, range of four runs | `portable` | `avx2` | `ifma` |
+|---|---|---|---|
+| Baseline | blst | blst | IFMA |
+| Commit to 4,096 field elements | 1.8-1.9 | 3.5-4.4 | 1.02-1.07 |
+| 16 pages of 1-bit values | 5.4-6.1 | 10-13 | 0.97-1.04 |
+| 16 pages of 8-bit values | 1.5-1.6 | 2.9-3.4 | 0.98-0.99 |
+| 16 pages of 11-bit values | 1.7-2.0 | 3.4-4.6 | 0.97-0.99 |
+| Append 1 row to 35 pages | 1.5-1.6 | 2.8-3.0 | 0.87-1.02 |
+| Append 500 rows to 35 pages | 1.4-1.5 | 2.6-3.3 | 0.97-1.00 |
+| 10 vectors of a block | 1.8-2.0 | 4.0-4.6 | 0.97-0.98 |
+| Open a page | 1.9-2.1 | 3.8-4.4 | 0.99-1.02 |
+| Open 8 segments | 1.7-1.8 | 3.7-4.2 | 1.06-1.08 |
+| Decompress | 1.0 | 1.8-2.0 | 1.20-1.25 |
+| Verify 3 openings of pages | 1.1-1.2 | 2.1-2.2 | 1.09-1.13 |
+| The same with a new key | 1.1 | 1.8 | 1.42-1.43 |
+| Verify 3 openings of segments | 1.1-1.2 | 2.4-2.5 | 1.08-1.10 |
+| Verify 30 openings of blocks | 1.2 | 2.3-2.4 | 1.08-1.11 |
+
+In seven more runs of the final code, `ifma` had medians of 0.99 to 1.01 for 8- and 11-bit pages, 500
+rows, the block and the page's opening.
+
+### The AVX2 multiplication
+
+An exact product of two signed 48-bit limbs takes two FMAs and two additions, which fill Zen's four
+vector pipes for one cycle. A multiplication has 573 such operations and a squaring 468, so their
+rooflines are 36 and 29 cycles per element. `vpmuludq` needs 392 products of 28-bit limbs and as many
+additions: 49 cycles, and 98 on Zen 2, which has one integer multiplier.
+
+| Cycles per element | Zen 5 | Zen 3, model | Zen 2, model | Kept |
+|---|---|---|---|---|
+| Sketch with `vpmuludq`, 14 limbs | | 78 | 102 | No |
+| Sketch with FMA and eight Montgomery steps | | 61 | 100 | No |
+| Seven limbs folded by constants and one Montgomery step, in intrinsics | 77 | 68 | 97 | No |
+| Four instructions of each product in an `asm!` block | 70 | 74 | 82 | No |
+| All five, which fixes the order: 55 stack accesses, not 275 | 50 | 56 | 81 | No |
+| The limb loaded once: 935 instructions, not 818, but 104 loads fewer | 50 | 48 | 81 | Yes |
+| That load outside the block | 54 | 57 | 88 | No |
+| Karatsuba's and Winograd's identities on pairs of limbs, 529 operations | 47 | 55 | 77 | No |
+
+The last variant was timed but not tested. Its running sums spill, so it has as many instructions as
+the plain one. Blocks of five or seven columns instead of four changed less than the noise. A squaring
+takes 43 cycles.
+
+An addition's roofline is 208 cycles, or 58 ns. Its multiplications take 81 ns, and a whole MSM 106 ns
+per addition. In an opening, multiplications are 65% of the profile, loads, carries and stores 20%, and
+digits and buckets 8%.
+
+### What each further change gains
+
+| Change | Gain by itself |
+|---|---|
+| One inversion for all lines of a group of G2 points | `ifma`: 15 to 20% of a first verification |
+| Lines in affine coordinates, one inversion per step for all points | A first verification: 8 to 12% on `portable`, 5 to 9% on `avx2`, 0 to 5% on `ifma` |
+| MSMs of at most 2,048 long scalars split by the endomorphism | 4 to 8% of a segment's opening, 1 to 6% of verifying 3 openings |
+| blst's Fp2 products on `portable` | 7 to 12% of verifying 3 openings |
+| Parallel carries of a sum's coordinates, with a rare sequential path | `avx2`: 3% of an MSM |
+| A point cache that grows on demand | 0.5 ms of a first verification |
+| Two groups of square roots interleaved | Decompression: 21% on `ifma`, 0 to 5% on `avx2` |
+| blst's square root on `portable` | 19% of decompression, which restores the speed of 0.3.0 |
+| Adjacent bit planes copied in one pass | At most 1% |
+| Subgroup checks with joint windows and packed lanes | Not timed. 8 additions a point instead of 32, plus buckets |
+
+These failed:
+
+- **Prepared lines alone made `portable` slower than blst**, by 25 to 40% for a first verification. The
+  affine lines, the split and the Fp2 products were needed to get ahead.
+- **Squaring in Fp12 with 12 products instead of 21** gained 1% on `avx2` and nothing on `ifma`.
+- **`#[inline]` on a trait method with target features** left the loads of points out of line, which
+  cost `ifma` 3 to 10%. Such methods are `#[inline(always)]`, without features of their own.
+- **A table look-up for the multiple of `p`** in IFMA's final reduction changed nothing.
 
 ## Wrong guesses
 

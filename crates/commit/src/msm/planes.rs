@@ -98,10 +98,13 @@ impl Planes {
         let mut weights = vec![0; self.row_count];
         let mut position = 0;
         // One pass copies a run of adjacent bits.
-        let are_adjacent = |low: &Plane, high: &Plane| low.limb == high.limb && low.bit + 1 == high.bit;
+        let are_adjacent =
+            |low: &Plane, high: &Plane| low.limb == high.limb && low.bit + 1 == high.bit;
         for run in self.planes[window].chunk_by(are_adjacent) {
             let (shift, mask) = (run[0].bit % LIMB_BITS, u16::MAX >> (LIMB_BITS - run.len()));
-            let flips = run.iter().rfold(0, |flips, plane| flips << 1 | u16::from(plane.is_flipped));
+            let flips = run
+                .iter()
+                .rfold(0, |flips, plane| flips << 1 | u16::from(plane.is_flipped));
             for (weight, limb) in weights.iter_mut().zip(&self.limbs[run[0].limb]) {
                 *weight |= (limb >> shift & mask ^ flips) << position;
             }
