@@ -153,6 +153,7 @@ def test_large_network_keeps_its_placement_and_merges_its_segments(tmp_path: Pat
         owner = network.owner
         assert owner.query_rows(SUM_BY_PORT) == compute_sums(stored_count)
         wait_until(lambda: re.search(r"runs format (?!3)\d+$", read_status(network).stdout, re.M))
+        wait_until(lambda: "version 1, 20 clusters, f = 2" in check_membership(network))
         owner.run_sql(
             "CREATE MATERIALIZED VIEW sums AS "
             "SELECT port, count(dwell), sum(dwell) FROM shipments GROUP BY 1"

@@ -11,12 +11,15 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tallyhouse_ingest::testing::LinkFaults;
-use tallyhouse_ledger::LaneId;
+use tallyhouse_ledger::{LaneId, MemberStatus, testing::add_clusters};
 use tallyhouse_primitives::{ClusterId, Digest, NodeId};
 use tallyhouse_rpc::{Misbehavior, messages::ingest::Batch};
 use tallyhouse_storage::{Disk, MemoryDisk};
 
-use crate::fixture::{Fixture, Writer, run_simulated};
+use crate::{
+    candidates::reserve_segment,
+    fixture::{Fixture, Writer, run_simulated},
+};
 
 pub const MODES: [Misbehavior; 7] = [
     Misbehavior::EarlyAck,
@@ -28,6 +31,7 @@ pub const MODES: [Misbehavior; 7] = [
     Misbehavior::Censor,
 ];
 const BATCHES_PER_SESSION: usize = 8;
+const MEMBERSHIP_CHANGE_COUNT: u32 = 4;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(400);
 
 struct Simulation {
@@ -52,13 +56,7 @@ impl Simulation {
             rng.random(),
         )
         .await;
-        let mut faulty_clusters = Vec::from_iter(
-            fixture
-                .network
-                .genesis()
-                .initial_membership()
-                .list_clusters(),
-        );
+        let mut faulty_clusters = Vec::from_iter(fixture.get_state().membership().list_clusters());
         faulty_clusters.shuffle(&mut rng);
         faulty_clusters.truncate(max_faulty.into());
         let lanes = [
@@ -167,6 +165,26 @@ impl Simulation {
         }
     }
 
+    /// Adds a cluster and drains a random set of them. A reservation then moves a bulk lane, which
+    /// may have chunks in flight.
+    async fn change_membership(&mut self) {
+        let change = self.fixture.network.change_membership(|membership| {
+            add_clusters(membership, 1, self.rng.random_range(1..=2));
+            // Enough to restore `f + 2` holders after `f` clusters are destroyed twice.
+            let active_count = 3 * membership.max_faulty_clusters() + 2;
+            let mut clusters = Vec::from_iter(&mut membership.clusters);
+            clusters.shuffle(&mut self.rng);
+            for (index, cluster) in clusters.into_iter().enumerate() {
+                cluster.status = match index < active_count {
+                    true => MemberStatus::Active,
+                    false => MemberStatus::Draining,
+                };
+            }
+        });
+        change.await;
+        reserve_segment(&mut self.fixture, self.rng.random());
+    }
+
     /// Checks that two honest nodes store each saved unit, and that one of them is findable.
     fn check_rows_are_held(&self) {
         for (segment, unit) in self.fixture.list_units() {
@@ -217,12 +235,15 @@ impl Simulation {
     }
 
     /// Returns the digest of the last header, which depends on every record of the run.
-    async fn run(mut self) -> Digest {
+    async fn run(mut self, changes_membership: bool) -> Digest {
         // Long runs reach loss reports and deletions, and short ones keep faults and writes together.
         let (block_count, fault_interval) = *[(100, 3), (200, 6), (700, 40)]
             .choose(&mut self.rng)
             .unwrap();
-        for _ in 0..block_count {
+        for index in 1..=block_count {
+            if changes_membership && index % (block_count / MEMBERSHIP_CHANGE_COUNT).min(30) == 10 {
+                self.change_membership().await;
+            }
             if self.rng.random_ratio(1, fault_interval) {
                 self.inject_fault();
             }
@@ -251,13 +272,10 @@ impl Simulation {
         let mut destroyed = self.faulty_clusters.clone();
         self.destroy_clusters(&destroyed);
         self.wait_for_repair().await;
-        let genesis = self.fixture.network.genesis();
-        if genesis.initial_membership().cluster_count()
-            >= 2 * destroyed.len() + genesis.initial_membership().append_quorum()
-        {
+        let membership = self.fixture.get_state().membership().clone();
+        if membership.cluster_count() >= 2 * destroyed.len() + membership.append_quorum() {
             let survivors = Vec::from_iter(
-                genesis
-                    .initial_membership()
+                membership
                     .list_clusters()
                     .filter(|cluster| !destroyed.contains(cluster)),
             );
@@ -273,7 +291,7 @@ impl Simulation {
 }
 
 fn run_seed(seed: u64) -> Digest {
-    run_simulated(async { Simulation::start(seed).await.run().await })
+    run_simulated(async { Simulation::start(seed).await.run(false).await })
 }
 
 fn read_seed_range() -> Range<u64> {
@@ -288,6 +306,15 @@ fn read_seed_range() -> Range<u64> {
 
 #[test]
 fn saved_rows_are_held_and_appear_exactly_once() {
+    check_seeds(run_seed);
+}
+
+#[test]
+fn saved_rows_are_held_while_the_membership_changes() {
+    check_seeds(|seed| run_simulated(async { Simulation::start(seed).await.run(true).await }));
+}
+
+fn check_seeds(run_seed: fn(u64) -> Digest) {
     let filter = tracing_subscriber::EnvFilter::builder()
         .with_default_directive(tracing::level_filters::LevelFilter::OFF.into());
     let _ = tracing_subscriber::fmt()
