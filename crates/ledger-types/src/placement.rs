@@ -140,18 +140,19 @@ impl Placement {
     /// As [`Self::list_repair_order`], for a numbered segment.
     pub fn list_run_order(&self, table: TableId, segment_number: u64) -> Vec<NodeId> {
         self.list_nodes_from(self.locate_run(table, segment_number), self.run_stride)
+            .collect()
     }
 
     /// Returns one node of every cluster, from `first_position` of the node sequence that advances
     /// by `stride` clusters.
-    fn list_nodes_from(&self, first_position: u64, stride: u64) -> Vec<NodeId> {
+    fn list_nodes_from(&self, first_position: u64, stride: u64) -> impl Iterator<Item = NodeId> {
         let cluster_count = self.clusters.len() as u64;
-        let get_node = |position: u64| {
+        let get_node = move |position: u64| {
             let cluster_index = position % cluster_count * stride % cluster_count;
             let nodes = self.clusters.get(cluster_index as usize)?;
             (nodes.get((position / cluster_count % nodes.len() as u64) as usize)).copied()
         };
-        Vec::from_iter((first_position..first_position + cluster_count).filter_map(get_node))
+        (first_position..first_position + cluster_count).filter_map(get_node)
     }
 
     /// Returns one node of every cluster, in the order in which they become holders of `segment`
@@ -171,15 +172,21 @@ impl Placement {
         };
         let offset = self.candidate_count as u64 + window_index * self.append_quorum as u64;
         self.list_nodes_from(self.locate_candidates(table, lane) + offset, 1)
+            .collect()
     }
 
     /// Returns the order in which nodes become candidates of a lane. It is the same for the lanes of
     /// one stream set, and for those of one bulk group.
     pub fn list_lane_order(&self, table: TableId, lane: LaneId) -> Vec<NodeId> {
-        match lane {
-            LaneId::Bulk(index) => self.list_run_order(table, index.into()),
-            _ => self.list_nodes_from(self.locate_candidates(table, lane), 1),
-        }
+        self.iter_lane_order(table, lane).collect()
+    }
+
+    fn iter_lane_order(&self, table: TableId, lane: LaneId) -> impl Iterator<Item = NodeId> {
+        let stride = match lane {
+            LaneId::Bulk(_) => self.run_stride,
+            LaneId::Stream(_) | LaneId::Late | LaneId::Generation(_) => 1,
+        };
+        self.list_nodes_from(self.locate_candidates(table, lane), stride)
     }
 
     /// Returns `order`, which has one node of every cluster, followed by all other nodes. They
@@ -199,16 +206,16 @@ impl Placement {
 
     /// Returns the initial candidates of a lane.
     pub fn list_candidates(&self, table: TableId, lane: LaneId) -> Vec<NodeId> {
-        let order = self.list_lane_order(table, lane);
-        Vec::from_iter(order.iter().copied().take(self.candidate_count))
+        let order = self.iter_lane_order(table, lane);
+        Vec::from_iter(order.take(self.candidate_count))
     }
 
     /// The order has the `4f + 4` nodes that can be read replicas at once, and one more for each
     /// candidate that can move to one of their clusters. It omits the initial candidates, even after
     /// they were replaced as lost.
     pub fn place_table(&self, table: TableId) -> TablePlacement {
-        let order = self.list_lane_order(table, LaneId::Stream(0));
-        let others = order.iter().copied().skip(self.candidate_count);
+        let order = self.iter_lane_order(table, LaneId::Stream(0));
+        let others = order.skip(self.candidate_count);
         TablePlacement {
             read_replica_order: others.take(3 * self.candidate_count).collect(),
         }
