@@ -33,6 +33,7 @@ pub(crate) struct InlineExecutor {
     pub max_delay: std::sync::Arc<parking_lot::Mutex<std::time::Duration>>,
     /// Each job that uses the disk also waits for this long.
     pub disk_delay: std::sync::Arc<parking_lot::Mutex<std::time::Duration>>,
+    pub processor: std::sync::Arc<crate::testing::Processor>,
 }
 
 #[cfg(feature = "testing")]
@@ -86,6 +87,19 @@ impl Executor {
         digit_count: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        let is_parallel = digit_count >= MIN_PARALLEL_DIGITS;
+        (self.run_on_threads(lane, digit_count, is_parallel, work)).await
+    }
+
+    /// As [`Self::run_compute`]. `is_parallel` selects the threads that build blocks.
+    #[cfg_attr(not(feature = "testing"), expect(unused_variables))]
+    pub async fn run_on_threads<T: Send + 'static>(
+        &self,
+        lane: LaneId,
+        digit_count: usize,
+        is_parallel: bool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         match self {
             Self::Threads {
                 stream_pool,
@@ -95,14 +109,17 @@ impl Executor {
                 let job = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
                 match lane {
                     LaneId::Bulk(_) => rayon::spawn_fifo(job),
-                    _ if digit_count >= MIN_PARALLEL_DIGITS => stream_pool.spawn_fifo(job),
+                    _ if is_parallel => stream_pool.spawn_fifo(job),
                     _ => _ = serial_jobs.send(Box::new(job)),
                 }
                 let outcome = receiver.await.expect("the threads run every job");
                 outcome.unwrap_or_else(|panic| resume_unwind(panic))
             }
             #[cfg(feature = "testing")]
-            Self::Inline(inline) => inline.run_job(work).await,
+            Self::Inline(inline) => {
+                inline.processor.process_digits(digit_count).await;
+                inline.run_job(work).await
+            }
         }
     }
 

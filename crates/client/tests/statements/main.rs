@@ -7,6 +7,7 @@ mod interruptions;
 mod large_amounts;
 mod load_work;
 mod outages;
+mod overload;
 mod recovery;
 mod registrations;
 mod writes;

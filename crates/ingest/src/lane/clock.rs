@@ -13,6 +13,7 @@ use super::{
     LaneState,
     queue::SESSION_TIMEOUT_MS,
     speed::{Sample, request_processor_sample, request_uplink_sample},
+    watchdog::is_bulk_lane,
 };
 use crate::node::Node;
 
@@ -23,9 +24,11 @@ const PEER_TIME_FACTOR: u32 = 3;
 /// The time to commit to one text of a block, on one busy core without AVX-512 IFMA.
 const TEXT_COMMIT_TIME: Duration = Duration::from_micros(30);
 /// The number of other values that cost as much.
-const DIGITS_PER_TEXT: usize = 15;
+pub(super) const DIGITS_PER_TEXT: usize = 15;
 /// The part of that estimate which the watchdog's timeouts cover.
 const COVERED_BUILD_TIME: Duration = Duration::from_secs(16);
+/// The longest time for which the clock stops for one block of a streaming lane's backlog.
+const MAX_BACKLOG_TIME: Duration = Duration::from_secs(30);
 /// The node measures its uplink once the clock has stopped for this long for a transfer.
 const MIN_MEASURED_TRANSFER_TIME: Duration = Duration::from_millis(300);
 /// A sequencer that exceeds the measured allowance by this much counts as slow.
@@ -69,6 +72,9 @@ pub(super) struct LaneClock {
     slow_sequencer_count: usize,
     block_cost: usize,
     block_time: Duration,
+    /// For how long the clock has stopped for the sequencer's backlog since the epoch started or a
+    /// block of rows was completed.
+    used_backlog_time: Duration,
 }
 
 fn count_unsaved_bytes(shared: &LaneState) -> usize {
@@ -128,6 +134,7 @@ impl LaneClock {
             slow_sequencer_count: 0,
             block_cost: estimate_block_cost(&state, lane),
             block_time: compute_block_allowance(&state, lane),
+            used_backlog_time: Duration::ZERO,
         }
     }
 
@@ -136,9 +143,9 @@ impl LaneClock {
         self.used_maximum.get_total().as_millis() as u64
     }
 
-    /// Returns whether the table is so wide that the clock stops while a block is built.
-    pub fn has_block_allowance(&self) -> bool {
-        !self.block_time.is_zero()
+    /// Returns whether the clock may stop while the sequencer of `lane` builds a chunk.
+    pub fn has_build_allowance(&self, lane: &Lane) -> bool {
+        !self.block_time.is_zero() || !is_bulk_lane(lane.id)
     }
 
     /// Counts the rows that share the sequencer's uplink. The caller must hold no lane's lock.
@@ -165,7 +172,7 @@ impl LaneClock {
     ) {
         let previous_ms = std::mem::replace(&mut self.progress_ms, node.get_progress_ms());
         let step = Duration::from_millis(self.progress_ms - previous_ms);
-        self.record_position(node, lane);
+        self.record_position(node, lane, shared);
         let [maximum, measured] = self.compute_allowances(node, lane, shared);
         let maximum_step = self.used_maximum.add_step(step, maximum);
         let measured_step = self.used_measured.add_step(step, measured);
@@ -177,15 +184,44 @@ impl LaneClock {
         } else {
             maximum_step
         };
+        let backlog_time = self.compute_backlog_allowance(node, lane, shared);
+        let backlog_step =
+            (step - stopped_step).min(backlog_time.saturating_sub(self.used_backlog_time));
+        self.used_backlog_time += backlog_step;
         let divisor = if is_busy { BUSY_CLOCK_DIVISOR } else { 1 };
-        shared.clock_ms += ((step - stopped_step) / divisor).as_millis() as u64;
+        shared.clock_ms += ((step - stopped_step - backlog_step) / divisor).as_millis() as u64;
     }
 
-    fn record_position(&mut self, node: &Node, lane: &Lane) {
+    /// Returns the time that a sequencer with a pending chunk gets for each block of rows.
+    ///
+    /// Other candidates receive only the first batches of a session, so they assume a full chunk.
+    /// A chunk that this node has signed gets no such time, since its certificate needs no build.
+    fn compute_backlog_allowance(
+        &self,
+        node: &Arc<Node>,
+        lane: &Lane,
+        shared: &LaneState,
+    ) -> Duration {
+        let is_working = shared.working_epoch == Some(lane.epoch);
+        if is_bulk_lane(lane.id) || !is_working || !shared.chunks.is_empty() {
+            return Duration::ZERO;
+        }
+        // A full chunk has the pages of one block, and completes a block.
+        let sample = request_processor_sample(node, lane.id);
+        limit_by_sample(MAX_BACKLOG_TIME, sample, 2 * self.block_cost)
+    }
+
+    fn record_position(&mut self, node: &Node, lane: &Lane, shared: &mut LaneState) {
         let previous = std::mem::replace(&mut self.position, (lane.epoch, lane.row_count));
         if previous == self.position {
             return;
         }
+        let block_bits = node.context.genesis.geometry().row_bits(Level::Block);
+        if (previous.0, previous.1 >> block_bits) != (lane.epoch, lane.row_count >> block_bits) {
+            self.used_backlog_time = Duration::ZERO;
+        }
+        // The reported chunk may be the saved one. A further stall causes another probe.
+        shared.working_epoch = None;
         self.sequencer_byte_count = 0;
         self.initial_receive_time = node.context.router.get_receive_time(lane.get_sequencer());
         let [maximum, measured] = [&mut self.used_maximum, &mut self.used_measured]

@@ -48,6 +48,8 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A lane that has stalled for this long probes its sequencer, and repeats that at this interval.
 const PROBE_INTERVAL_MS: u64 = 350;
 const PENDING_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Checking this many values of a batch costs as much as committing to one.
+const CHECKS_PER_COMMITMENT: usize = 32;
 
 /// The time for which a sequencer waits for one replica before it tries again, or another one.
 /// The transport reports a dead replica sooner.
@@ -216,7 +218,8 @@ pub(crate) async fn handle_submission(
         ));
     }
     let row_count = (reserved.iter()).map(|(_, batch)| batch.info.row_count as usize);
-    let digit_count = clock::estimate_digit_count(&state, table, row_count.sum());
+    let digit_count =
+        clock::estimate_digit_count(&state, table, row_count.sum()) / CHECKS_PER_COMMITMENT;
     let verify_batches = move || {
         Vec::from_iter(reserved.into_iter().map(|(permit, batch)| {
             verify_batch(&state, table, id, &batch).map(|_| (permit, batch))
@@ -350,9 +353,9 @@ impl ActiveLane {
         });
     }
 
-    /// Complains if the sequencer is down or partitioned. With `has_block_allowance`, also asks
+    /// Complains if the sequencer is down or partitioned. With `has_build_allowance`, also asks
     /// whether it works on a chunk.
-    fn probe_sequencer(self: &Arc<Self>, node: &Arc<Node>, lane: &Lane, has_block_allowance: bool) {
+    fn probe_sequencer(self: &Arc<Self>, node: &Arc<Node>, lane: &Lane, has_build_allowance: bool) {
         let mut shared = self.shared.lock();
         if node.get_progress_ms() < shared.probe_at_ms {
             return;
@@ -363,7 +366,7 @@ impl ActiveLane {
         node.spawn_task(async move {
             if let Err(error) = check_responsive(&owner, sequencer).await {
                 active.complain(&owner, epoch, &error.message);
-            } else if has_block_allowance {
+            } else if has_build_allowance {
                 let (table, lane) = (active.table, active.id);
                 let (pool, request) = (&owner.context.pool, CheckPendingChunk { table, lane });
                 if let Ok(is_pending) = pool.call(sequencer, &request, PENDING_CHECK_TIMEOUT).await
@@ -416,7 +419,7 @@ async fn run_lane(
                 if !is_sequencer {
                     active.forward_batches(&node, &state, &lane);
                     if stall_ms + clock.get_stopped_ms() >= PROBE_INTERVAL_MS {
-                        active.probe_sequencer(&node, &lane, clock.has_block_allowance());
+                        active.probe_sequencer(&node, &lane, clock.has_build_allowance(&lane));
                     }
                 } else if let Some(time) =
                     sequencer.propose_chunk(&node, &active, &state, &lane).await

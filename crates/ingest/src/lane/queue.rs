@@ -14,6 +14,8 @@ const MAX_WRITER_BYTES: usize = 16 << 20;
 const MAX_WRITER_SESSIONS: usize = 1_024;
 /// A session of which no batch is saved or sent for this long is dropped.
 pub(super) const SESSION_TIMEOUT_MS: u64 = 300_000;
+/// Bounds the time for which a sequencer can censor a session by saving its own sessions' batches.
+const MAX_SKIPPED_BLOCKS: usize = 64;
 
 pub(super) type SessionKey = (Identity, SessionId);
 
@@ -40,6 +42,7 @@ struct QueuedSession {
     batches: VecDeque<(Batch, Reservation)>,
     /// Since when the first batch has been the next one to save.
     waiting_since_ms: u64,
+    turn: Turn,
     /// When the session is dropped, in progress time, which runs while the lane's clock has stopped.
     expires_at_ms: u64,
     /// The epoch and the sequence of the last batch that this node has sent to a sequencer.
@@ -48,6 +51,14 @@ struct QueuedSession {
     has_forwarding_failed: bool,
     /// The value of `selection_count` when a chunk last took a batch of this session.
     last_selection: u64,
+}
+
+/// The wait of a session's first batch while the sequencer serves other sessions.
+#[derive(Default)]
+struct Turn {
+    /// The most other sessions that the queue has had when a block of rows was completed.
+    other_session_count: usize,
+    skipped_block_count: usize,
 }
 
 /// A batch stays queued until it is saved, so that a discarded chunk loses nothing.
@@ -141,6 +152,7 @@ impl BatchQueue {
         let session = session.or_insert_with(|| QueuedSession {
             batches: VecDeque::new(),
             waiting_since_ms: now_ms,
+            turn: Turn::default(),
             expires_at_ms: progress_ms + SESSION_TIMEOUT_MS,
             last_forwarded: None,
             has_forwarding_failed: false,
@@ -157,7 +169,7 @@ impl BatchQueue {
                 let saved_count = count_saved_batches(state, table, (*identity, *id));
                 let is_saved = |(batch, _): &mut (Batch, _)| batch.info.sequence < saved_count;
                 while session.batches.pop_front_if(is_saved).is_some() {
-                    session.waiting_since_ms = now_ms;
+                    (session.waiting_since_ms, session.turn) = (now_ms, Turn::default());
                     session.expires_at_ms = progress_ms + SESSION_TIMEOUT_MS;
                     if std::mem::take(&mut session.has_forwarding_failed) {
                         session.last_forwarded = None;
@@ -180,6 +192,36 @@ impl BatchQueue {
             writer.byte_count = batches.map(|(batch, _)| count_buffered_bytes(batch)).sum();
             !writer.sessions.is_empty()
         });
+    }
+
+    /// Restarts each session's wait, once for every other session. Full chunks take the sessions in
+    /// turn, so an honest sequencer completes at most that many blocks without it.
+    pub fn record_completed_blocks(&mut self, block_count: usize, now_ms: u64) {
+        let other_count = self
+            .iter_sessions()
+            .count()
+            .saturating_sub(1)
+            .min(MAX_SKIPPED_BLOCKS);
+        for session in self.iter_sessions() {
+            let turn = &mut session.turn;
+            turn.other_session_count = turn.other_session_count.max(other_count);
+            if turn.skipped_block_count < turn.other_session_count {
+                session.waiting_since_ms = now_ms;
+            }
+            turn.skipped_block_count += block_count;
+        }
+    }
+
+    /// Returns the most blocks that were completed without a session after its turn.
+    pub fn count_overdue_blocks(&mut self) -> usize {
+        let turns = self.iter_sessions().map(|session| &session.turn);
+        let counts = turns.map(|x| x.skipped_block_count.saturating_sub(x.other_session_count));
+        counts.max().unwrap_or(0)
+    }
+
+    /// A new sequencer takes the sessions in its own order.
+    pub fn reset_turns(&mut self) {
+        (self.iter_sessions()).for_each(|session| session.turn = Turn::default());
     }
 
     /// Returns the time since which the longest-waiting session has had no batch saved.

@@ -34,7 +34,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Replicas sign a lane's chunks in sequence. If the quorum is slow, batches wait here and form
 /// larger chunks, and not in a queue of small ones. See `journal/write-recovery.md`.
 const MAX_UNCERTIFIED_CHUNKS: usize = 2;
-const MAX_STREAM_PIPELINE_DEPTH: usize = 16;
+pub(super) const MAX_STREAM_PIPELINE_DEPTH: usize = 16;
 const MAX_BULK_PIPELINE_DEPTH: usize = 2;
 /// A chunk is renewed before it is sent if its build has used more of its lifetime.
 const MAX_PROPOSAL_AGE_BLOCKS: u64 = 25;

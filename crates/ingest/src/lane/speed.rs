@@ -11,7 +11,7 @@ use tallyhouse_rpc::messages::ingest::ProbeLink;
 use tallyhouse_schema::encode_text;
 use tokio::time::Instant;
 
-use super::watchdog::is_bulk_lane;
+use super::{clock::DIGITS_PER_TEXT, watchdog::is_bulk_lane};
 use crate::node::Node;
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(10);
@@ -154,10 +154,9 @@ async fn measure_processor(node: Arc<Node>, lane: LaneId) -> Option<Sample> {
         std::hint::black_box(key.commit_runs(&runs));
         queue_time
     };
-    // It runs on the threads that build blocks.
     let queue_time = node
         .executor
-        .run_compute(lane, usize::MAX, commit_values)
+        .run_on_threads(lane, item_count * DIGITS_PER_TEXT, true, commit_values)
         .await;
     Some(Sample {
         item_count,

@@ -8,11 +8,11 @@ use std::{collections::BTreeMap, future::pending, time::Duration};
 
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Lane, LaneId};
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{Level, NodeId};
 use tallyhouse_rpc::{RpcError, run_with_transfer_timeout};
 use tokio::time::Instant;
 
-use super::{LaneState, speed::Speeds};
+use super::{LaneState, sequencer::MAX_STREAM_PIPELINE_DEPTH, speed::Speeds};
 use crate::{
     node::{Node, wait_until},
     repair::probe_peer,
@@ -160,7 +160,7 @@ impl Watchdog {
         }
     }
 
-    fn record_changes(&mut self, node: &Node, lane: &Lane, shared: &LaneState) {
+    fn record_changes(&mut self, node: &Node, lane: &Lane, shared: &mut LaneState) {
         let (now_ms, sequencer) = (shared.clock_ms, self.sequencer);
         let set_suspected = |is_suspected| {
             if is_bulk_lane(lane.id) {
@@ -178,10 +178,19 @@ impl Watchdog {
             }
             (self.epoch, self.sequencer) = (lane.epoch, lane.get_sequencer());
             (self.epoch_start_ms, self.last_change_ms) = (now_ms, now_ms);
+            shared.queue.reset_turns();
             self.backoff_steps = (self.backoff_steps + 1).min(MAX_BACKOFF_STEPS);
         }
         if lane.row_count != self.row_count {
             set_suspected(false);
+            let block_bits = node.context.genesis.geometry().row_bits(Level::Block);
+            let block_count =
+                (lane.row_count >> block_bits).saturating_sub(self.row_count >> block_bits);
+            if !is_bulk_lane(lane.id) && block_count > 0 {
+                shared
+                    .queue
+                    .record_completed_blocks(block_count as usize, now_ms);
+            }
             (self.row_count, self.last_change_ms) = (lane.row_count, now_ms);
             self.backoff_steps = self.backoff_steps.saturating_sub(1);
         }
@@ -195,6 +204,10 @@ impl Watchdog {
         shared: &mut LaneState,
     ) -> Option<&'static str> {
         self.record_changes(node, lane, shared);
+        // The clock of a busy node is slow, so a censor in a busy lane is found by counting.
+        if shared.queue.count_overdue_blocks() > MAX_STREAM_PIPELINE_DEPTH {
+            return Some("a batch was not saved in its turn");
+        }
         let (observations, is_bulk, now_ms) =
             (&node.observations, is_bulk_lane(lane.id), shared.clock_ms);
         let timeouts = match (

@@ -11,9 +11,10 @@ use futures::future::{BoxFuture, pending};
 use parking_lot::Mutex;
 use rand::{RngExt, rngs::StdRng};
 use tallyhouse_ledger::{Record, Rejection, State};
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{NodeId, codec};
 use tallyhouse_rpc::{
-    BodyObserver, RecordSink, Router, Rpc, RpcError, Transport, messages::ingest::ProposeChunk,
+    BodyObserver, RecordSink, Router, Rpc, RpcError, Transport,
+    messages::ingest::{Batch, ProposeChunk, SubmitBatches},
 };
 
 const PACKET_BYTES: usize = 16 << 10;
@@ -38,7 +39,11 @@ pub struct LinkFaults {
     pub stalled_replicas: BTreeSet<NodeId>,
 }
 
+type BatchFilter = Box<dyn Fn(&Batch) -> bool + Send>;
+
 pub(super) struct Links {
+    /// See [`super::TestNetwork::set_batch_filter`].
+    pub batch_filters: BTreeMap<NodeId, BatchFilter>,
     pub faults: LinkFaults,
     pub rng: StdRng,
     /// The handlers of each running node, and a number that changes when it restarts.
@@ -62,6 +67,16 @@ impl Links {
         self.routers
             .get(&node)
             .is_some_and(|(current, _)| *current == run)
+    }
+
+    /// Returns the request without the batches that `node` ignores, or `None` if no batch is left.
+    fn filter_batches(&self, node: NodeId, method: &str, body: Bytes) -> Option<Bytes> {
+        let (Some(filter), SubmitBatches::METHOD) = (self.batch_filters.get(&node), method) else {
+            return Some(body);
+        };
+        let mut request: SubmitBatches = codec::decode(&body).expect("the request is valid");
+        request.batches.retain(filter);
+        (!request.batches.is_empty()).then(|| codec::encode(&request).into())
     }
 }
 
@@ -158,6 +173,9 @@ impl Transport for Endpoint {
             if is_stalled && method == ProposeChunk::METHOD {
                 return pending().await;
             }
+            let Some(body) = self.links.lock().filter_batches(node, method, body) else {
+                return Ok(codec::encode(&Ok::<(), RpcError>(())).into());
+            };
             let response = router.dispatch_request(caller, method, body).await?;
             assert!(
                 response.len() <= max_response_bytes,

@@ -3,6 +3,7 @@
 //! of its seed.
 
 mod links;
+mod processor;
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -12,6 +13,7 @@ use std::{
 
 pub use links::LinkFaults;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+pub use processor::Processor;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_commit::{ProverKey, Trapdoor};
 use tallyhouse_ledger::{
@@ -21,7 +23,7 @@ use tallyhouse_ledger::{
 use tallyhouse_primitives::{Geometry, NodeId};
 use tallyhouse_rpc::{
     ChainPublisher, Clock, Finalized, MisbehaviorSwitch, Pool, Router, ServiceContext,
-    messages::{chain::register_chain_handlers, state::register_state_handlers},
+    messages::{chain::register_chain_handlers, ingest::Batch, state::register_state_handlers},
 };
 use tallyhouse_storage::{MemoryDisk, Store};
 
@@ -58,6 +60,7 @@ pub struct TestNode {
     pub misbehavior: MisbehaviorSwitch,
     /// Each computation and each disk access is delayed by a random time up to this.
     pub max_job_delay: Arc<Mutex<Duration>>,
+    pub processor: Arc<Processor>,
     process: Option<(Arc<Node>, ChainPublisher)>,
 }
 
@@ -92,6 +95,7 @@ impl TestNetwork {
                 state: Arc::new(ledger.state.clone()),
             }),
             links: Arc::new(Mutex::new(Links {
+                batch_filters: BTreeMap::new(),
                 caller_links: BTreeMap::new(),
                 faults: LinkFaults::default(),
                 rng: StdRng::seed_from_u64(seed),
@@ -123,6 +127,7 @@ impl TestNetwork {
                     disk_delay: Arc::default(),
                     misbehavior: MisbehaviorSwitch::default(),
                     max_job_delay: Arc::default(),
+                    processor: Arc::default(),
                     process: None,
                 });
                 self.start_node(id);
@@ -136,6 +141,11 @@ impl TestNetwork {
 
     pub fn lock_faults(&self) -> MappedMutexGuard<'_, LinkFaults> {
         MutexGuard::map(self.links.lock(), |links| &mut links.faults)
+    }
+
+    /// Makes `node` acknowledge and drop the submitted and forwarded batches that fail `filter`.
+    pub fn set_batch_filter(&self, node: NodeId, filter: impl Fn(&Batch) -> bool + Send + 'static) {
+        (self.links.lock().batch_filters).insert(node, Box::new(filter));
     }
 
     /// Sets [`TestNode::max_job_delay`] of every node.
@@ -214,6 +224,7 @@ impl TestNetwork {
             rng: Mutex::new(StdRng::from_rng(&mut links.rng)),
             disk_delay: node.disk_delay.clone(),
             max_delay: node.max_job_delay.clone(),
+            processor: node.processor.clone(),
         }));
         node.process = Some((
             Node::start(context, node.store.clone(), executor),

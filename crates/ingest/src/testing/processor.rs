@@ -1,0 +1,27 @@
+//! The simulated processor of one node.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+/// One core that runs jobs in FIFO order. By default they take no time.
+#[derive(Default)]
+pub struct Processor {
+    digit_time: Mutex<Duration>,
+    core: tokio::sync::Mutex<()>,
+}
+
+impl Processor {
+    /// Sets the time to commit to one value of one vector.
+    pub fn set_digit_time(&self, digit_time: Duration) {
+        *self.digit_time.lock() = digit_time;
+    }
+
+    pub(crate) async fn process_digits(&self, digit_count: usize) {
+        let duration = self.digit_time.lock().mul_f64(digit_count as f64);
+        if !duration.is_zero() {
+            let _core = self.core.lock().await;
+            tokio::time::sleep(duration).await;
+        }
+    }
+}
