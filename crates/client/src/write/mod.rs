@@ -7,6 +7,7 @@ mod draft;
 mod encoder;
 mod fingerprints;
 mod lane_choice;
+mod lane_sample;
 mod load;
 mod outcome;
 mod placement;

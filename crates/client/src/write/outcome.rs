@@ -1,6 +1,6 @@
 //! What a write reports to its caller.
 
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, time::Duration};
 
 use tallyhouse_ledger::{LaneId, TableHead};
 
@@ -24,6 +24,9 @@ pub struct BatchReceipt {
     pub is_first_version: bool,
     /// Whether an earlier run of the same load saved the batch.
     pub was_saved_before: bool,
+    /// The time from a node's acceptance of the batch to its block, which excludes the upload and
+    /// a late receipt. It is `None` if it is unknown, or if the sequencer was replaced meanwhile.
+    pub lane_delay: Option<Duration>,
 }
 
 #[derive(Debug, Clone)]

@@ -187,6 +187,14 @@ struct UnsavedBatch {
     reply: oneshot::Sender<BatchOutcome>,
     _permit: OwnedSemaphorePermit,
     slot: Option<WindowSlot>,
+    /// When a node first accepted the batch, and the lane's epoch then.
+    acceptance: Option<Acceptance>,
+}
+
+#[derive(Clone, Copy)]
+struct Acceptance {
+    time_ms: u64,
+    epoch: u64,
 }
 
 enum Event {
@@ -218,7 +226,7 @@ struct SessionTask {
     /// The mark after the batches that have left `unsaved`.
     mark: SessionMark,
     /// Batches that `proven` counts, while this process has not yet produced all that it counts.
-    unverified: Vec<(BatchInfo, oneshot::Sender<BatchOutcome>)>,
+    unverified: Vec<(BatchInfo, Option<Acceptance>, oneshot::Sender<BatchOutcome>)>,
     unsaved: VecDeque<UnsavedBatch>,
     /// The next batch, while it waits for the congestion window.
     waiting: Option<Request>,
@@ -309,7 +317,7 @@ impl SessionTask {
         };
         self.unverified
             .into_iter()
-            .for_each(|(_, reply)| fail(reply, true));
+            .for_each(|(.., reply)| fail(reply, true));
         // No refusal invalidates a signed batch, so any node that it was sent to can still save it.
         for UnsavedBatch { batch, reply, .. } in self.unsaved {
             fail(reply, batch.info.sequence < self.sent_end);
@@ -432,6 +440,7 @@ impl SessionTask {
             reply,
             _permit: permit,
             slot,
+            acceptance: None,
         });
     }
 
@@ -450,7 +459,8 @@ impl SessionTask {
             {
                 slot.record_latency();
             }
-            self.unverified.push((entry.batch.info, entry.reply));
+            self.unverified
+                .push((entry.batch.info, entry.acceptance, entry.reply));
         }
         if self.unverified.is_empty() || self.mark.next_sequence < proven.mark.next_sequence {
             return Ok(());
@@ -459,7 +469,14 @@ impl SessionTask {
             return Err(report_different_input());
         }
         let head = proven.get_head()?;
-        for (info, reply) in self.unverified.drain(..) {
+        let saved_at_ms =
+            (proven.header.timestamp_ms).saturating_add_signed(self.min_receipt_age_ms);
+        for (info, acceptance, reply) in self.unverified.drain(..) {
+            let is_first_version =
+                (proven.parent_saved_count).is_some_and(|count| count <= info.sequence);
+            let lane_delay = acceptance
+                .filter(|acceptance| is_first_version && acceptance.epoch == proven.lane.epoch)
+                .map(|x| Duration::from_millis(saved_at_ms.saturating_sub(x.time_ms)));
             let _ = reply.send(Ok(BatchReceipt {
                 lane: self.config.lane,
                 row_count: info.row_count,
@@ -467,10 +484,9 @@ impl SessionTask {
                 height: proven.header.height,
                 timestamp_ms: proven.header.timestamp_ms,
                 head: head.clone(),
-                is_first_version: proven
-                    .parent_saved_count
-                    .is_some_and(|count| count <= info.sequence),
+                is_first_version,
                 was_saved_before: info.sequence >= self.sent_end,
+                lane_delay,
             }));
         }
         self.refusals.clear();
@@ -763,6 +779,9 @@ impl SessionTask {
                 result,
             } => {
                 self.uploads.record_reply(upload_id, result.is_ok());
+                if let (Ok(()), Some(epoch)) = (&result, current_epoch) {
+                    self.record_acceptance(&sequences, epoch);
+                }
                 self.has_refusal |= result.as_ref().is_err_and(|error| !error.is_retryable());
                 if epoch.is_some_and(|epoch| self.is_recipient(node, epoch)) {
                     self.handle_sequencer_reply(&sequences, &result);
@@ -779,6 +798,15 @@ impl SessionTask {
             }
         }
         Ok(())
+    }
+
+    fn record_acceptance(&mut self, sequences: &Range<u64>, epoch: u64) {
+        let time_ms = self.config.client.clock().now_ms();
+        for entry in &mut self.unsaved {
+            if sequences.contains(&entry.batch.info.sequence) {
+                (entry.acceptance).get_or_insert(Acceptance { time_ms, epoch });
+            }
+        }
     }
 
     fn record_receipt_age(&mut self, proven: &ProvenSession) {

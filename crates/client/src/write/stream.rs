@@ -12,6 +12,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng};
 use tallyhouse_ledger::{LaneId, SessionId, Table, TableId, TableName};
 use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{MICROSECONDS_PER_DAY, RowBatch, Value};
@@ -66,6 +67,7 @@ struct LaneSession {
 pub struct TableWriter {
     encoder: Arc<TableEncoder>,
     lane_choice: Arc<Mutex<LaneChoice>>,
+    lane_rng: Mutex<StdRng>,
     sessions: Mutex<BTreeMap<LaneId, LaneSession>>,
     buffer: Arc<Semaphore>,
     /// The newest day that the table is known to have.
@@ -113,9 +115,9 @@ async fn wait_before_sending<T>(
     }
 }
 
-/// Rows for one lane, with their indexes in the input.
+/// Rows for the late lane or for the stream lanes, with their indexes in the input.
 struct LaneRows {
-    lane: LaneId,
+    is_late: bool,
     indexes: Vec<u64>,
     rows: RowBatch,
 }
@@ -130,12 +132,22 @@ impl TableWriter {
         let encoder = TableEncoder::open(session, name, timeout).await?;
         let lane_count = session.genesis().parameters().stream_lane_count;
         Ok(Self {
-            lane_choice: Arc::new(Mutex::new(LaneChoice::new(lane_count))),
+            lane_choice: Arc::new(Mutex::new(LaneChoice::new(
+                lane_count,
+                encoder.max_batch_rows as u64,
+            ))),
+            lane_rng: Mutex::new(StdRng::from_rng(&mut rand::rng())),
             sessions: Mutex::default(),
             buffer: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
             newest_day: Arc::new(AtomicI64::new(encoder.table.head.days.last.into())),
             encoder,
         })
+    }
+
+    /// Makes the choice among lanes repeatable. Concurrent writers need different values of `seed`.
+    pub fn with_lane_seed(self, seed: u64) -> Self {
+        let lane_rng = Mutex::new(StdRng::seed_from_u64(seed));
+        Self { lane_rng, ..self }
     }
 
     /// The table as it was when the writer was opened.
@@ -152,8 +164,8 @@ impl TableWriter {
     /// rows go to the late lane, so different blocks can save the parts. An error saves nothing.
     pub async fn submit_rows(&self, rows: RowBatch) -> Result<PendingWrite, ClientError> {
         let is_late = self.classify_rows(&rows)?;
-        let mut parts = [self.get_stream_lane(), LaneId::Late].map(|lane| LaneRows {
-            lane,
+        let mut parts = [false, true].map(|is_late| LaneRows {
+            is_late,
             indexes: Vec::new(),
             rows: RowBatch {
                 columns: vec![Vec::new(); rows.columns.len()],
@@ -189,15 +201,10 @@ impl TableWriter {
         rows: RowBatch,
         deadline: Option<Instant>,
     ) -> Result<Option<BatchReceipt>, WriteError> {
-        let has_late_rows = self.classify_rows(&rows)?.contains(&true);
-        let lane = if has_late_rows {
-            LaneId::Late
-        } else {
-            self.get_stream_lane()
-        };
+        let is_late = self.classify_rows(&rows)?.contains(&true);
         let row_count = rows.row_count();
         let batches = self.cut_batches(LaneRows {
-            lane,
+            is_late,
             indexes: (0..row_count as u64).collect(),
             rows,
         })?;
@@ -214,10 +221,6 @@ impl TableWriter {
             .wait_for_receipts()
             .await?
             .pop())
-    }
-
-    fn get_stream_lane(&self) -> LaneId {
-        self.lane_choice.lock().get_lane()
     }
 
     /// Validates `rows`, and returns for each whether it goes to the late lane.
@@ -254,7 +257,7 @@ impl TableWriter {
     fn cut_batches(
         &self,
         LaneRows {
-            lane,
+            is_late,
             indexes,
             rows,
         }: LaneRows,
@@ -265,7 +268,7 @@ impl TableWriter {
             .into_iter()
             .chain(cutter.take_pending());
         Ok(Vec::from_iter(batches.map(|(first_row, rows)| LaneRows {
-            lane,
+            is_late,
             indexes: indexes[first_row as usize..][..rows.row_count()].to_vec(),
             rows,
         })))
@@ -281,13 +284,13 @@ impl TableWriter {
         for batch in batches {
             let draft = self.encoder.draft_batch(batch.rows, 0).await?;
             values.merge_values(self.encoder.list_new_values(&draft).await?);
-            drafts.push((batch.lane, batch.indexes, draft));
+            drafts.push((batch.is_late, batch.indexes, draft));
         }
         let all_drafts = Vec::from_iter(drafts.iter().map(|(_, _, draft)| draft));
         wait_before_sending(deadline, self.encoder.register_values(values, &all_drafts)).await??;
         let mut packed = Vec::new();
-        for (lane, indexes, draft) in drafts {
-            packed.push((lane, indexes, self.encoder.finalize_batch(draft).await?));
+        for (is_late, indexes, draft) in drafts {
+            packed.push((is_late, indexes, self.encoder.finalize_batch(draft).await?));
         }
         let mut pending = PendingWrite {
             parts: Vec::new(),
@@ -295,10 +298,18 @@ impl TableWriter {
             newest_day: self.newest_day.clone(),
             lane_choice: self.lane_choice.clone(),
         };
-        for (lane, indexes, batch) in packed {
+        for (is_late, indexes, batch) in packed {
             let permit = (self.buffer.clone()).acquire_many_owned(batch.rows.len() as u32);
             let permit = wait_before_sending(deadline, permit).await?;
             let permit = permit.expect("the semaphore is never closed");
+            // A batch cannot change its lane later, because any node that has it can get it saved.
+            let lane = match is_late {
+                true => LaneId::Late,
+                false => self
+                    .lane_choice
+                    .lock()
+                    .choose_lane(&mut *self.lane_rng.lock()),
+            };
             let now_ms = self.encoder.client.clock().now_ms();
             let mut sessions = self.sessions.lock();
             sessions.retain(|_, session| {
@@ -361,7 +372,7 @@ impl PendingWrite {
                 Ok(receipt) => {
                     self.newest_day
                         .fetch_max(receipt.head.days.last.into(), Ordering::Relaxed);
-                    (self.lane_choice.lock()).record_receipt(&receipt, &mut rand::rng());
+                    self.lane_choice.lock().record_receipt(&receipt);
                     receipts.push(receipt);
                     &mut saved_rows
                 }

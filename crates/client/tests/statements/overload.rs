@@ -11,6 +11,7 @@ use tallyhouse_ledger::{
     Lane, LaneId, TableId, TableName,
     testing::{build_genesis_config, derive_user_key},
 };
+use tallyhouse_rpc::Misbehavior;
 use tallyhouse_schema::{Column, DataType, Role, RowBatch, TableSchema, Value};
 use tempfile::TempDir;
 use tokio::{
@@ -89,7 +90,9 @@ impl Fixture {
         };
         for _ in 0..writer_count {
             let writer = TableWriter::open(&self.session, &name, Duration::from_secs(600));
-            (self.writers).push(Arc::new(self.network.run_until(writer).await.unwrap()));
+            let writer = self.network.run_until(writer).await.unwrap();
+            let seed = self.writers.len() as u64;
+            self.writers.push(Arc::new(writer.with_lane_seed(seed)));
         }
     }
 
@@ -230,4 +233,56 @@ async fn an_overloaded_sequencer_that_censors_one_writer_is_replaced() {
     assert!(!stream.is_finished());
     assert_eq!(fixture.get_lane(LaneId::Stream(0)).epoch, 1);
     assert!(latency < Duration::from_secs(30), "{latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_spread_over_slow_lanes_and_return_when_the_rate_falls() {
+    let mut fixture = Fixture::start(24, 1, 16).await;
+    fixture.set_row_time(SLOW_ROW_TIME, 1);
+    let stream = fixture.start_stream(300, 12, 60);
+    let writes = fixture.finish_stream(stream).await;
+    let latency = find_max_latency(&writes[writes.len() * 3 / 4..]);
+    assert!(latency < Duration::from_secs(20), "{latency:?}");
+
+    let stream = fixture.start_stream(6, 1, 150);
+    let writes = fixture.finish_stream(stream).await;
+    let lanes = list_used_lanes(&writes[writes.len() - WRITER_COUNT..]);
+    assert_eq!(lanes, [LaneId::Stream(0)].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn faults_in_a_fast_network_move_no_writer() {
+    let mut fixture = Fixture::start(7, 2, 16).await;
+    fixture.set_row_time(FAST_ROW_TIME, 1);
+    let stream = fixture.start_stream(390, 16, 30);
+    for _ in 0..2 {
+        let sequencer = fixture.get_lane(LaneId::Stream(0)).get_sequencer();
+        let network = &mut fixture.network;
+        network.run_until(sleep(Duration::from_secs(3))).await;
+        network.lock_faults().is_chain_stopped = true;
+        network.run_until(sleep(Duration::from_secs(3))).await;
+        network.lock_faults().is_chain_stopped = false;
+        (network.nodes[&sequencer].misbehavior).set_mode(Some(Misbehavior::WithholdCertificate));
+        network.run_until(sleep(Duration::from_secs(8))).await;
+    }
+    let writes = fixture.finish_stream(stream).await;
+    assert_eq!(fixture.get_lane(LaneId::Stream(0)).epoch, 2);
+    assert_eq!(list_used_lanes(&writes), [LaneId::Stream(0)].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sequencer_that_saves_one_batch_within_each_timeout_loses_the_writer() {
+    let mut fixture = Fixture::start(7, 2, 16).await;
+    fixture.writers.truncate(1);
+    let (sequencer, start) = (
+        fixture.get_lane(LaneId::Stream(0)).get_sequencer(),
+        Instant::now(),
+    );
+    fixture.network.set_batch_filter(sequencer, move |batch| {
+        start.elapsed() >= batch.info.sequence as u32 * Duration::from_millis(800)
+    });
+    let stream = fixture.start_stream(4, 1, 60);
+    let writes = fixture.finish_stream(stream).await;
+    let latency = find_max_latency(&writes[writes.len() * 3 / 4..]);
+    assert!(latency < Duration::from_secs(1), "{latency:?}");
 }
