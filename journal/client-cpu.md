@@ -176,3 +176,26 @@ the [states of a purchase](payment-states.md). The port differs in these ways:
 | A shared hold skipped the check of the marks | A change of definitions passes a weak hold without ending it | The marks are read, and only the hold's file is shared |
 | A report waited on a channel of the local hold that blocked it | Equal reports already share one poll | The end of any local hold wakes the polls |
 | Each conversion of a result started a thread of its own queue | | It uses the runtime's blocking threads |
+
+## The overhead of each client with release 0.1.0
+
+Measured with release 0.1.0 on a local network of 8 nodes, on 32 cores (Zen 5): idle for queries,
+and overloaded by other jobs for writes. `python tests/measure_overhead.py PROFILE SQL` times a repeated query. These are the means
+of 200 paid queries in three runs, for an average by 300 ports that a materialized view serves:
+
+| Client | ms per query |
+|---|---|
+| `tallyhouse sql`, with all statements in one process | 13.9, 14.3, 14.6 |
+| Python, to Arrow | 16.0, 15.8, 15.0 |
+| Python, to pandas | 18.0, 18.3, 18.0 |
+| psycopg through the proxy | 14.9, 14.9, 14.9 |
+| The same with binary results, which use the extended protocol and read the table twice | 16.3, 16.5, 16.7 |
+
+The best times to save rows of five columns:
+
+| Interface | 100 rows | Many rows |
+|---|---|---|
+| `tallyhouse load`: CSV, Parquet, JSON Lines, a pipe | 0.8 s (CSV) | 1,000,000 in 3.0, 3.0, 3.9 and 4.1 s |
+| `Connection.append` | 0.7 s | 1,000,000 in 3.3 s |
+| psycopg's `executemany`; `DataFrame.to_sql` | 1.4 s; 1.8 s | 100,000 in 4.6 s; 6.7 s |
+| Separate `INSERT` statements | 0.5 s each | |

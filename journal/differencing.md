@@ -112,3 +112,23 @@ Any number of queries by any number of buyers then reveals at most the noisy row
 | `min`, `max`, percentiles, thresholds | Biased; a noisy grant should deny them |
 
 It leaves counts exact, so a lone late row still shows its unlimited dimension, and the dimension rule must stay. Hiding that too needs late rows to be released in batches, or randomized response on the codes, which 800 values make far too noisy.
+
+## Summary of the attacks
+
+Of the rows of the benchmark's table that each attack aims at, a buyer recovers the four measures together with:
+
+| Attack | Rows | Default grant: 1 dimension | 2 or more | All 6 | Benchmark's grant: all 6 |
+|---|---|---|---|---|---|
+| Versions of a past day, 5,000 rows/s | 48 | 44 | 0 | 0 | 44 |
+| The same at 50,000 rows/s | 493 | 325 | 0 | 0 | 429 |
+| Versions of today, 5,000 rows/s | 150,000 | 6,028 | 0 | 0 | 0 |
+| Time ranges that differ by a day of 5 rows | 5 | 2 | 0 | 0 | 5 |
+| Dimension filters on a table of 1,000 rows | 1,000 | 166 | 0 | 0 | 0 |
+| The same on a table of 30 rows | 30 | 0 | 14 | 0 | 30 |
+| One row a second, with the public state; each firm is its own writer | 44 | 2 | 42 | 0 | Not measured |
+| The same into a new table, up to 44 rows | 32 | 0 | 32 | 0 | Not measured |
+| Thresholds below the maximum | 30 | 0 | 0 | 0 | 29 |
+
+## When a claim is made
+
+- The client claims once a coordinator reports that it has proved the answer, and a breakdown only while 1 s of the timeout remains. A query that fails before that claims nothing. If the query reads segments that the coordinator may not [copy](../docs/sql.md#read-replicas), their holders prove them first, and the coordinator gets their pieces and proves the final step after the claim.

@@ -232,3 +232,33 @@ The same reader compared every changed test at 90e4492 with 0940dcd. No fault te
 ## The soak at 90e4492
 
 The 30-minute soak of [guarantees.md](../docs/guarantees.md) ran with `--seed 211` on an 8-core machine that did nothing else. It recovered from 43 random faults. None of 4,589 queries or 72,000 writes failed, every answer equalled the oracle, and the checker found no violation. Query p99 was 0.48 s. Write p99 was 1.9 s, above the target of 1.5 s.
+
+## Commands of the longer checks
+
+```sh
+small="--threads-per-node 3 --batch-interval-ms 1000 --buyers 20 --query-rate 150 --ingest-rate 1000"
+
+# A 30-minute soak.
+tallyhouse bench --clusters 10 --nodes-per-cluster 2 $small --rows 1200000 --duration 1800 \
+  --random-faults --restart-clients-after 20
+
+# Three sequencers' clusters are lost for good, a minute apart.
+tallyhouse bench --clusters 10 --nodes-per-cluster 1 $small --rows 2300000 --duration 200 \
+  --fault hot=kill@10 --fault hot=pause@70 --fault hot=kill@130
+
+# No quorum for 20 s.
+tallyhouse bench --clusters 10 --nodes-per-cluster 1 $small --rows 100000 --duration 45 --timeout 8 \
+  --fault hot=kill@10+20 --fault hot=kill@10+20 --fault hot=kill@10+20 --fault hot=kill@10+20
+
+# The worst six of 60 clusters: pass each as `--fault CLUSTER=withhold-block@5`. Nodes log every gap
+# between headers of 2.5 s or more as "a signed header was late".
+cargo run -p tallyhouse-deploy --example choose_faulty_clusters DIR/network/genesis.json 0 380 560
+
+# Longer fuzzing.
+TALLYHOUSE_FUZZ_ROUNDS=1000000 cargo test -p tallyhouse --test warehouse decoders
+
+# Overload, by queries and by writes.
+tiny="--clusters 4 --nodes-per-cluster 1 --threads-per-node 1 --duration 20 --burst-factor 1 --no-faults --no-views"
+tallyhouse bench $tiny --rows 300000 --buyers 20 --query-rate 6000 --ingest-rate 500 --timeout 10
+tallyhouse bench $tiny --rows 100000 --buyers 5 --query-rate 60 --ingest-rate 500000
+```

@@ -72,3 +72,9 @@ in the ledger.
 The checks cost CPU time. For 3 million rows of four columns, one a dimension, in three alternating
 runs, CSV went from 1.45-1.52 s to 1.96-2.13 s and Parquet from 0.76-0.97 s to 1.21-1.41 s. With
 SipHash for the distinct values, CSV had gone from 1.78-1.86 s to 2.60-3.12 s.
+
+## Titles and rows above a header
+
+A title is a comment, a line with one text, a date below it, a group heading, or a label such as
+`Account:` or `Author` with its values. Any other line above the header could be a row if its values
+fit the columns in some order, and so could a run of similar lines, such as `Unit A,5` and `Unit B,6`.

@@ -76,3 +76,7 @@ An independent tester of the payment fixes (a model) found three.
 | The client paid ahead after any refusal. A statement that a balance or budget denied spent it all, and the advance was unusable | It pays ahead only for a full window | `test_statement_that_its_balance_denies_costs_nothing` |
 | An advance used the mean price of all unpaid answers. After a cut from 1,000 to 10, answers for 4,200 credits cost 22,678 | The amount of free discards is kept apart | `an_advance_does_not_include_the_price_of_free_discards` |
 | Under a budget the coordinator never forgets unpaid answers, and the client took 16 more free ones each day | The client's day does not end either | `free_discards_are_renewed_each_day_only_without_a_budget` |
+
+## One key on several machines
+
+Any number of machines can use one key at the same time, each with its own `state_dir`. A client locks its account at the coordinator while it signs a voucher, so each voucher extends the latest one. The lock expires after 3 s, and returning the rows does not wait for it. If the coordinator is down or has lost its last vouchers, or the lock expires, two machines can extend the same totals. So after each payment a machine also signs a **subtotal** of its own payments of that day. The coordinator shows it the key's latest 64, and it pays what their sum shows to be missing. Until both machines have paid that coordinator again, only one of their two answers may be paid.

@@ -95,3 +95,16 @@ space (single runs, loaded machine). `analysts.sql` has none, since those templa
 - All `2f + 2` candidates compute the indexes of every streamed block. Only those of segments are [checked](scaling.md#checking-in-place-of-computing).
 - A long window still takes one piece per run. A coordinator with copies of the small views could
   prove many runs as one piece.
+
+## When views are derived, copied and deleted
+
+| Event | Effect |
+|---|---|
+| A streamed block fills | The views that queries have read are derived at once, [ahead of large scans](../docs/scheduling.md#where-the-time-goes). The others follow in idle time |
+| A streamed segment fills | It inherits its blocks' views, and only its last block is scanned, until its own are derived in idle time |
+| A view is created, or rows are bulk loaded | Backfilled in idle time, from the newest day, the views that queries ask for first. Blocks of bulk lanes wait until loads have paused for 5 s |
+| A holder is down or signs another root | The others collect without it; each waits 0.7 s longer than the one before |
+| A file is lost or damaged, or a segment moves | The node copies it or derives it again, and proves raw rows meanwhile |
+| Copies from more than `f` clusters time out | For 2 minutes, a coordinator waits up to 134 s for a copy that keeps arriving |
+| A view of a unit needs more than a node's [memory for deriving views](../docs/scheduling.md#memory) | The node logs `skipped a view of a unit`, and proves raw rows |
+| A view is dropped or a unit replaced | Its file in `views/` is deleted after 30 s or more |

@@ -174,3 +174,38 @@ No test had needed the pairing check that several answers share, the openings of
 | Deferred cells are marked as unproved | 1 | Their weights are never Boolean, and no key range reads them |
 | Separate labels for the coefficients of a fingerprint's keys and weights | 1 | No forgery was found that needs equal ones |
 | A percentile of a text has no width class; a deferred filter has Boolean factors | 2 | No test plan reaches them |
+
+## Why the rules for arithmetic suffice
+
+Free arithmetic would defeat suppression within one value: `sum(CASE WHEN one_row THEN v * 1e9 ELSE v END)` covers every row and shows one. Nodes check each plan against these rules (`plan/src/policy/arithmetic.rs`):
+
+| Rule | Why no row's weight can be singled out |
+|---|---|
+| A summed expression is one polynomial in measures and durations. It reads no dimension or identifier, and multiplies by no time or comparison | Nothing by which a buyer can address a row enters the expression, so permuting the rows' values leaves the sum unchanged. Only filters address rows, and suppression counts those |
+| Its degree is at most 2 | All such sums follow from the group's count, means and covariances. Every rotation of the rows that keeps the means keeps those, so for `k >= 3` they do not determine a row unless the values are nearly constant or few |
+| A joined factor becomes a group key, and the client multiplies | Each weight covers `k` rows. No exact weighted sum is safe without that: with the rates 1.000000 and 1.090123, the sum modulo 10^6 gives the second currency's amount |
+| `coalesce(b, 0)` occurs only once, unscaled, beside another measure | A lone non-NULL value is added to `k` others of the same unit |
+| A minimum, maximum or percentile combines at most two columns, neither scaled against the other | One row's value cannot hold several columns in separate digits |
+| `abs`, rounding and `greatest` become filters, or need `min_max` and `measure_thresholds`, and are never multiplied by a column | They act as thresholds that suppression does not count, so they can show each value of a shown group. No [breakdown](../docs/sharing.md#dimensions) may contain them |
+
+## Why the rules for inner groups suffice
+
+An inner group can be one row, so a node allows an [outer aggregation](../docs/sql.md#totals-for-each-identifier) only if the grant allows the plain query that it then equals (`plan/src/policy/outer.rs`). Each inner key and aggregate stands for its own expression there, and each count for a measure. Hence no outer expression reads an identifier, and the rules above apply to its expressions.
+
+Suppression counts inner groups, and not the rows that an inner `FILTER` leaves out. So all inner aggregates of one value must have the same filter, and a group contributes only if it has a row that passes it. A count of a nullable column, or a distinct count of an expression, could mark chosen groups, so no value may combine it with another operand.
+
+## The tests of each property
+
+| Property | Where |
+|---|---|
+| Changed answers, covers and state proofs are rejected | `cli/tests/warehouse/forgeries.rs`, `materializer/tests/views/{forgeries,generations}.rs`, `ledger/tests/ledger/proofs.rs` |
+| A prover that changes a witness or a message fails | `witness/src/tests/{cheating,claims,gadgets,reductions,audits}.rs`, `prover/src/tests/{soundness,binding}.rs` |
+| Cached verdicts and shared pairing checks accept nothing more | `materializer/tests/views/verification.rs`, `cli/tests/warehouse/proof_trees.rs` |
+| A view or generation that differs from its rows fails its audit | `query/tests/view_audit.rs`, `materializer/src/tree/tests/forged_roots.rs` |
+| The client rejects forged, stale and overtaken replies | `client/src/lying_nodes.rs` |
+| Simulated proofs verify; shapes and commitments do not show rows | `prover/src/tests/zero_knowledge.rs`, `witness/src/tests/protocol.rs`, `storage/tests/storage/units.rs` |
+| A client without its own checks gets no row from any endpoint | `cli/tests/warehouse/{sharing,endpoints}.rs`, `plan/tests/plans/{policy,extensions}.rs` |
+| Differences of versions under streaming ingest; the dimension rule | `cli/tests/warehouse/differencing.rs`, `plan/tests/plans/allowance.rs`, `ledger/tests/ledger/allowances.rs` |
+| Revocation; charges under crashes and lying coordinators | `cli/tests/warehouse/{revocation,payments}.rs` |
+
+Paths start at `crates/`. [Mutation testing](security-review.md#mutation-testing) checked that these tests need the verifier's checks.

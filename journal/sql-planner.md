@@ -93,3 +93,31 @@ The obstacle is distribution. A bus needs one challenge after both sides are com
 ## Nested logic
 
 The differential seeds 178 and 308 each had a query that a buyer could not run. A plan is a tree, and "is true" and "is not NULL" of a compared or tested boolean each repeat it, so a few levels exceeded 100,000 steps. A higher limit would gain one level. Such a statement is now planned again with one integer for false, NULL or true, which is linear in its size. It costs a look-up for each operator, and would change the plans of saved answers, so it is only the second attempt.
+
+## TPC-H with release 0.1.0
+
+```sh
+cargo build --release -p tallyhouse
+TALLYHOUSE_EXECUTABLE=target/release/tallyhouse TPCH_SCALE_FACTOR=1 .venv/bin/pytest -s tests/test_tpch.py
+```
+
+This loads all columns of `lineitem` (6,001,215 rows) and `part` (200,000) on a local network of 8 nodes, and compares the proved answers with DuckDB's. Nothing is cached, and there are no views. The times are from one run of release 0.1.0 on 32 idle cores (Zen 5).
+
+| Step | Seconds | Answer, kB | Verification, ms |
+|---|---|---|---|
+| Loading `lineitem`; `part` | 11.3; 2.6 | | |
+| Q1 | 0.9 | 76 | 74 |
+| Q6 | 0.9 | 298 | 143 |
+| Q14, which reads all of `part` | 5.2 | 2,911 | 1,072 |
+| Q19 | 2.1 | 1,338 | 361 |
+
+## The client's CPU time with release 0.1.0
+
+`cargo run --release -p tallyhouse-sql --example client_cpu` times parsing, planning, decoding and the remainder, without proofs. Release 0.1.0, on one core of a heavily loaded AMD EPYC (Zen 5), over 101 runs:
+
+| Query | Groups | Best, ms | Median, ms |
+|---|---|---|---|
+| Average by port, sorted by the average | 800 | 1.3 | 2.3 |
+| Average by country, through a table of 800 ports | 90 | 1.6 | 3.7 |
+| Monthly average on one lane | 24 | 0.26 | 0.39 |
+| Share by firm at one port | 7 | 0.05 | 0.08 |

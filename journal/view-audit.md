@@ -52,3 +52,15 @@ their own, which no audit sees. A cover's key count now fixes its position from 
   not refuse an answer that reads one.
 - **Inherited views** also need a proof that the blocks' commitments are those of the segment.
 - **Price.** An audit is free and is not cached. Only the scheduler's fairness limits a requester.
+
+## What the client verifies
+
+`AUDIT VIEW name` (or `AUDIT INDEX`, or `AUDIT MATERIALIZED VIEW`) proves a view against the table's
+own commitments. For each block and segment that has the view, your client verifies that:
+
+- an index has exactly the unit's rows, and a materialized view exactly their counts, sums and extremes;
+- the view's values are in range if the table's are;
+- the rows of each page lie between its separators, and each block equals its pages.
+
+For each generation, it verifies the last point, and that its shards together have exactly the rows of
+its segments, or the count and sums of each group.
