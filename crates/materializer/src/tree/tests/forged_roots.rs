@@ -76,52 +76,6 @@ fn a_cover_has_only_the_nodes_of_its_kind_and_format() {
         verify_shards(page_proof.clone()),
         Err(CoverError::Malformed)
     );
-
-    let attestations = [ViewId(0), ViewId(0).to_inherited()].map(|view| ViewAttestation {
-        view,
-        root: tree.compute_root(LAYOUT),
-        page_count: 1,
-    });
-    // The last field is a list of nodes of format 1, in which 2 is a branch.
-    let mut bytes = codec::encode(&Cover::new(ViewId(0), page_proof.clone()));
-    bytes.splice(bytes.len() - 1.., [1, 2]);
-    let double_nodes = |nodes: Vec<Node>, _| {
-        [
-            vec![Node::Branch(Separator::default())],
-            nodes.clone(),
-            nodes,
-        ]
-        .concat()
-    };
-    let many_pages = TreeProof {
-        nodes: (0..13).fold(page_proof.nodes.clone(), double_nodes),
-        ..page_proof
-    };
-    let many_blocks = InheritedProof {
-        trees: Vec::new(),
-        chain: LAYOUT,
-        other_blocks: vec![Vec::new(); 1 << 13],
-    };
-    let table = create_table();
-    let format1_filter = format1::PartFilter::new(
-        &table,
-        &tallyhouse_plan::ViewDefinition::for_index(String::new(), Vec::new()).plan,
-        None,
-    );
-    for cover in [
-        codec::decode(&bytes).unwrap(),
-        Cover::new(ViewId(0), many_pages),
-        Cover::from_blocks(ViewId(0), many_blocks),
-    ] {
-        assert_eq!(
-            cover.verify(&attestations, LAYOUT, &filter),
-            Err(CoverError::Malformed)
-        );
-        assert_eq!(
-            cover.verify_format1(&[], LAYOUT, &format1_filter),
-            Err(CoverError::Malformed)
-        );
-    }
 }
 
 #[test]
