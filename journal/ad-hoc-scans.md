@@ -58,3 +58,16 @@ The memory estimate was 1.03 to 2.8 times the measured peak on 20 queries at 2^2
 ## Roofline
 
 A tree costs 28 ns a leaf at best and about 48 on this machine. The mean query needs 2.9 look-ups and a little over one interaction, so its floor is about 115 ns, or 200 under load. Of the measured 445, look-ups take 170, buses 90, the closing step 55, witnesses 50, row sumchecks 40, commitments 20 and derived columns 20. Reaching 150 needs fewer look-ups for a threshold, which takes another encoding of measures, or an index on them.
+
+## Details of the implementation
+
+### Stages of ad hoc scans (Zen 5, IFMA)
+
+`cargo run --release -p tallyhouse-bench --example time_scans -- --seed 31 --query-count 18 --runs 2` proves the [benchmark's](../docs/benchmark.md) ad hoc queries that restrict no dimension, each as one piece of 2^22 stored rows. It reads the default indexes on measures, unless `--no-indexes` is given. Figures are thread CPU nanoseconds for each row of the table, on a busy machine, for seeds 31 to 35.
+
+| | Mean | Range of the seeds | Slowest query | Witnesses | Commitments | Buses | Row sumcheck | Look-ups | Other |
+|---|---|---|---|---|---|---|---|---|---|
+| With indexes | 84 | 51 to 140 | 413 | 12 | 6 | 24 | 5 | 11 | 26 |
+| `--no-indexes` | 203 | 179 to 240 | 521 | 23 | 9 | 55 | 19 | 57 | 40 |
+
+Extremes are the slowest. `PieceStatement::estimate_cost` asks for 100 to 450 bytes a row, because it must cover a prover that can name no range. The journal has [the roofline](scan-cost.md) and [the choice of indexes](measure-indexes.md).

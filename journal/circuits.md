@@ -47,3 +47,39 @@ The last is a loss in time. It stays because a client downloads every piece; cha
 - Sorting a million distinct values costs 2 us each in the final step, on one node. Pieces cut by key range would spread it.
 - The gaps of a sorted text key are checked at 248 bits, whatever the texts' length.
 - Q3's lexicographic comparisons could be linear (a weighted sum of digit signs in the key), which would remove its row sumcheck. At 4 bits for each threshold, they do not fit beside the port in the dense stage.
+
+## Details of the implementation
+
+### Capacity classes
+
+A table is *dense* if its row index is the packed key, and *sparse* if its keys are committed. Domains of at most one page are always dense. Otherwise the prover names a *capacity class* (1,024, 4,096, 16,384 or 65,536 rows, then powers of two, at most the public bound on the number of groups), and the table is dense if its domain is at most twice that capacity.
+
+### Normalization of statements
+
+A statement holds the plan's expressions as *terms* over the digits, codes and validity bits of its units. Constructors fold what the bounds decide: a predicate that the day bounds of any date or timestamp or a view's [separators](../docs/rollups.md) settle becomes a constant, a step function is cut to its input's range, and a division by a digit's weight or a comparison with an aligned constant drops the lower digits. Dictionary sizes are rounded up to powers of two.
+
+The digest covers the terms, unit sizes and commitments. It is equal for queries that differ only in their time window (outside the units), suppression threshold, percentile fractions or order of aggregates, unless only one of them has [fixed classes](../docs/circuits.md#what-a-proof-reveals). Units for which the bounds settle a condition form their own table if they fill two blocks, and do not read its column.
+
+### Methods and thresholds of expressions
+
+| Expression | Method |
+|---|---|
+| Sum, product, AND, NOT | A polynomial. In more than 16 pages, a filter that would raise the degree above 3 is a derived column, as are its factors. Operands are committed when the degree would exceed 7 |
+| Filter or step function of small inputs, if the keys are small too | *Two stages*: group by the raw inputs into at most 2^16 cells, then apply the function as a public column. The number of other filter factors that a row passes can be one more key, as can each FILTER condition, which keeps all weights linear |
+| Any function of inputs with a joint domain of 12 to 15 bits (18 for one vector), by table size | One look-up. It is virtual in large tables; in small ones, and from format 4 for the filter of a scan of up to 64 pages with few indexes, the results are committed, and those of one index share a bus |
+| Comparison of a multi-digit column with up to 12 constants, in more than 16 pages | A lexicographic polynomial in look-ups. The prover names a *range class* for the whole value, or else for all digits but the lowest one, or else but the lowest two: `-2^(k-2)..3 * 2^(k-2)` for `k` = 12 or up to 15 (from 0 if the column is unsigned), or none. One look-up proves that range on every row and replaces those of its digits |
+| Comparison that reads its lower digits only to see whether all are 0, such as `time <= midnight` | One look-up of the sum of those digits. None is negative, so the sum is 0 only if all are |
+| Comparison of two columns with equal radixes, in more than 16 pages | The lexicographic polynomial over the differences of their digits, with a range class for the difference of the upper digits |
+| Other step functions with one or two thresholds | A bit `b` for each, and a range check of `x - t` if `b` is set, or else of `t - 1 - x` |
+| Equality of a text, a wide integer or a code of more than 12 to 15 bits with one constant `c`; a NULL test of such a code | A bit `b`, with `(1 - b) (x - c) = 0` and `x - c + 1 - b ≠ 0`. Before format 4, a committed inverse for more than 60 bits |
+| A text in a list of up to 40 constants, from format 3 on | For each 20 constants, a committed inverse of the product of the differences |
+| Other step functions | A committed step index, a look-up of its start, end and value, and range checks of `x - start` and `end - x` |
+| Floor division | A committed quotient `q`, and range checks of `q`, `r = x - q d` and `d - 1 - r`. If `q d` could wrap in the field, it is bounded prefix by prefix |
+
+A range check commits limbs of 12 bits (8 or 10 in tables of at most 2^8 or 2^10 rows, and 16 from 2^18 rows on) and looks each up in a shared table. It accepts at most 252 bits, so it rejects every negative value that can occur. In tables above two pages, the prover names a *width class* (12, 16, 24, 32, 36 or 48 bits, or the bound's) for the input of a comparison and for the distances of MIN and MAX. It only sets the number of limbs, and fewer limbs prove more.
+
+A column has digits of radix 1,000 unless binary ones are fewer, as they are for INTEGER and BIGINT. So `x >= c` and `x < c` do not read the lowest digit of a DECIMAL if its scaled constant is a multiple of 1,000.
+
+Witnesses are committed page by page. Those of at most 2 bits in 4 blocks or more, and of at most 16 bits in 96 blocks or more, are committed as blocks, unless they are outputs or read shifted.
+
+Digits are constant under NULL, so the product of a validity bit and a function of its digits is rewritten as a sum.

@@ -199,3 +199,17 @@ The best times to save rows of five columns:
 | `Connection.append` | 0.7 s | 1,000,000 in 3.3 s |
 | psycopg's `executemany`; `DataFrame.to_sql` | 1.4 s; 1.8 s | 100,000 in 4.6 s; 6.7 s |
 | Separate `INSERT` statements | 0.5 s each | |
+
+## Details of the implementation
+
+### Limits on the client's backlog
+
+A client also refuses a statement itself, with `53000` and before it sends anything, if its own machine lacks the CPU time to verify. Its backlog is the number of its waiting tasks (planning, verifying and evaluating) divided by the recent rate of their completion. Fewer than 12 tasks, or than two for each core, are never a backlog.
+
+| Attempt | Limit on the backlog |
+|---|---|
+| A new statement | 600 ms, but none in the first 250 ms of a backlog |
+| The same, from 3 s after that limit was exceeded, for as long as the overload lasts | 150 ms |
+| A repeat of an admitted statement | 2 s |
+
+A repeat is not refused, and waits until the backlog has fallen. So does a statement whose timeout is longer than the default of 30 s: use that for large batches.

@@ -56,3 +56,62 @@ the key sizes and the openings are the same.
   without a square root. Pairing lines are not precomputed, since a one-shot client would use them
   once.
 - **The trapdoor is a cargo feature**, so that product builds have no code that keeps the secrets.
+
+## Details of the implementation
+
+### Sharing the copy of the prover key
+
+Genesis embeds the verifier key. A node refuses the prover key file unless its BLAKE3 digest matches. It
+then maps a sealed copy in memory, so it survives a read error, and the original can be overwritten while it
+runs. The nodes of one user and machine share a copy, which they find through `/proc` and
+`.prover.key.copies` beside the original. If they cannot write that file, each keeps its own. The copy's
+digest is checked once, at each start.
+
+### Cost of committing
+
+Missing rows are zero. The sum without `rho` is an `UnblindedCommitment`. It is additive, so an
+append costs an MSM over the new rows only (`commit_runs`). Vectors over the same bases share
+their point additions: one addition serves 10 to 13 bits of a row, and constant bits are free. Every published version of a unit gets
+its own `rho`, derived from a secret seed (`derive_blinder`). A `UnitHint` holds `rho` and the
+unblinded commitments to the unit's blocks and pages. Hints are as secret as rows.
+
+### The prover's work in an opening
+
+| Point | Commits to | The prover's work |
+|---|---|---|
+| `D_l` | Block `l` of the combined segments | An MSM over block hints |
+| `G_k` | Page `k` of the combined and folded blocks | An MSM over page hints |
+| `Q_j` | `q_j` in `f(X) - v = sum_j (X_j - z_j) q_j(X_{j+1}, ...)`, for the folded page `f` | One term per folded value, over all `j` |
+| `E_n` | Nothing; it balances the blinders | An MSM over `[1]` and the level's `[s]` |
+
+### Steps of batch verification
+
+`BatchVerifier` collects openings, and equalities between a combination of commitments and a
+commitment to at most 64 public values. `verify` then:
+
+1. Derives a 128-bit weight per equation from a hash of all equations. A false batch passes with
+   probability `2^-128` per hash evaluation.
+2. Decompresses each distinct point once, checking that it is on the curve.
+3. Computes one MSM per G2 point: at most `p + 2F + 2`, whatever the number of proofs.
+4. Multiplies each result by the effective cofactor, and checks one multi-pairing.
+
+Step 4 replaces subgroup checks. The multiplication is a homomorphism from the curve onto G1 and is
+injective on G1, so the verdict is the one for the points' G1 components. Adding a torsion point
+changes an encoding but not what it binds. Do not infer different values from different bytes.
+
+### Functions and checks of the ceremony
+
+| Function | Effect |
+|---|---|
+| `initialize_ceremony` | Writes a file in which every secret is one |
+| `add_contribution` | Verifies the file, multiplies every secret by a random factor, returns a receipt |
+| `verify_ceremony` | Verifies the file and lists its receipts |
+| `finalize_ceremony` | Verifies it, converts it to the Lagrange basis and derives both keys |
+
+The file holds the bases in monomial form and every contribution. Verification checks that:
+
+- Every G1 point is in the subgroup and is not the identity, and every G2 point is in the subgroup.
+- Every contribution has a Schnorr proof of knowledge of each factor, relative to the previous
+  `[s]`. The challenge covers the geometry, all earlier contributions and the contributor's name.
+- Each `[s]'` matches the last `[s]`, the first monomial is `[1]`, and every other monomial is an
+  earlier one times its secret. This takes one random combination and two pairings per secret.

@@ -115,3 +115,52 @@ certificate is generated or parsed. Users present a random key, which keeps one 
 Local networks first probed free ports on 127.0.0.1. Two tests that ran side by side failed with
 "address already in use". A port cannot be reserved for a node that is down, so each network now
 takes a random loopback address.
+
+## Details of the implementation
+
+### Rules of the adaptive timeouts
+
+| Timeout | Value |
+|---|---|
+| Proposal | 600 ms, and at least 100 ms less than the view timeout. A leader that has been silent for the view timeout plus 500 ms is skipped at once |
+| View | 3 s / `f`, between 0.5 and 2 s |
+| Proposal, doubled | When `f + 1` leaders have been late since the last finalization, the last of them with its proposal. Late proposals of the sample whose views were nullified count too, and one late proposal suffices in a bare quorum. The view timeout doubles too if it would no longer be the longer one |
+| Both, doubled up to 8 times the view timeout | When the last of those leaders was late with its certification. When views have ended for 6 s, times the factor, with no finalization. When most views of a sample exceed a timeout |
+| Both, halved, or only the view timeout if it stays the longer one | Once most views of a sample take under 80% of the new timeouts, and no sample has needed the present ones for 2 to 4 minutes. It needs them if a certified view would be late, and more than `f` leaders late or absent |
+| Both, when leaders use them up after a slowdown | At once, to the lowest level with a shorter view timeout whose proposal timeout covers the whole views of `2f + 1` leaders among the last `3f + 1` views. Since the first such view of the sample, at most `f` leaders must have exceeded that view timeout, one of them twice |
+| Fetching a missing certificate | Twice the proposal timeout, and at least 1 s |
+
+A sample is the last `6f + 2` views, and at least 16. Each validator decides for itself, and restarts its
+engine to apply a change, which keeps its connections. It restarts both when its wall clock steps back by
+1.5 s or more, since commonware's timers would wait for the clock to return.
+
+### Distribution of large records
+
+From format 3 on, a user's record over 4 KiB stays off the connections that carry votes:
+
+| Step | What happens |
+|---|---|
+| Announcement | Each validator that holds the record sends its digest to all others, and repeats a sample of its digests every second |
+| Fetch | A validator fetches one record at a time from each holder, those with most holders first. It also asks another holder after 2 s, or up to 10 s over slow links |
+| Proposal | A leader includes the record once all validators hold it. A quorum suffices after as long again as it took to form, or after two fetches' time, and at most 10 s |
+| Full mempool | A fetched record evicts one with fewer holders |
+
+### Steps of a snapshot transfer
+
+| Step | What happens |
+|---|---|
+| Export | The source writes its latest state to an unnamed file, and appends every later block to another. Callers share at most two exports. An export ends 60 s after its last use, or when its blocks exceed its snapshot by 512 MiB |
+| Download | Chunks of 16 KiB to 2 MiB go to an unnamed file, with no limit on the total time. After 12 s, other sources are tried beside it for a fifth of the time |
+| Import | The file is read one entry at a time, and no entry is kept before the root matches. The new state shares unchanged entries, dictionaries and units with the old one |
+| Later blocks | The source serves them from its export, however long the download and the import took |
+
+### Delay of a joining validator's proposals
+
+A validator that joins a running chain declines to propose for 2 s, and for up to 30 s until it has
+heard from a quorum.
+
+### Dialing and name resolution
+
+A name is looked up for each new connection. While lookups are slow or fail, the latest result is used. A host's addresses are tried 250 ms apart, and the first connection is kept.
+
+Validators also keep a mesh of commonware's authenticated connections among themselves. One validator of each pair dials, since simultaneous dials refuse each other. The other also tries every 3 to 20 s, in case it accepts no connections. With `n` clusters it accepts `n` handshakes a second from one address, and `2n` from one subnet.

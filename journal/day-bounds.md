@@ -21,3 +21,9 @@ Outliers limit the gain. Where 15% of the rows are up to 150 days late, a segmen
 In `lanes`, an estimated 41% of the streamed rows are late by the time column, and more in the other two workloads. Judging lateness by every column would make nearly all rows late. Even by one column, the split gives each query two tails, and the one late lane cannot spread over the network.
 
 Sending such a writer's rows to stream lane 0 would ruin that lane's bounds for writers that are in order. A table-wide switch oscillates, because the rerouted rows lower the measured share. So each writer decides from its own rows, and an unordered one starts at lane 1, which has the same candidates as lane 0.
+
+## Details of the implementation
+
+### Selection of units for extremes of times
+
+For each extreme, the coordinator starts from the units with the most extreme bounds that hold 1/16 of the rows. It then adds the units that can still change the result, or takes four times the rows if nothing is shown. The plan's next answer starts from that selection.

@@ -140,3 +140,9 @@ that workload. Scans of more than 64 pages were then excluded without a further 
 | One opening for eight concurrent final steps | A quarter of a step, and only in a burst | It needs a new masked sumcheck, and tasks that wait for each other. It is the largest gain left |
 | One leaf for an equality filter and its GROUP BY | 3 to 5% | Each failing value becomes a cell, or each leaf gets a wider key |
 | 128-bit coefficients in the folded page | A fifth of the opening | Only the first quotient shrinks, and each unit adds 32 bytes |
+
+## Details of the implementation
+
+### Lifetime of precomputed masks
+
+The pad, `M` and `K` do not depend on the statement, so a node commits to them in advance on idle cores. Each comes from its own seed, stays in memory (at most 5 MiB in all), and is removed by the one proof that uses it. Do not resume a node twice from one memory snapshot: as with any random generator's state, both copies would use the same masks.

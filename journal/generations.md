@@ -118,3 +118,51 @@ It was not measured.
 - A holder that reports a shard and never proves it is not replaced. If all its holders do so, each query
   that needs the shard loses 3 s, until the scheduler avoids them.
 - Rows that pass still grow with the table: a percentile on the busiest lane reads ten times as many.
+
+## Details of the implementation
+
+### Numbering of segments and order of merges
+
+A table with a merged view numbers its full segments, independently of their [placement](../docs/ledger.md#placement-and-repair).
+Streamed ones are numbered as their views are
+attested. Loaded ones wait until one merged view is backfilled for all of them, and are then numbered
+by day.
+
+The generations of a view follow the binary digits of that count, from 8 to 1,024 segments each. So 477
+segments have generations of 256, 128, 64, 16 and 8, and five are read one by one. Segments are merged up
+to 32 at a time, and those merges run first. All merges use idle CPU time. While a node serves queries,
+it spends at most half of the time on larger ones.
+
+### Reactions to failures, and their timeouts
+
+| Event | Effect |
+|---|---|
+| A signer is down, or signs another root | The next node signs. One that stalls is replaced after 15 s plus the time of two derivations |
+| A call takes over 15 s | For 10 minutes that node is asked last. Its timeout doubles, and excludes the time in which its reply arrives |
+| The lists of shards fill 1% of a node's memory, at about 4 KB a shard | It merges and reads no further generations |
+| A holder loses a shard | It copies it again |
+| A holder is down for 20 s, or sends a false proof or page | The next node copies its shards |
+| No holder proves a shard within about 3 s | The query reads the segments, once its coordinator has a spare core |
+| No node has a shard for 5 s, plus 0.5 s a segment | The generation is removed and merged again |
+| A larger generation has been copied | Those within it are removed, and their files 30 s later |
+
+### Metrics of generations
+
+| Metric | Meaning |
+|---|---|
+| `tallyhouse_generations_backlog` | Merges and copies that remain. After a load, wait for `tallyhouse_views_backlog` to be 0, and then for this |
+| `tallyhouse_generations_derived_shards_total` | Shards that the node has signed |
+| `tallyhouse_generations_downloaded_bytes_total` | Files of generations that it has downloaded |
+| `tallyhouse_views_stored_bytes` | Includes the generations |
+
+### Holders of a shard
+
+- A shard has at least two holders, chosen by its position in the key order. One node therefore tends to
+  hold a key's shard of every generation.
+- Every coordinator copies a generation of a materialized view that has at most a quarter of the values
+  of the `replicated_segments`. A query over such views is one proof.
+
+### When a query reads a generation
+
+The coordinator reads a generation if that costs fewer pages than its segments in the query's window.
+One that another node must prove has to save a fifth.

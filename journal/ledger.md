@@ -56,3 +56,75 @@ Replica sets are consecutive windows over a round-robin order of nodes. Over 1,0
 - Loss reports on a lane with no rows never accumulated, because the lookup hid records without holders. A lane whose candidates died before its first chunk could not have recovered.
 - A two-byte `CloseEscrows` touches one entry per cluster, so a limit on bytes did not bound a block's time. Operations now count 2 KiB each.
 - Counts of grants, views and dictionary values were limited but their sizes were not: one deposit could have put gigabytes on every node. The deposit now limits the bytes.
+
+## Details of the implementation
+
+### Calls of each role, and the limits of a block
+
+| Role | Calls |
+|---|---|
+| Mempool | `State::check_record` (size and signatures, cacheable for one membership), `State::simulate_record` |
+| Proposer | `State::propose_block`, which omits the records that do not apply |
+| Voter | `Block::check_records` with the parent's membership, `State::apply_block`, and the clock check |
+| Follower | `State::apply_block` on finalized blocks; it verifies no signature |
+
+A block has at most 1,024 records and 2 MiB, where each operation counts 2 KiB extra. Its work is limited too, to that of 49,152 new dictionary values, of which one transaction may register 16,384. Batches, escrows and tables count toward that work. When records do not all fit, appends have priority in one block and the others in the next. A record that does not apply changes nothing, and does not invalidate its block.
+
+### Scopes of statement order
+
+From format 4 on, an interrupted statement cannot override a later one of its key. Its transaction names a scope (a relation's name, a table's grants and options, the key's credits in a table, or its balance) and the height of a header that is newer than the statement's start. It fails if one with that key and scope and a greater height has executed, and a client that still runs then signs it again. The state keeps each scope's height for 10 minutes, and counts it as an outcome.
+
+### Conditions and limits of operations
+
+| Operations | Allowed to |
+|---|---|
+| `DropTable`, `AddDeposit`, `CreateView`, `DropView`, `Grant`, `Revoke`, `SetReplication` | The owner |
+| `UpdateGrant` | The owner. It fails if the AGGREGATE grant is no longer the one that the client read, and the client then merges its options again |
+| `RegisterValues`, `ReserveRows` (idempotent) | The owner and holders of INSERT. Writers under a PUBLIC grant share one quota |
+| `Issue`, `Redeem` | The treasury |
+| `FundEscrows` | The owner and holders of AGGREGATE |
+| `ReserveValues` | The same writers. It keeps dictionary capacity for the later transactions of one write, for 120 s unless it is renewed. A table has at most 64 such reservations, and a grantee 16; further writes proceed without one. One may declare an overlap with another, which then counts once. After its release or expiry, that one keeps only the overlapped capacity, until no overlap names it or a write fits only without it |
+| `PublishFingerprints` | The same writers. It stores 64-bit hashes of a reservation's values, and any writer's registration of one is then deducted from that reservation. A table keeps them for at most 8 reservations, in 32 pages of 16,384 |
+| `ClaimDimension` (idempotent) | Holders of AGGREGATE, within the [dimension rule](../docs/sharing.md#dimensions). `Grant` and `Revoke` delete the claims, and `UpdateGrant` on request |
+| `Transfer`, `CloseEscrows`, `WithdrawEscrows`, `ClaimRevenue` | Any key, for itself |
+| `RequireBalance` | Any key. It fails the transaction if the signer's balance is lower |
+
+### Rules of placement and repair
+
+The active nodes form one cyclic sequence that visits the clusters round-robin. A replica set is a window of `2f + 2` nodes, whose first `f + 2` normally hold the rows. Stream lanes `2k` and `2k + 1` share the `k`-th of a table's disjoint windows, and the late lane shares the first.
+
+A table numbers its segments, and `run_length` consecutive numbers are a **run** with one window. Consecutive runs start `f + 2` nodes apart, so every node holds about an equal share. With `f` of 2 or more and at least `6f + 6` clusters, the sequence of the runs advances by about 38% of the clusters at each step, so few holders of any run also ingest the stream. Segments that were placed before format 4 keep steps of one.
+
+| Segment | Its number |
+|---|---|
+| Streamed | The next one when it is sealed, whatever its lane. In a network of fewer than `6f + 6` clusters, the first `run_length` stay on their candidates instead |
+| Loaded | From a **reservation**, before its first row: the next one of the unfilled run that is nearest in time, or of a new run. Number `n` is written through bulk lane `n` modulo `bulk_lane_count`, whose candidates are the run's window, so it does not move |
+| Shared | Reservations of less than a segment fill one loaded segment after another |
+
+From format 4 on the state stores each choice, so a change of membership moves nothing. An absent value means the placement of the genesis file.
+
+| Stored | When |
+|---|---|
+| A table's order of read replicas, which are also its merge nodes | At its creation |
+| A lane's candidates, with a new epoch if they change | At the table's creation, or at a reservation while the open segment has no rows, if the membership is newer than the lane's |
+| A segment's replica set | When it is sealed, and when it loses a node |
+
+- A lane's **candidates** are its window. One is replaced when `f + 1` clusters report it as lost for the open segment, or when it is inactive and holds no rows of that segment. The next active node in the sequence takes its position. The sequencer stays unless it is the replaced one.
+- Each node sends a **heartbeat** every 50 blocks, or every `N` blocks in a network of `N > 50` nodes. It is **inactive** four such intervals after its last one. Whenever the inactive nodes change, the ledger scans the lanes of all tables, about 1,024 in each block. It also checks the lanes of each new table and reservation.
+- A full segment's **replica set** is the window of its run, with lost nodes replaced by those that follow. Where that differs from the candidates, the segment migrates as the new nodes attest.
+- If no other cluster can replace a lost candidate or replica, another node of its own cluster does.
+- Holders outside the replica set are released when `f + 2` nodes inside it have attested. So is a reported holder of a full segment that returns after its repair. A replica whose download ends after another has completed that repair does not become a holder. `State::can_delete_segment` then allows them to delete. The last holder is never removed.
+
+### Columns of the manifest
+
+The **manifest** is a second tree, over units ordered by last day. Each node has [day bounds](../docs/ledger.md#day-bounds) and one digest per column: one for each vector, and 16 for view attestations, by view id modulo 16. A `ManifestProof` opens the units that overlap the day range of every filtered column, with the commitments of the chosen vectors; each pruned subtree shows bounds outside one of them, or segment numbers within the generations that the answer reads. Each column is pruned on its own, so an answer's *sparse* manifest has, for each unit, only its commitments or only the attestation of the view that replaces it. A unit without the cell that its piece needs fails verification.
+
+### Estimated memory of the state
+
+| Part | Estimate |
+|---|---|
+| An entry, such as an account, escrow or grant | 768 bytes |
+| A table | 192 bytes for each column, and what its metadata quota counts. An empty lane that its creation or a reservation has stored is an entry |
+| A stored replica set | 4 bytes for each node. A full segment has one, and a table counts three |
+| A dictionary value | 64 bytes more, or 192 for the first 16,384 of a column |
+| A page, block or segment | 3 KiB, and 128 bytes for each vector |

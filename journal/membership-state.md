@@ -62,3 +62,15 @@ No record changes the membership. Tests edit the state with `TestChain::change_m
 - A server identifies a caller when it connects, so an expelled node keeps its open connections.
 - A validator does not block a peer for a record of an unknown node, but does for one with a rotated key.
 - A client notices a new address or key only when it next reads the membership. A joining node cannot yet find its id.
+
+## Details of the implementation
+
+### Contents and statuses of the membership
+
+The membership has a version, `f` and the clusters: their node keys and addresses, a BLS validator key with its proof of possession, and an operator account. From format 4 on it is an entry of the state, which nodes read for everything but the validator set. A client starts from the genesis file, and reads the entry when a verified lane or table names a node that it does not know. No record changes it yet, so every member is active.
+
+| Status of a cluster or node | Chosen for new rows | Its signatures and calls count |
+|---|---|---|
+| Active | Yes | Yes |
+| Joining, draining | No | Yes |
+| Expelled, retired | No | No |

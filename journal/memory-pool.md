@@ -41,3 +41,18 @@ At 512 MiB, with huge pages, a backfill and then 900 queries a minute beside fou
 | A check of the resident size in each large allocation | Not built: it cannot stop the allocation either. The polling interval instead shrinks with the remaining room |
 
 At setup M the peak was then 1,904 MiB in a run of 180 s, with three purges and no cancelled proof. The earlier overrun was in a run of 600 s.
+
+## Details of the implementation
+
+### Thresholds on the resident size
+
+Reservations are estimates, so on Linux a node also watches its resident size, every 5 ms near the limit:
+
+| Above this share of the budget | The node |
+|---|---|
+| 75% | Returns freed memory to the system, and stops idle proving threads |
+| 78% | Runs large proofs one at a time |
+| 85% | Empties its caches |
+| 88% | Cancels its largest proof, which is retried as after an overload |
+
+A proof stops at its next checkpoint, and other work is not cancelled, so this is not a limit that the kernel enforces. If `memory_reclaims_total{kind="Tasks"}` keeps growing, the budget is too small.

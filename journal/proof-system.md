@@ -54,3 +54,37 @@ A scan costs one tree leaf a row for the GROUP BY and one more for each distinct
 
 - Packing several short witnesses into one page would save 48 bytes and a blinder for each.
 - Replacing look-ups in small tables by a witness and a bus would drop the second tree, which is 8 KB at 4,096 rows.
+
+## Details of the implementation
+
+### Size of a proof
+
+The prover obtains the products and the relation by running the verifier's code on its own messages.
+
+A tree of depth `N` takes `N² + 5N + 3` scalars: `N² + 3N + 2` masked ones and one for each of its `2N + 1` products. The row sumcheck takes `d` scalars a round, one for each evaluation between layers, and one for each product of two hidden expressions. Nodes and pairs take `5n − 8` for the largest table, and 9 for each look-up group. Steps 6 and 8 add `4m + 5`. A scalar has 32 bytes. There is one point of 48 bytes for each witness unit and auxiliary page, two for step 8, and those of the opening.
+
+### Time, memory and settings of the prover
+
+`cargo run --release -p tallyhouse-prover --example measure -- WORKLOAD ROW_COUNT RUN_COUNT`, with release 0.1.0 on one core of an AMD EPYC (Zen 5, AVX-512 IFMA) that other jobs were loading. Times are best / median wall time in milliseconds, with every hardware thread busy. `q1` groups 512 keys with a count and a sum, `q2` adds one look-up, `q3` has ten look-ups on five indexes, and `final` has 16 inputs, 13 witnesses and 8 range checks.
+
+| Workload | Rows | Prove | Verify: field | Verify: a batch of this proof alone | Bytes |
+|---|---|---|---|---|---|
+| `final` | 1,000 | 10 / 13 | 0.8 / 0.9 | 4.4 / 4.6 | 12,676 |
+| `final` | 2^14 | 32 / 34 | 1.6 / 1.7 | 3.5 / 3.7 | 19,432 |
+| `q1` | 2^12 | 15 / 21 | 0.4 / 0.6 | 2.9 / 4.0 | 10,217 |
+| `q2` | 2^12 | 19 / 20 | 0.8 / 0.9 | 3.3 / 3.5 | 18,747 |
+| `q3` | 2^12 | 31 / 34 | 1.2 / 3.6 | 3.6 / 5.6 | 23,451 |
+| `q1` | 2^16 | 32 / 34 | 0.9 / 4.5 | 7.2 / 10 | 16,043 |
+| `q1` | 2^23 | 570 / 627 | 3.6 / 4.2 | 6.2 / 9.8 | 27,694 |
+| `q2` | 2^23 | 1,304 / 1,331 | 2.2 / 7.9 | 9.3 / 13 | 52,063 |
+| `q3` | 2^23 | 4,396 / 4,562 | 2.7 / 2.8 | 9.6 / 9.8 | 59,583 |
+
+Each interaction costs 35 to 90 ns a filled row, and each distinct look-up index 25 to 40, or twice that above 2^15 entries. A hook (`set_checkpoint_hook`) can pause `prove`, change its number of threads or cancel it, at each challenge and parallel loop.
+
+| Setting | Default | Effect |
+|---|---|---|
+| The current rayon pool | All cores | Large passes are split across it. Small ones stay on the calling thread |
+| `TALLYHOUSE_BACKEND` | The fastest that the processor supports | `ifma`, `avx2` or `portable`: the instructions of field and curve arithmetic. Commitments and proofs are the same. An unknown or unsupported value is an error |
+| `tallyhouse_prover::arena::set_capacity` | 4 GiB; in a node, a fifth of its budget | The arena of prover buffers that a process keeps. The first proof into fresh memory can take five times as long |
+
+The bus tree needs 40 or 80 bytes a filled leaf, and 20 or 40 once that would exceed 32 or 256 MiB. A look-up needs 40 bytes a row, or 20 above 32 MiB, and 60 if its table has more than 2^15 entries. The prover evaluates each linear combination of three or more columns, and each long key or weight, once into at most 4 bytes a row (8 for a combination such as a duration), if its values fit. A row sumcheck needs about 50 bytes a row at most. `cargo run --release -p tallyhouse-prover --example kernels -- ROW_BITS [THREADS]` times each kernel.

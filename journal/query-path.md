@@ -98,3 +98,20 @@ Not tried: views over the raw pages of the tail and of a load's last segment (50
 | One piece per run, on one node | The default: 7 pieces and 206 KB for a whole-table scan. A scan of 30 or 90 days lies in one run, and took 1.7 to 2.8 s on one node's six threads |
 | One piece per segment, on all holders | Each costs about 25 ms more to prove and check, and a sparse result makes the final step grow with their number: 2.7 s for 26 pieces of port by origin. Used for a run that dominates its query. The p90 of windowed ad hoc queries fell from 2.15 to 1.55 s, with the other changes of the last step |
 | One piece per cluster, its nodes in lockstep | **Not built.** It needs a distributed sumcheck and opening. At S a cluster holds 1.8 runs on average, so it would at best halve the pieces of the widest 15% of queries, for a network round trip in every sumcheck round |
+
+## Details of the implementation
+
+### Caches and their keys
+
+| Where | What | Key |
+|---|---|---|
+| Worker, coordinator | Pieces | The statement. The plan specialized to the units and their usable views finds a candidate, which is used only if the query derives the same statement from its covers |
+| Coordinator | Merges | The statement: the children's committed outputs, and the tables of the plan |
+| Coordinator | The tree of the last answer | The plan and its usable views |
+| Coordinator | Answers | The same, and the units |
+| Client | Verified pieces, merges and final steps | The statement and the proof |
+| Client | The pieces and merges of the last answer, which the next reply omits | The plan |
+| Client, coordinator | Decompressed curve points, about 5 MB | Their encoding |
+| Client | Free answers, such as a joined table's rows | The plan and the table's version |
+
+A client's plan waits up to 700 ms for an equal one at the same header, and then finds its proofs in these caches. Answers that arrive together share one pairing check. On a node, concurrent requests for one key share one computation, which is cancelled if they all leave. If another query's computation of a piece fails, a query starts its own. Grants are checked before any cache is read. `query_cache_mib` sets the size of a node's caches.

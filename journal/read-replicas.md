@@ -40,3 +40,9 @@ The last row is no better than the one before. Its runs mostly had nine useful m
 - **A node with a damaged owner file was taken for the node whose segments it had copied**, and refused to start.
 - **The servers were assumed to be the bottleneck of `dashboards`.** At 8169d61, 80% of its misses fell in one 3-second burst, in which the servers' p90 was 1.2 s and the clients' 4.1 s. At 350 queries a second, 8 client cores allow 23 ms a query, and a query takes about 21.
 - **Setup M first got worse:** p99 22.8 s at ac92ef6. Checks of finished pieces queued for 2.8 s behind scans, that counted as the worker's lateness, and there were 2.5 retries for each piece. The run also lacked the default indexes, which `bench setup --no-views` drops. With both corrected, p99 is 7.4 s, against 8.5 s at 14adee8, and peak memory 2,750 MiB against 7,326. Writes (4.5 s against 1.2 s at p99) and published answers (173 KB against 122) are worse, and have not been profiled.
+
+## Details of the implementation
+
+### Choice of the coordinator
+
+The client signs each plan for one **coordinator**, chosen by a hash of the plan so that equal plans meet one cache. A table's coordinators are the `2f + 2` candidates of its first stream lane, and up to `4f + 4` [read replicas](../docs/sql.md#read-replicas) in other clusters. If it has all `4f + 4`, the candidates are tried last, because they also ingest.

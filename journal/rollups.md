@@ -108,3 +108,11 @@ space (single runs, loaded machine). `analysts.sql` has none, since those templa
 | Copies from more than `f` clusters time out | For 2 minutes, a coordinator waits up to 134 s for a copy that keeps arriving |
 | A view of a unit needs more than a node's [memory for deriving views](../docs/scheduling.md#memory) | The node logs `skipped a view of a unit`, and proves raw rows |
 | A view is dropped or a unit replaced | Its file in `views/` is deleted after 30 s or more |
+
+## Details of the implementation
+
+### Steps of deriving a view
+
+A view is an [index or a materialized view](../docs/rollups.md). Each holder of a full block or segment derives every view of it, and commits to each page with blinders from the unit's secret seed, so all holders get the same root. Sequences of 16 pages that queries tend to read whole are also committed as blocks. `f + 2` signatures make a `ViewBackfill` record, which adds the root to the unit in the signed state, as a new table version without rows.
+
+The holders take turns at computing an index's commitments. The others fetch them and [check](../docs/commitments.md#checking-another-nodes-commitments) them against their own rows, at a tenth of the cost. If they are wrong or late, the next holder computes them. Read replicas and new holders copy a view once it is attested, and check only its root.

@@ -72,3 +72,15 @@ At 0.178 ns an IFMA instruction, a look-up needs 12 ns a row (15 with recomputed
 ## The peer
 
 Proof of SQL 0.131.2, unpatched and without Blitzar, was built outside the repository and proved the same three queries over 2^20 rows on one thread of the same machine. Each proof was verified. Its figures are in [circuits.md](../docs/circuits.md#beside-another-prover).
+
+## Details of the implementation
+
+### Costs of operators in release 0.1.0 (Zen 5, IFMA)
+
+The last two rows have about as many distinct values as rows, and sort them in the final step. Every other query exceeds 1.4 M rows/s at 2^20 rows too, in its best run. Where neither truncation nor coarse cells apply, MIN and MAX cost one limb (about 140 ns a row) for every 12 to 16 bits of their width class, as do comparisons of columns with different radixes. A threshold on a measure costs one look-up (about 40 ns a row) for values within 15 bits, two within about 26 bits, three within about 36, and else one for each digit. A round threshold on a DECIMAL needs one fewer.
+
+The smallest piece costs about 20 ms and 12 KB. With `--row-bits 20 --port-count 800 --piece-count 16`, the final step of `suppression` takes 11 to 19 ms and 12 KB, and each piece adds about 1 ms of verification.
+
+### Portable arithmetic in release 0.1.0
+
+Under the method of [the comparison with Proof of SQL](../docs/circuits.md#beside-another-prover), portable field arithmetic proved 2,800,000 rows a second of `q1`, 2,500,000 of `q2` and 330,000 of `q3`. [prover-kernels.md](prover-kernels.md#without-ifma) has the later backends.

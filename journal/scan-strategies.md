@@ -83,3 +83,36 @@ All were counted, and none was built.
 - **Percentiles in two passes**, a coarse histogram and then one bucket. It would take about 300 ns a
   row in place of 1,500 where nearly all values are distinct, but twice the time where few are. The
   second pass depends on the merged first one, so none of its pieces could be cached.
+
+## Details of the implementation
+
+### Constraints of compaction, truncation and coarse cells
+
+**Compaction.** If grouping by the keys and all arguments leaves at most 1/16 of the rows (1/4 for MIN or MAX in at most 16 pages, 1/32 where coarse cells apply), a piece does that first and derives its outputs from the small table.
+
+**Truncation.** Otherwise, a scan may group its rows by the keys and the upper digits of an argument of MIN or MAX, on a bus of its own. For each lower digit the prover commits a boolean *mark*, which keeps that digit in the key too. A last key, the *slack*, is the most that the unmarked digits can add. Digits are attested, so every value of a cell lies between its kept digits and those plus the slack. The extreme must bound every cell, and be attained by one without slack. An honest prover marks a digit only where the digits above it equal the extreme's, so a group has about one cell for each value of each digit. The *truncation class* names the digits that have marks.
+
+**Coarse cells.** In place of that, a piece of more than 16 pages with MIN or MAX and no histogram may commit one *code* for each row and extreme. The code turns the value `x` into a bound `v` and a bit `e`, and the rows are grouped by the keys and each `(v, e)`. For MIN, with the lowest digit `l` of radix `B` (MAX mirrors it):
+
+| Coding | Code | `v` | `e` |
+|---|---|---|---|
+| Marks: a boolean | 0; 1 | `x - l`; `x` | The code |
+| Offsets: a 12-bit look-up | `k` below 2,048; `2,048 + k` | `x - l - k B`; `x - k` | 1 for the code 2,048 |
+
+The range of `l` is attested, so `v <= x` under every code, and `v = x` where `e = 1`. The extreme must bound every cell's `v`, and be attained by a cell with `e = 1`. Marks are nearly free to commit, but leave a cell for each value of the upper digits. Offsets leave about three cells a group. The prover names the cheaper coding, or none if each leaves more than 1/8 of the rows or a value may exceed 2^61.
+
+### Costs of workload queries (`time_sql`, Zen 5, IFMA)
+
+On 2^21 rows of the [workloads](../workloads/README.md), in thread CPU time with every hardware thread busy:
+
+| Query | Piece, ns a row | Final step, ms | Verify, ms | Piece + final, KB |
+|---|---|---|---|---|
+| A count by one dimension, with two conditions | 72 | 4 | 7 | 44 + 8 |
+| The mean of a difference of timestamps | 107 | 4 | 8 | 28 + 8 |
+| A join and a product, with `BETWEEN` on a timestamp | 165 | 4 | 8 | 47 + 8 |
+| Three extremes of timestamps | 247 | 5 | 8 | 53 + 11 |
+| A comparison of two columns, and two more conditions | 292 | 5 | 16 | 50 + 9 |
+| A correlation and a percentile of a DECIMAL | 393 | 278 | 23 | 74 + 72 |
+| Distinct texts by port, where most are distinct | 725 | 2,848 | 54 | 124 + 334 |
+
+[The journal](scan-strategies.md) has each strategy's gain.

@@ -178,3 +178,46 @@ The sections from "The hedge budget" on were measured on [8de29e5](refused-work.
 | Any unwinding of a proof started an audit of its units, so each lost hedge hashed their files | A cancellation has its own type | Not measured |
 
 **A wrong guess.** The test of siblings once had a cheap p99 of 1.43 s in place of 0.20, and the promotion was suspected. Alone, the test gave 0.20 s with and without it. Simulated nodes compared their budget with the resident size of the test process, which the other tests raise. Only a pool whose budget is enforced now reads that size.
+
+## Details of the implementation
+
+### Constants of priorities and job sizes
+
+A node gives its threads to the query with the least CPU time left to do, on all nodes together. A cheaper query starts at once and preempts a running proof, so a scan takes only the cores that others leave. A query's cost counts half after it has waited 4 s plus that cost, and a sixteenth after twice as long. Once it has waited longer than [admission](../docs/scheduling.md#overload) allows, it precedes all others but the cheapest, which keep half of the node.
+
+- **Costs** are estimated from a proof's circuit, and corrected by the measured times of similar queries.
+- **Fairness.** If several keys use a node, one that has taken too much of it over about 10 s moves back in that order: over a third with two keys, down to an eighth with seven or more. So does a table. Its scans do not delay its own cheaper queries.
+- **Waiters.** The cost is divided by the number of requests that wait for the same plan, up to 32. A client's hedge counts as an eighth of a request, and a statement's requests after its first answer as eight. Workers know of this from format 4 on.
+- **Machines.** On Linux, the nodes of one cluster that run on the same cores follow one order, if they have more threads than there are cores. That needs format 4, and no configuration.
+- **Threads.** A proof runs on one, unless cores are idle or it needs over 0.8 s of CPU time.
+- **Cancellation.** A proof stops when no client waits for it.
+
+A scan is cut into about three jobs for every four threads of its holders. Each adds 25 KB or more to the answer, so jobs are at least about 0.3 s long, and longer for a large scan: 1 s if it needs 65 s of CPU time. A scan of more than 48 jobs doubles their rows if they still fit these limits and the memory. A coordinator sends each job to the holder that would finish it first, given the node's memory and the queries, ingest and views on its machine. It prefers one that has it cached. It asks the holders for their load if the query costs over 250 ms. Otherwise it uses the reports that came with their last results.
+
+### Constants of failover
+
+Clients and coordinators try the next node when an attempt fails, or when its node is:
+
+| State | Meaning |
+|---|---|
+| Silent | It answers nothing, not even a probe, for 250 ms plus three measured round trips, or longer if the caller is short of CPU time |
+| Late | It takes 300 ms more than twice the expected time, queues included. That is six times longer if the node completes other calls, or if hedges have lost in one call of 20. The extension ends when another call finds the node stalled, or when a job's next holder has a spare core |
+
+A client does not know a query's cost. It sends a hedge after 700 ms, and the second coordinator defers it until the first is late, for 6 s at most. Lateness alone never puts more than `f + 1` clusters to work on one call, and the third late attempt starts all of them.
+
+If all other nodes have failed and at most `f` clusters are at work, those may be faulty. The failed nodes are then tried again every 0.25 to 4 s. A client that is in this state after 15 s, or a third of its remaining time, repeats the statement at a new header, and tries the pending coordinators last. It waits at least three times as long as the statement had already taken, so a long query still completes. A coordinator likewise gives up a job after 15 s, or eight times its expected time.
+
+A call is not hedged while a response arrives at 1 Mbit/s or more, for up to 10 s. If several responses arrive together, only the most complete one and much faster ones continue, and the other nodes are asked again if it fails. A repeated statement tries last the coordinator whose answer took over 3.3 s to arrive. The timeouts of state proofs, dictionaries and manifests exclude the time in which they arrive at 256 kbit/s or more.
+
+A node that failed is tried last for 4 s, for up to 64 s if that repeats, and for 10 minutes after an invalid proof. These opinions are local, and affect only routing.
+
+### Nice values of the thread pools
+
+| Threads | Added to the node's nice value |
+|---|---|
+| Consensus, I/O, streaming ingest | 0 |
+| Proofs | 3 |
+| Views of newly streamed blocks that queries read | 5 |
+| Proofs of queries above 1 s of CPU time; bulk loads | 10 |
+| Other views; generations | 15 |
+| [Masks](../docs/proofs.md#hidden-values) of future proofs | 19 |
