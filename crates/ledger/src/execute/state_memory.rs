@@ -89,7 +89,11 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::Sessions(..)
         | Entry::Reservations(..) => Some(EntryCategory::Activity),
         Entry::Lanes(.., lane) if lane.membership_version > 0 && lane.row_count == 0 => {
-            Some(EntryCategory::Catalog)
+            match lane.id.get_stream_set() {
+                Some(_) => Some(EntryCategory::Catalog),
+                // A reservation needs no credits, and is checked only against this category's limit.
+                None => Some(EntryCategory::Activity),
+            }
         }
         Entry::TableNames(..)
         | Entry::TablePlacements(..)

@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use tallyhouse_ledger::{
     AggregateTerms, BatchInfo, Complaint, DictionaryUsage, Grant, GrantUpdate, Grantee, LaneId,
-    Operation, Privilege, Record, Rejection, ReservationRequest, SessionId, State, StateReader,
-    TableId, TransactionId, VersionReport, Voucher,
+    Operation, Privilege, Record, Rejection, ReservationRequest, SESSION_RETENTION_MS, SessionId,
+    State, StateReader, TableId, TransactionId, VersionReport, Voucher,
     testing::{TestChain, add_clusters, build_genesis_config, derive_user_key},
 };
 use tallyhouse_plan::{AggregatePolicy, DimensionUse};
-use tallyhouse_primitives::{ClusterId, Digest};
+use tallyhouse_primitives::{ClusterId, Digest, Level};
 use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema, Value};
 
 fn report_budgets(chain: &mut TestChain, budgets_mib: impl IntoIterator<Item = u64>) {
@@ -494,6 +494,33 @@ fn row_reservations_of_free_keys_are_limited() {
         });
         execute_operations(chain, writer, vec![operation])
     });
+}
+
+#[test]
+fn lanes_that_free_keys_reserve_do_not_fill_the_limit_on_tables() {
+    let mut chain = TestChain::new(4, 1);
+    // As after the migration to format 4, a reservation now stores its lane.
+    chain.change_membership(|_| {});
+    let table = create_public_table(&mut chain);
+    let row_count = chain.genesis.geometry().row_capacity(Level::Segment) as u32;
+    let result = (100u32..600).try_for_each(|writer| {
+        if writer.is_multiple_of(50) {
+            // The earlier reservations are deleted, and their lanes stay.
+            chain.next_timestamp_ms += SESSION_RETENTION_MS;
+            report_budgets(&mut chain, [1; 4]);
+        }
+        let mut id = build_first_batch(writer, 0).session;
+        id.expires_at_ms = chain.state.header().timestamp_ms + 1;
+        let operation = Operation::ReserveRows(ReservationRequest {
+            table,
+            id,
+            row_count,
+            days: DayRange::EMPTY,
+        });
+        execute_operations(&mut chain, writer, vec![operation])
+    });
+    create_table(&mut chain, "other");
+    assert_memory_limit(result);
 }
 
 #[test]
