@@ -52,6 +52,18 @@ The memory estimate counts 4 bytes for each stored node, the table's entry, and 
 - `replace_candidates` computed a node's index in a lane's order from its cluster id, which is right only for steps of one. With spread holders it ran a binary search over an unsorted sequence. Its choices were valid, but not the next in the order.
 - Wrong guess: that stored and computed replica sets stay equal after any losses. The sets do, but a stored one appends each replacement, so the orders differ once clusters substitute their own nodes.
 
+## Independent review
+
+A second reader found one fault. After the migration, a reservation stores its empty bulk lane, which outlives it. That lane counted toward the limit on tables, but a reservation is checked only against the limit on entries without credits. Under a `PUBLIC` grant, keys without credits could so add 3 MiB to each table. With a budget of 1 MiB, 500 reservations made `CREATE TABLE` fail. Such lanes now count as entries without credits. They keep that share until they get rows or the table is dropped, like a writer's totals. Checking reservations against the limit on tables was rejected, because loads of known values must continue at that limit.
+
+The rest was checked by reading only:
+
+- Garbage collection, repair and attestations all get the replica set from `select_replica_set`, and a copy is deleted only while `f + 2` other nodes are holders. The migration changes no existing set.
+- A lane moves only while its open segment is empty. Its former candidates then refuse batches with a retryable error.
+- A snapshot derives the membership and placement from the same entry and rules as a replay. **A later format that changes `Placement::new` must call `load_membership` in its migration**, or the two will differ.
+- With a stride of one, the new `extend_order`, `replace_candidates` and read replicas equal those of formats 1 to 3.
+- A client adopts a membership only from a verified state, and only a higher version.
+
 ## Left for epochs and operators' commands
 
 No record changes the membership. Tests edit the state with `TestChain::change_membership`, so no network of processes has run with a changed one, and neither has the validators' second check of records from another version.

@@ -204,6 +204,24 @@ These failed:
   cost `ifma` 3 to 10%. Such methods are `#[inline(always)]`, without features of their own.
 - **A table look-up for the multiple of `p`** in IFMA's final reduction changed nothing.
 
+## Independent review
+
+A second reader checked `avx2` and `portable`, in both the curve and the scalar field, for points and
+scalars that a dishonest prover chooses, and found no fault. The bounds were checked by hand, not by a
+tool. `ifma` and the callers' duty to clear cofactors were not reviewed.
+
+- **Limbs.** The fullest column of a base-field product has 30.1 of 32 units. No caller multiplies
+  two lazy differences or squares one. The verifier's scalar sums have at most 64 terms.
+- **Affine additions.** Identities, doublings and opposite points are detected on canonical
+  coordinates, so no zero enters the shared inversion. The identity is recognized by `y = 0`, which
+  separates it from the points of order 3.
+- **Horner's rule and subgroup checks.** An exceptional addition leaves `z = 0`, and blst repeats that lane.
+- **Decompression.** Each root is squared and compared. blst decides every other encoding.
+- **Miller loops.** Their G2 points come from the verifier's key. A prover's point enters a
+  denominator only as `2y`, which is zero only for the masked identity.
+
+The `avx2` base field assumes the default rounding mode, as all floating-point code in Rust does.
+
 ## Wrong guesses
 
 - **Memory latency.** The profile put 60% of the kernel's own time, outside multiplications, in the
