@@ -18,6 +18,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Day bounds on every date](day-bounds.md)
 - [The order of one key's answers](delivery-order.md)
 - [Differencing](differencing.md)
+- [The recovered engine against release 0.3.0](engine-recovery-benchmarks.md)
 - [Recovering 8de29e5](engine-recovery.md)
 - [Fault testing](fault-testing.md)
 - [Files that were misread without an error](file-formats.md)
@@ -33,6 +34,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Ledger: authenticated state, manifest and placement](ledger.md)
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Indexes on measures](measure-indexes.md)
+- [Membership and placement in the signed state](membership-state.md)
 - [One memory pool](memory-pool.md)
 - [The memory that a message can take](message-memory.md)
 - [Multi-scalar multiplication](msm.md)
@@ -56,6 +58,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Separators, indexes on several columns, and default indexes](separators.md)
 - [The SQL planner](sql-planner.md)
 - [Storage and repair with many segments](storage-growth.md)
+- [Streams beyond the capacity of one lane](stream-overload.md)
 - [The test cycle](test-cycle.md)
 - [Typed errors across RPC](typed-errors.md)
 - [The verifier's boundary](verifier-boundary.md)
@@ -63,6 +66,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Relaying votes](vote-relays.md)
 - [SQL over withheld groups and values](withheld-data.md)
 - [Telling a failed sequencer from a busy one](write-recovery.md)
+- [A check of the fixes for wrong values, lost rows and wrong charges](wrong-value-review.md)
 
 ## Bugs
 
