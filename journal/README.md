@@ -20,6 +20,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Differencing](differencing.md)
 - [The recovered engine against release 0.3.0](engine-recovery-benchmarks.md)
 - [Recovering 8de29e5](engine-recovery.md)
+- [Fault testing of format 4](fault-testing-format-4.md)
 - [Fault testing](fault-testing.md)
 - [Files that were misread without an error](file-formats.md)
 - [The fixed cost of a query](fixed-costs.md)

@@ -9,10 +9,12 @@ import pytest
 from network import Network, User, run_network
 
 CORES_PER_WORKER = 3
+# On 32 cores a network has up to 2,000 threads, and Linux's default pid_max is 32,768.
+MAX_WORKER_COUNT = 6
 
 
 def pytest_xdist_auto_num_workers() -> int:
-    return max(1, len(os.sched_getaffinity(0)) // CORES_PER_WORKER)
+    return min(MAX_WORKER_COUNT, max(1, len(os.sched_getaffinity(0)) // CORES_PER_WORKER))
 
 
 @pytest.fixture(scope="module")
