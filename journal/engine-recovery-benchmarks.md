@@ -22,3 +22,47 @@ Loading took 136 s at ed0499d and 126 s at 1e86171. ed0499d then derived its vie
 **The mistake** was one deadline for both preparations, after which the runs began regardless. The first commit used most of it. So these runs show that 1e86171 answers correctly under overload, but do not compare the engines. The estimate that 9 million rows without IFMA take as long as 50 million with it was also too low.
 
 Derivation kept only about 10 of the 32 idle cores busy at both commits, which is one for each node.
+
+`workloads/setup_h.py` now fails if views are incomplete at its timeout.
+
+## Second comparison: 9007a4e, with complete views
+
+The same processor, with the portable backend at ed0499d and `avx2` at 9007a4e. To fit two workloads into 40 minutes, each had 3.2 million rows (seed 7927), and a run lasted 92 s. The faults were a kill (`analysts`) or a rollback (`freight`) with run seed 8201, a pause with 8202, and wrong results with 8203. The cores waited for the host for 60, 194 and 12 s in ed0499d's three rounds, and for 58, 143 and 18 s in 9007a4e's.
+
+`analysts`, 3,067 queries a run. All streamed rows were saved, and the 60 sampled answers of each run equal DuckDB's.
+
+| Run seed | Commit | Misses | Ad hoc misses | Overloaded; timed out | Published: within 2 s; p50 / p99, s | Write p50 / p99, s | Core-seconds |
+|---|---|---|---|---|---|---|---|
+| 8201 | ed0499d | 67.5% | 90.7% | 54.6; 1.6% | 82.3%; 0.50 / miss | 0.39 / 1.67 | 2,735 |
+| | 9007a4e | 7.7% | 18.9% | 4.0; 0% | 100%; 0.14 / 0.35 | 0.36 / 0.73 | 2,120 |
+| 8202 | ed0499d | 77.9% | 94.0% | 63.8; 2.4% | 64.1%; 0.76 / miss | 0.42 / 4.18 | 2,596 |
+| | 9007a4e | 10.0% | 21.6% | 5.2; 0% | 100%; 0.16 / 0.60 | 0.37 / 2.67 | 2,063 |
+| 8203 | ed0499d | 75.5% | 93.6% | 61.7; 1.3% | 68.3%; 0.97 / miss | 0.33 / 1.56 | 3,258 |
+| | 9007a4e | 15.5% | 30.7% | 9.3; 0.3% | 99.0%; 0.18 / 1.60 | 0.33 / 0.70 | 2,532 |
+
+`freight`, with p50 / p99 in ms. Every answer was compared with the oracle, and no run had a violation.
+
+| Run seed | Commit | Failed | All | Published | Drill-down | Ad hoc | Write | Core-seconds: nodes; clients | Idle scan |
+|---|---|---|---|---|---|---|---|---|---|
+| 8201 | ed0499d | 47 of 3,049 | 402 / miss | 350 / 6,744 | 467 / miss | 1,248 / miss | 233 / 1,037 | 1,731; 140 | 900 ms, 56 KB |
+| | 9007a4e | 0 | 125 / 572 | 111 / 270 | 141 / 418 | 220 / 1,085 | 266 / 500 | 557; 103 | 299 ms, 78 KB |
+| 8202 | ed0499d | 253 of 3,048 | 535 / miss | 447 / miss | 623 / miss | 2,594 / miss | 247 / 3,249 | 1,944; 148 | 1,123 ms, 85 KB |
+| | 9007a4e | 0 | 139 / 617 | 119 / 442 | 161 / 547 | 255 / 999 | 266 / 1,759 | 599; 108 | 369 ms, 107 KB |
+| 8203 | ed0499d | 467 of 3,112 | 783 / miss | 593 / miss | 1,001 / miss | Miss / miss | 254 / 1,206 | 2,578; 156 | 1,108 ms, 87 KB |
+| | 9007a4e | 0 | 133 / 676 | 115 / 339 | 152 / 461 | 273 / 1,215 | 266 / 482 | 762; 109 | 282 ms, 110 KB |
+
+The four networks were prepared at the same time, once, so these times are rough. Each derivation time includes about 15 s of polling an empty backlog.
+
+| | `freight`: load; derive; disk | `analysts`: load; derive; disk |
+|---|---|---|
+| ed0499d | 32 s; 230 s; 1.7 GiB | 134 s; 238 s; 2.3 GiB |
+| 9007a4e | 14 s; 86 s; 1.9 GiB | 49 s; 101 s; 2.5 GiB |
+
+## What this shows
+
+- At this size and without IFMA, `analysts` has 11 to 21% of ed0499d's misses, and the p99 of writes is lower in every pair of runs.
+- **Worse:** the median `freight` write by 12 to 33 ms, the idle scan's answer by about 22 KB, and disk use by about a tenth. The causes were not examined.
+- **The engine's own gain is unknown.** AVX2 alone makes scans about three times as fast, which could explain all of the fall in `freight`'s core-seconds. In the only runs with equal backends, the first comparison, the new engine was worse and lacked views. `TALLYHOUSE_BACKEND=portable`, or a processor with IFMA, would separate the two.
+- **Not measured:** 50 million rows, runs of 240 s, IFMA, `lanes`, `dashboards`, and the baseline a510cf29. No generation forms below 8.4 million rows. 9007a4e precedes the changes that keep a busy sequencer and spread writers by delay.
+
+So the goal is not yet shown at setup H itself.

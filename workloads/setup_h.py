@@ -64,16 +64,20 @@ class LocalNodes:
         return sum(x for node in metrics for name, x in node.items() if name.startswith(prefixes))
 
     def wait_until_idle(self, timeout_s: int) -> None:
-        """Wait until no node copies, derives or merges. Print the backlog left at `timeout_s`."""
-        started_at = time.monotonic()
+        """Wait until no node copies, derives or merges, and the machine is idle."""
+        deadline = time.monotonic() + timeout_s
         while True:
             initial_cpu_s = read_machine_cpu_s()
             time.sleep(IDLE_INTERVAL_S)
             core_count = (read_machine_cpu_s() - initial_cpu_s) / IDLE_INTERVAL_S
-            backlog, elapsed_s = self.sum_metrics(*BACKLOG_METRICS), time.monotonic() - started_at
-            if (backlog == 0 and core_count < IDLE_CORE_COUNT) or elapsed_s > timeout_s:
-                break
-        print(f"waited {elapsed_s:.0f} s: backlog {backlog:.0f}, {core_count:.1f} busy cores")
+            backlog = self.sum_metrics(*BACKLOG_METRICS)
+            if backlog == 0 and core_count < IDLE_CORE_COUNT:
+                return
+            if time.monotonic() > deadline:
+                raise TimeoutError(
+                    f"the backlog is {backlog:.0f} and {core_count:.1f} cores are busy after "
+                    f"--idle-timeout {timeout_s} s, expected 0 and under {IDLE_CORE_COUNT}"
+                )
 
     def find_ingesting_cluster(self) -> int:
         """Return the cluster with the most ingest CPU time among those that signed rows."""
