@@ -48,6 +48,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [The query path](query-path.md)
 - [Read replicas, and the second engine at setup H](read-replicas.md)
 - [The work that CI refused after 0940dcd](refused-work.md)
+- [Release 0.2.0 at setup H](release-0.2.0-benchmarks.md)
 - [Reserving the lanes of a load](reservations.md)
 - [Loading files without duplicates](resumable-loads.md)
 - [Indexes and materialized views](rollups.md)

@@ -66,3 +66,5 @@ The four networks were prepared at the same time, once, so these times are rough
 - **Not measured:** 50 million rows, runs of 240 s, IFMA, `lanes`, `dashboards`, and the baseline a510cf29. No generation forms below 8.4 million rows. 9007a4e precedes the changes that keep a busy sequencer and spread writers by delay.
 
 So the goal is not yet shown at setup H itself.
+
+In the first benchmark, the identical replica files of each network were hard-linked to save disk space, so its nodes shared their page cache.
