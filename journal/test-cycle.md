@@ -24,6 +24,6 @@ So the tests mostly wait for blocks and timeouts, and the build is two thirds of
 
 **What more load exposed.** A first run at a load average of 300 failed `test_data_directory.py`. Coordinators copy loaded rows after five idle seconds, and the test took such a copy for a holder. It now counts only synced files.
 
-**Too many threads.** The first settings ran 20 networks at once, and a fresh clone took 10 minutes; the quick tier took 2. But on 32 cores a node has up to 280 threads, and `pid_max` was 32,768. Starting 24 more networks made nodes and commands fail with `EAGAIN`. Hence the limits on networks.
+**Too many threads.** The first settings ran 20 networks at once, and a fresh clone took 10 minutes; the quick tier took 2. But on 32 cores a node has up to 280 threads, and `pid_max` was 32,768. Starting 24 more networks made nodes and commands fail with `EAGAIN`. Hence the limits on networks, with which the peak is 17,700 threads and a fresh clone takes about 14 minutes.
 
 **One failure without a confirmed cause.** With those settings, and a fault test's network beside them, the proxy closed a connection in `test_client_that_is_short_of_cpu_pays_only_for_returned_answers`, in one of seven runs. The test does not keep the proxy's standard error. A thread that could not start would explain it. The test then passed 48 of 48 runs under load, with nodes that had fewer threads.
