@@ -17,7 +17,7 @@ use crate::{
     explain::describe_expression,
 };
 
-const OPTION_NAMES: [&str; 18] = [
+const OPTION_NAMES: [&str; 19] = [
     "min_group_size",
     "min_contributors",
     "contributor_column",
@@ -33,6 +33,7 @@ const OPTION_NAMES: [&str; 18] = [
     "arithmetic",
     "identifier_counts",
     "weight_columns",
+    "exact",
     "all_options",
     "price",
     "query_budget",
@@ -237,6 +238,9 @@ fn apply_options(
     }
     for (name, get_field, _) in FLAGS {
         options.update_value(name, get_field(policy))?;
+    }
+    if options.get_value("exact")? == Some(false) {
+        bail!(Unsupported, "exact = false is not supported");
     }
     options.update_value("min_group_size", &mut policy.suppression.min_group_size)?;
     options.update_value("max_cells", &mut policy.max_cells)?;
