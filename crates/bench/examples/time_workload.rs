@@ -33,6 +33,7 @@ fn main() -> anyhow::Result<()> {
         seed: 1,
         row_count,
         end_time_ms,
+        history_days: 730,
     });
     for (name, converts_rows) in [("integer columns", false), ("RowBatch", true)] {
         let time_batch = |_| {

@@ -90,6 +90,7 @@ fn main() -> anyhow::Result<()> {
         seed: options.seed,
         row_count: 50_000_000,
         end_time_ms: TODAY * 86_400_000,
+        history_days: 730,
     });
     let mut table = Table::generate(&generator, options.rows as usize)?;
     let mut queries = Vec::new();

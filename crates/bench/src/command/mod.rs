@@ -18,7 +18,7 @@ use crate::{
     history::History,
     local::{LocalOptions, ManagedNetwork},
     report::Report,
-    workload::WorkloadName,
+    workload::{MAX_HISTORY_DAYS, WorkloadName},
 };
 
 /// Above this many rows, only a sample of the answers is compared with the oracle by default.
@@ -80,9 +80,13 @@ pub struct BenchOptions {
     format: Format,
     #[arg(long, default_value = "freight", help_heading = "Data")]
     workload: WorkloadName,
-    /// The rows of the two years before the table's creation
+    /// The rows that are loaded before the run
     #[arg(long, default_value_t = 50_000_000, help_heading = "Data", value_parser = clap::value_parser!(u64).range(..1 << 40))]
     rows: u64,
+    /// The days before the table's creation over which those rows are spread. With 7, every query's
+    /// window includes nearly all of them
+    #[arg(long, value_name = "DAYS", default_value_t = MAX_HISTORY_DAYS, help_heading = "Data", value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_HISTORY_DAYS)))]
+    history_days: u16,
     /// The seed of the rows
     #[arg(long, default_value_t = 1, help_heading = "Data")]
     seed: u64,

@@ -21,7 +21,8 @@ use crate::{
     history::{Event, FORMAT_VERSION, QueryEvent, RunInfo, Usage},
     local::{FaultInjector, LocalNodes, read_cpu_seconds, supervise_nodes},
     workload::{
-        ChosenQuery, Dataset, Generator, build_audit_query, build_empty_query, build_scan_query,
+        ChosenQuery, Dataset, Generator, MAX_HISTORY_DAYS, build_audit_query, build_empty_query,
+        build_scan_query,
     },
 };
 
@@ -69,8 +70,12 @@ impl Bench<'_> {
     /// Refuses flags that differ from those with which the directory was first used.
     fn pin_dataset(&self) -> anyhow::Result<()> {
         let (path, options) = (self.directory.join("dataset.txt"), self.options);
+        let history_flag = match options.history_days {
+            MAX_HISTORY_DAYS => String::new(),
+            day_count => format!(" --history-days {day_count}"),
+        };
         let flags = format!(
-            "--workload {:?} --rows {} --seed {}\n",
+            "--workload {:?} --rows {} --seed {}{history_flag}\n",
             options.workload, options.rows, options.seed
         )
         .to_lowercase();
@@ -108,6 +113,7 @@ impl Bench<'_> {
             seed: options.seed,
             row_count: options.rows,
             end_time_ms: table.definition.created_at_ms,
+            history_days: options.history_days,
         }));
         // Rows are streamed only into a complete table, so the row count shows whether it is one.
         if options.includes_step(Step::Load) && table.head.row_count < options.rows {
@@ -158,9 +164,10 @@ impl Bench<'_> {
             (options.local.no_caches, ", no caches"),
         ];
         format!(
-            "{:?}, {} rows, seed {}, {network}; {} s of {} queries/min (bursts x{}) and {} rows/s{}",
+            "{:?}, {} rows in {} days, seed {}, {network}; {} s of {} queries/min (bursts x{}) and {} rows/s{}",
             options.workload,
             options.rows,
+            options.history_days,
             options.seed,
             load.duration,
             load.query_rate,

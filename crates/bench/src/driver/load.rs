@@ -57,7 +57,17 @@ async fn load_part(
     generator: &Arc<Generator>,
     part: u64,
 ) -> anyhow::Result<LoadReport> {
-    let id = Digest::hash_value("tallyhouse/bench-dataset/v1", generator.dataset());
+    // An unfinished load is resumed by this id, so its input must not change.
+    let dataset = generator.dataset();
+    let id = Digest::hash_value(
+        "tallyhouse/bench-dataset/v1",
+        &(
+            dataset.workload,
+            dataset.seed,
+            dataset.row_count,
+            dataset.end_time_ms,
+        ),
+    );
     let mut load = start_load(
         participants,
         generator.table().name,

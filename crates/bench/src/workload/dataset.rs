@@ -12,7 +12,8 @@ use super::{
 };
 
 pub const BULK_BATCH_ROWS: u64 = 1 << 16;
-pub const HISTORY_DAYS: i64 = 730;
+/// The period from which queries draw their date ranges, and by default that of the rows.
+pub const MAX_HISTORY_DAYS: u16 = 730;
 const LATE_ROW_PERCENT: u64 = 2;
 const MAX_LATE_DAYS: i64 = 60;
 
@@ -33,6 +34,13 @@ pub struct Dataset {
     pub row_count: u64,
     /// The time of the last row, in milliseconds since the Unix epoch.
     pub end_time_ms: u64,
+    /// The days before `end_time_ms` over which the rows are spread.
+    #[serde(default = "get_default_history_days")]
+    pub history_days: u16,
+}
+
+fn get_default_history_days() -> u16 {
+    MAX_HISTORY_DAYS
 }
 
 /// Determines, with a [`Dataset`], the rows of one streamed batch.
@@ -91,6 +99,7 @@ impl Generator {
             seed,
             row_count,
             end_time_ms,
+            history_days,
             ..
         } = self.dataset;
         let ids = (index * BULK_BATCH_ROWS).min(row_count)
@@ -98,7 +107,8 @@ impl Generator {
         let mut rows =
             Rows::with_capacity(self.table().columns.len(), (ids.end - ids.start) as usize);
         let mut rng = derive_rng("bulk", &[seed, index]);
-        let row_interval = (HISTORY_DAYS * MICROSECONDS_PER_DAY) as f64 / row_count as f64;
+        let row_interval =
+            (i64::from(history_days) * MICROSECONDS_PER_DAY) as f64 / row_count as f64;
         for id in ids {
             let age = ((row_count - id) as f64 - rng.random::<f64>()) * row_interval;
             let context = RowContext {

@@ -6,7 +6,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Aggregate, Function, GroupKey, HISTORY_DAYS, Predicate, Query, TableSpec, Workload,
+    Aggregate, Function, GroupKey, MAX_HISTORY_DAYS, Predicate, Query, TableSpec, Workload,
     distribution::{WorkloadRng, choose_weighted, choose_zipf, draw_percent},
     table::Dimension,
 };
@@ -213,7 +213,10 @@ impl<'a> QueryBuilder<'a> {
     fn replace_window(&mut self) -> &'static str {
         let column = self.table.time_column;
         let day_count = 366f64.powf(self.rng.random()) as i64;
-        let end_day = self.today + 1 - self.rng.random_range(0..=HISTORY_DAYS - day_count);
+        let end_day = self.today + 1
+            - self
+                .rng
+                .random_range(0..=i64::from(MAX_HISTORY_DAYS) - day_count);
         let range = [
             Predicate::AtLeast(column, self.to_time(end_day - day_count)),
             Predicate::Below(column, self.to_time(end_day)),

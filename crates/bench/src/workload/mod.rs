@@ -8,7 +8,9 @@ mod query;
 mod retail;
 mod table;
 
-pub use dataset::{BULK_BATCH_ROWS, Dataset, Generator, HISTORY_DAYS, StreamBatch, WorkloadName};
+pub use dataset::{
+    BULK_BATCH_ROWS, Dataset, Generator, MAX_HISTORY_DAYS, StreamBatch, WorkloadName,
+};
 pub use distribution::{WorkloadRng, derive_rng};
 pub use mix::{
     ChosenQuery, QueryClass, build_audit_query, build_empty_query, build_scan_query, choose_query,

@@ -18,6 +18,7 @@ const DATASET: Dataset = Dataset {
     seed: 5,
     row_count: 70_000,
     end_time_ms: START_MS,
+    history_days: 730,
 };
 const BATCH_ROWS: u16 = 50;
 const LAST_VERSION: u64 = 3;

@@ -22,6 +22,7 @@ fn build_generator(row_count: u64) -> Generator {
         seed: 9,
         row_count,
         end_time_ms: 1_800_000_000_000,
+        history_days: 730,
     })
 }
 

@@ -19,6 +19,7 @@ fn build_generator(workload: WorkloadName) -> Generator {
         seed: 3,
         row_count: 250_000,
         end_time_ms: END_MS,
+        history_days: 730,
     })
 }
 
@@ -248,4 +249,18 @@ fn shards_partition_the_queries_and_writes() {
     actual.sort();
     expected.sort();
     assert_eq!(actual, expected);
+}
+
+#[test]
+fn rows_are_spread_evenly_over_the_history_days() {
+    let generator = Generator::new(Dataset {
+        history_days: 7,
+        ..*build_generator(WorkloadName::Freight).dataset()
+    });
+    let rows = generate_bulk_rows(&generator);
+    let ages_in_days = rows.columns[generator.table().time_column]
+        .iter()
+        .map(|time| (END_MS as i64 * 1_000 - time).div_euclid(MICROSECONDS_PER_DAY));
+    assert!(ages_in_days.clone().all(|age| (0..7).contains(&age)));
+    assert_share(ages_in_days.map(|age| age == 6), 1.0 / 7.0);
 }
