@@ -47,15 +47,9 @@ impl QueryService {
         let (waited_ms, ticket) = (call.waited_ms, Ticket::for_request(&call.request));
         let ticket = ticket.with_client_wait(Duration::from_millis(waited_ms.into()));
         let ticket = Arc::new(ticket.with_continuation(call.is_continuation));
-        let result = self.coordinate_query(call, &ticket).await;
-        let error = result.as_ref().err().map(tracing::field::debug);
-        tracing::debug!(
-            statement = ticket.log_id,
-            waited_ms,
-            error,
-            "coordinated a query: {}",
-            ticket.format_stages()
-        );
+        let report = self.scheduler.start_report(&ticket);
+        let result = self.clone().coordinate_query(call, &ticket).await;
+        report.record_result(&result);
         result
     }
 

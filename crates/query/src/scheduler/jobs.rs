@@ -22,6 +22,7 @@ use super::{
     messages::{JobId, JobReply, RunJob},
     require_node,
     stalls::Attempts,
+    timeline::JobTimes,
 };
 
 /// Work is late after this time, plus twice the time that it was expected to take.
@@ -250,6 +251,7 @@ async fn dispatch_job<J: Job, T>(
                 )));
             }
         };
+        let reply_time = Instant::now();
         let _checking = check_lock.lock().await;
         let checked = match job.clone().check(service, worker, output).await {
             Ok(checked) => checked,
@@ -273,6 +275,14 @@ async fn dispatch_job<J: Job, T>(
             };
             scheduler.costs.record_time(class, estimate, cpu_time);
         }
+        let times = JobTimes {
+            worker,
+            attempt_index,
+            cpu_time,
+            check_time: reply_time.elapsed(),
+            total_time: start.elapsed(),
+        };
+        (ticket.state.lock().timeline).record_job(times, attempt_count.load(Ordering::Relaxed));
         tracing::debug!(
             statement = ticket.log_id,
             kind = ?J::KIND,

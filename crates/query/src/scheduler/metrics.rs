@@ -18,18 +18,20 @@ const KINDS: [(TaskKind, &str); 6] = [
     (TaskKind::Texts, "texts"),
 ];
 
-type ByKind = Family<[(&'static str, &'static str); 1], Counter<f64, AtomicU64>>;
+type ByLabel = Family<[(&'static str, &'static str); 1], Counter<f64, AtomicU64>>;
 
 #[derive(Default)]
 pub struct Metrics {
-    tasks: ByKind,
-    cpu_seconds: ByKind,
-    queue_seconds: ByKind,
+    tasks: ByLabel,
+    cpu_seconds: ByLabel,
+    queue_seconds: ByLabel,
+    queries: ByLabel,
+    stage_seconds: Family<[(&'static str, &'static str); 2], Counter<f64, AtomicU64>>,
     pub refusals: Counter,
     pub job_retries: Counter,
 }
 
-fn add_value(family: &ByKind, kind: TaskKind, value: f64) {
+fn add_value(family: &ByLabel, kind: TaskKind, value: f64) {
     for (_, name) in KINDS.iter().filter(|(other, _)| *other == kind) {
         family.get_or_create(&[("kind", name)]).inc_by(value);
     }
@@ -44,6 +46,10 @@ impl Metrics {
         registry.register("cpu_seconds", help, metrics.cpu_seconds.clone());
         let help = "Time that completed tasks waited for their start";
         registry.register("queue_seconds", help, metrics.queue_seconds.clone());
+        let help = "Coordinated queries, by whether they took over 1 s";
+        registry.register("coordinations", help, metrics.queries.clone());
+        let help = "Their time in each stage";
+        registry.register("stage_seconds", help, metrics.stage_seconds.clone());
         let help = "Queries refused for lack of capacity";
         registry.register("refusals", help, metrics.refusals.clone());
         let help = "Attempts of jobs after the first";
@@ -54,6 +60,19 @@ impl Metrics {
     pub fn record_task(&self, kind: TaskKind, queue_time: Duration) {
         add_value(&self.tasks, kind, 1.0);
         add_value(&self.queue_seconds, kind, queue_time.as_secs_f64());
+    }
+
+    pub fn record_query(
+        &self,
+        is_slow: bool,
+        stages: impl Iterator<Item = (&'static str, Duration)>,
+    ) {
+        let speed = ("speed", if is_slow { "slow" } else { "fast" });
+        self.queries.get_or_create(&[speed]).inc();
+        for (stage, time) in stages {
+            (self.stage_seconds.get_or_create(&[speed, ("stage", stage)]))
+                .inc_by(time.as_secs_f64());
+        }
     }
 
     pub fn record_cpu_time(&self, kind: TaskKind, cpu_time: Duration) {

@@ -26,6 +26,7 @@ mod queue;
 mod simulation;
 mod stalls;
 mod ticket;
+mod timeline;
 mod weight;
 
 use std::{sync::Arc, time::Duration};
@@ -320,6 +321,7 @@ impl Scheduler {
         self.costs.record_time(class, cost.cpu_time, cpu_time);
         self.metrics.record_task(kind, queue_time);
         ticket.state.lock().used_time += cpu_time;
+        ticket.state.lock().timeline.queue_time += queue_time;
         if let Some(estimate) =
             (ticket.state.lock().final_estimate).take_if(|_| kind == TaskKind::Final)
         {

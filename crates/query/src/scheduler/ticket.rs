@@ -2,7 +2,6 @@
 
 use std::{
     collections::HashMap,
-    fmt::Write,
     hash::{DefaultHasher, Hash, Hasher},
     sync::atomic::{AtomicU64, Ordering},
     time::Duration,
@@ -14,7 +13,9 @@ use tallyhouse_primitives::{Digest, Identity, Signed};
 use tallyhouse_rpc::messages::query::QueryRequest;
 use tokio::time::Instant;
 
-use super::{TaskKind, fairness::Account, placement::Placement, weight::Weight};
+use super::{
+    TaskKind, fairness::Account, placement::Placement, timeline::Timeline, weight::Weight,
+};
 
 /// One query at one node.
 pub struct Ticket {
@@ -47,7 +48,7 @@ pub(super) struct TicketState {
     pub used_time: Duration,
     /// By the key of each job.
     pub placements: HashMap<Digest, Placement>,
-    stage_ends: Vec<(&'static str, Duration)>,
+    pub timeline: Timeline,
 }
 
 impl TicketState {
@@ -108,16 +109,6 @@ impl Ticket {
     }
 
     pub fn end_stage(&self, name: &'static str) {
-        (self.state.lock().stage_ends).push((name, self.arrival.elapsed()));
-    }
-
-    /// Returns the duration of each stage, as in `plan_ms=1.2 pieces_ms=40.0`.
-    pub fn format_stages(&self) -> String {
-        let (mut text, mut start) = (String::new(), Duration::ZERO);
-        for (name, end) in &self.state.lock().stage_ends {
-            _ = write!(text, "{name}_ms={:.1} ", (*end - start).as_secs_f64() * 1e3);
-            start = *end;
-        }
-        text + &format!("total_ms={}", self.arrival.elapsed().as_millis())
+        (self.state.lock().timeline.stage_ends).push((name, self.arrival.elapsed()));
     }
 }
