@@ -251,7 +251,10 @@ impl Maintainer {
         let lacks_copies =
             !units.is_empty() && reachable_holders.count() < state.membership().append_quorum();
         // A reported holder that has returned completes the segment, although its repair goes on.
-        let assigned_holders = holders.nodes.iter().filter(|x| replica_set.contains(x));
+        // So do the signers of a streamed segment, which migrates after it is sealed.
+        let is_streamed = !is_open && segment.lane.get_stream_set().is_some();
+        let assigned_holders = (holders.nodes.iter())
+            .filter(|x| replica_set.contains(x) || is_streamed && !holders.lost.contains(x));
         let lacks_holders =
             *deficit > 0 && assigned_holders.count() < state.membership().append_quorum();
         work.is_incomplete = lacks_holders || lacks_copies || is_holder && !has_copy;

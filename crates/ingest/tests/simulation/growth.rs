@@ -143,3 +143,21 @@ fn repair_on_a_congested_machine_yields_to_a_stream_and_still_progresses() {
         "{streaming_count} segments beside a stream, and {idle_count} without"
     );
 }
+
+#[test]
+fn a_streamed_segment_is_complete_while_it_migrates() {
+    run_simulated(async {
+        let mut fixture = Fixture::start(13, 1, 1, 0).await;
+        let writer = Writer::new(0, LaneId::Stream(0), 1);
+        fixture.save_batch(&writer, 0..512).await;
+        fixture.save_batch(&writer, 512..1_024).await;
+        assert!(!fixture.is_repaired());
+        let check_completeness = |fixture: &Fixture| {
+            for node in fixture.network.nodes.keys() {
+                assert_eq!(fixture.network.read_metric(*node, "incomplete_segments"), 0);
+            }
+            fixture.is_repaired()
+        };
+        (fixture.wait_until(Duration::from_secs(30), check_completeness)).await;
+    });
+}

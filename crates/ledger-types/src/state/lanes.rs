@@ -172,33 +172,39 @@ impl SegmentHolders {
         if lane.get_open_segment(genesis.geometry()) == segment {
             return lane.candidates.clone();
         }
+        let (placement, no_nodes) = (genesis.initial_placement(), &BTreeSet::new());
         match self.replicas.is_empty() {
-            true => self.choose_replicas(genesis.initial_placement(), segment, &[], format_version),
+            true => self.choose_replicas(placement, segment, &[], no_nodes, format_version),
             false => self.replicas.clone(),
         }
     }
 
     /// Returns the first `2f + 2` nodes that are not lost, in distinct clusters, of `preferred`
-    /// followed by the repair order of the full `segment`.
+    /// followed by the repair order of the full `segment`. Those of `inactive_nodes` that are no
+    /// holders are chosen only if there are too few others.
     pub fn choose_replicas(
         &self,
         placement: &Placement,
         segment: SegmentId,
         preferred: &[NodeId],
+        inactive_nodes: &BTreeSet<NodeId>,
         format_version: u16,
     ) -> Vec<NodeId> {
         let mut order = match self.number {
             Some(number) => placement.list_run_order(segment.table, number),
             None => placement.list_repair_order(segment),
         };
-        if !self.lost.is_empty() {
+        if !self.lost.is_empty() || !inactive_nodes.is_empty() {
             order = placement.extend_order(order, format_version);
         }
         if !preferred.is_empty() {
             order = [preferred, &order].concat();
         }
         // Nodes that are not lost come first, then lost nodes by the age of their report.
-        order.sort_by_key(|node| self.lost.iter().position(|lost| lost == node));
+        order.sort_by_key(|node| {
+            let is_inactive = inactive_nodes.contains(node) && !self.nodes.contains(node);
+            (self.lost.iter().position(|lost| lost == node), is_inactive)
+        });
         let mut clusters = BTreeSet::new();
         let nodes = order.into_iter().filter(|x| clusters.insert(x.cluster));
         // Collecting would keep the capacity of `order` in the state.

@@ -2,6 +2,8 @@
 //!
 //! A stored choice does not depend on later memberships, and an absent one only on the genesis file.
 
+use std::collections::BTreeSet;
+
 use tallyhouse_primitives::NodeId;
 
 use super::Executor;
@@ -56,15 +58,18 @@ impl Executor {
         lane: &Lane,
         segment: SegmentId,
     ) {
-        // A loaded segment was placed before its first row, and stays there after a change.
+        // A loaded segment was placed before its first row, and stays there after a change of the
+        // membership or of a candidate.
+        let run = segment.index / u64::from(self.genesis.parameters().run_length);
         let is_placed = lane.id.get_stream_set().is_none()
-            && lane.membership_version != self.state.membership().version;
+            && (lane.membership_version != self.state.membership().version
+                || self.state.placement().is_run_on_candidates(lane.id, run));
         let preferred = if is_placed { &lane.candidates[..] } else { &[] };
         self.update_replica_set(holders, segment, preferred);
     }
 
     /// Stores the replica set of a full `segment`: the nodes of `preferred` that are not lost,
-    /// followed by nodes of the current membership.
+    /// followed by active nodes of the current membership.
     pub(super) fn update_replica_set(
         &self,
         holders: &mut SegmentHolders,
@@ -72,8 +77,16 @@ impl Executor {
         preferred: &[NodeId],
     ) {
         if self.get_rules().has_stored_placement {
-            let placement = self.state.placement();
-            holders.replicas = holders.choose_replicas(placement, segment, preferred, self.version);
+            let (placement, no_nodes) = (self.state.placement(), &BTreeSet::new());
+            let inactive_nodes =
+                (self.state.get_liveness()).map_or(no_nodes, |x| &x.inactive_nodes);
+            holders.replicas = holders.choose_replicas(
+                placement,
+                segment,
+                preferred,
+                inactive_nodes,
+                self.version,
+            );
         }
     }
 }

@@ -99,7 +99,7 @@ fn replace_clusters(chain: &mut TestChain) -> ClusterId {
     ClusterId(count)
 }
 
-fn send_heartbeats(chain: &mut TestChain) {
+fn send_heartbeats(chain: &mut TestChain, silent_clusters: &[ClusterId]) {
     let header = *chain.state.header();
     let report = VersionReport {
         version: header.version,
@@ -107,6 +107,7 @@ fn send_heartbeats(chain: &mut TestChain) {
         height: header.height,
     };
     let nodes = chain.state.membership().list_nodes();
+    let nodes = nodes.filter(|(node, _)| !silent_clusters.contains(&node.cluster));
     let records = nodes.map(|(node, _)| Record::VersionReport(chain.sign_as_node(node, report)));
     chain.commit_records(&Vec::from_iter(records));
 }
@@ -151,7 +152,7 @@ fn a_change_moves_no_rows_and_new_rows_use_the_new_clusters() {
         let (old_sets, serving_nodes) = (list_replica_sets(fixture), list_serving_nodes(fixture));
 
         let first_new_cluster = replace_clusters(&mut fixture.chain);
-        send_heartbeats(&mut fixture.chain);
+        send_heartbeats(&mut fixture.chain, &[]);
         let chain = &mut fixture.chain;
         chain.state =
             State::from_snapshot(chain.genesis.clone(), chain.state.to_snapshot()).unwrap();
@@ -353,4 +354,29 @@ fn a_new_cluster_can_have_escrows() {
     );
     replace_clusters(&mut fixture.chain);
     fixture.execute_as_owner(operation).unwrap();
+}
+
+#[test]
+fn new_segments_get_no_inactive_replica_and_loaded_ones_do_not_migrate() {
+    for size @ (_, max_faulty_clusters) in [(13, 1), (19, 2)] {
+        let fixture = &mut start_network(FORMAT_VERSION, size);
+        let silent_clusters = Vec::from_iter((0..max_faulty_clusters).map(ClusterId));
+        while fixture.chain.state.get_liveness().is_none() {
+            send_heartbeats(&mut fixture.chain, &silent_clusters);
+            (0..50).for_each(|_| _ = fixture.chain.commit_records(&[]));
+        }
+        send_heartbeats(&mut fixture.chain, &silent_clusters);
+        write_segments(fixture, 20);
+        let state = &fixture.chain.state;
+        for (segment, replicas) in list_replica_sets(fixture) {
+            assert_eq!(replicas.len(), state.membership().candidate_count());
+            assert!(
+                (replicas.iter()).all(|node| !silent_clusters.contains(&node.cluster)),
+                "segment {segment} has the replicas {replicas:?}"
+            );
+            if segment.lane != STREAM {
+                assert_eq!(state.compute_holder_deficit(segment), 0, "{segment}");
+            }
+        }
+    }
 }
