@@ -183,6 +183,7 @@ mod tests {
             row_count,
             days: DayRange::EMPTY,
             dictionaries: Default::default(),
+            next_segment_number: 0,
             vector_count: 1,
             manifest_root: Digest::default(),
         }]

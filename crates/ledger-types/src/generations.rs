@@ -133,7 +133,8 @@ impl SegmentSet {
     }
 
     pub fn contains(&self, interval: SegmentInterval) -> bool {
-        self.0.iter().any(|own| own.contains(interval))
+        let index = self.0.partition_point(|own| own.end < interval.end);
+        self.0.get(index).is_some_and(|own| own.contains(interval))
     }
 }
 

@@ -66,7 +66,7 @@ pub use tallyhouse_primitives::{FORMAT_VERSION, FormatRules};
 pub mod internal {
     pub use crate::{
         proofs::{
-            manifest_columns::{Cell, ColumnProof, ShapeNode},
+            manifest_columns::{Cell, ColumnNode, ColumnProof, ShapeNode},
             state::{Neighbor, ProofNode},
         },
         rejection::check_limit,

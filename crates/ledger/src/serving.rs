@@ -52,11 +52,11 @@ impl State {
         let mut segments = Vec::from_iter(lanes.map(|lane| lane.get_open_segment(geometry)));
         let max_count =
             segments.len() + usize::from(self.get_replication(table).replicated_segments);
-        let mut leaves = self.get_content(table)?.manifest.list_items_reversed();
+        let mut units = self.get_content(table)?.iter_units_by_day().rev();
         while segments.len() < max_count
-            && let Some(leaf) = leaves.next()
+            && let Some(unit) = units.next()
         {
-            let segment = leaf.unit.id.get_segment(geometry, table);
+            let segment = unit.id.get_segment(geometry, table);
             if !segments.contains(&segment) {
                 segments.push(segment);
             }
@@ -89,8 +89,9 @@ impl State {
         }
     }
 
+    /// Includes the segments that have been removed since they were numbered.
     pub fn count_numbered_segments(&self, table: TableId) -> u32 {
-        (self.tables.get(&table)).map_or(0, |content| content.numbered_segments.len() as u32)
+        (self.tables.get(&table)).map_or(0, |content| content.next_segment_number)
     }
 
     pub fn get_numbered_segment(&self, table: TableId, number: u32) -> Option<&Arc<Unit>> {

@@ -143,6 +143,8 @@ define_format_rules! {
         has_scheduling_hints,
         /// A transaction can name its order among the signer's statements, and fails after a later one.
         has_statement_order,
+        /// A manifest's columns meet in a binary tree, so a proof omits those that it does not open.
+        has_column_trees,
 
         // Plans, circuits and answers.
 

@@ -8,11 +8,11 @@ use tallyhouse_primitives::Digest;
 use tallyhouse_primitives::codec::Extension;
 use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
-use super::manifest_columns::{Cell, ColumnProof, Shape, ShapeNode};
+use super::manifest_columns::{Cell, ColumnProof, Opening, Shape, ShapeNode};
 use crate::{
     Header, ProofError, SegmentInterval, SegmentSet, StateProof, StateReader, TableHead, TableId,
     Unit, UnitId, ViewAttestation,
-    state::manifest::{DayBounds, VIEW_COLUMN_COUNT},
+    state::manifest::{DayBounds, ManifestColumn, VIEW_COLUMN_COUNT, group_columns},
 };
 
 const WRONG_SHAPE: ProofError =
@@ -42,8 +42,8 @@ pub struct ManifestUnit {
     pub info: UnitInfo,
     /// As [`Unit::column_days`].
     pub column_days: ColumnDays,
-    /// One for each of the query's vectors, in ascending order of vector index. A sparse proof may
-    /// leave it empty.
+    /// [`Unit::get_commitment`] for each of the query's vectors, in ascending order. A sparse proof
+    /// may leave it empty.
     pub commitments: Vec<CompressedPoint>,
     /// Empty unless the query includes views. May name views that were dropped since.
     pub views: Vec<ViewAttestation>,
@@ -62,7 +62,7 @@ pub struct ManifestProof {
     head: StateProof,
     /// The tree of units in post-order.
     nodes: Vec<ShapeNode>,
-    /// One for each column of the table, unless it has no units.
+    /// One for each tree of [`group_columns`], unless the table has no units.
     columns: Vec<ColumnProof>,
 }
 
@@ -92,25 +92,23 @@ impl ManifestQuery {
         numbers.is_some_and(|numbers| self.merged_segments.contains(numbers))
     }
 
-    pub fn selects_column(&self, vector_count: VectorIndex, column: usize) -> bool {
-        match column.checked_sub(vector_count.into()) {
-            None => self.vectors.contains(&(column as VectorIndex)),
-            Some(view_column) => self.includes_views && view_column < VIEW_COLUMN_COUNT,
+    pub fn selects_column(&self, column: ManifestColumn) -> bool {
+        match column {
+            ManifestColumn::Vector(vector) => self.vectors.contains(&vector),
+            ManifestColumn::Views(_) => self.includes_views,
+            ManifestColumn::Content => false,
         }
     }
 
     /// Returns `unit` as the verifier of this query's proof sees it.
     pub fn project_unit(&self, unit: &Unit) -> ManifestUnit {
-        let commitments = self
-            .vectors
-            .iter()
-            .filter_map(|vector| unit.commitments.get(usize::from(*vector)));
+        let commitments = self.vectors.iter().map(|x| unit.get_commitment(*x));
         ManifestUnit {
             id: unit.id,
             number: unit.number,
             info: unit.info(),
             column_days: unit.column_days.clone(),
-            commitments: commitments.copied().collect(),
+            commitments: commitments.collect(),
             views: if self.includes_views {
                 unit.views.clone()
             } else {
@@ -202,38 +200,68 @@ impl ManifestProof {
             }
         }
 
-        let (mut actual, mut cell_count) = (Digest::default(), 0);
-        if !self.nodes.is_empty() || !self.columns.is_empty() {
-            let (shape, mut root) = Shape::parse(&self.nodes).ok_or(WRONG_SHAPE)?;
-            for (column, proof) in self.columns.iter().enumerate() {
-                let is_selected = query.selects_column(head.vector_count, column);
-                let accept_cell = |unit_index: usize, cell: &Cell| {
-                    let unit = units.get_mut(unit_index).filter(|_| is_selected)?;
-                    match cell {
-                        Cell::Commitment(point) => unit.commitments.push(*point),
-                        Cell::Views(views) => unit.views.extend(views),
-                    }
-                    cell_count += 1;
-                    Some(())
-                };
-                let digest = proof.compute_root(&shape, accept_cell);
-                root.columns.push(digest.ok_or(WRONG_SHAPE)?);
-            }
-            actual = root.compute_root();
-        }
+        let (actual, openings) = self.compute_root(&head).ok_or(WRONG_SHAPE)?;
         if actual != head.manifest_root {
             return Err(ProofError::WrongRoot {
                 expected: head.manifest_root,
                 actual,
             });
         }
-        for unit in &mut units {
-            if ![0, query.vectors.len()].contains(&unit.commitments.len()) {
-                return Err(WRONG_SHAPE);
-            }
-            unit.views.sort_unstable_by_key(|x| x.view);
-        }
+        let cell_count = fill_units(&mut units, query, openings).ok_or(WRONG_SHAPE)?;
         units.sort_unstable_by_key(|unit| unit.id);
         Ok((Manifest { head, units }, cell_count))
     }
+
+    /// Also returns what the proof opens, in ascending order of columns.
+    fn compute_root(&self, head: &TableHead) -> Option<(Digest, Vec<Opening<'_>>)> {
+        let (mut roots, mut openings) = (Vec::new(), Vec::new());
+        if self.nodes.is_empty() && self.columns.is_empty() {
+            return Some((Digest::default(), openings));
+        }
+        let (shape, summary) = Shape::parse(&self.nodes)?;
+        let columns = Vec::from_iter(ManifestColumn::iter_columns(head.vector_count));
+        let trees = group_columns(&columns, head.get_rules());
+        if trees.len() != self.columns.len() {
+            return None;
+        }
+        for (proof, columns) in self.columns.iter().zip(trees) {
+            let (root, tree_openings) = proof.compute_root(&shape, columns)?;
+            roots.push(root);
+            openings.extend(tree_openings);
+        }
+        Some((summary.compute_root(&roots), openings))
+    }
+}
+
+/// Adds the verified `openings` to `units`, and returns the number of cells. Fails if `query` does not
+/// select one, or if a unit has a commitment but not all that `query` selects.
+fn fill_units(
+    units: &mut [ManifestUnit],
+    query: &ManifestQuery,
+    openings: Vec<Opening>,
+) -> Option<usize> {
+    let mut cell_count = 0;
+    for opening in openings {
+        match (query.selects_column(opening.column), opening.cell) {
+            (true, _) => cell_count += opening.unit_indexes.len(),
+            (false, None) => continue,
+            (false, Some(_)) => return None,
+        }
+        for unit in units.get_mut(opening.unit_indexes)? {
+            match opening.cell {
+                Some(Cell::Commitment(point)) => unit.commitments.push(*point),
+                Some(Cell::Views(views)) => unit.views.extend(views),
+                None => unit.commitments.push(CompressedPoint::IDENTITY),
+            }
+        }
+    }
+    for unit in units {
+        if unit.commitments.len() != query.vectors.len() {
+            // A unit that is not opened still shows which vectors it lacks.
+            unit.commitments.retain(|x| *x != CompressedPoint::IDENTITY);
+            unit.commitments.is_empty().then_some(())?;
+        }
+        unit.views.sort_unstable_by_key(|x| x.view);
+    }
+    Some(cell_count)
 }

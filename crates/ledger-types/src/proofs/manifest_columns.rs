@@ -1,17 +1,20 @@
 //! The columns of a manifest proof. Each is pruned on its own, within the proof's tree of units.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Digest;
 
 use crate::{
     CompressedPoint, SegmentInterval, ViewAttestation,
     state::manifest::{
-        DayBounds, ManifestSummary, UnitDescription, hash_column_pair, hash_commitment, hash_views,
+        ABSENT_VECTOR_DIGEST, DayBounds, ManifestColumn, ManifestSummary, UnitDescription,
+        hash_column_pair, hash_commitment, hash_views, split_columns,
     },
 };
 
-/// A unit's path has 120 bits. The limit bounds the recursion over an untrusted tree.
-const MAX_TREE_HEIGHT: usize = 120;
+/// A unit's path has 128 bits. The limit bounds the recursion over an untrusted tree.
+const MAX_TREE_HEIGHT: usize = 128;
 
 /// A node of the tree of units.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,23 +36,30 @@ pub enum Cell {
     Views(Vec<ViewAttestation>),
 }
 
-/// The nodes of one column in post-order. Its tree is the top of the tree of units.
+/// A binary tree of columns, in post-order. Each column's subtree is the top of the tree of units.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ColumnProof(Vec<ColumnNode>);
+pub struct ColumnProof(pub Vec<ColumnNode>);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-enum ColumnNode {
+pub enum ColumnNode {
     Cell(Cell),
     Pruned(Digest),
     Branch,
 }
 
-/// The tree of units, with the root last.
-pub struct Shape(Vec<Link>);
+/// What a column's proof shows of the units below one node.
+pub struct Opening<'a> {
+    pub column: ManifestColumn,
+    pub unit_indexes: Range<usize>,
+    /// `None` if the column is a vector that the units lack.
+    pub cell: Option<&'a Cell>,
+}
+
+/// The tree of units, with the root last. Each node has the indexes of the proof's units below it.
+pub struct Shape(Vec<(Link, Range<usize>)>);
 
 enum Link {
-    /// The index among the proof's units.
-    Unit(usize),
+    Unit,
     Pruned,
     /// The index of the left child. The right one precedes its parent.
     Branch(usize),
@@ -74,16 +84,17 @@ impl ShapeNode {
 }
 
 impl Shape {
-    /// Also returns the root's summary, without columns. Fails unless `nodes` form one tree.
+    /// Also returns the root's summary. Fails unless `nodes` form one tree.
     pub fn parse(nodes: &[ShapeNode]) -> Option<(Self, ManifestSummary)> {
         // The index, height and summary of each subtree that has no parent yet.
         let mut stack: Vec<(usize, usize, ManifestSummary)> = Vec::new();
-        let (mut links, mut unit_indexes) = (Vec::new(), 0..);
+        let (mut links, mut unit_count) = (Vec::<(Link, Range<usize>)>::new(), 0);
         for (index, node) in nodes.iter().enumerate() {
+            let mut first_unit = unit_count;
             let (link, height, summary) = match node {
                 ShapeNode::Unit(unit) => {
-                    let link = Link::Unit(unit_indexes.next()?);
-                    (link, 0, ManifestSummary::from_unit(unit))
+                    unit_count += 1;
+                    (Link::Unit, 0, ManifestSummary::from_unit(unit))
                 }
                 ShapeNode::Pruned(bounds, description)
                 | ShapeNode::Numbered(bounds, description, _) => {
@@ -91,20 +102,20 @@ impl Shape {
                         bounds: bounds.clone(),
                         numbers: node.get_numbers(),
                         description: *description,
-                        columns: Vec::new(),
                     };
                     (Link::Pruned, 0, summary)
                 }
                 ShapeNode::Branch => {
                     let (right, left) = (stack.pop()?, stack.pop()?);
                     let summary = ManifestSummary::join(&left.2, &right.2);
+                    first_unit = links.get(left.0)?.1.start;
                     (Link::Branch(left.0), 1 + left.1.max(right.1), summary)
                 }
             };
             if height.max(stack.len()) > MAX_TREE_HEIGHT {
                 return None;
             }
-            links.push(link);
+            links.push((link, first_unit..unit_count));
             stack.push((index, height, summary));
         }
         let (.., root) = stack.pop().filter(|_| stack.is_empty())?;
@@ -113,60 +124,74 @@ impl Shape {
 }
 
 impl ColumnProof {
-    pub fn from_digest(root: Digest) -> Self {
-        Self(vec![ColumnNode::Pruned(root)])
-    }
-
-    /// `items` has, for each of `shape`, the column's digest and the cell to open, if any.
-    pub fn build(shape: &[ShapeNode], items: impl Iterator<Item = (Digest, Option<Cell>)>) -> Self {
-        let mut nodes = Vec::new();
-        for (shape_node, (digest, cell)) in shape.iter().zip(items) {
-            let node = match (shape_node, &nodes[..]) {
-                (ShapeNode::Branch, [.., ColumnNode::Pruned(_), ColumnNode::Pruned(_)]) => {
-                    nodes.truncate(nodes.len() - 2);
-                    ColumnNode::Pruned(digest)
-                }
-                (ShapeNode::Branch, _) => ColumnNode::Branch,
-                _ => cell.map_or(ColumnNode::Pruned(digest), ColumnNode::Cell),
-            };
-            nodes.push(node);
-        }
-        Self(nodes)
-    }
-
-    /// Passes each cell to `accept_cell` with the index of its unit. Fails if that does, or if the
-    /// column does not fit `shape`.
+    /// Returns the root of the tree over `columns`, and the openings in ascending order of columns.
+    /// Fails if a column does not fit `shape`.
     pub fn compute_root(
         &self,
         shape: &Shape,
-        mut accept_cell: impl FnMut(usize, &Cell) -> Option<()>,
-    ) -> Option<Digest> {
-        let (mut nodes, root) = (&self.0[..], shape.0.len().checked_sub(1)?);
-        hash_subtree(&mut nodes, shape, root, &mut accept_cell).filter(|_| nodes.is_empty())
+        columns: &[ManifestColumn],
+    ) -> Option<(Digest, Vec<Opening<'_>>)> {
+        let mut reader = ColumnReader {
+            nodes: &self.0,
+            shape,
+            openings: Vec::new(),
+        };
+        let root = (reader.hash_columns(columns)).filter(|_| reader.nodes.is_empty())?;
+        reader.openings.reverse();
+        Some((root, reader.openings))
     }
 }
 
-/// Removes from the end of `nodes` the subtree at `index` in `shape`, and returns its digest.
-fn hash_subtree(
-    nodes: &mut &[ColumnNode],
-    shape: &Shape,
-    index: usize,
-    accept_cell: &mut impl FnMut(usize, &Cell) -> Option<()>,
-) -> Option<Digest> {
-    match (nodes.split_off_last()?, shape.0.get(index)?) {
-        (ColumnNode::Pruned(digest), _) => Some(*digest),
-        (ColumnNode::Cell(cell), Link::Unit(unit_index)) => {
-            accept_cell(*unit_index, cell)?;
-            Some(match cell {
-                Cell::Commitment(point) => hash_commitment(point),
-                Cell::Views(views) => hash_views(views),
-            })
+/// Each method removes one subtree from the end of `nodes`, and returns its digest.
+struct ColumnReader<'a, 's> {
+    nodes: &'a [ColumnNode],
+    shape: &'s Shape,
+    openings: Vec<Opening<'a>>,
+}
+
+impl ColumnReader<'_, '_> {
+    /// Reads `columns` from the last to the first.
+    fn hash_columns(&mut self, columns: &[ManifestColumn]) -> Option<Digest> {
+        let Some((left, right)) = split_columns(columns) else {
+            return self.hash_units(*columns.first()?, self.shape.0.len().checked_sub(1)?);
+        };
+        match self.nodes.split_off_last()? {
+            ColumnNode::Pruned(digest) => Some(*digest),
+            ColumnNode::Branch => {
+                let right = self.hash_columns(right)?;
+                Some(hash_column_pair(&self.hash_columns(left)?, &right))
+            }
+            ColumnNode::Cell(_) => None,
         }
-        (ColumnNode::Branch, Link::Branch(left_index)) => {
-            let right = hash_subtree(nodes, shape, index.checked_sub(1)?, accept_cell)?;
-            let left = hash_subtree(nodes, shape, *left_index, accept_cell)?;
-            Some(hash_column_pair(&left, &right))
+    }
+
+    /// Reads `column` below the node at `index` in the shape.
+    fn hash_units(&mut self, column: ManifestColumn, index: usize) -> Option<Digest> {
+        let (link, unit_indexes) = self.shape.0.get(index)?;
+        let build_opening = |cell| Opening {
+            column,
+            unit_indexes: unit_indexes.clone(),
+            cell,
+        };
+        match (self.nodes.split_off_last()?, link) {
+            (ColumnNode::Pruned(digest), _) => {
+                if let (ManifestColumn::Vector(_), ABSENT_VECTOR_DIGEST) = (column, *digest) {
+                    self.openings.push(build_opening(None));
+                }
+                Some(*digest)
+            }
+            (ColumnNode::Cell(cell), Link::Unit) => {
+                self.openings.push(build_opening(Some(cell)));
+                Some(match cell {
+                    Cell::Commitment(point) => hash_commitment(point),
+                    Cell::Views(views) => hash_views(views),
+                })
+            }
+            (ColumnNode::Branch, Link::Branch(left_index)) => {
+                let right = self.hash_units(column, index.checked_sub(1)?)?;
+                Some(column.join_digests(&self.hash_units(column, *left_index)?, &right))
+            }
+            _ => None,
         }
-        _ => None,
     }
 }

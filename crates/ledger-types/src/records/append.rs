@@ -3,7 +3,7 @@
 use crate::CompressedPoint;
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, Geometry, Identity, Level, Signable, codec::Extension};
-use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo};
+use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
 use crate::{
     LaneId, Rejection, SessionId, TableId, UnitId, ViewId, list_changed_units,
@@ -72,7 +72,8 @@ pub struct Unit {
     pub days: DayRange,
     /// A salted digest of the object that holders store for the unit. Opaque to the ledger.
     pub content: Digest,
-    /// One for each vector of the table's layout. The ledger does not decompress them.
+    /// One for each vector that the table had when the unit was written. The ledger does not
+    /// decompress them.
     pub commitments: Vec<CompressedPoint>,
     /// Sorted by view id. Only full units have any.
     pub views: Vec<ViewAttestation>,
@@ -113,6 +114,12 @@ impl Unit {
             row_count: self.row_count,
             days: self.days,
         }
+    }
+
+    /// A vector that was added after the unit's rows is zero in all of them, and has no blinder.
+    pub fn get_commitment(&self, vector: VectorIndex) -> CompressedPoint {
+        let stored = self.commitments.get(usize::from(vector));
+        stored.copied().unwrap_or(CompressedPoint::IDENTITY)
     }
 
     pub fn find_attestation(&self, view: ViewId) -> Option<ViewAttestation> {

@@ -1,4 +1,4 @@
-//! The tree of a table's units, ordered by last day and hashed column by column.
+//! The tree of a table's units, hashed column by column.
 //!
 //! Every node has one digest for the units' descriptions and a separate digest per column: one
 //! column for each vector, several for the view attestations and one for the content digests. The
@@ -7,15 +7,19 @@
 use crate::CompressedPoint;
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{
-    Digest,
+    Digest, FormatRules,
     codec::{self, Extension},
 };
-use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo};
+use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
 use crate::{SegmentInterval, Unit, UnitId, ViewAttestation, ViewId};
 
 /// Views whose ids differ by a multiple of this number share a column.
 pub const VIEW_COLUMN_COUNT: usize = 16;
+
+/// The digest of a vector in a subtree whose units were all written before the table had it. No hash
+/// has this value, so it proves that their commitments are the identity.
+pub const ABSENT_VECTOR_DIGEST: Digest = Digest([0; 32]);
 
 // Keyed hashing separates the domains within one BLAKE3 compression, where a namespace takes two.
 const COMMITMENT_KEY: &[u8; 32] = b"tallyhouse/manifest-point/v1\0\0\0\0";
@@ -52,7 +56,7 @@ impl From<&Unit> for UnitDescription {
     }
 }
 
-/// The digests of a subtree.
+/// What a subtree commits to, besides its columns.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ManifestSummary {
     pub bounds: DayBounds,
@@ -60,7 +64,69 @@ pub struct ManifestSummary {
     pub numbers: Option<SegmentInterval>,
     /// Commits to the subtree's shape, its units' descriptions and its inner nodes' day bounds.
     pub description: Digest,
-    pub columns: Vec<Digest>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ManifestColumn {
+    Vector(VectorIndex),
+    /// The attestations of the views for which [`get_view_column`] returns this index.
+    Views(usize),
+    Content,
+}
+
+impl ManifestColumn {
+    pub fn count_columns(vector_count: VectorIndex) -> usize {
+        usize::from(vector_count) + VIEW_COLUMN_COUNT + 1
+    }
+
+    /// Returns the columns of a table, in the order in which its root commits to them.
+    pub fn iter_columns(vector_count: VectorIndex) -> impl ExactSizeIterator<Item = Self> {
+        (0..Self::count_columns(vector_count)).map(move |index| {
+            match index.checked_sub(vector_count.into()) {
+                None => Self::Vector(index as VectorIndex),
+                Some(index @ ..VIEW_COLUMN_COUNT) => Self::Views(index),
+                Some(_) => Self::Content,
+            }
+        })
+    }
+
+    /// Returns the column's index in [`Self::iter_columns`], unless it is a later vector.
+    pub fn find_index(self, vector_count: VectorIndex) -> Option<usize> {
+        match self {
+            Self::Vector(vector) => (vector < vector_count).then_some(vector.into()),
+            Self::Views(index) => Some(usize::from(vector_count) + index),
+            Self::Content => Some(usize::from(vector_count) + VIEW_COLUMN_COUNT),
+        }
+    }
+
+    /// Returns this column's digest in the parent of two subtrees.
+    pub fn join_digests(self, left: &Digest, right: &Digest) -> Digest {
+        match (self, *left, *right) {
+            (Self::Vector(_), ABSENT_VECTOR_DIGEST, ABSENT_VECTOR_DIGEST) => ABSENT_VECTOR_DIGEST,
+            _ => hash_column_pair(left, right),
+        }
+    }
+}
+
+/// Returns the two subtrees of the binary tree over `columns`, unless that is a leaf.
+pub fn split_columns<T>(columns: &[T]) -> Option<(&[T], &[T])> {
+    columns.split_at_checked(1 << columns.len().checked_sub(1)?.checked_ilog2()?)
+}
+
+/// Returns the root of the binary tree over the `digests` of some columns.
+pub fn hash_column_tree(digests: &[Digest]) -> Digest {
+    match split_columns(digests) {
+        Some((left, right)) => hash_column_pair(&hash_column_tree(left), &hash_column_tree(right)),
+        None => digests.first().copied().unwrap_or_default(),
+    }
+}
+
+/// Divides a table's `columns` into the binary trees whose roots the manifest's root lists.
+pub fn group_columns<T>(columns: &[T], rules: FormatRules) -> Vec<&[T]> {
+    match rules.has_column_trees {
+        true => vec![columns],
+        false => columns.iter().map(std::slice::from_ref).collect(),
+    }
 }
 
 pub fn get_view_column(view: ViewId) -> usize {
@@ -86,7 +152,6 @@ pub fn hash_column_pair(left: &Digest, right: &Digest) -> Digest {
 }
 
 impl ManifestSummary {
-    /// Returns the summary of a unit, without columns.
     pub fn from_unit(unit: &UnitDescription) -> Self {
         Self {
             bounds: DayBounds {
@@ -95,7 +160,6 @@ impl ManifestSummary {
             },
             numbers: unit.number.map(SegmentInterval::from_number),
             description: Digest::hash_value("tallyhouse/manifest-unit/v1", unit),
-            columns: Vec::new(),
         }
     }
 
@@ -114,17 +178,12 @@ impl ManifestSummary {
             numbers: (left.numbers.zip(right.numbers))
                 .map(|(left, right)| left.compute_hull(right)),
             description: Digest::hash_value("tallyhouse/manifest-branch/v1", &children),
-            columns: left
-                .columns
-                .iter()
-                .zip(&right.columns)
-                .map(|(left, right)| hash_column_pair(left, right))
-                .collect(),
         }
     }
 
-    pub fn compute_root(&self) -> Digest {
-        let content = (&self.bounds, self.hash_description(), &self.columns);
+    /// `column_roots` has a digest for each tree that [`group_columns`] returns.
+    pub fn compute_root(&self, column_roots: &[Digest]) -> Digest {
+        let content = (&self.bounds, self.hash_description(), column_roots);
         Digest::hash_value("tallyhouse/manifest-root/v1", &content)
     }
 

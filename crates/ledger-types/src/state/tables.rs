@@ -43,6 +43,9 @@ pub struct TableHead {
     pub days: DayRange,
     /// The non-empty dictionaries.
     pub dictionaries: BTreeMap<ColumnIndex, DictionaryHead>,
+    /// The [`Unit::number`](crate::Unit::number) of the next segment. No number is assigned twice.
+    #[serde(with = "Extension::<4>")]
+    pub next_segment_number: u32,
     pub vector_count: u16,
     /// The root of the tree of units, or zero if there are none.
     pub manifest_root: Digest,

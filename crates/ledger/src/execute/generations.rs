@@ -65,7 +65,7 @@ impl Executor {
                     }
                     hash_count += 2 * (usize::from(content.vector_count) + VIEW_COLUMN_COUNT);
                     content.insert_unit(Arc::new(Unit {
-                        number: Some(content.numbered_segments.len() as u32),
+                        number: Some(content.next_segment_number),
                         ..Arc::unwrap_or_clone(unit)
                     }));
                     self.changed_tables.insert(table);

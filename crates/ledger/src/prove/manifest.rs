@@ -5,14 +5,15 @@ use std::sync::Arc;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_schema::DayRange;
 
+use super::manifest_columns::{OpenedCells, ProvedNode, prove_column_trees};
 use crate::{
     ManifestProof, ManifestQuery, Rejection, SegmentInterval, State, StateQuery, TableId, Unit,
     UnitId, ViewId,
-    internal::{Cell, ColumnProof, ShapeNode},
+    internal::ShapeNode,
     state::{
-        content::ManifestLeaf,
-        manifest::{ManifestSummary, get_view_column, list_column_views},
-        trie::{Content, Node},
+        manifest::{ManifestColumn, get_view_column, group_columns},
+        manifest_tree::{ManifestNode, NUMBERED_PREFIX},
+        trie::Content,
     },
 };
 
@@ -29,27 +30,47 @@ enum Visit<'a> {
     Branch,
 }
 
-fn selects_subtree(query: &ManifestQuery, node: &Node<ManifestLeaf>) -> bool {
-    let summary = node.summarize();
+fn selects_subtree(query: &ManifestQuery, node: &ManifestNode) -> bool {
+    let summary = node.get_summary();
     query.selects_bounds(&summary.bounds) && !query.is_merged(summary.numbers)
 }
 
 /// Visits in post-order the part of the tree that `query` selects.
 fn visit_subtree<'a>(
-    node: &'a Node<ManifestLeaf>,
+    node: &'a ManifestNode,
     query: &ManifestQuery,
-    visit: &mut impl FnMut(Visit<'a>, &'a ManifestSummary),
+    visit: &mut impl FnMut(Visit<'a>, &'a ManifestNode),
 ) {
     match &node.content {
-        _ if !selects_subtree(query, node) => visit(Visit::Pruned, node.summarize()),
-        Content::Leaf(leaf) => visit(Visit::Unit(&leaf.unit), node.summarize()),
+        _ if !selects_subtree(query, node) => visit(Visit::Pruned, node),
+        Content::Leaf(leaf) => visit(Visit::Unit(&leaf.unit), node),
         Content::Branch { children, .. } => {
             children
                 .iter()
                 .for_each(|child| visit_subtree(child, query, visit));
-            visit(Visit::Branch, node.summarize());
+            visit(Visit::Branch, node);
         }
     }
+}
+
+/// Returns, in descending order of paths, the units for whose node and ancestors `selects_node` holds.
+fn search_units(
+    root: Option<&ManifestNode>,
+    selects_node: impl Fn(&ManifestNode) -> bool,
+) -> impl Iterator<Item = &Arc<Unit>> {
+    let mut pending = Vec::from_iter(root);
+    std::iter::from_fn(move || {
+        loop {
+            let node = pending.pop()?;
+            match &node.content {
+                _ if !selects_node(node) => {}
+                Content::Leaf(leaf) => return Some(&leaf.unit),
+                Content::Branch { children, .. } => {
+                    pending.extend(children.iter().map(Arc::as_ref))
+                }
+            }
+        }
+    })
 }
 
 impl State {
@@ -87,32 +108,29 @@ impl State {
         Ok(units)
     }
 
-    /// Returns those of `segments` that `query` selects, lazily and from the latest day.
+    /// Returns the units that `query` selects, lazily: the unnumbered ones from the latest day, and
+    /// then the others from the highest number.
+    pub fn iter_selected_units(&self, query: &ManifestQuery) -> impl Iterator<Item = &Arc<Unit>> {
+        let root = (self.tables.get(&query.table)).and_then(|x| x.manifest.root());
+        search_units(root, |node| selects_subtree(query, node))
+    }
+
+    /// Returns those of `segments` that `query` selects, lazily and from the highest number.
     pub fn iter_selected_segments(
         &self,
         query: &ManifestQuery,
         segments: SegmentInterval,
     ) -> impl Iterator<Item = &Arc<Unit>> {
         let content = self.tables.get(&query.table);
-        let mut pending = Vec::from_iter(content.and_then(|content| content.manifest.root()));
-        std::iter::from_fn(move || {
-            loop {
-                let node = pending.pop()?;
-                let overlaps = node.summarize().numbers.map(|x| x.overlaps(segments));
-                match &node.content {
-                    _ if overlaps == Some(false) || !selects_subtree(query, node) => {}
-                    Content::Leaf(leaf) if overlaps.is_some() => return Some(&leaf.unit),
-                    Content::Leaf(_) => {}
-                    Content::Branch { children, .. } => {
-                        pending.extend(children.iter().map(Arc::as_ref))
-                    }
-                }
-            }
+        let root = content.and_then(|x| x.manifest.find_subtree(NUMBERED_PREFIX));
+        search_units(root, move |node| {
+            (node.get_summary().numbers).is_some_and(|numbers| numbers.overlaps(segments))
+                && selects_subtree(query, node)
         })
     }
 
     pub fn prove_manifest(&self, query: &ManifestQuery) -> Result<ManifestProof, Rejection> {
-        self.prove_cells(query, |_, _| true)
+        self.prove_cells(query, |_| OpenedCells::All)
     }
 
     /// As [`Self::prove_manifest`], with only what an answer reads: the attestation of the view
@@ -122,16 +140,16 @@ impl State {
         query: &ManifestQuery,
         find_view: impl Fn(UnitId) -> Option<ViewId>,
     ) -> Result<ManifestProof, Rejection> {
-        self.prove_cells(query, |unit, column| {
-            find_view(unit).map(get_view_column) == column
+        self.prove_cells(query, |unit| match find_view(unit) {
+            Some(view) => OpenedCells::Views(get_view_column(view)),
+            None => OpenedCells::Commitments,
         })
     }
 
-    /// `is_opened` receives the index of a view column, or `None` for the commitments.
     fn prove_cells(
         &self,
         query: &ManifestQuery,
-        is_opened: impl Fn(UnitId, Option<usize>) -> bool,
+        choose_cells: impl Fn(UnitId) -> OpenedCells,
     ) -> Result<ManifestProof, Rejection> {
         let content = self.get_content(query.table)?;
         let vector_count = content.vector_count;
@@ -141,41 +159,31 @@ impl State {
             )));
         }
         let head = self.prove(&[StateQuery::TableHead(query.table)])?;
-        let (mut shape, mut columns) = (Vec::new(), Vec::new());
         let Some(root) = content.manifest.root() else {
-            return Ok(ManifestProof::from_parts(head, shape, columns));
+            return Ok(ManifestProof::from_parts(head, Vec::new(), Vec::new()));
         };
-        let mut visits = Vec::new();
-        visit_subtree(root, query, &mut |visit, summary| {
-            shape.push(match visit {
-                Visit::Unit(unit) => ShapeNode::Unit(unit.as_ref().into()),
-                Visit::Pruned => ShapeNode::from_pruned(summary),
-                Visit::Branch => ShapeNode::Branch,
-            });
-            visits.push((visit, summary));
-        });
-        for (column, root_digest) in root.summarize().columns.iter().enumerate() {
-            let view_column = column.checked_sub(vector_count.into());
-            let open_cell = |unit: &Unit| match view_column {
-                _ if !is_opened(unit.id, view_column) => None,
-                None => unit.commitments.get(column).copied().map(Cell::Commitment),
-                Some(index) => Some(Cell::Views(list_column_views(unit, index))),
+        let (mut shape, mut nodes) = (Vec::new(), Vec::new());
+        visit_subtree(root, query, &mut |visit, node| {
+            let (shape_node, proved) = match visit {
+                Visit::Unit(unit) => {
+                    let cells = choose_cells(unit.id);
+                    (
+                        ShapeNode::Unit(unit.as_ref().into()),
+                        ProvedNode::Unit(unit, cells),
+                    )
+                }
+                Visit::Pruned => (
+                    ShapeNode::from_pruned(node.get_summary()),
+                    ProvedNode::Pruned,
+                ),
+                Visit::Branch => (ShapeNode::Branch, ProvedNode::Branch),
             };
-            let nodes = visits.iter().map(|(visit, summary)| {
-                let cell = match visit {
-                    Visit::Unit(unit) => open_cell(unit),
-                    _ => None,
-                };
-                (
-                    summary.columns.get(column).copied().unwrap_or_default(),
-                    cell,
-                )
-            });
-            columns.push(match query.selects_column(vector_count, column) {
-                true => ColumnProof::build(&shape, nodes),
-                false => ColumnProof::from_digest(*root_digest),
-            });
-        }
-        Ok(ManifestProof::from_parts(head, shape, columns))
+            shape.push(shape_node);
+            nodes.push((proved, node));
+        });
+        let columns = Vec::from_iter(ManifestColumn::iter_columns(vector_count));
+        let trees = group_columns(&columns, self.header.get_rules());
+        let proofs = prove_column_trees(query, root, nodes, trees);
+        Ok(ManifestProof::from_parts(head, shape, proofs))
     }
 }

@@ -1,6 +1,9 @@
 //! The construction of proofs about a state.
 
 mod manifest;
+mod manifest_columns;
 mod state;
+#[cfg(test)]
+mod tests;
 
 pub use manifest::StoredUnit;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use tallyhouse_primitives::{Digest, FormatRules, Level};
 use tallyhouse_schema::{DayRange, Dictionaries, Layout, TableSchema};
 
+pub(crate) use super::manifest_tree::ManifestLeaf;
 use super::{
-    manifest::{
-        ManifestSummary, VIEW_COLUMN_COUNT, hash_commitment, hash_views, list_column_views,
-    },
-    trie::{Item, Trie},
+    manifest::{ManifestColumn, group_columns, hash_column_tree},
+    manifest_tree::{DayKey, compute_day_key},
+    trie::Trie,
 };
-use crate::{DictionaryHead, LaneId, TableHead, TableId, Unit, UnitId};
+use crate::{DictionaryHead, TableHead, TableId, Unit, UnitId};
 
 /// The parts of a table that are too large for an entry. Its [`TableHead`] commits to them.
 #[derive(Clone, Default)]
@@ -19,18 +19,16 @@ pub(crate) struct TableContent {
     pub vector_count: u16,
     pub dictionaries: Arc<Dictionaries>,
     pub units: imbl::OrdMap<UnitId, Arc<Unit>>,
-    /// The same units, ordered by day.
+    /// The same units, as is `units_by_day`.
     pub manifest: Trie<ManifestLeaf>,
+    pub units_by_day: imbl::OrdMap<DayKey, Arc<Unit>>,
     pub row_count: u64,
     /// The full segments, by their [`Unit::number`].
     pub numbered_segments: imbl::OrdMap<u32, UnitId>,
+    /// As [`TableHead::next_segment_number`].
+    pub next_segment_number: u32,
     /// The other full segments. Those of bulk lanes are last.
     pub unnumbered_segments: imbl::OrdSet<UnitId>,
-}
-
-pub(crate) struct ManifestLeaf {
-    path: [u8; 15],
-    pub unit: Arc<Unit>,
 }
 
 impl TableContent {
@@ -58,25 +56,40 @@ impl TableContent {
         self.units.range(start..end).map(|(_, unit)| unit)
     }
 
+    /// Returns the units in ascending order of their last day.
+    pub fn iter_units_by_day(&self) -> impl DoubleEndedIterator<Item = &Arc<Unit>> {
+        self.units_by_day.values()
+    }
+
     /// Inserts `unit` in place of all units that start within its rows.
     pub fn insert_unit(&mut self, unit: Arc<Unit>) {
-        for replaced in Vec::from_iter(
-            self.list_units_from(unit.id, unit.row_count.into())
-                .cloned(),
-        ) {
-            self.row_count -= u64::from(replaced.row_count);
-            self.units.remove(&replaced.id);
-            self.manifest.remove(&ManifestLeaf::compute_path(&replaced));
+        let replaced = self.list_units_from(unit.id, unit.row_count.into());
+        for id in Vec::from_iter(replaced.map(|x| x.id)) {
+            self.remove_unit(id);
         }
         self.row_count += u64::from(unit.row_count);
-        self.units.insert(unit.id, unit.clone());
         if let Some(number) = unit.number {
             self.numbered_segments.insert(number, unit.id);
-            self.unnumbered_segments.remove(&unit.id);
+            self.next_segment_number = self.next_segment_number.max(number.saturating_add(1));
         } else if unit.id.level == Level::Segment {
             self.unnumbered_segments.insert(unit.id);
         }
+        self.units.insert(unit.id, unit.clone());
+        self.units_by_day
+            .insert(compute_day_key(&unit), unit.clone());
         self.manifest.insert(ManifestLeaf::new(unit));
+    }
+
+    pub fn remove_unit(&mut self, id: UnitId) -> Option<Arc<Unit>> {
+        let unit = self.units.remove(&id)?;
+        self.row_count -= u64::from(unit.row_count);
+        match unit.number {
+            Some(number) => _ = self.numbered_segments.remove(&number),
+            None => _ = self.unnumbered_segments.remove(&id),
+        }
+        self.units_by_day.remove(&compute_day_key(&unit));
+        self.manifest.remove(&ManifestLeaf::compute_path(&unit));
+        Some(unit)
     }
 
     pub fn build_head(
@@ -86,7 +99,7 @@ impl TableContent {
         version: u64,
         previous: Digest,
     ) -> TableHead {
-        let summary = self.manifest.root().map(|root| root.summarize());
+        let summary = self.manifest.root().map(|root| root.get_summary());
         let dictionaries = self.dictionaries.iter();
         TableHead {
             table,
@@ -104,61 +117,19 @@ impl TableContent {
             dictionaries: dictionaries
                 .map(|(column, values)| (*column, DictionaryHead::new(values)))
                 .collect(),
+            next_segment_number: self.next_segment_number,
             vector_count: self.vector_count,
-            manifest_root: summary.map_or_else(Digest::default, |summary| summary.compute_root()),
-        }
-    }
-}
-
-impl ManifestLeaf {
-    pub fn new(unit: Arc<Unit>) -> Self {
-        Self {
-            path: Self::compute_path(&unit),
-            unit,
+            manifest_root: self.compute_manifest_root(FormatRules::new(format_version)),
         }
     }
 
-    pub fn compute_path(unit: &Unit) -> [u8; 15] {
-        let (lane_kind, lane_index) = match unit.id.lane {
-            LaneId::Stream(index) => (0, index.into()),
-            LaneId::Late => (1, 0),
-            LaneId::Bulk(index) => (2, index),
-            LaneId::Generation(_) => (3, 0),
+    fn compute_manifest_root(&self, rules: FormatRules) -> Digest {
+        let Some(root) = self.manifest.root() else {
+            return Digest::default();
         };
-        // Without a time column, the first other date orders the units.
-        let other_days = unit
-            .column_days
-            .iter()
-            .next()
-            .filter(|_| unit.days.is_empty());
-        let days = other_days.map_or(unit.days, |(_, days)| days);
-        let mut path = [0; 15];
-        path[..4].copy_from_slice(&days.last.abs_diff(i32::MIN).to_be_bytes());
-        path[4] = lane_kind;
-        path[5..7].copy_from_slice(&u16::to_be_bytes(lane_index));
-        path[7..].copy_from_slice(&unit.id.first_row.to_be_bytes());
-        path
-    }
-}
-
-impl Item for ManifestLeaf {
-    type Summary = ManifestSummary;
-
-    fn path(&self) -> &[u8] {
-        &self.path
-    }
-
-    fn summarize_leaf(&self) -> ManifestSummary {
-        let unit = &self.unit;
-        let commitments = unit.commitments.iter().map(hash_commitment);
-        let views = (0..VIEW_COLUMN_COUNT).map(|x| hash_views(&list_column_views(unit, x)));
-        ManifestSummary {
-            columns: commitments.chain(views).chain([unit.content]).collect(),
-            ..ManifestSummary::from_unit(&unit.as_ref().into())
-        }
-    }
-
-    fn summarize_branch(_bit: u16, [left, right]: [&ManifestSummary; 2]) -> ManifestSummary {
-        ManifestSummary::join(left, right)
+        let columns = ManifestColumn::iter_columns(self.vector_count);
+        let digests = Vec::from_iter(columns.map(|column| root.get_column_digest(column)));
+        let trees = group_columns(&digests, rules).into_iter();
+        (root.get_summary()).compute_root(&Vec::from_iter(trees.map(hash_column_tree)))
     }
 }

@@ -1,6 +1,7 @@
 //! The state after a block, and the reads that only nodes need.
 
 pub(crate) mod content;
+pub(crate) mod manifest_tree;
 mod membership;
 pub(crate) mod snapshot;
 pub(crate) mod trie;

@@ -251,6 +251,7 @@ fn read_table(
     }
     let mut content = TableContent {
         vector_count: head.vector_count,
+        next_segment_number: head.next_segment_number,
         dictionaries: Arc::new(dictionaries),
         ..TableContent::default()
     };
@@ -259,10 +260,10 @@ fn read_table(
     for _ in 0..unit_count {
         let unit: Arc<Unit> = decoder.decode_value()?;
         let key = Some((unit.id.lane, unit.id.first_row));
-        // Joining summaries truncates to the shorter one, so the root would not cover a surplus.
+        // The root does not cover the commitments of further vectors.
         check_table(
             head,
-            unit.commitments.len() == usize::from(head.vector_count),
+            unit.commitments.len() <= usize::from(head.vector_count),
         )?;
         check_table(head, std::mem::replace(&mut previous_key, key) < key)?;
         let shared = base.units.get(&unit.id).filter(|shared| **shared == unit);
@@ -279,6 +280,7 @@ fn read_table(
     check_table(head, actual == *head)?;
     if content.units == base.units {
         (content.units, content.manifest) = (base.units.clone(), base.manifest.clone());
+        content.units_by_day = base.units_by_day.clone();
     }
     Ok(content)
 }

@@ -132,7 +132,7 @@ impl<T: Item> Trie<T> {
             .map_or(0, |root| root.item_counts[category] as usize)
     }
 
-    fn find_subtree(&self, prefix: &[u8]) -> Option<&Node<T>> {
+    pub fn find_subtree(&self, prefix: &[u8]) -> Option<&Node<T>> {
         let node = self.root()?.descend(prefix);
         node.get_first_item()
             .path()
@@ -146,23 +146,13 @@ impl<T: Item> Trie<T> {
 
     /// Returns the items whose path starts with `prefix`, in path order.
     pub fn list_items(&self, prefix: &[u8]) -> impl Iterator<Item = &T> + use<'_, T> {
-        Self::walk_items(self.find_subtree(prefix), 0)
-    }
-
-    /// Returns all items in descending path order.
-    pub fn list_items_reversed(&self) -> impl Iterator<Item = &T> {
-        Self::walk_items(self.root(), 1)
-    }
-
-    fn walk_items(mut first: Option<&Node<T>>, first_side: usize) -> impl Iterator<Item = &T> {
+        let mut first = self.find_subtree(prefix);
         let mut stack = Vec::new();
         std::iter::from_fn(move || {
             loop {
                 match &first.take().or_else(|| stack.pop())?.content {
                     Content::Leaf(item) => return Some(item),
-                    Content::Branch { children, .. } => {
-                        stack.extend([&*children[1 - first_side], &children[first_side]])
-                    }
+                    Content::Branch { children, .. } => stack.extend([&*children[1], &children[0]]),
                 }
             }
         })
