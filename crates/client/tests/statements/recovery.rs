@@ -220,6 +220,24 @@ async fn a_write_that_a_sequencer_accepts_before_it_is_killed_takes_about_a_seco
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stream_replaces_each_silent_sequencer_in_about_a_second() {
+    for (silent_count, limit_ms) in [(1, 1_500), (2, 2_300)] {
+        for pause_at_ms in (2_000..2_400).step_by(50) {
+            let mut fixture = Fixture::start(7, 2).await;
+            let stream = fixture.start_stream(60).await;
+            let candidates = fixture.get_lane(LaneId::Stream(0)).candidates;
+            let network = &mut fixture.network;
+            (network.run_until(sleep(Duration::from_millis(pause_at_ms)))).await;
+            (network.lock_faults().isolated_nodes).extend(&candidates[1..=silent_count]);
+            let max_latency = network.run_until(stream).await.unwrap();
+            let epoch = fixture.get_lane(LaneId::Stream(0)).epoch;
+            assert_eq!((fixture.count_rows(), epoch), (600, silent_count as u64));
+            assert!(max_latency.as_millis() < limit_ms, "{max_latency:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn saturated_machines_keep_their_sequencer() {
     let mut fixture = Fixture::start(4, 1).await;
     fixture.network.set_max_job_delay(Duration::from_secs(3));

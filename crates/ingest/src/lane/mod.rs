@@ -47,6 +47,9 @@ const MAX_UNCONDITIONAL_FORWARD_BYTES: usize = 64 << 10;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A lane that has stalled for this long probes its sequencer, and repeats that at this interval.
 const PROBE_INTERVAL_MS: u64 = 350;
+/// For this long after a streamed chunk, a lack of further ones counts as a stall. Otherwise the
+/// candidates learn of waiting batches only when a writer resends them.
+const STREAM_WATCH_MS: u64 = 10_000;
 const PENDING_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Checking this many values of a batch costs as much as committing to one.
 const CHECKS_PER_COMMITMENT: usize = 32;
@@ -87,8 +90,11 @@ struct LaneState {
     complaint: Option<(u64, Instant)>,
     /// The epoch whose sequencer is being sent batches.
     forwarding_epoch: Option<u64>,
-    /// The earliest progress time of the next probe of the sequencer. `u64::MAX` during a probe.
-    probe_at_ms: u64,
+    /// The epoch of the latest probe, and the earliest progress time of the next one in that epoch,
+    /// which is `u64::MAX` during a probe.
+    next_probe: (u64, u64),
+    /// The progress time at which a streaming lane's latest proposal arrived, for [`STREAM_WATCH_MS`].
+    proposed_at_ms: Option<u64>,
     /// The epoch whose sequencer reported a pending chunk at its latest probe.
     working_epoch: Option<u64>,
 }
@@ -357,10 +363,10 @@ impl ActiveLane {
     /// whether it works on a chunk.
     fn probe_sequencer(self: &Arc<Self>, node: &Arc<Node>, lane: &Lane, has_build_allowance: bool) {
         let mut shared = self.shared.lock();
-        if node.get_progress_ms() < shared.probe_at_ms {
+        if (lane.epoch, node.get_progress_ms()) < shared.next_probe {
             return;
         }
-        shared.probe_at_ms = u64::MAX;
+        shared.next_probe = (lane.epoch, u64::MAX);
         let (sequencer, epoch) = (lane.get_sequencer(), lane.epoch);
         let (active, owner) = (self.clone(), node.clone());
         node.spawn_task(async move {
@@ -374,7 +380,10 @@ impl ActiveLane {
                     active.shared.lock().working_epoch = is_pending.then_some(epoch);
                 }
             }
-            active.shared.lock().probe_at_ms = owner.get_progress_ms() + PROBE_INTERVAL_MS;
+            let (probed_epoch, probe_at_ms) = &mut active.shared.lock().next_probe;
+            if *probed_epoch == epoch {
+                *probe_at_ms = owner.get_progress_ms() + PROBE_INTERVAL_MS;
+            }
         });
     }
 }
@@ -395,7 +404,7 @@ async fn run_lane(
         match get_assigned_lane(&node, &state, active.table, active.id) {
             Ok(lane) => {
                 clock.record_sequencer_load(&node, &state, &lane);
-                let (complaint, stall_ms) = {
+                let (complaint, stall_ms, silence_ms) = {
                     let mut shared = active.shared.lock();
                     clock.advance_time(&node, &lane, &mut shared, active.is_building());
                     let now_ms = shared.clock_ms;
@@ -408,7 +417,10 @@ async fn run_lane(
                     }
                     shared.chunks.retain(|_, chunk| chunk.is_undecided(&lane));
                     let complaint = watchdog.check_progress(&node, &lane, &mut shared);
-                    (complaint, watchdog.get_stall_ms(&mut shared))
+                    let progress_ms = node.get_progress_ms();
+                    (shared.proposed_at_ms).take_if(|x| *x + STREAM_WATCH_MS <= progress_ms);
+                    let silence_ms = progress_ms - shared.proposed_at_ms.unwrap_or(progress_ms);
+                    (complaint, watchdog.get_stall_ms(&mut shared), silence_ms)
                 };
                 let is_sequencer = lane.get_sequencer() == node.context.node;
                 // A Byzantine sequencer would not resign.
@@ -418,8 +430,10 @@ async fn run_lane(
                 }
                 if !is_sequencer {
                     active.forward_batches(&node, &state, &lane);
-                    if stall_ms + clock.get_stopped_ms() >= PROBE_INTERVAL_MS {
-                        active.probe_sequencer(&node, &lane, clock.has_build_allowance(&lane));
+                    let is_stalled = stall_ms + clock.get_stopped_ms() >= PROBE_INTERVAL_MS;
+                    if is_stalled || silence_ms >= PROBE_INTERVAL_MS {
+                        let has_build_allowance = is_stalled && clock.has_build_allowance(&lane);
+                        active.probe_sequencer(&node, &lane, has_build_allowance);
                     }
                 } else if let Some(time) =
                     sequencer.propose_chunk(&node, &active, &state, &lane).await
@@ -442,6 +456,7 @@ async fn run_lane(
             if Arc::strong_count(&active) == 2
                 && shared.queue.is_empty()
                 && shared.chunks.is_empty()
+                && shared.proposed_at_ms.is_none()
             {
                 lanes.remove(&(active.table, active.id));
                 return;

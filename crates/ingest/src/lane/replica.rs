@@ -119,6 +119,9 @@ pub(crate) async fn handle_proposal(
     };
     let permit = node.reserve_memory(consumer, byte_count)?;
     let (active, owner) = (activate_lane(&node, &lane), node.clone());
+    if lane.id.get_stream_set().is_some() {
+        active.shared.lock().proposed_at_ms = Some(node.get_progress_ms());
+    }
     let (sender, receiver) = oneshot::channel();
     // The work continues if the call times out, so that the sequencer's retry finds it done.
     node.spawn_task(async move {

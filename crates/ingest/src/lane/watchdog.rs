@@ -28,8 +28,13 @@ const MAX_BUILD_TIME: Duration = Duration::from_secs(14);
 /// The sequencer's own complaint ends an epoch alone, although the delay may be its replicas'.
 const RESIGNATION_FACTOR: u32 = 8;
 /// A probe fails after this many blocks, so its timeout grows when the whole network is slow.
-const PROBE_TIMEOUT_BLOCKS: u32 = 4;
-const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(700);
+const PROBE_TIMEOUT_BLOCKS: u32 = 3;
+/// It also gets this time and three round trips, since a new connection takes two.
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(450);
+/// Assumed until a round trip is measured.
+const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// Bounds the time that a peer gains by answering slowly.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 const SUSPICION_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The times in which an honest sequencer on an idle machine is expected to act.
@@ -117,10 +122,12 @@ impl Observations {
 pub(super) async fn check_responsive(node: &Node, peer: NodeId) -> Result<(), RpcError> {
     let get_height = || node.context.chain.get_latest().height();
     let end_height = get_height() + u64::from(PROBE_TIMEOUT_BLOCKS);
+    let round_trip = (node.context.pool.get_round_trip(peer)).unwrap_or(DEFAULT_ROUND_TRIP);
+    let min_timeout = MIN_PROBE_TIMEOUT + 3 * round_trip.min(MAX_ROUND_TRIP);
     let timeout = async {
         // The response shares the peer's uplink with the requests that it is sending.
         let get_receive_time = || node.context.router.get_receive_time(peer);
-        run_with_transfer_timeout(MIN_PROBE_TIMEOUT, get_receive_time, pending::<()>()).await;
+        run_with_transfer_timeout(min_timeout, get_receive_time, pending::<()>()).await;
         let check_height = || (get_height() >= end_height).then_some(());
         wait_until(&node.block_arrival, Duration::MAX, check_height).await
     };
