@@ -17,7 +17,9 @@ use tallyhouse_sql::PlanOutput;
 use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache};
 
 use crate::{
-    pending_requests::PendingRequests, plan_changes::FirstPlans, remote::PurchaseQueue,
+    pending_requests::PendingRequests,
+    plan_changes::FirstPlans,
+    remote::{PurchaseQueue, ReceivedPieces},
     session::membership::Coordinators,
 };
 
@@ -39,7 +41,9 @@ pub(crate) struct PlanRequest {
     /// That of `source_plan`, if there is one. It ignores the codes above `first_dictionary_lengths`.
     pub plan_id: Digest,
     pub first_dictionary_lengths: CodeLimits,
-    pub known_pieces: Arc<KnownPieces>,
+    pub known_pieces: KnownPieces,
+    /// From the stream of an earlier attempt. `known_pieces` includes them.
+    pub received: Arc<ReceivedPieces>,
 }
 
 /// What a client keeps between queries.

@@ -32,6 +32,8 @@ pub(crate) struct PlanAnswer {
     pub encoded: Bytes,
     /// The size of the reply, which omits the pieces that the client had.
     pub received_bytes: usize,
+    /// The pieces that were verified before the reply arrived.
+    pub streamed_piece_count: usize,
     pub verify_time: Duration,
     /// What the answer costs if the statement succeeds.
     pub charge: Option<Arc<Charge>>,
@@ -136,6 +138,7 @@ impl PlanAnswer {
         Ok(Self {
             output,
             received_bytes: encoded.len(),
+            streamed_piece_count: 0,
             encoded,
             verify_time: start.elapsed(),
             charge: None,

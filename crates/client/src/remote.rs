@@ -3,6 +3,7 @@
 mod claim;
 mod pending_plan;
 mod purchase;
+mod stream;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,6 +16,7 @@ use std::{
 
 use bytes::Bytes;
 pub(crate) use purchase::{PurchaseQueue, Purchases};
+pub(crate) use stream::{PendingStream, ReceivedPieces, StatementStreams};
 use tallyhouse_ledger::{Access, StateProof, StateQuery, Table, TableId, TableName};
 use tallyhouse_plan::{CodeLimits, QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, FormatRules, NodeId};
@@ -65,6 +67,7 @@ struct Reply {
     answer: Bytes,
     ticket: Option<AnswerTicket>,
     charge: Option<Charge>,
+    stream: Option<PendingStream>,
 }
 
 /// The lower bounds on the header of an attempt.
@@ -84,6 +87,7 @@ pub(crate) struct RemoteSource<'a> {
     delivery: Arc<Delivery>,
     progress: Arc<StatementProgress>,
     purchases: Arc<Purchases>,
+    streams: Arc<StatementStreams>,
     slow_downloads: Arc<SlowDownloads>,
     minimum: HeaderMinimum,
     start: Instant,
@@ -126,6 +130,7 @@ impl<'a> RemoteSource<'a> {
             delivery,
             progress,
             purchases,
+            streams,
             slow_downloads,
             minimum,
             start,
@@ -143,6 +148,7 @@ impl<'a> RemoteSource<'a> {
             delivery,
             progress,
             purchases,
+            streams,
             slow_downloads,
             minimum,
             deadline,
@@ -221,12 +227,14 @@ impl<'a> RemoteSource<'a> {
         pending.batch_slot = Some(self.verifier.reserve_slot());
         let (first_dictionary_lengths, plan_id) =
             self.identify_plan(table, source_plan.as_ref().unwrap_or(plan));
+        let received = self.find_received_pieces(plan_id).await;
         let query = Arc::new(PlanRequest {
             query: compile_query(self.session.genesis(), table, plan)?,
             source_plan,
             plan_id,
             first_dictionary_lengths,
-            known_pieces: self.caches.get_known_pieces(plan_id),
+            known_pieces: received.extend_known_pieces(&self.caches.get_known_pieces(plan_id)),
+            received,
         });
         let mut claim = self.prepare_claim(table, plan, query.source_plan.as_ref())?;
         loop {
@@ -293,7 +301,7 @@ impl<'a> RemoteSource<'a> {
                     table,
                     plan,
                     current_claim.height,
-                    waited_ms,
+                    is_hedge.then_some(waited_ms),
                     query,
                 );
                 current_claim
@@ -340,8 +348,13 @@ impl<'a> RemoteSource<'a> {
             };
             // Outside the hedged call, so that a slow client neither hedges nor penalizes its coordinator.
             let coordinator = reply.coordinator;
-            let verify =
-                self.prepare_verification(coordinator, table, query, pending.batch_slot.take());
+            let verify = self.prepare_verification(
+                coordinator,
+                table,
+                query,
+                reply.stream,
+                pending.batch_slot.take(),
+            );
             let result = match (reply.ticket, reply.charge) {
                 (Some(ticket), Some(charge)) => {
                     pending.wait_for_other_replies().await;
@@ -440,7 +453,7 @@ impl<'a> RemoteSource<'a> {
         table: &TableSnapshot,
         plan: &QueryPlan,
         claim_height: u64,
-        waited_ms: u32,
+        hedge_wait_ms: Option<u32>,
         query: &Arc<PlanRequest>,
     ) -> Result<Reply, ClientError> {
         let (table_id, terms) = (table.table.id, table.get_aggregate_terms());
@@ -455,20 +468,21 @@ impl<'a> RemoteSource<'a> {
             source_plan: query.source_plan.clone(),
         };
         let voucher = terms.map(|_| self.wallet.sign_latest_voucher(table_id, coordinator));
+        // Concurrent streams of one plan would carry the same pieces.
+        let accepts_stream = FormatRules::new(table.header().version).has_streamed_answers
+            && hedge_wait_ms.is_none()
+            && query.source_plan.is_none()
+            && !self.streams.lock().contains_key(&query.plan_id);
         let call = AnswerQuery {
             request: self.session.sign(request),
             voucher: voucher.transpose()?,
-            waited_ms,
+            stream: accepts_stream.then(rand::random),
+            waited_ms: hedge_wait_ms.unwrap_or(0),
             is_continuation: FormatRules::new(table.header().version).has_scheduling_hints
                 && self.progress.has_reply(),
             known_pieces: query.known_pieces.digests().to_vec(),
         };
-        let timeout = self.deadline.saturating_duration_since(Instant::now());
-        let reply = self
-            .session
-            .pool()
-            .call(coordinator, &call, timeout)
-            .await?;
+        let (reply, stream) = self.call_coordinator(&call, query).await?;
         let charge = terms.map(|terms| {
             Charge::new(
                 self.wallet,
@@ -482,6 +496,7 @@ impl<'a> RemoteSource<'a> {
             coordinator,
             answer: reply.answer,
             ticket: reply.ticket,
+            stream,
             charge,
         })
     }
@@ -569,6 +584,7 @@ impl AnswerSource for RemoteSource<'_> {
                 output,
                 encoded,
                 received_bytes: 0,
+                streamed_piece_count: 0,
                 verify_time: Duration::ZERO,
                 charge: None,
             });

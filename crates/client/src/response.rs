@@ -30,6 +30,8 @@ pub struct QueryResponse {
     pub commitments: Vec<TableCommitment>,
     /// The received size of the answers: results, manifests, and the proofs that the client lacked.
     pub proof_bytes: usize,
+    /// The pieces that were verified as they arrived, ahead of their answers.
+    pub streamed_piece_count: usize,
     pub verify_time: Duration,
     /// The credits that were paid for the answer.
     pub price: u64,
@@ -113,6 +115,11 @@ impl QueryResponse {
                 .answers
                 .values()
                 .map(|answer| answer.received_bytes)
+                .sum(),
+            streamed_piece_count: record
+                .answers
+                .values()
+                .map(|x| x.streamed_piece_count)
                 .sum(),
             verify_time: record
                 .answers

@@ -4,11 +4,12 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tallyhouse_ledger::Header;
 use tallyhouse_primitives::codec;
 use tallyhouse_sql::PlanOutput;
-use tallyhouse_verifier::{AnswerError, DeferredEquations, KnownPieces, reduce_answer};
+use tallyhouse_verifier::{AnswerError, DeferredEquations, KnownPieces};
 use tokio::{
     sync::{oneshot, watch},
     time::{Instant, timeout},
@@ -18,6 +19,7 @@ use crate::{
     ClientError,
     caches::{PlanRequest, QueryCaches},
     catalog::PlanAnswer,
+    remote::{PendingStream, ReceivedPieces},
     work_queue::WorkQueue,
 };
 
@@ -47,7 +49,11 @@ pub(crate) struct BatchSlot {
     _receiver: watch::Receiver<()>,
 }
 
-fn report_panic(_: oneshot::error::RecvError) -> ClientError {
+pub(crate) fn estimate_verify_time(byte_count: usize) -> Duration {
+    Duration::from_nanos(byte_count as u64 * VERIFY_NANOSECONDS_PER_BYTE)
+}
+
+pub(crate) fn report_panic(_: oneshot::error::RecvError) -> ClientError {
     ClientError::verification("the verifier panicked")
 }
 
@@ -58,19 +64,26 @@ fn reduce_reply(
     header: &Header,
     request: &PlanRequest,
     reply: &[u8],
+    stream: Option<&ReceivedPieces>,
 ) -> Result<(PlanAnswer, KnownPieces, Option<DeferredEquations>), ClientError> {
     let (start, query) = (std::time::Instant::now(), &request.query);
-    let restored = request.known_pieces.restore_answer(query, reply);
-    let mut restored = restored.map_err(ClientError::verification)?;
+    let (verdicts, no_pieces) = (
+        &stream.unwrap_or(&request.received).verdicts,
+        ReceivedPieces::default(),
+    );
+    let stream = stream.unwrap_or(&no_pieces);
+    let mut restored = stream.restore_answer(request, reply)?;
     if restored.source_plan != request.source_plan {
         return Err(ClientError::verification(
             "the answer's source_plan differs from that of the request",
         ));
     }
-    let equations = reduce_answer(&caches.verifier_key, header, query, &restored, caches);
-    let mut equations = Some(equations.map_err(ClientError::verification)?);
+    let equations = verdicts.reduce_answer(&caches.verifier_key, header, query, &restored, caches);
+    let equations = equations.map_err(ClientError::verification)?;
+    let (streamed_piece_count, mut equations) = (equations.early_piece_count, Some(equations));
+    let received_bytes = stream.byte_count + reply.len();
     if let Some(equations) =
-        equations.take_if(|x| x.is_empty() || reply.len() > MAX_BATCHED_REPLY_BYTES)
+        equations.take_if(|x| x.is_empty() || received_bytes > MAX_BATCHED_REPLY_BYTES)
     {
         equations
             .verify(caches)
@@ -85,8 +98,9 @@ fn reduce_reply(
             long_texts: restored.long_texts,
         }),
         encoded,
-        received_bytes: reply.len(),
-        verify_time: start.elapsed(),
+        received_bytes,
+        streamed_piece_count,
+        verify_time: stream.verify_time + start.elapsed(),
         charge: None,
     };
     Ok((answer, pieces, equations))
@@ -114,12 +128,14 @@ impl ReplyVerifier {
         header: Header,
         request: Arc<PlanRequest>,
         reply: Bytes,
+        stream: Option<PendingStream>,
         slot: Option<BatchSlot>,
     ) -> Result<PlanAnswer, ClientError> {
-        let estimate = Duration::from_nanos(reply.len() as u64 * VERIFY_NANOSECONDS_PER_BYTE);
+        let estimate = estimate_verify_time(reply.len());
+        let stream = OptionFuture::from(stream).await.transpose()?;
         let (start, plan_id) = (Instant::now(), request.plan_id);
         let caches = self.caches.clone();
-        let reduce = move || reduce_reply(&caches, &header, &request, &reply);
+        let reduce = move || reduce_reply(&caches, &header, &request, &reply, stream.as_deref());
         let reduced = (self.work_queue.run_job(estimate, reduce).await).map_err(report_panic)?;
         let (mut answer, pieces, equations) = reduced?;
         if let Some(equations) = equations {

@@ -145,6 +145,8 @@ define_format_rules! {
         has_statement_order,
         /// A manifest's columns meet in a binary tree, so a proof omits those that it does not open.
         has_column_trees,
+        /// A client can receive the pieces of an answer while the rest is being proved.
+        has_streamed_answers,
 
         // Plans, circuits and answers.
 

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
@@ -14,6 +14,7 @@ use tallyhouse_rpc::{Chain, ErrorCause, Finalized, RpcError, messages::query::Qu
 use tallyhouse_verifier::{CompiledQuery, check_freshness};
 
 use crate::{
+    coordinator::PieceStream,
     scheduler::{JobCost, TaskKind, Ticket},
     service::QueryService,
     sources::UsableViews,
@@ -42,6 +43,8 @@ pub struct AdmittedQuery {
     pub ticket: Arc<Ticket>,
     /// As it is sent to workers.
     pub encoded_request: OnceLock<Bytes>,
+    /// Set on the coordinator of a client that accepts a stream.
+    pub stream: OnceLock<Weak<PieceStream>>,
 }
 
 /// A fresh request whose signer has some grant on the table. Its plan has not been checked.
@@ -149,6 +152,7 @@ impl QueryService {
             awaited_claim: None,
             ticket,
             encoded_request: OnceLock::new(),
+            stream: OnceLock::new(),
         };
         if let Some(requested) = missing_use {
             // Pieces have unsuppressed groups, so only a coordinator that may read the rows anyway

@@ -61,10 +61,8 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
     }
 
     /// Stores `value`, unless `key` has one. Returns the stored value.
-    pub fn insert_value(&self, key: Digest, value: T, byte_count: usize) -> Arc<T> {
-        self.values
-            .get_with(key, || (Arc::new(value), byte_count))
-            .0
+    pub fn insert_value(&self, key: Digest, value: impl Into<Arc<T>>, byte_count: usize) -> Arc<T> {
+        self.values.get_with(key, || (value.into(), byte_count)).0
     }
 
     pub fn replace_value(&self, key: Digest, value: Arc<T>, byte_count: usize) {

@@ -10,11 +10,12 @@ use tallyhouse_rpc::Misbehavior;
 use tallyhouse_verifier::{Answer, CompiledQuery};
 
 use crate::{
-    admission::AdmittedQuery, result::EncodedResult, service::QueryService, sources::UsableViews,
-    units::PieceUnits,
+    admission::AdmittedQuery, messages::ProvedPiece, result::EncodedResult, service::QueryService,
+    sources::UsableViews, units::PieceUnits,
 };
 
 const SLOW_DELAY: Duration = Duration::from_secs(3);
+const POINT_SIGN_BIT: u8 = 0x20;
 const STALE_BLOCK_COUNT: u64 = 20;
 
 impl QueryService {
@@ -49,6 +50,25 @@ impl QueryService {
         piece
     }
 
+    /// Makes a worker return a piece that passes all checks without curve arithmetic.
+    pub(crate) fn corrupt_outputs(&self, proved: &mut ProvedPiece) {
+        if self.misbehavior.is_active(Misbehavior::FalseOpening) {
+            let proof = proved.proof.0.proof.as_mut();
+            if let Some(step) = proof.and_then(|proof| proof.opening.steps.first_mut()) {
+                step.correction.0[0] ^= POINT_SIGN_BIT;
+            }
+        } else if self.misbehavior.is_active(Misbehavior::FalseSecret) {
+            // The encoding ends with a blinder of 32 bytes.
+            let mut encoded = codec::encode(&proved.secret);
+            if let Some(byte) = encoded.iter_mut().nth_back(16) {
+                *byte ^= 1;
+            }
+            if let Ok(secret) = codec::decode(&encoded) {
+                proved.secret = secret;
+            }
+        }
+    }
+
     /// Makes a coordinator answer from an older state than the request names.
     pub(crate) async fn corrupt_query(&self, query: Arc<AdmittedQuery>) -> Arc<AdmittedQuery> {
         self.delay_if_slow().await;
@@ -65,6 +85,7 @@ impl QueryService {
                 stable_plan_id: query.stable_plan_id,
                 context: compiled.context(),
                 encoded_request: Default::default(),
+                stream: Default::default(),
                 ticket: query.ticket.clone(),
                 views: UsableViews::for_requester(
                     self,

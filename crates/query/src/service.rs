@@ -15,7 +15,7 @@ use crate::{
     audit::generations::{Fingerprints, create_fingerprint_cache},
     billing::Billing,
     cache::ProofCache,
-    coordinator::{ExtremeSelection, PlanHistory, ProvedAnswer, Subtree},
+    coordinator::{ExtremeSelection, PlanHistory, ProvedAnswer, Streams, Subtree},
     forwarding::ForwardedQueries,
     layout_checks::LayoutChecks,
     memory::start_prefaulting,
@@ -39,6 +39,7 @@ pub(crate) struct QueryService {
     pub forwarded_queries: ForwardedQueries,
     pub layout_checks: LayoutChecks,
     pub billing: Arc<Billing>,
+    pub streams: Streams,
     pub metrics: Metrics,
     /// The pieces that this node proved, by [`PieceTask::cache_key`](crate::worker::PieceTask).
     pub proved_pieces: ProofCache<LocalPiece>,
@@ -89,6 +90,7 @@ pub fn start_service(
         Duration::from_millis(2 * context.genesis.parameters().max_header_age_ms);
     let service = Arc::new(QueryService {
         billing: Billing::start(&context)?,
+        streams: Streams::default(),
         node: context.node,
         chain: context.chain,
         prover_key: context.prover_key,
@@ -125,6 +127,8 @@ pub fn start_service(
     context
         .router
         .register_method(&service, QueryService::answer_query);
+    (context.router).register_method(&service, QueryService::await_stream);
+    (context.router).register_method(&service, QueryService::fetch_frame);
     (context.router).register_method(&service, QueryService::audit_view);
     service.register_generation_audits(&context.router);
     register_job::<PieceTask>(&context.router, &service);

@@ -38,6 +38,10 @@ pub enum Misbehavior {
     SharedKey,
     /// Query: accepts queries and jobs, and answers none. It answers all other calls.
     NeverAnswer,
+    /// Query: returns pieces that fail only their curve equations.
+    FalseOpening,
+    /// Query: returns valid pieces with secrets that do not open their outputs.
+    FalseSecret,
 }
 
 impl FromStr for Misbehavior {

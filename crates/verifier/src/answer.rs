@@ -19,8 +19,8 @@ const MAX_RESULT_ROWS: usize = 1 << 22;
 /// The most keys and cells of a result.
 const MAX_RESULT_VALUES: usize = 1 << 25;
 /// The heap memory that decoded proofs may take, beyond a multiple of their encoded size.
-const FIXED_PROOF_HEAP_BYTES: usize = 256 << 20;
-const PROOF_HEAP_RATIO: usize = 3;
+pub(crate) const FIXED_PROOF_HEAP_BYTES: usize = 256 << 20;
+pub(crate) const PROOF_HEAP_RATIO: usize = 3;
 
 /// `R` is any type that serializes as a [`QueryResult`].
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -13,6 +13,8 @@ pub struct DeferredEquations {
     /// The entries for the cache, which hold only if `batch` does.
     pub(crate) pieces: Vec<(Digest, VerifiedPiece)>,
     pub(crate) final_step: Digest,
+    /// The number of pieces that were verified before the answer arrived.
+    pub early_piece_count: usize,
 }
 
 impl DeferredEquations {

@@ -1,23 +1,33 @@
-//! The transfer of an answer without the pieces and merges that the client has from an earlier one.
+//! The transfer of an answer without the pieces and merges that the client has, from an earlier answer
+//! or from the stream of this one.
 //!
 //! This is compression only: the client restores the whole answer, and verifies that.
 
+use std::{collections::HashMap, sync::Arc};
+
 use serde::{Deserialize, Serialize};
-use tallyhouse_plan::QueryResult;
+use tallyhouse_circuit::PieceProof;
+use tallyhouse_plan::{CodeLimits, QueryResult};
 use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_views::Cover;
 
 use crate::{Answer, AnswerError, CompiledQuery, Merge, Piece};
 
-/// Pieces beyond this number are always sent, as are merges.
-const MAX_KNOWN_PIECES: usize = 1_024;
+/// The most pieces and merges that a request names.
+pub const MAX_KNOWN_STEPS: usize = 2_048;
 
-/// The pieces and merges of an earlier answer. The default has none.
-#[derive(Debug, Default)]
+/// Pieces and merges that a client has. The default has none.
+#[derive(Debug, Default, Clone)]
 pub struct KnownPieces {
-    pieces: Vec<Piece>,
-    merges: Vec<Merge>,
-    /// Those of the pieces, then those of the merges.
+    steps: Vec<KnownStep>,
+    /// One for each step.
     digests: Vec<Digest>,
+}
+
+#[derive(Debug, Clone)]
+enum KnownStep {
+    Piece(Arc<Piece>),
+    Merge(Arc<Merge>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,19 +55,36 @@ trait Step: Clone {
     /// Covers everything but the indexes of the inputs.
     fn compute_digest(&self) -> Digest;
     fn get_input_indexes(&mut self) -> &mut Vec<u32>;
+    fn from_known(known: &KnownStep) -> Option<&Self>;
+}
+
+/// Returns the name by which a client knows a piece.
+pub fn compute_piece_digest(
+    code_limits: &CodeLimits,
+    covers: &[Option<Cover>],
+    proof: &PieceProof,
+) -> Digest {
+    let digest = Digest::hash_value("tallyhouse/known-piece/v1", &(covers, proof));
+    match code_limits.is_empty() {
+        true => digest,
+        false => Digest::hash_value("tallyhouse/known-piece/v3", &(digest, code_limits)),
+    }
 }
 
 impl Step for Piece {
     fn compute_digest(&self) -> Digest {
-        let digest = Digest::hash_value("tallyhouse/known-piece/v1", &(&self.covers, &self.proof));
-        match self.code_limits.is_empty() {
-            true => digest,
-            false => Digest::hash_value("tallyhouse/known-piece/v3", &(digest, &self.code_limits)),
-        }
+        compute_piece_digest(&self.code_limits, &self.covers, &self.proof)
     }
 
     fn get_input_indexes(&mut self) -> &mut Vec<u32> {
         &mut self.unit_indexes
+    }
+
+    fn from_known(known: &KnownStep) -> Option<&Self> {
+        match known {
+            KnownStep::Piece(piece) => Some(piece),
+            KnownStep::Merge(_) => None,
+        }
     }
 }
 
@@ -69,6 +96,13 @@ impl Step for Merge {
     fn get_input_indexes(&mut self) -> &mut Vec<u32> {
         &mut self.children
     }
+
+    fn from_known(known: &KnownStep) -> Option<&Self> {
+        match known {
+            KnownStep::Piece(_) => None,
+            KnownStep::Merge(merge) => Some(merge),
+        }
+    }
 }
 
 /// Encodes `answer` for a client that sent [`KnownPieces::digests`]. Without any, the result is the
@@ -77,7 +111,7 @@ pub fn encode_answer(mut answer: Answer<impl Serialize>, known_digests: &[Digest
     if known_digests.is_empty() {
         return codec::encode(&answer);
     }
-    let mut unused = Vec::from_iter(known_digests.iter().take(2 * MAX_KNOWN_PIECES).map(Some));
+    let mut unused = HashMap::from_iter(known_digests.iter().zip(0..));
     codec::encode(&AnswerDelta {
         merge_origins: remove_known_steps(&mut answer.merges, &mut unused),
         piece_origins: remove_known_steps(&mut answer.pieces, &mut unused),
@@ -86,14 +120,14 @@ pub fn encode_answer(mut answer: Answer<impl Serialize>, known_digests: &[Digest
 }
 
 /// Returns the origin of each of `steps`, and keeps those that are sent.
-fn remove_known_steps<S: Step>(steps: &mut Vec<S>, unused: &mut [Option<&Digest>]) -> Vec<Origin> {
+fn remove_known_steps<S: Step>(
+    steps: &mut Vec<S>,
+    unused: &mut HashMap<&Digest, u32>,
+) -> Vec<Origin> {
     let mut origins = Vec::new();
     for mut step in std::mem::take(steps) {
-        let digest = step.compute_digest();
-        let mut entries = (0..).zip(unused.iter_mut());
-        origins.push(match entries.find(|(_, known)| **known == Some(&digest)) {
-            Some((index, known)) => {
-                *known = None;
+        origins.push(match unused.remove(&step.compute_digest()) {
+            Some(index) => {
                 let input_indexes = std::mem::take(step.get_input_indexes());
                 Origin::Known {
                     index,
@@ -109,24 +143,22 @@ fn remove_known_steps<S: Step>(steps: &mut Vec<S>, unused: &mut [Option<&Digest>
     origins
 }
 
-/// Reverses [`remove_known_steps`]. The digests of `known` start at `first_index`. Each is restored
-/// at most once, which bounds the size of the result.
+/// Reverses [`remove_known_steps`]. Each of `known` is restored at most once, which bounds the size of
+/// the result.
 fn restore_steps<S: Step>(
     steps: &mut Vec<S>,
     origins: Vec<Origin>,
-    known: &[S],
-    first_index: usize,
+    known: &[KnownStep],
 ) -> Result<(), AnswerError> {
     let mut sent = std::mem::take(steps).into_iter();
-    let mut unused = Vec::from_iter(known.iter().map(Some));
+    let mut unused = Vec::from_iter(known.iter().map(S::from_known));
     let restore_step = |origin| match origin {
         Origin::Sent => sent.next(),
         Origin::Known {
             index,
             input_indexes,
         } => {
-            let index = (index as usize).checked_sub(first_index)?;
-            let mut step = unused.get_mut(index)?.take()?.clone();
+            let mut step = unused.get_mut(index as usize)?.take()?.clone();
             *step.get_input_indexes() = input_indexes;
             Some(step)
         }
@@ -137,15 +169,28 @@ fn restore_steps<S: Step>(
 }
 
 impl KnownPieces {
-    pub fn new(mut pieces: Vec<Piece>, mut merges: Vec<Merge>) -> Self {
-        pieces.truncate(MAX_KNOWN_PIECES);
-        merges.truncate(MAX_KNOWN_PIECES);
-        let digests = pieces.iter().map(Step::compute_digest);
-        Self {
-            digests: (digests.chain(merges.iter().map(Step::compute_digest))).collect(),
-            pieces,
-            merges,
+    pub fn new(pieces: Vec<Piece>, merges: Vec<Merge>) -> Self {
+        let mut known = Self::default();
+        for piece in pieces.into_iter().take(MAX_KNOWN_STEPS / 2) {
+            known.add_piece(piece.compute_digest(), piece.into());
         }
+        for merge in merges.into_iter().take(MAX_KNOWN_STEPS / 2) {
+            known.digests.push(merge.compute_digest());
+            known.steps.push(KnownStep::Merge(merge.into()));
+        }
+        known
+    }
+
+    /// Appends `piece`, whose [`compute_piece_digest`] is `digest`.
+    pub fn add_piece(&mut self, digest: Digest, piece: Arc<Piece>) {
+        self.digests.push(digest);
+        self.steps.push(KnownStep::Piece(piece));
+    }
+
+    /// Keeps as many of the first steps as a request can name.
+    pub fn truncate_steps(&mut self) {
+        self.digests.truncate(MAX_KNOWN_STEPS);
+        self.steps.truncate(MAX_KNOWN_STEPS);
     }
 
     /// Names the pieces and merges to a coordinator.
@@ -168,9 +213,8 @@ impl KnownPieces {
             merge_origins,
             piece_origins,
         } = query.decode_with_result(encoded)?;
-        let piece_count = self.pieces.len();
-        restore_steps(&mut answer.pieces, piece_origins, &self.pieces, 0)?;
-        restore_steps(&mut answer.merges, merge_origins, &self.merges, piece_count)?;
+        restore_steps(&mut answer.pieces, piece_origins, &self.steps)?;
+        restore_steps(&mut answer.merges, merge_origins, &self.steps)?;
         Ok(answer)
     }
 }
@@ -179,13 +223,12 @@ impl KnownPieces {
 mod tests {
     use super::*;
 
-    impl Step for Vec<u32> {
-        fn compute_digest(&self) -> Digest {
-            Digest::default()
-        }
-
-        fn get_input_indexes(&mut self) -> &mut Vec<u32> {
-            self
+    fn build_merge() -> Merge {
+        // The first version, no classes and no tables.
+        let proof = codec::decode(&[0, 0, 0]).unwrap();
+        Merge {
+            children: Vec::new(),
+            proof,
         }
     }
 
@@ -198,10 +241,9 @@ mod tests {
             };
             let origins = (0..known_count).map(name_known).chain([Origin::Sent]);
             restore_steps(
-                &mut vec![vec![1]; sent_count],
+                &mut vec![build_merge(); sent_count],
                 origins.collect(),
-                &[vec![2]],
-                0,
+                &[KnownStep::Merge(build_merge().into())],
             )
             .is_ok()
         };
@@ -211,12 +253,14 @@ mod tests {
     #[test]
     fn malformed_delta_is_decoded_in_bounded_memory() {
         tallyhouse_fuzz::fuzz_type::<AnswerDelta>(&[]);
+        tallyhouse_fuzz::fuzz_type::<crate::PieceInputs>(&[]);
     }
 
     #[test]
     fn encodings_match_their_pins() {
         tallyhouse_fuzz::EncodingPins::default()
             .add_type::<AnswerDelta>("AnswerDelta")
+            .add_type::<crate::PieceInputs>("PieceInputs")
             .add_type::<crate::Answer>("Answer")
             .add_type::<crate::AuditEvidence>("AuditEvidence")
             .add_type::<tallyhouse_schema::Column>("Column")

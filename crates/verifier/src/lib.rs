@@ -31,6 +31,7 @@ mod generations;
 mod layout_check;
 mod query;
 mod sources;
+mod stream;
 mod tree;
 mod verify;
 
@@ -40,7 +41,7 @@ pub use answer::{
 };
 pub use audit::{AuditEvidence, UnitAudit, allows_separators, count_auditable_keys};
 pub use deferred::DeferredEquations;
-pub use delta::{KnownPieces, encode_answer};
+pub use delta::{KnownPieces, MAX_KNOWN_STEPS, compute_piece_digest, encode_answer};
 pub use error::AnswerError;
 pub use extremes::{ExtremeScores, TimeExtremes};
 pub use freshness::{FreshnessError, check_freshness};
@@ -49,6 +50,7 @@ pub use generations::GenerationProof;
 pub use layout_check::LayoutChecker;
 pub use query::CompiledQuery;
 pub use sources::{BoundView, Source};
+pub use stream::{EarlyVerdicts, PieceDecoder, PieceInputs, StreamedPiece};
 pub use tallyhouse_circuit::VerifiedPiece;
 pub use verify::{
     NoCache, PieceCache, VerifiedAnswer, reduce_answer, verify_answer, verify_decoded_answer,

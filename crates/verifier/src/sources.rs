@@ -39,6 +39,20 @@ impl BoundView {
 }
 
 impl CompiledQuery {
+    pub(crate) fn bind_views(
+        &self,
+        layouts: BTreeMap<ViewId, ViewLayout>,
+    ) -> Result<BTreeMap<ViewId, BoundView>, AnswerError> {
+        let (limit, actual) = (self.max_view_count, layouts.len());
+        if actual > limit {
+            return Err(AnswerError::TooManyViews { limit, actual });
+        }
+        Ok(layouts
+            .into_iter()
+            .map(|(id, x)| (id, self.bind_view(x)))
+            .collect())
+    }
+
     pub fn bind_view(&self, layout: ViewLayout) -> BoundView {
         let sort_column = match layout.order {
             SortOrder::Format1Unsorted => Some(None),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyhouse_circuit::{
-    FinalStatement, MergeStatement, PieceStatement, VerifiedPiece, verify_piece,
+    FinalStatement, MergeStatement, PieceProof, PieceStatement, VerifiedPiece, verify_piece,
 };
 use tallyhouse_opening::{BatchVerifier, VerifierKey};
 use tallyhouse_plan::QueryResult;
@@ -13,6 +13,11 @@ use crate::{
     Answer, AnswerError, CompiledQuery, DeferredEquations, FinalStep, PieceCache, RangeStep,
     ReductionProofs,
 };
+
+/// Returns the key of a piece in a [`PieceCache`].
+pub(crate) fn compute_verdict_key(statement: &PieceStatement, proof: &PieceProof) -> Digest {
+    Digest::hash_value("tallyhouse/verified-piece/v1", &(statement.digest(), proof))
+}
 
 /// Returns equations under which `answer.result` follows from the scans in `statements`, each counted
 /// exactly once: one for each piece, and then that of a whole final step.
@@ -35,8 +40,7 @@ pub(crate) fn reduce_tree(
     // The outputs of each piece and merge, until a merge takes them.
     let mut roots = Vec::new();
     for (piece, statement) in answer.pieces.iter().zip(statements) {
-        let content = (statement.digest(), &piece.proof);
-        let cache_key = Digest::hash_value("tallyhouse/verified-piece/v1", &content);
+        let cache_key = compute_verdict_key(statement, &piece.proof);
         let mut verify = || Ok(verify_piece(statement, &piece.proof, &mut batch)?);
         roots.push(verify_once(cache_key, &mut verify)?);
     }
@@ -103,6 +107,7 @@ pub(crate) fn reduce_tree(
         batch,
         pieces: new_verdicts,
         final_step,
+        early_piece_count: 0,
     })
 }
 

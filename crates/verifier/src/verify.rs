@@ -1,6 +1,6 @@
 //! The check of an answer against a signed header.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_ledger_types::{Header, ManifestUnit};
@@ -88,12 +88,7 @@ pub fn reduce_answer(
     let refined = (answer.source_plan.as_ref()).map(|plan| query.clone().with_source_plan(plan));
     let refined = refined.transpose()?;
     let query = refined.as_ref().unwrap_or(query);
-    let (limit, actual) = (query.max_view_count, answer.views.len());
-    if actual > limit {
-        return Err(AnswerError::TooManyViews { limit, actual });
-    }
-    let views = answer.views.clone().into_iter();
-    let views = BTreeMap::from_iter(views.map(|(id, layout)| (id, query.bind_view(layout))));
+    let views = query.bind_views(answer.views.clone())?;
 
     let (vectors, mut shards) = (answer.vectors.clone(), Vec::new());
     let mut manifest_query = query.build_manifest_query(vectors, !answer.views.is_empty());

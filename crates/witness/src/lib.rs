@@ -37,6 +37,6 @@ pub use merge::{FinalStatementExt, MergeStatementExt, prove_final};
 pub use merge_secret::MergeSecret;
 pub use piece::{PieceStatementExt, QueryCircuitExt, prove_bounded_piece, prove_piece};
 pub use result_size::{ResultSize, find_excess_size};
-pub use secret::{PieceSecret, check_secret};
+pub use secret::{PieceSecret, check_secret, check_secret_form, check_secret_openings};
 pub use splitting::KeyRanges;
 pub use tallyhouse_prover::TreeStorage;

@@ -204,23 +204,40 @@ pub fn check_secret(
     piece: &VerifiedPiece,
     secret: &PieceSecret,
 ) -> Result<(), WitnessError> {
-    let page_rows = key.geometry().row_capacity(Level::Page);
+    check_secret_form(key.geometry(), piece, secret)?;
+    check_secret_openings(key, &[(piece, secret)])
+}
+
+/// The part of [`check_secret`] that needs no curve arithmetic. It bounds the size of later steps.
+pub fn check_secret_form(
+    geometry: Geometry,
+    piece: &VerifiedPiece,
+    secret: &PieceSecret,
+) -> Result<(), WitnessError> {
     for table in secret.list_tables(piece)? {
         for (column, bounds) in table.columns.iter().zip(table.table.list_column_bounds()) {
             column.check_bounds(table.table.count_rows(), bounds)?;
         }
-        (table.check_canonical_form(key.geometry())).map_err(WitnessError::InvalidSecret)?;
-    }
-    let is_opened = match secret.count_bytes() > MAX_COMMITTED_BYTES_PER_PAGE_ROW * page_rows {
-        true => check_random_combination(key, piece, secret),
-        false => commit_columns(key, secret) == piece.commitments.concat(),
-    };
-    if !is_opened {
-        return Err(WitnessError::InvalidSecret(
-            "it does not open the commitments",
-        ));
+        (table.check_canonical_form(geometry)).map_err(WitnessError::InvalidSecret)?;
     }
     Ok(())
+}
+
+/// The rest of [`check_secret`], for any number of secrets that have passed [`check_secret_form`].
+pub fn check_secret_openings(
+    key: &ProverKey,
+    outputs: &[(&VerifiedPiece, &PieceSecret)],
+) -> Result<(), WitnessError> {
+    let max_bytes = MAX_COMMITTED_BYTES_PER_PAGE_ROW * key.geometry().row_capacity(Level::Page);
+    let byte_count: usize = outputs.iter().map(|(_, x)| x.count_bytes()).sum();
+    let are_opened = match byte_count > max_bytes {
+        true => check_random_combination(key, outputs),
+        false => (outputs.iter())
+            .all(|(x, secret)| commit_columns(key, secret) == x.commitments.concat()),
+    };
+    are_opened.then_some(()).ok_or(WitnessError::InvalidSecret(
+        "it does not open the commitments",
+    ))
 }
 
 fn commit_columns(key: &ProverKey, secret: &PieceSecret) -> Vec<Commitment> {
@@ -237,9 +254,11 @@ fn commit_columns(key: &ProverKey, secret: &PieceSecret) -> Vec<Commitment> {
     key.commit_pages(&pages)
 }
 
-fn check_random_combination(key: &ProverKey, piece: &VerifiedPiece, secret: &PieceSecret) -> bool {
+fn check_random_combination(key: &ProverKey, outputs: &[(&VerifiedPiece, &PieceSecret)]) -> bool {
     let mut check = CommitmentCheck::new(key);
-    for (column, pages) in secret.columns.iter().zip(&piece.commitments) {
+    for (column, pages) in
+        (outputs.iter()).flat_map(|(x, secret)| secret.columns.iter().zip(&x.commitments))
+    {
         let blinded = Vec::from_iter(pages.iter().copied().zip(column.blinders.iter().copied()));
         let Some(pages) = key.unblind_commitments(&blinded) else {
             return false;

@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use tallyhouse_client::{Load, LoadOptions};
 use tallyhouse_deploy::Faults;
 use tallyhouse_plan::{Aggregate, AggregateFunction, Cell, Expr, QueryPlan};
 use tallyhouse_primitives::{I256, NodeId, codec};
@@ -11,8 +10,6 @@ use tallyhouse_verifier::{Answer, CompiledQuery, NoCache, verify_answer};
 
 use crate::fixture::*;
 
-/// Eight runs of eight segments, of which coordinators copy only the newest four.
-const LOADED_ROW_COUNT: i64 = 64 << 10;
 /// The faulty node must be a piece's first worker, and answer before a hedge does.
 const MAX_ATTEMPTS: usize = 48;
 
@@ -29,14 +26,8 @@ fn read_counters(fixture: &Fixture, node: NodeId) -> [usize; 3] {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_piece_with_an_invalid_proof_is_proved_again() {
-    let fixture = Fixture::start().await;
-    let (owner, name) = (&fixture.owner, fixture.get_table_name());
-    let load = Load::start(owner.session(), &name, LoadOptions::default());
-    let mut load = load.await.unwrap();
-    load.write_rows(build_rows(0..LOADED_ROW_COUNT))
-        .await
-        .unwrap();
-    load.finish().await.unwrap();
+    let fixture = Fixture::start_with_runs().await;
+    let owner = &fixture.owner;
     let coordinator = fixture.list_coordinators(&*fixture.read_table(owner).await)[0];
     let mut workers = fixture.network.list_nodes();
     workers.retain(|node| node.cluster != coordinator.cluster);

@@ -14,8 +14,8 @@ use tallyhouse_query::messages::{
 use tallyhouse_rpc::{
     Rpc, RpcError,
     messages::{
-        audit::*, chain::*, health::*, ingest::*, payment::*, query::*, state::*, sync::*,
-        usage::*, version::*,
+        audit::*, chain::*, health::*, ingest::*, payment::*, query::*, state::*, stream::*,
+        sync::*, usage::*, version::*,
     },
 };
 use tallyhouse_verifier::Answer;
@@ -36,6 +36,7 @@ fuzz_calls! {
     chain_calls: SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion;
     ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, CheckPendingChunk, ProbeLink, FetchObject;
     query_calls: AnswerQuery, FetchAnswer, ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts;
+    stream_calls: AwaitStream, FetchFrame;
     scheduler_calls: SetWaiterCount, ShareDemand;
     audit_calls: DiscloseShards, CompareFingerprints;
     payment_calls: LockAccount, PayVoucher, ReportDiscard, ExchangeSubtotals;

@@ -11,8 +11,8 @@ use tallyhouse_query::messages::*;
 use tallyhouse_rpc::{
     RpcError,
     messages::{
-        audit::*, chain::*, health::*, ingest::*, payment::*, query::*, state::*, sync::*,
-        usage::*, version::*,
+        audit::*, chain::*, health::*, ingest::*, payment::*, query::*, state::*, stream::*,
+        sync::*, usage::*, version::*,
     },
 };
 
@@ -26,7 +26,7 @@ fn encodings_match_their_pins() {
         ReadDictionary, ReadManifest, GetBlocks, GetSnapshot, GetCandidate, GetPendingRecord,
         GetRecoveryReport, GetViewEvidence, ForwardRecord, OpenSnapshot, ReadSnapshotChunk,
         SignViews, GetViewCommitments, ListScanUsage, SetWaiterCount, ShareDemand, DiscloseShards,
-        CompareFingerprints
+        CompareFingerprints, AwaitStream, FetchFrame
     };
     pins.add_type::<Result<(), RpcError>>("RpcError")
         .add_type::<GenesisConfig>("GenesisConfig")

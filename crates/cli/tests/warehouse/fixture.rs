@@ -13,8 +13,8 @@ use std::{
 };
 
 use tallyhouse_client::{
-    Client, ClientError, Profile, QueryResponse, Session, StatementOptions, TableSnapshot,
-    TableWriter, retry_until,
+    Client, ClientError, Load, LoadOptions, Profile, QueryResponse, Session, StatementOptions,
+    TableSnapshot, TableWriter, retry_until,
 };
 use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
 use tallyhouse_ledger::{Lane, LaneId, TableName};
@@ -33,6 +33,8 @@ use tokio::time::Instant;
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// Enough for segments, blocks and a partial page at the smallest geometry.
 pub const ROW_COUNT: i64 = 4_900;
+/// Eight runs of eight segments, of which coordinators copy only the newest four.
+pub const LOADED_ROW_COUNT: i64 = 64 << 10;
 pub const PORTS: [&str; 3] = ["AAA", "BBB", "CCC"];
 
 pub struct Fixture {
@@ -172,6 +174,17 @@ impl Fixture {
         fixture
     }
 
+    /// A scan of this table has pieces on several nodes.
+    pub async fn start_with_runs() -> Self {
+        let fixture = Self::start().await;
+        let name = fixture.get_table_name();
+        let load = Load::start(fixture.owner.session(), &name, LoadOptions::default());
+        let mut load = load.await.unwrap();
+        (load.write_rows(build_rows(0..LOADED_ROW_COUNT)).await).unwrap();
+        load.finish().await.unwrap();
+        fixture
+    }
+
     pub fn get_table_name(&self) -> TableName {
         TableName {
             namespace: self.owner.namespace(),
@@ -274,6 +287,7 @@ impl Fixture {
             source_plan: None,
         };
         AnswerQuery {
+            stream: None,
             waited_ms: 0,
             request: client.session().sign(request),
             voucher: None,

@@ -29,5 +29,6 @@ mod queries;
 mod revocation;
 mod scheduling;
 mod sharing;
+mod streams;
 mod view_audits;
 mod views;

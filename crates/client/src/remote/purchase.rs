@@ -24,7 +24,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{RemoteSource, check_not_overtaken};
+use super::{PendingStream, RemoteSource, check_not_overtaken};
 use crate::{
     ClientError, Session, TableSnapshot, caches::PlanRequest, catalog::PlanAnswer, charge::Charge,
     session::CALL_TIMEOUT, verification::BatchSlot,
@@ -110,12 +110,15 @@ impl RemoteSource<'_> {
         coordinator: NodeId,
         table: &TableSnapshot,
         query: &Arc<PlanRequest>,
+        stream: Option<PendingStream>,
         slot: Option<BatchSlot>,
     ) -> impl FnOnce(Bytes) -> PendingAnswer + use<> {
         let (header, query, verifier) = (*table.header(), query.clone(), self.verifier.clone());
         move |answer| {
             Box::pin(async move {
-                (verifier.verify_reply(header, query, answer, slot).await)
+                (verifier
+                    .verify_reply(header, query, answer, stream, slot)
+                    .await)
                     .inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))
             })
         }

@@ -10,6 +10,7 @@
 mod account_locks;
 mod budget;
 mod discards;
+mod streams;
 mod subtotals;
 
 use std::{
@@ -27,7 +28,7 @@ use tallyhouse_ledger::{
     AggregateTerms, Escrow, EscrowId, Grantee, LaneId, Parameters, Privilege, Record, Rejection,
     StateReader, TableId, Voucher,
 };
-use tallyhouse_primitives::{ClusterId, NodeId, Signable, Signed};
+use tallyhouse_primitives::{ClusterId, Digest, NodeId, Signable, Signed};
 use tallyhouse_rpc::{
     Chain, ErrorKind, RpcError, ServiceContext,
     messages::{
@@ -80,11 +81,16 @@ struct BuyerState {
     /// The latest deliveries, whose replies may have been lost while any answer is unpaid.
     #[serde(skip)]
     delivered_tickets: VecDeque<AnswerTicket>,
+    /// The day of each [stream](streams) whose answer was not delivered, by the id of its plan.
+    #[serde(skip)]
+    open_streams: HashMap<Digest, u64>,
 }
 
 /// The terms of an answer under an aggregate grant.
+#[derive(Clone)]
 pub(crate) struct Sale {
     escrow: EscrowId,
+    plan_id: Digest,
     /// The grant when the query was admitted.
     terms: AggregateTerms,
     /// The price that the buyer saw, which is that of the header it names.
@@ -335,12 +341,8 @@ impl Billing {
     }
 
     /// Checks that the buyer's escrow, credit window and budget allow one more answer.
-    fn check_credit(
-        &self,
-        id: EscrowId,
-        terms: &AggregateTerms,
-        buyer: &mut BuyerState,
-    ) -> Result<(), RpcError> {
+    fn check_credit(&self, sale: &Sale, buyer: &mut BuyerState) -> Result<(), RpcError> {
+        let (id, terms) = (sale.escrow, &sale.terms);
         let escrow = self.chain.get_latest().state.get_escrow(id);
         let (mut paid, today) = (self.get_paid_totals(id, buyer), self.get_today());
         buyer.last_query_day = today;
@@ -356,7 +358,7 @@ impl Billing {
         buyer.account.expire_unpaid(today);
         let parameters = self.chain.genesis().parameters();
         let (count, amount) = (
-            buyer.account.unpaid_count,
+            buyer.account.unpaid_count + buyer.count_other_streams(sale, today),
             buyer.account.get_unpaid_amount(),
         );
         let result = escrow.check_admission(parameters, terms, &paid, count, amount);
@@ -393,14 +395,16 @@ impl Billing {
                 ));
             }
         }
-        self.update_buyer(id, |buyer| self.check_credit(id, terms, buyer))?;
         let named_access = query.block.state.get_access(id.table, id.buyer);
         let named_terms = named_access.and_then(|access| access.aggregate);
-        Ok(Some(Sale {
+        let sale = Sale {
             escrow: id,
+            plan_id: query.stable_plan_id,
             price: named_terms.map_or(terms.price, |terms| terms.price),
             terms: terms.clone(),
-        }))
+        };
+        self.update_buyer(id, |buyer| self.check_credit(&sale, buyer))?;
+        Ok(Some(sale))
     }
 
     /// Returns the reply with the encoded `answer`, or with a ticket for it if its delivery counts.
@@ -445,6 +449,7 @@ impl Billing {
             .ok_or_else(|| RpcError::not_found("the answer's ticket is unknown or has expired"))?;
         let Sale {
             escrow: id,
+            plan_id,
             ref terms,
             price,
         } = answer.sale;
@@ -461,8 +466,9 @@ impl Billing {
         }
         if !*is_delivered {
             self.update_buyer(id, |buyer| {
-                self.check_credit(id, terms, buyer)?;
+                self.check_credit(&answer.sale, buyer)?;
                 let mut updated = buyer.clone();
+                updated.open_streams.remove(&plan_id);
                 (updated.account).record_delivery(
                     price,
                     self.get_today(),
@@ -536,7 +542,8 @@ impl Billing {
                     || buyer_count <= MAX_TRACKED_BUYERS / 16
                     || is_identified())
                 || buyer.last_query_day >= today && buyer_count <= MAX_IDLE_BUYERS
-                || buyer.account.unpaid_count > 0
+                || (buyer.account.unpaid_count > 0
+                    || buyer.open_streams.values().any(|day| *day >= today))
                     && (buyer_count <= MAX_TRACKED_BUYERS / 16 || is_identified());
             if !is_active {
                 buyer_count -= 1;

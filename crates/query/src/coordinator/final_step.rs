@@ -63,11 +63,13 @@ impl ProvedStep {
 }
 
 impl TreeProver {
-    /// Returns the step over `roots` and `scan`, with its inputs in the order that it reads them.
+    /// Returns the step over `roots` and `scan`, with its inputs in the order that it reads them. No
+    /// job reads `roots` before `confirmation`, since its worker would be blamed for a forged input.
     pub async fn prove_final_step(
         self: &Arc<Self>,
         mut roots: Vec<Subtree>,
         mut scan: PieceUnits,
+        confirmation: impl Future + Clone,
     ) -> Result<(Vec<Subtree>, ProvedStep), RpcError> {
         let circuit = self.query.compiled.circuit();
         // Under fixed classes, a second attempt shows that the groups exceeded the first limit.
@@ -82,7 +84,11 @@ impl TreeProver {
             let strategy = self.run_planning(move |x| {
                 storage.run_scope(|| x.choose_strategy(&trees, &units, storage, may_reduce))
             });
-            match strategy.await? {
+            let strategy = strategy.await?;
+            if !matches!(strategy, Strategy::Whole(..)) {
+                confirmation.clone().await;
+            }
+            match strategy {
                 Strategy::Whole(sources, bounded) => {
                     self.rank_steps(&[bounded.cost]).await;
                     let inputs = FinalInputs::new(&inputs).into();
@@ -133,7 +139,7 @@ impl TreeProver {
     }
 
     /// Obtains `scan` as pieces, which any of its holders can prove.
-    async fn obtain_scan(self: &Arc<Self>, scan: PieceUnits) -> Result<Vec<Subtree>, RpcError> {
+    pub async fn obtain_scan(self: &Arc<Self>, scan: PieceUnits) -> Result<Vec<Subtree>, RpcError> {
         let task = self.run_planning(|x| x.service.build_task(&x.query, scan, x.row_cost));
         self.obtain_pieces(vec![task.await?]).await
     }

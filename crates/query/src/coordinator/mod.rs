@@ -6,11 +6,13 @@ mod final_step;
 mod generations;
 mod history;
 mod partition;
+mod pipeline;
 mod planning;
 mod ranges;
 mod reductions;
 mod size_check;
 mod strategy;
+mod stream;
 mod tail;
 mod tree;
 
@@ -20,9 +22,12 @@ use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
     ErrorKind, RpcError,
-    messages::query::{AnswerQuery, QueryReply},
+    messages::{
+        query::{AnswerQuery, QueryReply},
+        stream::compress_answer,
+    },
 };
-use tallyhouse_verifier::encode_answer;
+use tallyhouse_verifier::{MAX_KNOWN_STEPS, encode_answer};
 
 use self::generations::Coverage;
 pub(crate) use self::{
@@ -30,6 +35,7 @@ pub(crate) use self::{
     extremes::ExtremeSelection,
     history::{PlanHistory, Subtree},
     partition::partition_units,
+    stream::{PieceStream, Streams},
 };
 use crate::{
     admission::AdmittedQuery,
@@ -65,6 +71,10 @@ impl QueryService {
                 self.node
             )));
         }
+        let registration = call
+            .stream
+            .map(|id| self.streams.register_stream(id))
+            .transpose()?;
         let request = self.authorize_request(Arc::new(call.request)).await?;
         let _slot = self.scheduler.acquire_slot(ticket)?;
         ticket.end_stage("authorize");
@@ -88,6 +98,9 @@ impl QueryService {
         let sale = self.billing.admit_sale(&query)?;
         self.metrics.answer_requests.inc();
         let query = self.corrupt_query(query).await;
+        if let Some(registration) = &registration {
+            registration.attach_query(&self, &query, sale.clone());
+        }
         ticket.end_stage("billing");
         let _waiter = self.scheduler.add_waiter(ticket, query.stable_plan_id);
         let answer = self.encode_reply(&query, call.known_pieces).await;
@@ -173,13 +186,24 @@ impl QueryService {
         self.answers.get_or_compute(key, rank, proving).await
     }
 
-    /// Returns the encoded answer, without the pieces whose digests are in `known_pieces`.
+    /// Returns the encoded answer, without the pieces that were streamed or are in `known_pieces`.
     async fn encode_reply(
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
-        known_pieces: Vec<Digest>,
+        mut known_pieces: Vec<Digest>,
     ) -> Result<Vec<u8>, RpcError> {
+        known_pieces.truncate(MAX_KNOWN_STEPS);
+        let stream = query.get_stream();
+        if let Some(stream) = &stream {
+            stream.exclude_pieces(&known_pieces);
+        }
         let (proved, coverage) = self.prove_answer(query).await?;
+        let streamed = match stream {
+            Some(stream) => stream.finish_stream().await,
+            None => Default::default(),
+        };
+        query.ticket.end_stage("stream");
+        known_pieces.extend(streamed.keys());
         let cost = JobCost {
             memory_bytes: 3 * proved.count_bytes() as u64,
             ..JobCost::SHORT
@@ -191,7 +215,12 @@ impl QueryService {
                 Some(corrupted) => encode_answer(corrupted, &known_pieces),
                 None => encode_answer(answer, &known_pieces),
             };
-            check_reply_size(encoded.len()).map(|()| encoded)
+            check_reply_size(encoded.len())?;
+            if streamed.is_empty() {
+                return Ok(encoded);
+            }
+            let inputs = Vec::from_iter(streamed.into_values()).concat();
+            compress_answer(&encoded, &inputs).map_err(RpcError::internal)
         };
         (self
             .scheduler

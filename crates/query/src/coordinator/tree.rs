@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, pending, try_join_all},
+    future::{BoxFuture, pending, ready, try_join_all},
 };
 use parking_lot::Mutex;
 use tallyhouse_circuit::{MergeStatement, VerifiedPiece};
@@ -32,7 +32,7 @@ use crate::{
 /// After this time, another node proves the streamed units that this one lacks.
 const TAIL_TIMEOUT: Duration = Duration::from_millis(60);
 /// The most children of a final step. A merge has half as many.
-const MAX_FAN_IN: usize = 64;
+pub const MAX_FAN_IN: usize = 64;
 /// The time that a final step spends on one child, and on each of its committed values.
 const CHILD_TIME: Duration = Duration::from_micros(300);
 const CELL_TIME: Duration = Duration::from_nanos(25);
@@ -120,11 +120,11 @@ impl QueryService {
             "planned a query"
         );
         prover.check_received_trees(&plan.reused).await?;
-        let (mut roots, pieces) = futures::try_join!(
-            prover.merge_history(plan.reused),
-            prover.obtain_pieces(plan.tasks)
-        )?;
-        roots.extend(pieces);
+        if let Some(stream) = query.get_stream() {
+            stream.offer_pieces(&plan.reused, plan.tasks.len());
+        }
+        let (mut roots, early_step) =
+            (prover.obtain_roots(plan.reused, plan.tasks, plan.scan.clone())).await?;
         while roots.len() > MAX_FAN_IN
             && let Some(merged) = prover.merge_level(&roots, TreeStorage::Default).await?
         {
@@ -145,7 +145,10 @@ impl QueryService {
             };
             self.histories.insert(history_key, history.into());
         }
-        let (roots, step) = prover.prove_final_step(roots, plan.scan).await?;
+        let (roots, step) = match early_step {
+            Some(step) => step.await?,
+            None => prover.prove_final_step(roots, plan.scan, ready(())).await?,
+        };
         ticket.end_stage("final");
         let digests = step.list_text_digests(query.compiled.get_max_delivered_rows());
         let reserve_memory = |byte_count| prover.reserve_memory(byte_count);
@@ -191,27 +194,6 @@ impl TreeProver {
         nodes
     }
 
-    pub fn obtain_pieces(
-        self: &Arc<Self>,
-        tasks: Vec<Arc<PieceTask>>,
-    ) -> BoxFuture<'_, Result<Vec<Subtree>, RpcError>> {
-        let (requests, task_count) = (&self.service.metrics.piece_requests, tasks.len());
-        requests.inc_by(task_count as u64);
-        async move {
-            let obtain_checked = |task| async move {
-                let leaves = self.share_piece(task).await?;
-                self.check_received_trees(&leaves).await.map(|()| leaves)
-            };
-            let pieces = try_join_all(tasks.into_iter().map(obtain_checked))
-                .await?
-                .concat();
-            // The parts of a divided piece count in its place, and only if they replace it.
-            requests.inc_by(pieces.len().saturating_sub(task_count) as u64);
-            Ok(pieces)
-        }
-        .boxed()
-    }
-
     fn share_pieces(
         self: &Arc<Self>,
         tasks: Vec<Arc<PieceTask>>,
@@ -221,7 +203,10 @@ impl TreeProver {
     }
 
     /// Concurrent answers, such as those of adjacent versions, wait for one proof of `task`.
-    async fn share_piece(self: &Arc<Self>, task: Arc<PieceTask>) -> Result<Vec<Subtree>, RpcError> {
+    pub async fn share_piece(
+        self: &Arc<Self>,
+        task: Arc<PieceTask>,
+    ) -> Result<Vec<Subtree>, RpcError> {
         let obtain_leaves = |task| {
             let prover = self.clone();
             async move {
@@ -342,7 +327,7 @@ impl TreeProver {
     }
 
     /// Merges the long-lived ones of `roots`, once reading them has cost final steps as much time.
-    async fn merge_history(
+    pub async fn merge_history(
         self: &Arc<Self>,
         roots: Vec<Subtree>,
     ) -> Result<Vec<Subtree>, RpcError> {

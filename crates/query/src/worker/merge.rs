@@ -110,7 +110,7 @@ impl Step for ProvedPiece {
         let mut batch = BatchVerifier::new(service.prover_key.verifier_key());
         let circuit = job.query.compiled.circuit();
         let verified = (job.input.statement).verify_outputs(circuit, &self.proof, &mut batch)?;
-        let checked = service.check_outputs(worker, self, verified, batch)?;
+        let checked = service.check_outputs(worker, self, verified, batch, None)?;
         if job.input.statement.reduction.is_some() {
             // Its key does not identify its inputs, and no later answer has its cuts.
             return Ok(checked.into());

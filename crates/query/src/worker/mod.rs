@@ -1,5 +1,6 @@
 //! The jobs of a query: how a node proves each, and how the coordinator checks its output.
 
+mod deferred;
 mod merge;
 mod piece;
 mod texts;
@@ -12,7 +13,8 @@ use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_runtime::Consumer;
 use tallyhouse_schema::VectorIndex;
-use tallyhouse_witness::check_secret;
+use tallyhouse_verifier::compute_piece_digest;
+use tallyhouse_witness::{check_secret, check_secret_form};
 
 use crate::{
     admission::AdmittedQuery,
@@ -22,6 +24,7 @@ use crate::{
 };
 
 pub(crate) use self::{
+    deferred::DeferredCheck,
     merge::{MergeJob, PartialTableJob, RangeJob, Step},
     piece::{LocalPiece, PieceTask},
     texts::TextsJob,
@@ -33,7 +36,7 @@ const CHECK_TIME_PER_BYTE: Duration = Duration::from_nanos(50);
 
 type CheckError = Box<dyn std::error::Error + Send + Sync>;
 
-/// A piece or a merge whose proof and partial result this node has verified.
+/// A piece or a merge whose proof and partial result this node has verified, but for `deferred`.
 pub struct CheckedPiece {
     pub proved: Arc<ProvedPiece>,
     pub verified: Arc<VerifiedPiece>,
@@ -42,6 +45,10 @@ pub struct CheckedPiece {
     pub statement_digest: Digest,
     /// The vectors that are read from units without a cover.
     pub unit_vectors: BTreeSet<VectorIndex>,
+    /// The name by which a client knows a piece.
+    pub digest: Digest,
+    /// Until it has passed, the piece is in no cache, and nothing that depends on it is returned.
+    pub deferred: Option<DeferredCheck>,
 }
 
 impl QueryService {
@@ -65,26 +72,43 @@ impl QueryService {
         let work = move || check(&service);
         let checked = (self.scheduler).run_task(&query.ticket, TaskKind::Check, cost, work);
         checked.await?.map_err(|reason| {
-            tracing::warn!(%worker, %reason, "rejected a piece");
-            self.metrics.rejected_pieces.inc();
+            self.record_rejection(worker, &reason);
             JobError::Forged(reason.to_string())
         })
     }
 
-    /// Completes the check of `proved`, whose curve equations are in `batch`.
+    fn record_rejection(&self, worker: NodeId, reason: &CheckError) {
+        tracing::warn!(%worker, %reason, "rejected a piece");
+        self.metrics.rejected_pieces.inc();
+    }
+
+    /// Completes the check of `proved`, whose curve equations are in `batch`. With a `deferral_key`,
+    /// it may leave the curve arithmetic to [`Self::complete_checks`], which caches the piece under it.
     fn check_outputs(
         &self,
         worker: NodeId,
         proved: Arc<ProvedPiece>,
         verified: VerifiedPiece,
         batch: BatchVerifier,
+        deferral_key: Option<Digest>,
     ) -> Result<CheckedPiece, CheckError> {
-        // This node has checked the equations of its own pieces, and its merges read no file.
-        if worker != self.node {
-            batch.verify()?;
-            check_secret(&self.prover_key, &verified, &proved.secret)?;
-        }
+        let deferred = match deferral_key {
+            // This node has checked the equations of its own pieces, and its merges read no file.
+            _ if worker == self.node => None,
+            // A known forger could otherwise win the race for each replacement of its piece.
+            Some(cache_key) if !self.scheduler.failover.is_forger(worker) => {
+                check_secret_form(self.prover_key.geometry(), &verified, &proved.secret)?;
+                Some(DeferredCheck::new(worker, cache_key, batch))
+            }
+            _ => {
+                batch.verify()?;
+                check_secret(&self.prover_key, &verified, &proved.secret)?;
+                None
+            }
+        };
         Ok(CheckedPiece {
+            deferred,
+            digest: compute_piece_digest(&proved.code_limits, &proved.covers, &proved.proof),
             byte_count: proved.count_bytes(),
             statement_digest: Digest::default(),
             unit_vectors: BTreeSet::new(),

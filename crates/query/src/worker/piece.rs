@@ -186,12 +186,13 @@ impl PieceTask {
         verify_piece(&sources.statement, &proof, &mut batch).map_err(RpcError::unavailable)?;
         batch.verify().map_err(RpcError::unavailable)?;
         let views = BTreeSet::from_iter(covers.iter().map(|x| Some(x.as_ref()?.view.0)));
-        let proved = ProvedPiece {
+        let mut proved = ProvedPiece {
             code_limits: self.query.list_code_limits(),
             covers,
             proof,
             secret,
         };
+        service.corrupt_outputs(&mut proved);
         let (row_count, byte_count) = (sources.statement.count_rows(), proved.count_bytes());
         service.metrics.piece_proofs.inc();
         service.metrics.proved_rows.inc_by(row_count as u64);
@@ -236,8 +237,11 @@ impl PieceTask {
         let checked = CheckedPiece {
             statement_digest: statement.digest(),
             unit_vectors: list_unit_vectors(&statement, &sources, |x| proved.covers[x].is_some()),
-            ..service.check_outputs(worker, proved, verified, batch)?
+            ..service.check_outputs(worker, proved, verified, batch, Some(self.cache_key))?
         };
+        if checked.deferred.is_some() {
+            return Ok(checked.into());
+        }
         let byte_count = checked.byte_count;
         Ok((service.checked_pieces).insert_value(self.cache_key, checked, byte_count))
     }

@@ -7,6 +7,7 @@ pub mod ingest;
 pub mod payment;
 pub mod query;
 pub mod state;
+pub mod stream;
 pub mod sync;
 pub mod usage;
 pub mod version;

@@ -8,6 +8,7 @@ use tallyhouse_ledger::{TableId, Voucher};
 use tallyhouse_plan::{CodeLimits, QueryPlan};
 use tallyhouse_primitives::{Digest, NodeId, Signable, Signed, codec::Extension};
 
+use super::stream::StreamId;
 use crate::Rpc;
 
 /// A client also sends a plan to the next coordinator after this delay. That one defers a hedge that is
@@ -50,6 +51,9 @@ pub struct AnswerQuery {
     pub request: Signed<QueryRequest>,
     /// The buyer's latest voucher for the coordinator's cluster, in case it was not delivered.
     pub voucher: Option<Signed<Voucher>>,
+    /// Set if the client fetches the pieces of a [stream](super::stream) that the coordinator offers.
+    #[serde(with = "Extension::<4>")]
+    pub stream: Option<StreamId>,
     /// For a hedge, how long the client has waited for other coordinators, and otherwise 0. The
     /// coordinator defers a hedge for as long as it expects the query to take.
     pub waited_ms: u32,

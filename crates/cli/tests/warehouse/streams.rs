@@ -1,0 +1,405 @@
+//! Answers whose pieces reach the client while the rest is being proved.
+
+use std::{
+    cell::Cell,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicI64, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tallyhouse_client::{Client, Session, TableSnapshot, retry_until};
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan};
+use tallyhouse_primitives::{Digest, NodeId, codec};
+use tallyhouse_rpc::{
+    ErrorCause, Pool, Rpc, RpcError, Transport,
+    credentials::decode_verifier_key,
+    messages::{
+        query::{AnswerQuery, FetchAnswer, QueryReply},
+        stream::{AwaitStream, EncodedPiece, FetchFrame, decompress_answer},
+    },
+};
+use tallyhouse_verifier::{
+    Answer, AnswerError, CompiledQuery, EarlyVerdicts, KnownPieces, Piece, PieceCache,
+    PieceDecoder, PieceInputs, VerifiedPiece,
+};
+use tokio::time::Instant;
+
+use crate::fixture::*;
+
+/// A hedge or a repetition has no stream, so a test may need several queries to observe one.
+const MAX_ATTEMPTS: usize = 24;
+
+/// Returns a number above all ids, which makes a plan that no cache has.
+fn create_divisor() -> i64 {
+    static NEXT_DIVISOR: AtomicI64 = AtomicI64::new(LOADED_ROW_COUNT);
+    NEXT_DIVISOR.fetch_add(1, Ordering::Relaxed)
+}
+
+fn create_plan() -> QueryPlan {
+    QueryPlan {
+        filter: Expr::TRUE,
+        group_keys: Vec::new(),
+        aggregates: vec![Aggregate {
+            argument: Expr::Value(3).floor_divide(Expr::Constant(create_divisor().into())),
+            ..Aggregate::from_column(AggregateFunction::Sum, 3)
+        }],
+        outer: None,
+        suppression: None,
+    }
+}
+
+/// Runs a new scan of all rows, and checks its result. Returns the number of its streamed pieces.
+async fn run_scan(client: &Client) -> usize {
+    let divisor = create_divisor();
+    let sql = format!("SELECT sum(dwell), sum((dwell + {divisor}) / {divisor}) FROM calls");
+    let response = run_sql(client, &sql).await.unwrap();
+    let values = (0..LOADED_ROW_COUNT).filter_map(get_dwell);
+    let (sum, count) = (
+        values.clone().sum::<i64>(),
+        values.filter(|x| *x >= 0).count(),
+    );
+    assert_eq!(format_rows(&response), [format!("{sum},{count}")]);
+    let saved_answer = response.saved_answer.unwrap();
+    saved_answer
+        .verify(client.session().genesis())
+        .await
+        .unwrap();
+    response.streamed_piece_count
+}
+
+async fn repeat_until(mut is_observed: impl AsyncFnMut() -> bool) {
+    for _ in 0..MAX_ATTEMPTS {
+        if is_observed().await {
+            return;
+        }
+    }
+    panic!("none of {MAX_ATTEMPTS} queries showed the expected behavior");
+}
+
+/// Sends `plan` unchecked, and fetches the frames of its stream, but no ticket.
+async fn request_stream(
+    fixture: &Fixture,
+    client: &Client,
+    plan: &QueryPlan,
+) -> (Arc<TableSnapshot>, Vec<EncodedPiece>, QueryReply) {
+    let attempt = || async {
+        let (table, id) = (fixture.read_table(client).await, rand::random());
+        let call = AnswerQuery {
+            stream: Some(id),
+            ..fixture.sign_request(client, &table, plan)
+        };
+        let (pool, node) = (client.session().pool(), call.request.message.coordinator);
+        let (has_reply, mut pieces) = (Cell::new(false), Vec::new());
+        let request = async {
+            let reply = pool.call(node, &call, TIMEOUT).await;
+            has_reply.set(true);
+            reply
+        };
+        // It also asks for frames that were not offered.
+        let fetch_frames = async {
+            while !has_reply.get() {
+                _ = pool.call(node, &AwaitStream(id), TIMEOUT).await;
+                pieces.extend(pool.call(node, &FetchFrame(id), TIMEOUT).await.unwrap());
+            }
+        };
+        let (reply, ()) = tokio::join!(request, fetch_frames);
+        Ok((table, pieces, reply?))
+    };
+    retry_until(Instant::now() + TIMEOUT, attempt)
+        .await
+        .unwrap()
+}
+
+/// Makes a piece fail only its curve equations.
+fn falsify_opening(piece: &mut Piece) {
+    let step = &mut piece.proof.0.proof.as_mut().unwrap().opening.steps[0];
+    step.correction = step.parts[0];
+}
+
+fn edit_value<T: serde::Serialize + serde::de::DeserializeOwned>(
+    encoded: &mut Bytes,
+    edit: fn(&mut T),
+) {
+    let mut value = codec::decode(encoded).unwrap();
+    edit(&mut value);
+    *encoded = codec::encode(&value).into();
+}
+
+type FrameEdit = fn(&mut Vec<EncodedPiece>);
+
+/// Edits each frame that has pieces, and records its sender.
+struct EditedFrames {
+    pool: Pool,
+    /// `None` loses the frame.
+    edit: Option<FrameEdit>,
+    sender: Mutex<Option<NodeId>>,
+}
+
+impl Transport for EditedFrames {
+    fn send_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        let exchange = (self.pool.transport()).send_request(node, method, body, max_response_bytes);
+        if method != FetchFrame::METHOD {
+            return exchange;
+        }
+        Box::pin(async move {
+            let mut frame: Vec<_> =
+                codec::decode::<Result<_, RpcError>>(&exchange.await?).unwrap()?;
+            if !frame.is_empty() {
+                *self.sender.lock().unwrap() = Some(node);
+                self.edit
+                    .ok_or(RpcError::unavailable("the frame is lost"))?(&mut frame);
+            }
+            Ok(codec::encode(&Ok::<_, RpcError>(frame)).into())
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn streamed_answers_are_exact_and_changed_frames_are_rejected() {
+    let fixture = Fixture::start_with_runs().await;
+    fixture
+        .grant_aggregate("all_options = true, price = 5")
+        .await;
+    for client in [&fixture.owner, &fixture.buyer] {
+        repeat_until(async || run_scan(client).await >= 4).await;
+    }
+
+    let owner = fixture.owner.session();
+    let edits: [FrameEdit; 5] = [
+        |frame| frame.clear(),
+        |frame| frame.extend_from_within(..1),
+        |frame| frame[0].piece.truncate(100),
+        |frame| edit_value(&mut frame[0].piece, falsify_opening),
+        |frame| {
+            edit_value(&mut frame[0].inputs, |x: &mut PieceInputs| {
+                x.units.reverse()
+            })
+        },
+    ];
+    for edit in edits.map(Some).into_iter().chain([None]) {
+        let transport = Arc::new(EditedFrames {
+            pool: owner.pool().clone(),
+            edit,
+            sender: Mutex::default(),
+        });
+        let session = Arc::new(Session::new(
+            owner.genesis().clone(),
+            Pool::from_transport(transport.clone()),
+            owner.key().clone(),
+            &fixture.load_profile("owner").state_dir,
+        ));
+        let client = Client::new(session.clone(), fixture.owner.namespace()).unwrap();
+        repeat_until(async || {
+            run_scan(&client).await;
+            let sender = transport.sender.lock().unwrap().take();
+            sender.is_some_and(|node| session.failover().is_forger(node) == edit.is_some())
+        })
+        .await;
+    }
+}
+
+/// Counts its insertions, and finds nothing.
+#[derive(Default)]
+struct CountingCache(Cell<usize>);
+
+impl PieceCache for CountingCache {
+    fn get_piece(&self, _key: &Digest) -> Option<VerifiedPiece> {
+        None
+    }
+
+    fn insert_piece(&self, _key: Digest, _piece: VerifiedPiece) {
+        self.0.update(|count| count + 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn early_verdicts_count_only_in_an_answer_that_covers_the_table() {
+    let fixture = Fixture::start_with_runs().await;
+    let (genesis, plan, mut stream) = (fixture.network.genesis(), create_plan(), None);
+    repeat_until(async || {
+        let (_, pieces, _) = stream.insert(request_stream(&fixture, &fixture.owner, &plan).await);
+        pieces.len() >= 4
+    })
+    .await;
+    let (table, mut encoded, reply) = stream.unwrap();
+    let key = decode_verifier_key(genesis).unwrap();
+    let query = CompiledQuery::new(genesis, &table.table, &plan).unwrap();
+    let decode_piece = |x: &EncodedPiece| {
+        PieceDecoder::default()
+            .decode_piece(&x.inputs, &x.piece)
+            .unwrap()
+    };
+    encoded.sort_by_cached_key(|x| decode_piece(x).digest);
+    let decode_pieces = || Vec::from_iter(encoded.iter().map(decode_piece));
+    let mut known = KnownPieces::default();
+    decode_pieces()
+        .into_iter()
+        .for_each(|x| known.add_piece(x.digest, x.piece));
+    let inputs = Vec::from_iter(encoded.iter().map(|x| x.inputs.clone())).concat();
+    let delta = decompress_answer(&reply.answer, &inputs).unwrap();
+    let honest = known.restore_answer(&query, &delta).unwrap();
+
+    let (cache, mut verdicts) = (CountingCache::default(), EarlyVerdicts::default());
+    let mut forged_pieces = decode_pieces();
+    forged_pieces
+        .iter_mut()
+        .for_each(|x| falsify_opening(Arc::make_mut(&mut x.piece)));
+    let outcome = verdicts.verify_pieces(&key, &query, forged_pieces, &cache);
+    assert!(matches!(outcome, Err(AnswerError::Opening(_))));
+    verdicts
+        .verify_pieces(&key, &query, decode_pieces(), &cache)
+        .unwrap();
+    let reduce =
+        |answer: &Answer| verdicts.reduce_answer(&key, table.header(), &query, answer, &cache);
+    let changes: [fn(&mut Answer); 5] = [
+        |answer| drop(answer.pieces.pop()),
+        |answer| answer.pieces.extend_from_within(..1),
+        |answer| answer.pieces[0].unit_indexes.reverse(),
+        |answer| falsify_opening(&mut answer.pieces[0]),
+        |answer| answer.result.rows.clear(),
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let mut answer = honest.clone();
+        change(&mut answer);
+        assert!(
+            reduce(&answer).and_then(|x| x.verify(&cache)).is_err(),
+            "change {index}"
+        );
+    }
+    let equations = reduce(&honest).unwrap();
+    assert_eq!(
+        (equations.early_piece_count, cache.0.get()),
+        (encoded.len(), 0)
+    );
+    equations.verify(&cache).unwrap();
+    assert_eq!(cache.0.get(), honest.pieces.len() + honest.merges.len());
+}
+
+#[cfg(feature = "byzantine")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_piece_that_fails_its_deferred_check_is_replaced_and_not_cached() {
+    use tallyhouse_rpc::Misbehavior;
+    use tallyhouse_verifier::{NoCache, verify_answer};
+
+    let fixture = Fixture::start_with_runs().await;
+    let (genesis, nodes) = (fixture.network.genesis(), fixture.network.list_nodes());
+    let key = decode_verifier_key(genesis).unwrap();
+    let coordinator = fixture.list_coordinators(&*fixture.read_table(&fixture.owner).await)[0];
+    let list_rejections = |node| {
+        let log = std::fs::read_to_string(fixture.network.get_log_path(node)).unwrap();
+        Vec::from_iter(
+            log.lines()
+                .filter(|x| x.contains("rejected a piece"))
+                .map(String::from),
+        )
+    };
+    let modes = [
+        (Misbehavior::FalseOpening, "equation is false"),
+        (Misbehavior::FalseSecret, "does not open the commitments"),
+    ];
+    let liars = Vec::from_iter(
+        nodes
+            .iter()
+            .copied()
+            .filter(|x| *x != coordinator)
+            .take(modes.len()),
+    );
+    for (&liar, (mode, reason)) in liars.iter().zip(modes) {
+        fixture.set_misbehavior(&[liar], mode);
+        let has_rejected = |node| list_rejections(node).iter().any(|x| x.contains(reason));
+        repeat_until(async || {
+            let plan = create_plan();
+            // The repetition comes from the coordinator's caches.
+            for _ in 0..2 {
+                let (table, _, reply) = fixture.send_plan(&fixture.owner, &plan).await.unwrap();
+                let query = CompiledQuery::new(genesis, &table.table, &plan).unwrap();
+                verify_answer(&key, table.header(), &query, &reply.answer, &NoCache).unwrap();
+            }
+            has_rejected(coordinator)
+        })
+        .await;
+        // Another coordinator does not know the liar yet, and streams its piece.
+        repeat_until(async || {
+            run_scan(&fixture.owner).await;
+            nodes.iter().any(|x| *x != coordinator && has_rejected(*x))
+        })
+        .await;
+        fixture
+            .network
+            .set_faults(&[liar], &Default::default())
+            .unwrap();
+    }
+    for honest in nodes.iter().filter(|node| !liars.contains(node)) {
+        assert!(!fixture.owner.session().failover().is_forger(*honest));
+        let mut rejections = nodes.iter().flat_map(|node| list_rejections(*node));
+        assert_eq!(
+            rejections.find(|x| x.contains(&format!("worker={honest} "))),
+            None
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_takes_a_slot_of_the_credit_window_and_none_starts_under_a_budget() {
+    let fixture = Fixture::start_with_runs().await;
+    let buyer = &fixture.buyer;
+    let options = "all_options = true, min_group_size = 1, price = 5";
+    fixture
+        .grant_aggregate(&format!("{options}, query_budget = 1000"))
+        .await;
+    // This also funds the escrows.
+    assert_eq!(run_scan(buyer).await, 0);
+    let table = fixture.read_table(buyer).await;
+    buyer
+        .settle_payments(table.table.id, Instant::now() + TIMEOUT)
+        .await
+        .unwrap();
+    let create_plan = || QueryPlan {
+        suppression: Some(table.get_aggregate_terms().unwrap().policy.suppression),
+        ..create_plan()
+    };
+    let (_, pieces, reply) = request_stream(&fixture, buyer, &create_plan()).await;
+    assert!(pieces.is_empty() && reply.answer.is_empty());
+
+    fixture.revoke_aggregate().await;
+    fixture.grant_aggregate(options).await;
+    let mut tickets = Vec::new();
+    repeat_until(async || {
+        let (_, pieces, reply) = request_stream(&fixture, buyer, &create_plan()).await;
+        assert!(reply.answer.is_empty());
+        tickets.extend(reply.ticket.filter(|_| !pieces.is_empty()));
+        tickets.len() == 4
+    })
+    .await;
+    let plan = create_plan();
+    let (table, pieces, _) = request_stream(&fixture, buyer, &plan).await;
+    assert!(
+        pieces.is_empty(),
+        "streams hold over an eighth of the window"
+    );
+
+    let (pool, coordinator) = (buyer.session().pool(), fixture.list_coordinators(&table)[0]);
+    let fetch_answer = async |ticket| pool.call(coordinator, &FetchAnswer(ticket), TIMEOUT).await;
+    // This delivery takes over the slot of its stream.
+    fetch_answer(tickets[3]).await.unwrap();
+    let replies = futures::future::join_all((0..29).map(|_| fixture.send_plan(buyer, &plan))).await;
+    let mut errors = Vec::new();
+    for (_, _, reply) in replies.into_iter().map(Result::unwrap) {
+        errors.extend(
+            fetch_answer(reply.ticket.unwrap())
+                .await
+                .err()
+                .map(|x| x.cause),
+        );
+    }
+    assert_eq!(errors, [Some(ErrorCause::CreditWindowFull)]);
+}

@@ -1,0 +1,168 @@
+//! The verification of pieces that arrive before their answer.
+//!
+//! A streamed piece names its own inputs, which nothing authenticates. Its verdict only says that a
+//! proof holds for a statement. The answer is then verified as any other, and finds that verdict if it
+//! derives the same statement from the signed state.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyhouse_circuit::{VerifiedPiece, verify_piece};
+use tallyhouse_ledger_types::{Header, ManifestUnit, ViewId};
+use tallyhouse_opening::{BatchVerifier, VerifierKey};
+use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_schema::VectorIndex;
+use tallyhouse_views::ViewLayout;
+
+use crate::{
+    Answer, AnswerError, CompiledQuery, DeferredEquations, Piece, PieceCache,
+    answer::{FIXED_PROOF_HEAP_BYTES, PROOF_HEAP_RATIO},
+    compute_piece_digest, reduce_answer,
+    tree::compute_verdict_key,
+};
+
+/// The parts of an [`Answer`] from which the statement of one piece follows.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PieceInputs {
+    pub vectors: BTreeSet<VectorIndex>,
+    pub views: BTreeMap<ViewId, ViewLayout>,
+    pub units: Vec<ManifestUnit>,
+}
+
+pub struct StreamedPiece {
+    /// The result of [`compute_piece_digest`].
+    pub digest: Digest,
+    /// Without `unit_indexes`.
+    pub piece: Arc<Piece>,
+    pub inputs: PieceInputs,
+}
+
+/// Decodes the pieces of one stream, within the memory that the proofs of one answer may take.
+pub struct PieceDecoder {
+    free_heap_bytes: usize,
+}
+
+/// The verdicts of streamed pieces. They reach a [`PieceCache`] only through an answer that has them.
+#[derive(Default)]
+pub struct EarlyVerdicts(HashMap<Digest, VerifiedPiece>);
+
+/// A cache that also finds early verdicts, and records those that it returns.
+struct LayeredCache<'a, C> {
+    early: &'a EarlyVerdicts,
+    used: RefCell<Vec<(Digest, VerifiedPiece)>>,
+    cache: &'a C,
+}
+
+impl Default for PieceDecoder {
+    fn default() -> Self {
+        Self {
+            free_heap_bytes: FIXED_PROOF_HEAP_BYTES,
+        }
+    }
+}
+
+impl PieceDecoder {
+    /// Decodes a [`PieceInputs`] and a [`Piece`], and verifies nothing.
+    pub fn decode_piece(
+        &mut self,
+        inputs: &[u8],
+        piece: &[u8],
+    ) -> Result<StreamedPiece, AnswerError> {
+        let piece: Piece = self.decode_value(piece)?;
+        Ok(StreamedPiece {
+            digest: compute_piece_digest(&piece.code_limits, &piece.covers, &piece.proof),
+            piece: piece.into(),
+            inputs: self.decode_value(inputs)?,
+        })
+    }
+
+    fn decode_value<T: DeserializeOwned>(&mut self, encoded: &[u8]) -> Result<T, AnswerError> {
+        let max_heap_bytes = self.free_heap_bytes + PROOF_HEAP_RATIO * encoded.len();
+        let (value, heap_bytes) = codec::decode_with_limit(encoded, max_heap_bytes)?;
+        self.free_heap_bytes = max_heap_bytes.saturating_sub(heap_bytes + size_of::<T>());
+        Ok(value)
+    }
+}
+
+impl EarlyVerdicts {
+    /// Verifies those of `pieces` that `cache` lacks as one batch. If any fails, none gets a verdict.
+    /// `query` has the answer's source plan.
+    pub fn verify_pieces(
+        &mut self,
+        key: &VerifierKey,
+        query: &CompiledQuery,
+        pieces: Vec<StreamedPiece>,
+        cache: &impl PieceCache,
+    ) -> Result<(), AnswerError> {
+        let (mut batch, mut verdicts) = (BatchVerifier::new(key), Vec::new());
+        for StreamedPiece { piece, inputs, .. } in pieces {
+            let (statement, _) = query.build_covered_statement(
+                &Vec::from_iter(&inputs.units),
+                &inputs.vectors,
+                &piece.covers,
+                &piece.code_limits,
+                &query.bind_views(inputs.views)?,
+            )?;
+            let cache_key = compute_verdict_key(&statement, &piece.proof);
+            if cache.get_piece(&cache_key).is_none() {
+                verdicts.push((
+                    cache_key,
+                    verify_piece(&statement, &piece.proof, &mut batch)?,
+                ));
+            }
+        }
+        batch.verify()?;
+        self.0.extend(verdicts);
+        Ok(())
+    }
+
+    /// As [`reduce_answer`], without verifying again the pieces that have a verdict.
+    ///
+    /// # Soundness
+    ///
+    /// `key` is that of [`Self::verify_pieces`].
+    pub fn reduce_answer(
+        &self,
+        key: &VerifierKey,
+        header: &Header,
+        query: &CompiledQuery,
+        answer: &Answer,
+        cache: &impl PieceCache,
+    ) -> Result<DeferredEquations, AnswerError> {
+        let layered = LayeredCache {
+            early: self,
+            used: RefCell::default(),
+            cache,
+        };
+        let mut equations = reduce_answer(key, header, query, answer, &layered)?;
+        let used = layered.used.into_inner();
+        equations.early_piece_count = used.len();
+        equations.pieces.extend(used);
+        Ok(equations)
+    }
+}
+
+impl<C: PieceCache> PieceCache for LayeredCache<'_, C> {
+    fn get_piece(&self, key: &Digest) -> Option<VerifiedPiece> {
+        let Some(outputs) = self.early.0.get(key) else {
+            return self.cache.get_piece(key);
+        };
+        self.used
+            .try_borrow_mut()
+            .ok()?
+            .push((*key, outputs.clone()));
+        Some(outputs.clone())
+    }
+
+    fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
+        self.cache.insert_piece(key, piece);
+    }
+
+    fn has_final_step(&self, key: &Digest) -> bool {
+        self.cache.has_final_step(key)
+    }
+}
