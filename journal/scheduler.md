@@ -216,8 +216,8 @@ A node that failed is tried last for 4 s, for up to 64 s if that repeats, and fo
 | Threads | Added to the node's nice value |
 |---|---|
 | Consensus, I/O, streaming ingest | 0 |
-| Proofs | 3 |
-| Views of newly streamed blocks that queries read | 5 |
+| Proofs | 5 |
+| Views of newly streamed blocks that queries read | 9 |
 | Proofs of queries above 1 s of CPU time; bulk loads | 10 |
 | Other views; generations | 15 |
 | [Masks](../docs/proofs.md#hidden-values) of future proofs | 19 |

@@ -1,6 +1,9 @@
 //! Threads and randomness: the sources of nondeterminism that a simulation replaces.
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    sync::{Arc, Mutex, mpsc},
+};
 
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -19,7 +22,7 @@ pub(crate) enum Executor {
     /// Streaming lanes have their own threads, because jobs on the global pool wait behind proofs.
     Threads {
         stream_pool: ThreadPool,
-        serial_jobs: crossbeam_channel::Sender<Job>,
+        serial_jobs: mpsc::Sender<Job>,
     },
     /// Runs all work on the calling thread, with seeded randomness.
     #[cfg(feature = "testing")]
@@ -30,10 +33,10 @@ pub(crate) enum Executor {
 pub(crate) struct InlineExecutor {
     pub rng: parking_lot::Mutex<rand::rngs::StdRng>,
     /// Each job first waits for a random time up to this, as on a saturated machine.
-    pub max_delay: std::sync::Arc<parking_lot::Mutex<std::time::Duration>>,
+    pub max_delay: Arc<parking_lot::Mutex<std::time::Duration>>,
     /// Each job that uses the disk also waits for this long.
-    pub disk_delay: std::sync::Arc<parking_lot::Mutex<std::time::Duration>>,
-    pub processor: std::sync::Arc<crate::testing::Processor>,
+    pub disk_delay: Arc<parking_lot::Mutex<std::time::Duration>>,
+    pub processor: Arc<crate::testing::Processor>,
 }
 
 #[cfg(feature = "testing")]
@@ -54,12 +57,14 @@ impl Executor {
             .num_threads(rayon::current_num_threads().max(MIN_STREAM_THREADS))
             .thread_name(|index| format!("ingest-{index}"))
             .build()?;
-        let (serial_jobs, receiver) = crossbeam_channel::unbounded::<Job>();
+        // The standard channel and mutex block without first yielding, which forfeits a time slice.
+        let (serial_jobs, receiver) = mpsc::channel::<Job>();
+        let receiver = Arc::new(Mutex::new(receiver));
         for jobs in std::iter::repeat_n(receiver, stream_pool.current_num_threads()) {
             let run_jobs = move || {
                 let pool = ThreadPoolBuilder::new().num_threads(1).use_current_thread();
                 let _pool = pool.build().expect("a new thread is in no pool");
-                jobs.iter().for_each(|job| job());
+                std::iter::from_fn(|| jobs.lock().ok()?.recv().ok()).for_each(|job| job());
             };
             std::thread::Builder::new()
                 .name("ingest".into())

@@ -11,7 +11,7 @@ use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tallyhouse_ledger::{State, Table};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_rpc::ServiceContext;
-use tallyhouse_runtime::configure_thread_pool;
+use tallyhouse_runtime::{ThreadPriority, configure_thread_pool};
 use tallyhouse_storage::Store;
 
 use crate::{
@@ -25,10 +25,7 @@ use crate::{
     worker::Worker,
 };
 
-/// Backfill runs below all proving.
-pub(crate) const BACKGROUND_NICENESS: i32 = 15;
-/// Urgent views are derived in short bursts on several threads: ahead of scans, and behind chunks.
-const URGENT_NICENESS: i32 = 5;
+/// Urgent views are derived in short bursts on several threads.
 const MIN_URGENT_THREADS: usize = 4;
 /// A second worker keeps the threads busy while the first one sorts, or waits for a reply.
 const WORKERS_PER_POOL: usize = 2;
@@ -86,11 +83,15 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
     (service.context.router).register_method(&service, Materializer::serve_commitments);
     (service.context.router).register_method(&service, Materializer::list_scan_usage);
     let thread_count = rayon::current_num_threads();
-    for (is_urgent, thread_count, niceness) in [
-        (false, thread_count, BACKGROUND_NICENESS),
-        (true, thread_count.max(MIN_URGENT_THREADS), URGENT_NICENESS),
+    for (is_urgent, thread_count, priority) in [
+        (false, thread_count, ThreadPriority::Background),
+        (
+            true,
+            thread_count.max(MIN_URGENT_THREADS),
+            ThreadPriority::UrgentView,
+        ),
     ] {
-        let pool = configure_thread_pool("views", thread_count, niceness)
+        let pool = configure_thread_pool("views", thread_count, priority)
             .build()
             .map_err(io::Error::other)?;
         for pool in std::iter::repeat_n(Arc::new(pool), WORKERS_PER_POOL) {

@@ -17,7 +17,8 @@ use tallyhouse_rpc::{
     serve_router,
 };
 use tallyhouse_runtime::{
-    MemoryPool, Reclaimable, build_io_runtime, configure_thread_pool, register_metrics,
+    MemoryPool, Reclaimable, ThreadPriority, build_io_runtime, configure_thread_pool,
+    register_metrics,
 };
 use tokio::{
     net::TcpListener,
@@ -34,8 +35,6 @@ use crate::{
     services::start_services,
 };
 
-/// Added to the nice value of the proving threads, so that they cannot starve consensus and I/O.
-const COMPUTE_NICENESS: i32 = 10;
 /// The time that requests in progress get to finish after a signal.
 const DRAIN_PERIOD: Duration = Duration::from_millis(250);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -56,7 +55,7 @@ pub fn run_node(config: NodeConfig, options: TestOptions, purge_heap: fn()) -> a
     setrlimit(Resource::Nofile, file_limit).context("cannot raise the limit on open files")?;
     let _lock = lock_data_directory(&config)?;
     let thread_count = config.get_thread_count()?;
-    configure_thread_pool("compute", thread_count, COMPUTE_NICENESS).build_global()?;
+    configure_thread_pool("compute", thread_count, ThreadPriority::Bulk).build_global()?;
     let runtime = build_io_runtime(thread_count)?;
     let memory = config.build_memory_pool()?;
     memory.add_reclaimer(Reclaimable::FreeHeap, purge_heap);

@@ -7,12 +7,10 @@ use std::{
 };
 
 use tallyhouse_prover::arena;
-use tallyhouse_runtime::{Consumer, MemoryPool, Reclaimable};
+use tallyhouse_runtime::{Consumer, MemoryPool, Reclaimable, ThreadPriority};
 use tallyhouse_storage::Store;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// The thread takes the store's lock and the kernel's mapping lock, so it must not starve.
-const NICENESS: i32 = 10;
 /// A scan of all that a node stores needs about this many bytes of the arena for each stored byte,
 /// and half as many of the heap.
 const ARENA_BYTES_PER_STORED_BYTE: usize = 3;
@@ -33,7 +31,8 @@ pub(crate) fn start_prefaulting(store: &Arc<Store>, memory: &MemoryPool) -> std:
 }
 
 fn follow_store(store: &Weak<Store>, arena_bytes: usize) {
-    _ = rustix::process::nice(NICENESS);
+    // The thread takes the store's lock and the kernel's mapping lock, so it must not starve.
+    ThreadPriority::Bulk.apply_to_current_thread();
     let mut resident_bytes = 0;
     while let Some(stored_bytes) = store.upgrade().map(|store| store.stored_bytes()) {
         let needed_bytes = ARENA_BYTES_PER_STORED_BYTE * stored_bytes as usize;

@@ -12,4 +12,4 @@ pub use memory::{Consumer, MemoryError, MemoryPool, Reservation};
 pub use metrics::register_metrics;
 pub use pressure::Reclaimable;
 pub use resident::get_resident_bytes;
-pub use threads::{build_io_runtime, configure_thread_pool, get_thread_cpu_time};
+pub use threads::{ThreadPriority, build_io_runtime, configure_thread_pool, get_thread_cpu_time};

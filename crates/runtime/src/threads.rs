@@ -12,16 +12,37 @@ use tokio::runtime::{Builder, Runtime};
 
 const MAX_IO_THREADS: usize = 4;
 
-/// Returns a pool of threads named `name-INDEX`. I/O and consensus run at a `niceness` of 0.
+/// The work that yields to I/O, consensus and streaming ingest, and what it adds to their nice value.
+/// Five more give a third of the share of a busy core. See `journal/write-latency.md`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ThreadPriority {
+    Query = 5,
+    /// The views of streamed blocks that queries read.
+    UrgentView = 9,
+    /// Large scans and loads.
+    Bulk = 10,
+    /// Other views, and generations.
+    Background = 15,
+    Idle = 19,
+}
+
+impl ThreadPriority {
+    /// Threads that the calling one starts later inherit the priority.
+    pub fn apply_to_current_thread(self) {
+        _ = rustix::process::nice(self as i32);
+    }
+}
+
+/// Returns a pool of threads named `name-INDEX`.
 pub fn configure_thread_pool(
     name: &'static str,
     thread_count: usize,
-    niceness: i32,
+    priority: ThreadPriority,
 ) -> ThreadPoolBuilder {
     ThreadPoolBuilder::new()
         .num_threads(thread_count)
         .thread_name(move |index| format!("{name}-{index}"))
-        .start_handler(move |_| _ = rustix::process::nice(niceness))
+        .start_handler(move |_| priority.apply_to_current_thread())
 }
 
 /// Returns a runtime whose async threads are named `io`, and its others `blocking`.

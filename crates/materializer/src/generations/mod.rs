@@ -38,7 +38,7 @@ use rayon::ThreadPool;
 use tallyhouse_ledger::{Generation, GenerationAction, State, StateReader, TableId, Unit, UnitId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{RpcError, ServiceContext};
-use tallyhouse_runtime::configure_thread_pool;
+use tallyhouse_runtime::{ThreadPriority, configure_thread_pool};
 
 use self::{
     building::Merge,
@@ -53,7 +53,7 @@ pub use self::{
     pages::{CheckedRuns, OpenedPages},
     shard::{DerivedShard, ShardDerivation},
 };
-use crate::{Materializer, service::BACKGROUND_NICENESS};
+use crate::Materializer;
 
 /// How long a node that has sent a false proof or false data does not count as a holder.
 const FORGERY_BACKOFF: Duration = Duration::from_secs(600);
@@ -85,8 +85,11 @@ pub(crate) struct Generations {
 impl Generations {
     pub fn new(context: &ServiceContext) -> io::Result<Self> {
         let build_pool = || {
-            let pool =
-                configure_thread_pool("merges", rayon::current_num_threads(), BACKGROUND_NICENESS);
+            let pool = configure_thread_pool(
+                "merges",
+                rayon::current_num_threads(),
+                ThreadPriority::Background,
+            );
             pool.build().map(Arc::new).map_err(io::Error::other)
         };
         let generations = Self {

@@ -16,7 +16,7 @@ use std::{
 use parking_lot::{Condvar, Mutex, RwLock};
 use rayon::ThreadPool;
 use tallyhouse_rpc::RpcError;
-use tallyhouse_runtime::{configure_thread_pool, get_thread_cpu_time};
+use tallyhouse_runtime::{ThreadPriority, configure_thread_pool, get_thread_cpu_time};
 use tokio::sync::SetOnce;
 
 use super::background::{TaskTimes, ThreadClock};
@@ -113,8 +113,8 @@ impl Executor {
             return Ok(pool);
         }
         let builder = match kind.is_scan {
-            true => configure_thread_pool("scan", kind.size, 10),
-            false => configure_thread_pool("query", kind.size, 3),
+            true => configure_thread_pool("scan", kind.size, ThreadPriority::Bulk),
+            false => configure_thread_pool("query", kind.size, ThreadPriority::Query),
         };
         let threads = builder.build().map_err(RpcError::internal)?;
         let gate = Arc::<RwLock<Arc<Gate>>>::default();
