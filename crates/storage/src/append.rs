@@ -18,8 +18,9 @@ use tallyhouse_schema::{
 };
 
 use crate::{
-    Object, Origin, StorageError, Store, WriterRun,
+    BlockPrefix, Object, Origin, StorageError, Store, WriterRun,
     block_check::check_block,
+    block_prefix::list_block_runs,
     concatenate_vectors,
     object::{Kind, Metadata, ObjectWriter},
     packing::pack_vector,
@@ -51,6 +52,8 @@ pub struct Append<'a> {
     /// Another node's untrusted [`BuiltUnits::block_hints`], or nothing. Right ones lower the cost,
     /// and wrong ones fail the append.
     pub block_hints: &'a [u8],
+    /// Lowers the cost of a block that starts with its pages.
+    pub block_prefix: &'a BlockPrefix,
 }
 
 pub struct BuiltUnits {
@@ -137,7 +140,7 @@ struct Builder<'a> {
 }
 
 /// The part of one batch that falls in a unit.
-struct BatchSlice<'a> {
+pub(crate) struct BatchSlice<'a> {
     writer: Identity,
     batch: &'a EncodedRows,
     rows: Range<usize>,
@@ -312,7 +315,7 @@ impl<'a> Builder<'a> {
                 Some(claims @ [_, ..]) if id.level == Level::Block => {
                     hints = check_block(self.key, id, &vectors, claims)?;
                 }
-                _ => self.commit_vectors(id, stored_row_count, &vectors, &mut hints),
+                _ => self.commit_vectors(id, stored_row_count, first_vector, &vectors, &mut hints),
             }
             if id.level == Level::Block {
                 (self.block_points).extend(hints.iter().flat_map(VectorHints::iter_points));
@@ -394,24 +397,34 @@ impl<'a> Builder<'a> {
         &self,
         id: UnitId,
         stored_row_count: usize,
+        first_vector: usize,
         vectors: &[IntSlice<'_>],
         hints: &mut [VectorHints],
     ) {
-        let list_runs = |values| self.list_runs(id, stored_row_count, values);
+        let prefix = self.append.block_prefix;
+        let pages = Vec::from_iter(self.list_prefix_units(id, Level::Page).cloned());
+        let covered_count = prefix.count_covered_pages(&pages);
+        let list_runs = |values| self.list_runs(id, stored_row_count, covered_count, values);
         let runs = Vec::from_iter(vectors.iter().copied().flat_map(list_runs));
         let points = self.key.commit_runs(&runs);
         let first_page = stored_row_count / self.key.geometry().row_capacity(Level::Page);
         for (hints, points) in (hints.iter_mut()).zip(points.chunks(runs.len() / vectors.len())) {
             extend_hints(hints, id.level, first_page, points.to_vec());
         }
+        if covered_count > 0 {
+            let sums = hints.iter_mut().filter_map(|x| x.block.as_mut()).flatten();
+            let terms = prefix.points.iter().skip(first_vector).flatten();
+            sums.zip(terms).for_each(|(sum, term)| *sum += *term);
+        }
     }
 
-    /// Lists each page's values after the first `stored_row_count`, and for a block also all values
-    /// as a block and as part of the segment.
+    /// Lists each page's values after the first `stored_row_count`, and for a block also those
+    /// after its first `covered_page_count` pages, as part of the block and of the segment.
     fn list_runs<'v>(
         &self,
         id: UnitId,
         stored_row_count: usize,
+        covered_page_count: usize,
         values: IntSlice<'v>,
     ) -> Vec<RowRun<'v>> {
         let geometry = self.key.geometry();
@@ -426,20 +439,19 @@ impl<'a> Builder<'a> {
             }
         }));
         if id.level == Level::Block {
-            let segment_offset = id.first_row % geometry.row_capacity(Level::Segment) as u64;
-            let positions = [(Level::Block, 0), (Level::Segment, segment_offset as usize)];
-            runs.extend(positions.map(|(level, offset)| RowRun {
-                level,
-                offset,
-                values,
-            }));
+            let start = covered_page_count * page_rows;
+            let (first_row, values) = (
+                id.first_row + start as u64,
+                values.slice(start..values.len()),
+            );
+            runs.extend(list_block_runs(geometry, first_row, values));
         }
         runs
     }
 }
 
 /// Divides the vectors into groups of whole columns, each within [`MAX_GROUP_BYTES`] if possible.
-fn group_vectors(layout: &Layout, row_count: usize) -> Vec<Range<VectorIndex>> {
+pub(crate) fn group_vectors(layout: &Layout, row_count: usize) -> Vec<Range<VectorIndex>> {
     let (mut groups, mut group, mut group_bytes) = (Vec::new(), 0..0, 0);
     for column in layout.columns() {
         let vector_count = column.list_vectors().len();
@@ -459,7 +471,7 @@ fn group_vectors(layout: &Layout, row_count: usize) -> Vec<Range<VectorIndex>> {
 }
 
 /// Returns the stored and new values of `vector`, and the hints of the stored ones.
-fn join_vector(
+pub(crate) fn join_vector(
     pages: &[Arc<Object>],
     slices: &[BatchSlice<'_>],
     vector: VectorIndex,

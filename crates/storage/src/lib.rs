@@ -10,6 +10,7 @@
 mod append;
 mod batch;
 mod block_check;
+mod block_prefix;
 mod disk;
 mod error;
 mod free_space;
@@ -27,6 +28,7 @@ mod tests;
 
 pub use append::{Append, BuiltUnits, build_units, compute_block_commitments};
 pub use batch::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows, unpack_rows};
+pub use block_prefix::BlockPrefix;
 pub use disk::{Disk, Durability, FileContent, LocalDisk};
 pub use error::{StorageError, is_resource_error};
 pub use free_space::check_free_space;

@@ -82,6 +82,7 @@ impl StoredTable {
                 seed: [1; 32],
                 batches: &[(owner.identity(), rows.clone())],
                 block_hints: &[],
+                block_prefix: &Default::default(),
             };
             let built = build_units(&key, &store, &append)?;
             store.insert_objects(&built.objects)?;

@@ -2,6 +2,7 @@
 
 mod certificate;
 mod clock;
+mod precomputation;
 mod queue;
 mod replica;
 mod sequencer;
@@ -23,6 +24,7 @@ use tallyhouse_rpc::{
     messages::ingest::{CheckPendingChunk, ProposeChunk, SubmitBatches},
 };
 use tallyhouse_runtime::{Consumer, Reservation};
+use tallyhouse_storage::BlockPrefix;
 use tokio::{sync::Notify, time::Instant};
 pub(crate) use watchdog::Observations;
 
@@ -72,6 +74,8 @@ pub(crate) struct ActiveLane {
     pub change: Notify,
     /// Held while a chunk is built or the open segment is downloaded.
     build_lock: tokio::sync::Mutex<()>,
+    /// Locked while it grows.
+    block_prefix: Arc<tokio::sync::Mutex<BlockPrefix>>,
     shared: Mutex<LaneState>,
 }
 
@@ -131,6 +135,7 @@ fn activate_lane(node: &Arc<Node>, lane: &Lane) -> Arc<ActiveLane> {
             id: lane.id,
             change: Notify::new(),
             build_lock: tokio::sync::Mutex::new(()),
+            block_prefix: Arc::default(),
             shared: Mutex::default(),
         });
         node.spawn_task(run_lane(

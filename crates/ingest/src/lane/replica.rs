@@ -10,13 +10,14 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_runtime::Consumer;
 use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
-use tallyhouse_storage::{Append, BuiltUnits, Durability, StorageError, build_units};
+use tallyhouse_storage::{Append, BlockPrefix, BuiltUnits, Durability, StorageError, build_units};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     ActiveLane, activate_lane,
     clock::estimate_digit_count,
     count_chunk_rows, get_assigned_lane, get_proposal_timeout,
+    precomputation::list_full_pages,
     queue::{PendingSequences, count_saved_batches, get_session_key},
 };
 use crate::{
@@ -57,7 +58,7 @@ pub(super) struct SignedChunk {
 pub(super) struct LanePrefix {
     pub row_count: u64,
     /// The units of the open segment.
-    open_units: Vec<Arc<Unit>>,
+    pub open_units: Vec<Arc<Unit>>,
     pub sequences: PendingSequences,
 }
 
@@ -250,18 +251,23 @@ pub(super) async fn sign_chunk(
     let parent_digest = proposal.parent;
     let byte_count = proposal.batches.iter().map(|batch| batch.rows.len()).sum();
     let (row_count, completes_block) = count_chunk_rows(&state, &proposal);
-    let block_rows = state.genesis().geometry().row_capacity(Level::Block);
-    let digit_count = estimate_digit_count(
-        &state,
-        table,
-        row_count + usize::from(completes_block) * block_rows,
-    );
-    let build = move || build_chunk(&owner, &state, &proposal, &prefix);
+    let (mut block_prefix, mut block_rows) = (BlockPrefix::default(), 0);
+    if completes_block {
+        let geometry = state.genesis().geometry();
+        block_prefix = std::mem::take(&mut *active.block_prefix.lock().await);
+        let covered_count = block_prefix.count_covered_pages(&list_full_pages(geometry, &prefix));
+        block_rows = (geometry.fanout() - covered_count) << geometry.page_bits;
+    }
+    let digit_count = estimate_digit_count(&state, table, row_count + block_rows);
+    let build = move || build_chunk(&owner, &state, &proposal, &prefix, &block_prefix);
     let BuiltUnits {
         mut units,
         objects,
         block_hints,
-    } = node.executor.run_compute(lane, digit_count, build).await?;
+    } = match completes_block {
+        true => (node.executor.run_on_threads(lane, digit_count, true, build)).await?,
+        false => node.executor.run_compute(lane, digit_count, build).await?,
+    };
     let compute_time = start.elapsed();
     if !node.is_misbehaving(Misbehavior::DropData) {
         node.write_objects(objects, Durability::Synced).await?;
@@ -351,6 +357,7 @@ fn build_chunk(
     state: &State,
     proposal: &ProposeChunk,
     open_units: &[Arc<Unit>],
+    block_prefix: &BlockPrefix,
 ) -> Result<BuiltUnits, RpcError> {
     let ProposeChunk {
         table,
@@ -389,6 +396,7 @@ fn build_chunk(
         seed,
         batches: &batches,
         block_hints: &proposal.block_hints,
+        block_prefix,
     };
     build_units(&node.context.prover_key, &node.store, &append).map_err(|error| match error {
         // A large block is built in a temporary file.

@@ -152,6 +152,9 @@ impl Sequencer {
                     }
                     request_signatures(node, active, lane, &proposal)
                 });
+                if lane.id.get_stream_set().is_some() {
+                    active.precompute_block(node, &chunk.end.open_units);
+                }
                 self.add_chunk(node, active, chunk, &proposal, signatures);
             }
             Err(error) => {

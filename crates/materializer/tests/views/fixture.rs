@@ -336,6 +336,7 @@ impl Fixture {
             seed: [7; 32],
             batches: &[(writer, rows.clone())],
             block_hints: &[],
+            block_prefix: &Default::default(),
         };
         let built = build_units(&KEY, &self.store, &append).unwrap();
         self.store.insert_objects(&built.objects).unwrap();

@@ -1,4 +1,5 @@
 //! Stored units.
 
+mod block_prefixes;
 mod units;
 mod wide_blocks;

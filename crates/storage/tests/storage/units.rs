@@ -23,7 +23,7 @@ use tallyhouse_storage::{
 static KEY: LazyLock<ProverKey> =
     LazyLock::new(|| ProverKey::generate(Geometry::SMALLEST).unwrap());
 
-fn build_schema() -> TableSchema {
+pub fn build_schema() -> TableSchema {
     let mut score = Column::new("score", DataType::Integer, Role::Measure);
     score.check_range = Some(-3..=5_000);
     TableSchema::new(vec![
@@ -43,7 +43,7 @@ fn build_dictionaries() -> Dictionaries {
     .into()
 }
 
-fn generate_rows(rng: &mut StdRng, row_count: usize) -> EncodedRows {
+pub fn generate_rows(rng: &mut StdRng, row_count: usize) -> EncodedRows {
     let mut generate_value = |column| match column {
         _ if rng.random_ratio(1, 10) => Value::Null,
         0 if rng.random_ratio(9, 10) => Value::Integer(19_050),
@@ -98,6 +98,7 @@ fn build_with_hints(
         seed: [7; 32],
         batches,
         block_hints,
+        block_prefix: &Default::default(),
     };
     build_units(&KEY, store, &append)
 }
