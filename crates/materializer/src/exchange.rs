@@ -10,10 +10,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{State, StateReader, TableId, UnitId, ViewId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
-use tallyhouse_rpc::{Pool, Rpc, RpcError, compute_link_time};
+use tallyhouse_rpc::{ErrorKind, Pool, Rpc, RpcError, compute_link_time};
 
 use crate::{
     Demand, Materializer, ViewCommitments, ViewData, store::compute_file_id, worker::ViewTask,
@@ -97,9 +98,9 @@ pub(crate) struct Exchange {
     timeout: Duration,
     time_factor: u32,
     /// The duration and the end of the longest recent derivation.
-    slowest_derivation: Option<(Duration, Instant)>,
-    failure_times: HashMap<NodeId, Instant>,
-    delivery_times: HashMap<NodeId, Instant>,
+    slowest_derivation: Mutex<Option<(Duration, Instant)>>,
+    failure_times: Mutex<HashMap<NodeId, Instant>>,
+    delivery_times: Mutex<HashMap<NodeId, Instant>>,
 }
 
 /// Adds three round trips to `timeout`, since a new connection takes two more.
@@ -150,8 +151,10 @@ impl Materializer {
             view.record_demand(Demand::Read);
         }
         let file_id = compute_file_id(unit.content, view);
-        let is_copied =
-            request.is_attested && self.files.get_file_size(file_id) <= Some(MAX_COPIED_BYTES);
+        let Some(byte_count) = self.files.get_file_size(file_id) else {
+            return Ok(CommitmentsReply::Pending);
+        };
+        let is_copied = request.is_attested && byte_count <= MAX_COPIED_BYTES;
         let read_commitments = move || match self.files.read_view(file_id) {
             Some(data) if is_copied => CommitmentsReply::Ready(Claim::Copy(data.into())),
             Some(data) => CommitmentsReply::Ready(Claim::Commitments(data.list_commitments())),
@@ -171,91 +174,97 @@ impl Exchange {
         Self {
             timeout,
             time_factor,
-            slowest_derivation: None,
-            failure_times: HashMap::new(),
-            delivery_times: HashMap::new(),
+            slowest_derivation: Mutex::default(),
+            failure_times: Mutex::default(),
+            delivery_times: Mutex::default(),
         }
     }
 
-    pub fn record_failure(&mut self, source: NodeId) {
-        self.failure_times.insert(source, Instant::now());
+    pub fn record_failure(&self, source: NodeId) {
+        self.failure_times.lock().insert(source, Instant::now());
     }
 
-    pub fn record_derivation(&mut self, duration: Duration) {
+    fn has_failed(&self, source: NodeId) -> bool {
+        (self.failure_times.lock().get(&source)).is_some_and(|x| x.elapsed() < FAILURE_BACKOFF)
+    }
+
+    pub fn record_derivation(&self, duration: Duration) {
         let is_superseded = |(longest, end): (Duration, Instant)| {
             duration >= longest || end.elapsed() > DERIVATION_TIME_LIFETIME
         };
-        if self.slowest_derivation.is_none_or(is_superseded) {
-            self.slowest_derivation = Some((duration.min(MAX_DERIVATION_TIME), Instant::now()));
+        let mut slowest = self.slowest_derivation.lock();
+        if slowest.is_none_or(is_superseded) {
+            *slowest = Some((duration.min(MAX_DERIVATION_TIME), Instant::now()));
         }
     }
 
-    pub async fn choose_step(
-        &mut self,
-        service: &Materializer,
-        state: &State,
-        task: &mut ViewTask,
-    ) -> Step {
+    /// Returns the nodes that `node` asks before it computes the view.
+    pub fn list_sources(&self, node: NodeId, state: &State, task: &ViewTask) -> Vec<NodeId> {
         let is_small =
             task.unit.id.level != Level::Segment && task.unit.row_count < MIN_CHECKED_BLOCK_ROWS;
         let is_attested = task.unit.find_attestation(task.view.id).is_some();
         // Most of the cost of a materialized view is in its groups, which a check needs too.
         if !is_attested && (is_small || task.view.layout.get_rollup().is_some()) {
-            return Step::Compute;
+            return Vec::new();
         }
+        let mut sources = rank_signers(list_signers(state, task), task.unit.id, task.view.id);
+        // The nodes of a later rank have the commitments only if they stopped waiting for this one.
+        match sources.iter().position(|x| *x == node) {
+            Some(rank) if is_attested => _ = sources.remove(rank),
+            Some(rank) => sources.truncate(rank),
+            None => {}
+        }
+        sources.retain(|source| !self.has_failed(*source));
+        sources
+    }
+
+    pub async fn choose_step(
+        &self,
+        service: &Materializer,
+        state: &State,
+        task: &mut ViewTask,
+        sources: Vec<NodeId>,
+    ) -> Step {
         let mut request = GetViewCommitments {
             table: task.table,
             unit: task.unit.id,
             view: task.view.id,
             is_read: task.view.get_demand() == Demand::Read,
-            is_attested,
+            is_attested: task.unit.find_attestation(task.view.id).is_some(),
             is_link_slow: false,
         };
-        let mut sources = list_sources(state, task);
-        let own_rank = sources.iter().position(|x| *x == service.context.node);
-        // The nodes of a later rank have the commitments only if they stopped waiting for this one.
-        match own_rank {
-            Some(rank) if is_attested => _ = sources.remove(rank),
-            Some(rank) => sources.truncate(rank),
-            None => {}
-        }
-        for source in sources {
-            if (self.failure_times.get(&source)).is_some_and(|x| x.elapsed() < FAILURE_BACKOFF) {
-                continue;
-            }
+        for source in sources.into_iter().filter(|x| !self.has_failed(*x)) {
             // A signer computes the view instead of waiting.
             request.is_link_slow =
-                !task.is_signer && self.is_link_slow(state.membership().max_faulty_clusters());
-            match self
-                .fetch_commitments(&service.context.pool, source, &request)
-                .await
-            {
+                !task.job.is_signer && self.is_link_slow(state.membership().max_faulty_clusters());
+            match (self.fetch_commitments(&service.context.pool, source, &request)).await {
                 Ok(CommitmentsReply::Ready(claim)) => {
-                    self.delivery_times.insert(source, Instant::now());
+                    self.delivery_times.lock().insert(source, Instant::now());
                     return Step::Check(source, claim);
                 }
-                Ok(CommitmentsReply::Pending) if !is_attested => {
-                    task.awaited.take_if(|(awaited, _)| *awaited != source);
-                    let (_, start) = *task.awaited.get_or_insert((source, Instant::now()));
-                    if !self.has_timed_out(source, start, Instant::now()) {
-                        return Step::Wait;
-                    }
-                    self.record_failure(source);
-                }
-                Ok(_) => {}
+                Ok(CommitmentsReply::Pending) if !request.is_attested => {}
+                Ok(CommitmentsReply::Pending | CommitmentsReply::Unavailable) => continue,
+                Err(error) if error.kind == ErrorKind::Overloaded => {}
                 Err(error) => {
                     tracing::debug!(%source, %error, "cannot get the commitments of a view");
                     self.record_failure(source);
+                    continue;
                 }
             }
+            task.awaited.take_if(|(awaited, _)| *awaited != source);
+            let (_, start) = *task.awaited.get_or_insert((source, Instant::now()));
+            if !self.has_timed_out(source, start, Instant::now()) {
+                return Step::Wait;
+            }
+            self.record_failure(source);
         }
         Step::Compute
     }
 
     /// Faulty clusters alone cannot make this true, and so cannot stall the worker with slow replies.
     fn is_link_slow(&self, max_faulty_clusters: usize) -> bool {
-        let failures =
-            (self.failure_times.iter()).filter(|(_, time)| time.elapsed() < SLOW_LINK_PERIOD);
+        let failure_times = self.failure_times.lock();
+        let failures = (failure_times.iter()).filter(|(_, time)| time.elapsed() < SLOW_LINK_PERIOD);
         let clusters: HashSet<_> = failures.map(|(node, _)| node.cluster).collect();
         clusters.len() > max_faulty_clusters
     }
@@ -273,9 +282,10 @@ impl Exchange {
     }
 
     fn has_timed_out(&self, source: NodeId, start: Instant, now: Instant) -> bool {
-        let delivery_time = self.delivery_times.get(&source).copied();
+        let delivery_time = self.delivery_times.lock().get(&source).copied();
         let own_time = self
             .slowest_derivation
+            .lock()
             .map_or(Duration::ZERO, |(duration, _)| duration);
         let timeout = self.timeout + self.time_factor * own_time;
         now > start.max(delivery_time.unwrap_or(start)) + timeout
@@ -283,19 +293,28 @@ impl Exchange {
     }
 }
 
-/// Returns the nodes that may compute the view, in order of rank.
-fn list_sources(state: &State, task: &ViewTask) -> Vec<NodeId> {
+/// Returns the nodes that may compute the view.
+fn list_signers(state: &State, task: &ViewTask) -> Vec<NodeId> {
     let unit = task.unit.id;
     let segment = unit.get_segment(state.genesis().geometry(), task.table);
     // All candidates get a stream's rows, and the holders of its open segment change with each chunk.
-    let mut nodes = match unit.level != Level::Segment && unit.lane.get_stream_set().is_some() {
+    match unit.level != Level::Segment && unit.lane.get_stream_set().is_some() {
         true => state.list_replica_set(segment).unwrap_or_default(),
         false => state.get_reported_holders(segment).nodes,
-    };
-    // Consecutive views start at consecutive nodes, which spreads one unit's work evenly.
+    }
+}
+
+/// Consecutive views start at consecutive nodes, which spreads one unit's work evenly. The later ranks
+/// differ for each view, so that all nodes share the work of faulty ones.
+fn rank_signers(mut nodes: Vec<NodeId>, unit: UnitId, view: ViewId) -> Vec<NodeId> {
     let offset = Digest::hash_value("tallyhouse/view-source/v2", &unit).0[0];
-    let rotation = (usize::from(offset) + task.view.id.0 as usize) % nodes.len().max(1);
+    let rotation = (usize::from(offset) + view.0 as usize) % nodes.len().max(1);
     nodes.rotate_left(rotation);
+    if let [_, substitutes @ ..] = &mut nodes[..] {
+        substitutes.sort_by_cached_key(|node| {
+            Digest::hash_value("tallyhouse/view-substitute/v1", &(unit, view, node))
+        });
+    }
     nodes
 }
 
@@ -319,7 +338,7 @@ mod tests {
                 transfer_seconds,
                 response,
             }));
-            let (mut exchange, mut actual) = (Exchange::new(false), Vec::new());
+            let (exchange, mut actual) = (Exchange::new(false), Vec::new());
             for (cluster, index) in clusters.map(ClusterId).into_iter().zip(0..) {
                 let request = GetViewCommitments {
                     table: TableId(0),
@@ -347,13 +366,36 @@ mod tests {
     }
 
     #[test]
+    fn honest_signers_share_the_views_of_consecutive_faulty_ones() {
+        let nodes = Vec::from_iter((0..14).map(|x| NodeId {
+            cluster: ClusterId(x),
+            index: 0,
+        }));
+        let mut view_counts = [0; 14];
+        for (block, view) in (0..100).flat_map(|block| (0..16).map(move |view| (block, view))) {
+            let unit = UnitId {
+                lane: LaneId::Stream(0),
+                first_row: block << 16,
+                level: Level::Block,
+            };
+            let ranks = rank_signers(nodes.clone(), unit, ViewId(view));
+            let source = ranks.iter().find(|node| node.cluster.0 >= 6).unwrap();
+            view_counts[usize::from(source.cluster.0)] += 1;
+        }
+        assert!(
+            view_counts.iter().all(|count| *count < 250),
+            "{view_counts:?}"
+        );
+    }
+
+    #[test]
     fn a_slow_node_waits_for_an_equally_slow_source_but_not_forever() {
         let source = NodeId {
             cluster: ClusterId(0),
             index: 0,
         };
-        let (mut exchange, start) = (Exchange::new(false), Instant::now());
-        let mut list_timeouts = |own_seconds| {
+        let (exchange, start) = (Exchange::new(false), Instant::now());
+        let list_timeouts = |own_seconds| {
             exchange.record_derivation(Duration::from_secs(own_seconds));
             [15, 30, 200]
                 .map(|x| exchange.has_timed_out(source, start, start + Duration::from_secs(x)))

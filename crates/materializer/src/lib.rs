@@ -24,6 +24,7 @@ mod rows;
 mod selection;
 mod separators;
 mod service;
+mod slots;
 #[cfg(test)]
 mod slow_link;
 mod sorting;

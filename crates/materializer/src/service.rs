@@ -27,8 +27,6 @@ use crate::{
 
 /// Urgent views are derived in short bursts on several threads.
 const MIN_URGENT_THREADS: usize = 4;
-/// A second worker keeps the threads busy while the first one sorts, or waits for a reply.
-const WORKERS_PER_POOL: usize = 2;
 
 /// The views that this node has derived.
 pub struct Materializer {
@@ -94,9 +92,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
         let pool = configure_thread_pool("views", thread_count, priority)
             .build()
             .map_err(io::Error::other)?;
-        for pool in std::iter::repeat_n(Arc::new(pool), WORKERS_PER_POOL) {
-            tokio::spawn(Worker::new(service.clone(), is_urgent, pool).derive_views());
-        }
+        tokio::spawn(Worker::new(service.clone(), is_urgent, pool).derive_views());
     }
     tokio::spawn(Tracker::new(service.clone()).follow_state());
     tokio::spawn(service.clone().attest_views());

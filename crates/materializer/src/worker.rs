@@ -1,28 +1,39 @@
-//! A task that derives the views of queued units, one view at a time.
+//! The tasks that derive the views of queued units. Each view has its own, so that calls to other nodes
+//! overlap, and the tasks take turns at the threads in order of urgency.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, hash_map::Entry},
     io::ErrorKind,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tallyhouse_ledger::{State, StateReader, TableId, Unit};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_runtime::Consumer;
 use tallyhouse_storage::StorageError;
+use tokio::{sync::Semaphore, task::JoinSet};
 
 use crate::{
     BlockView, Derivation, Materializer, PreparedView,
     exchange::{Claim, Exchange, Step},
     queue::{JobQueue, UnitJob},
+    slots::Slots,
     store::compute_file_id,
 };
 
-/// A worker starts no further unit while this many views wait for other nodes.
-const MAX_WAITING_VIEWS: usize = 256;
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// From this many tasks on, a worker starts one more unit per interval, and only if threads are idle.
+const MAX_EAGER_TASKS: usize = 64;
+const ADMISSION_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_TASKS: usize = 512;
+/// A second derivation keeps the threads busy while the first one sorts.
+const DERIVATION_SLOT_COUNT: usize = 2;
+/// The claims on blocks that are being fetched or await their check. One on a segment counts as more.
+const MAX_BLOCK_CLAIMS: usize = 16;
+const SEGMENT_CLAIM_WEIGHT: u32 = 4;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(75);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The sort keys, the order, and the vectors that are committed to together.
@@ -36,8 +47,17 @@ pub(crate) struct ViewTask {
     pub view: Arc<PreparedView>,
     /// The node whose commitments the task waits for, and since when.
     pub awaited: Option<(NodeId, Instant)>,
-    pub is_signer: bool,
-    due_time: Instant,
+    pub job: UnitJob,
+}
+
+/// The derivations of one unit, from the most urgent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    /// These are the cheapest.
+    Rollup,
+    /// Other nodes wait for these commitments.
+    Computation,
+    Check,
 }
 
 pub(crate) struct Worker {
@@ -45,53 +65,51 @@ pub(crate) struct Worker {
     is_urgent: bool,
     pool: Arc<ThreadPool>,
     exchange: Exchange,
-    /// By file id.
-    tasks: HashMap<Digest, ViewTask>,
+    claim_permits: Semaphore,
+    slots: Slots<(UnitJob, Stage, Digest)>,
+    /// The latest job of each task, by file id.
+    jobs: Mutex<HashMap<Digest, UnitJob>>,
     /// The files that need more memory than this node has. Queries read their units instead.
-    skipped_files: HashSet<Digest>,
+    skipped_files: Mutex<HashSet<Digest>>,
 }
 
 impl Worker {
-    pub fn new(service: Arc<Materializer>, is_urgent: bool, pool: Arc<ThreadPool>) -> Self {
-        Self {
+    pub fn new(service: Arc<Materializer>, is_urgent: bool, pool: ThreadPool) -> Arc<Self> {
+        Arc::new(Self {
             service,
             is_urgent,
-            pool,
+            pool: pool.into(),
             exchange: Exchange::new(is_urgent),
-            tasks: HashMap::new(),
-            skipped_files: HashSet::new(),
-        }
+            claim_permits: Semaphore::new(MAX_BLOCK_CLAIMS),
+            slots: Slots::new(DERIVATION_SLOT_COUNT),
+            jobs: Mutex::default(),
+            skipped_files: Mutex::default(),
+        })
     }
 
-    pub async fn derive_views(mut self) {
+    pub async fn derive_views(self: Arc<Self>) {
+        let (queue, mut tasks) = (self.get_queue(), JoinSet::new());
+        let mut admission_time = Instant::now();
         loop {
-            let task_count = self.tasks.len();
-            match (self.tasks.iter().map(|(id, task)| (task.due_time, *id))).min() {
-                Some((due_time, id)) if due_time <= Instant::now() => {
-                    let mut task = self.tasks.remove(&id).expect("the id is a key");
-                    let mut delay = Some(MIN_POLL_INTERVAL * 4);
-                    if self.service.active_files.lock().insert(id) {
-                        delay = self.attempt_task(id, &mut task).await;
-                        self.service.active_files.lock().remove(&id);
-                    }
-                    if let Some(delay) = delay {
-                        task.due_time = Instant::now() + delay;
-                        self.tasks.insert(id, task);
-                    }
+            let has_room = tasks.len() < MAX_EAGER_TASKS
+                || tasks.len() < MAX_TASKS
+                    && admission_time.elapsed() >= ADMISSION_INTERVAL
+                    && self.slots.has_unneeded_slot()
+                    && self.claim_permits.available_permits() > 0;
+            if has_room && let Some(job) = queue.take_job() {
+                for (id, task) in self.add_tasks(job) {
+                    queue.backlog.inc();
+                    tasks.spawn(self.clone().run_task(id, task));
                 }
-                _ if task_count < MAX_WAITING_VIEWS
-                    && let Some(job) = self.get_queue().take_job() =>
-                {
-                    self.add_tasks(job);
-                }
-                Some((due_time, _)) => {
-                    let insertion = self.get_queue().insertion.notified();
-                    _ = tokio::time::timeout_at(due_time.into(), insertion).await;
-                }
-                None => self.get_queue().insertion.notified().await,
+                admission_time = Instant::now();
+                tokio::task::yield_now().await;
+                continue;
             }
-            (self.get_queue().backlog).inc_by(self.tasks.len() as i64 - task_count as i64);
-            tokio::task::yield_now().await;
+            tokio::select! {
+                Some(_) = tasks.join_next() => { queue.backlog.dec(); }
+                () = queue.insertion.notified() => {}
+                () = tokio::time::sleep(ADMISSION_INTERVAL), if !has_room => {}
+            }
         }
     }
 
@@ -99,51 +117,95 @@ impl Worker {
         self.service.get_queue(self.is_urgent)
     }
 
-    fn add_tasks(&mut self, job: UnitJob) {
+    /// Returns the tasks of `job` that are not running yet, with their file ids.
+    fn add_tasks(&self, job: UnitJob) -> Vec<(Digest, ViewTask)> {
         let state = &self.service.context.chain.get_latest().state;
         let Some((table, unit)) =
             (state.get_table(job.table)).zip(state.get_unit(job.table, job.unit.0))
         else {
-            return;
+            return Vec::new();
         };
         let mut views = self.service.list_views(state, &table);
         views.retain(|view| job.includes_view(unit, view.id, view.get_demand()));
-        // Materialized views are the cheapest.
-        views.sort_by_key(|view| view.layout.get_rollup().is_none());
-        for view in views {
-            (self.tasks.entry(compute_file_id(unit.content, &view))).or_insert(ViewTask {
+        Vec::from_iter(views.into_iter().filter_map(|view| {
+            let id = compute_file_id(unit.content, &view);
+            let task = ViewTask {
                 table: table.id,
                 unit: unit.clone(),
                 view,
                 awaited: None,
-                is_signer: job.is_signer,
-                due_time: Instant::now(),
-            });
+                job,
+            };
+            (self.jobs.lock().insert(id, job).is_none()).then_some((id, task))
+        }))
+    }
+
+    async fn run_task(self: Arc<Self>, id: Digest, mut task: ViewTask) {
+        loop {
+            task.job = self.jobs.lock()[&id];
+            let mut delay = Some(MIN_POLL_INTERVAL);
+            if self.service.active_files.lock().insert(id) {
+                delay = self.attempt_task(id, &mut task).await;
+                self.service.active_files.lock().remove(&id);
+            }
+            if let Some(delay) = delay {
+                tokio::time::sleep(delay).await;
+            } else if let Entry::Occupied(latest) = self.jobs.lock().entry(id)
+                && *latest.get() == task.job
+            {
+                latest.remove();
+                return;
+            }
         }
     }
 
-    /// Returns the delay before the next attempt, if one is needed.
-    async fn attempt_task(&mut self, id: Digest, task: &mut ViewTask) -> Option<Duration> {
-        let service = self.service.clone();
+    /// Returns the latest state and updates `task` to it, unless the file is no longer needed.
+    fn refresh_task(&self, id: Digest, task: &mut ViewTask) -> Option<Arc<State>> {
+        let service = &self.service;
         let state = service.context.chain.get_latest().state.clone();
         task.unit = state.get_unit(task.table, task.unit.id)?.clone();
-        let is_defined = (state.list_views(task.table).iter()).any(|x| x.id == task.view.id);
-        if !is_defined || service.files.has_file(id) || !service.units.has_unit(task.unit.content) {
-            return None;
+        let is_needed = (state.list_views(task.table).iter()).any(|x| x.id == task.view.id)
+            && !service.files.has_file(id)
+            && service.units.has_unit(task.unit.content)
+            && !self.skipped_files.lock().contains(&id);
+        is_needed.then_some(state)
+    }
+
+    /// Returns the delay before the next attempt, if one is needed.
+    async fn attempt_task(&self, id: Digest, task: &mut ViewTask) -> Option<Duration> {
+        let (service, state) = (self.service.clone(), self.refresh_task(id, task)?);
+        let (mut step, mut claim_permit) = (Step::Compute, None);
+        let sources = self
+            .exchange
+            .list_sources(service.context.node, &state, task);
+        if !sources.is_empty() {
+            let weight = match task.unit.id.level {
+                Level::Segment => SEGMENT_CLAIM_WEIGHT,
+                Level::Page | Level::Block => 1,
+            };
+            claim_permit = self.claim_permits.acquire_many(weight).await.ok();
+            step = (self.exchange.choose_step(&service, &state, task, sources)).await;
         }
-        if self.skipped_files.contains(&id) {
-            return None;
-        }
-        let (source, claim) = match self.exchange.choose_step(&service, &state, task).await {
+        let (source, claim, stage) = match step {
             // The tracker queues it again.
-            Step::Compute if !task.is_signer => return None,
-            Step::Compute => (None, None),
-            Step::Check(source, claim) => (Some(source), Some(claim)),
+            Step::Compute if !task.job.is_signer => return None,
+            Step::Compute if task.view.layout.get_rollup().is_some() => (None, None, Stage::Rollup),
+            Step::Compute => (None, None, Stage::Computation),
+            Step::Check(source, claim) => (Some(source), Some(claim), Stage::Check),
             Step::Wait => {
                 let delay = task.awaited?.1.elapsed() / 4;
                 return Some(delay.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
             }
         };
+        claim_permit.take_if(|_| claim.is_none());
+        drop(state);
+        let _slot = self.slots.acquire_slot((task.job, stage, id)).await;
+        let was_attested = task.unit.find_attestation(task.view.id).is_some();
+        let state = self.refresh_task(id, task)?;
+        // Enough other nodes were faster, and a copy costs least.
+        if !was_attested && task.unit.find_attestation(task.view.id).is_some() {
+            return Some(Duration::ZERO);
+        }
         let (memory, consumer) = (&self.service.context.memory, Consumer::ViewDerivation);
         let byte_count = BYTES_PER_ROW * u64::from(task.unit.row_count);
         let _reservation =
@@ -171,7 +233,7 @@ impl Worker {
             }
             (Ok(Err(StorageError::Io(error))), _) if error.kind() == ErrorKind::OutOfMemory => {
                 tracing::warn!(%error, table = %task.table, view = task.view.id.0, "skipped a view of a unit");
-                self.skipped_files.insert(id);
+                self.skipped_files.lock().insert(id);
                 None
             }
             (error, _) => {
