@@ -20,7 +20,7 @@ use tallyhouse_primitives::{Digest, NodeId, Signature};
 use tallyhouse_rpc::{Rpc, RpcError};
 use tokio::sync::Notify;
 
-use crate::{Demand, Materializer, exchange::call_node};
+use crate::{Materializer, exchange::call_node, queue::ViewClass};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -35,9 +35,9 @@ const MAX_VIEWS_PER_ROUND: usize = 128;
 /// Some views of one unit, in order of id.
 type ViewKey = (TableId, UnitId, Vec<ViewId>);
 
-/// The views of one unit that queries read, or else its other views. Validators check `f + 2`
+/// The views of one unit and class. Validators check `f + 2`
 /// signatures for each record, and each one invalidates cached pieces, so a batch takes one record.
-type Batch = (TableId, UnitId, bool);
+type Batch = (TableId, UnitId, ViewClass);
 
 /// The batches that this node has derived, and that the state may lack.
 #[derive(Default)]
@@ -174,7 +174,8 @@ impl Materializer {
         let (table, unit) = (state.get_table(batch.0)?, state.get_unit(batch.0, batch.1)?);
         let mut views = self.list_views(state, &table);
         views.retain(|view| {
-            (view.get_demand() == Demand::Read) == batch.2
+            ViewClass::from_view(view) == batch.2
+                && !self.is_deferred(table.id, unit, view)
                 && unit.views.iter().all(|x| x.view != view.id)
         });
         views.first()?;

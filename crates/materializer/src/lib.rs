@@ -29,6 +29,7 @@ mod slots;
 mod slow_link;
 mod sorting;
 mod store;
+mod stream_rate;
 mod tracker;
 mod tree;
 mod usage;

@@ -4,17 +4,44 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
-use tallyhouse_ledger::{TableId, Unit, UnitId, ViewId};
+use tallyhouse_ledger::{TableId, Unit, UnitId};
 use tallyhouse_primitives::Level;
 use tokio::sync::Notify;
 
-use crate::Demand;
+use crate::{Demand, PreparedView};
 
-/// The views of one unit that have at least some demand. The least job is the most urgent, and
+/// A narrow index has at most the table's vectors divided by this.
+const NARROW_INDEX_DIVISOR: usize = 3;
+
+/// The views of a unit that are derived and attested together, from the most urgent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum ViewClass {
+    /// Materialized views and narrow indexes, which cost little and save most.
+    Narrow,
+    /// The other indexes that queries read.
+    Read,
+    Unread,
+}
+
+impl ViewClass {
+    pub const ALL: [Self; 3] = [Self::Narrow, Self::Read, Self::Unread];
+
+    pub fn from_view(view: &PreparedView) -> Self {
+        let is_narrow = view.layout.get_rollup().is_some()
+            || view.row_weight <= view.table_layout.vector_count() / NARROW_INDEX_DIVISOR;
+        match view.get_demand() {
+            _ if is_narrow => Self::Narrow,
+            Demand::Read => Self::Read,
+            Demand::None | Demand::Usable => Self::Unread,
+        }
+    }
+}
+
+/// The views of one unit and class. The least job is the most urgent, and
 /// nodes with equal demands agree on the order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct UnitJob {
-    pub min_demand: Reverse<Demand>,
+    pub class: ViewClass,
     level: Level,
     /// Any other node only copies attested views, which is quick.
     pub is_signer: bool,
@@ -31,10 +58,10 @@ pub(crate) struct JobQueue {
 }
 
 impl UnitJob {
-    pub fn new(table: TableId, unit: &Unit, min_demand: Demand, is_signer: bool) -> Self {
+    pub fn new(table: TableId, unit: &Unit, class: ViewClass, is_signer: bool) -> Self {
         Self {
             is_signer,
-            min_demand: Reverse(min_demand),
+            class,
             level: unit.id.level,
             last_day: Reverse(unit.days.last),
             unit: Reverse(unit.id),
@@ -42,18 +69,21 @@ impl UnitJob {
         }
     }
 
-    /// The views that queries read have a job of their own.
-    pub fn includes_view(&self, unit: &Unit, view: ViewId, demand: Demand) -> bool {
-        (demand == self.min_demand.0 || demand == Demand::Usable && demand > self.min_demand.0)
-            && (self.is_signer || unit.find_attestation(view).is_some())
+    pub fn includes_view(&self, unit: &Unit, view: &PreparedView) -> bool {
+        // A streamed block is soon replaced, so a replica skips its views that no query could use.
+        let is_copied = unit.find_attestation(view.id).is_some()
+            && (view.get_demand() > Demand::None || !self.is_streamed_block());
+        ViewClass::from_view(view) == self.class && (self.is_signer || is_copied)
+    }
+
+    fn is_streamed_block(&self) -> bool {
+        self.level == Level::Block && self.unit.0.lane.get_stream_set().is_some()
     }
 
     /// Every query scans a streamed block in full until its views are attested, so deriving those
     /// that queries read saves more than it costs.
     pub fn is_urgent(&self) -> bool {
-        self.min_demand.0 == Demand::Read
-            && self.level == Level::Block
-            && self.unit.0.lane.get_stream_set().is_some()
+        self.class != ViewClass::Unread && self.is_streamed_block()
     }
 }
 

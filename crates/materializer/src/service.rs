@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
-use tallyhouse_ledger::{State, Table};
+use tallyhouse_ledger::{State, Table, TableId, Unit};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_rpc::ServiceContext;
 use tallyhouse_runtime::{ThreadPriority, configure_thread_pool};
@@ -20,6 +20,7 @@ use crate::{
     catalog::Catalog,
     generations::Generations,
     queue::JobQueue,
+    stream_rate::StreamRates,
     tracker::{Changes, Tracker},
     usage::UsageLog,
     worker::Worker,
@@ -39,6 +40,7 @@ pub struct Materializer {
     queues: [JobQueue; 2],
     /// The files that a worker is fetching or deriving.
     pub(crate) active_files: Mutex<HashSet<Digest>>,
+    pub(crate) stream_rates: StreamRates,
     pub(crate) unattested: UnattestedBatches,
     pub(crate) usage: UsageLog,
     pub(crate) generations: Generations,
@@ -57,6 +59,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
         changes: changes.clone(),
         queues: [(); 2].map(|()| JobQueue::new(backlog.clone())),
         active_files: Mutex::default(),
+        stream_rates: StreamRates::default(),
         unattested: UnattestedBatches::default(),
         usage: UsageLog::new(),
         derive_seconds: Counter::default(),
@@ -104,6 +107,12 @@ impl Materializer {
     /// Returns the views of `table` in order of id.
     pub fn list_views(&self, state: &State, table: &Table) -> Vec<Arc<PreparedView>> {
         self.catalog.list_views(state, table)
+    }
+
+    /// Returns whether no node needs `view` of `unit` for now.
+    pub(crate) fn is_deferred(&self, table: TableId, unit: &Unit, view: &PreparedView) -> bool {
+        self.stream_rates.is_deferred(table, unit.id, view.id)
+            && unit.find_attestation(view.id).is_none()
     }
 
     pub(crate) fn get_queue(&self, is_urgent: bool) -> &JobQueue {

@@ -16,7 +16,12 @@ use tallyhouse_primitives::Level;
 use tallyhouse_views::is_attestable;
 use tokio::sync::Notify;
 
-use crate::{Demand, Materializer, PreparedView, queue::UnitJob, store::compute_file_id};
+use crate::{
+    Demand, Materializer, PreparedView,
+    queue::{UnitJob, ViewClass},
+    store::compute_file_id,
+    stream_rate::StreamRates,
+};
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(20);
 /// The rotation visits this many segments in each interval.
@@ -118,6 +123,11 @@ impl Tracker {
 
     fn run_pass(&mut self, state: &State) {
         let mut segments = std::mem::take(&mut *self.service.changes.segments.lock());
+        let rates = &self.service.stream_rates;
+        for (table, lane) in rates.advance_time(state.header().timestamp_ms) {
+            let lane = state.find_lane(table, lane);
+            segments.extend(lane.map(|lane| lane.get_open_segment(state.genesis().geometry())));
+        }
         let is_rotation_due = self.next_rotation_time <= Instant::now();
         let mut earlier_tables = std::mem::take(&mut self.tables);
         for id in state.list_table_ids() {
@@ -128,7 +138,7 @@ impl Tracker {
                 && let Some(table) = state.get_table(id)
             {
                 let views = self.service.list_views(state, &table);
-                tracked.add_changed_segments(state, &table, views, &mut segments);
+                tracked.add_changed_segments(state, &table, views, rates, &mut segments);
             }
             // A read replica follows attestations, which add no rows.
             let version = state.get_table_head(id).map(|head| head.version);
@@ -229,6 +239,7 @@ impl TrackedTable {
         state: &State,
         table: &Table,
         views: Vec<Arc<PreparedView>>,
+        rates: &StreamRates,
         segments: &mut BTreeSet<SegmentId>,
     ) {
         let views = Vec::from_iter(views.into_iter().map(|x| (x.clone(), x.get_demand())));
@@ -240,6 +251,11 @@ impl TrackedTable {
             (!has_same_views || row_count != self.row_count).then(|| state.list_lanes(table.id));
         for lane in lanes.into_iter().flatten() {
             let earlier_count = (self.lane_row_counts.insert(lane.id, lane.row_count)).unwrap_or(0);
+            rates.record_rows(
+                table.id,
+                lane.id,
+                lane.row_count.saturating_sub(earlier_count),
+            );
             let first_row = if has_same_views { earlier_count } else { 0 };
             let mut changed = list_segments(state, table.id, lane.id, first_row..lane.row_count);
             if first_row < lane.row_count {
@@ -266,17 +282,11 @@ impl Materializer {
         duty: Duty,
     ) -> bool {
         let (is_signer, mut file_count) = (duty == Duty::Attest, 0);
-        // A streamed block is soon replaced, so a replica skips its views that no query could use.
-        let is_transient = unit.id.level == Level::Block && unit.id.lane.get_stream_set().is_some();
-        let min_demand = match !is_signer && is_transient {
-            true => Demand::Usable,
-            false => Demand::None,
-        };
-        // Each of these is indexed by whether queries read the view.
-        let jobs = [min_demand, Demand::Read].map(|x| UnitJob::new(table, unit, x, is_signer));
-        let (mut missing_counts, mut lacks_attestation) = ([0; 2], [false; 2]);
-        for (view, demand) in views {
-            let index = usize::from(*demand == Demand::Read);
+        // Each of these is indexed by the class.
+        let jobs = ViewClass::ALL.map(|class| UnitJob::new(table, unit, class, is_signer));
+        let (mut missing_counts, mut lacks_attestation) = (jobs.map(|_| 0), jobs.map(|_| false));
+        for (view, _) in views {
+            let index = ViewClass::from_view(view) as usize;
             let inherited = unit.find_attestation(view.id.to_inherited());
             if let Some(segment) = inherited.and_then(|_| self.units.get_summary(unit.content)) {
                 for block in segment.children.iter() {
@@ -287,7 +297,10 @@ impl Materializer {
                 file_count += 1;
                 view.offer_sample(unit);
                 lacks_attestation[index] |= unit.views.iter().all(|x| x.view != view.id);
-            } else if duty != Duty::Keep && jobs[index].includes_view(unit, view.id, *demand) {
+            } else if duty != Duty::Keep
+                && jobs[index].includes_view(unit, view)
+                && !self.is_deferred(table, unit, view)
+            {
                 missing_counts[index] += 1;
             }
         }
@@ -295,7 +308,7 @@ impl Materializer {
             if missing_counts[index] > 0 {
                 (self.get_queue(job.is_urgent())).insert_job(job, missing_counts[index]);
             } else if lacks_attestation[index] && duty == Duty::Attest {
-                self.unattested.insert_batch((table, unit.id, index == 1));
+                self.unattested.insert_batch((table, unit.id, job.class));
             }
         }
         if file_count == views.len() {
@@ -344,7 +357,13 @@ mod tests {
                 chain.build_synthetic_chunk(&mut lane, vec![batch], |_| DayRange::from_day(1));
             chain.commit_record(chain.certify_chunk(chunk)).unwrap();
             let (table, mut segments) = (chain.state.get_table(table).unwrap(), BTreeSet::new());
-            tracked.add_changed_segments(&chain.state, &table, views.clone(), &mut segments);
+            tracked.add_changed_segments(
+                &chain.state,
+                &table,
+                views.clone(),
+                &StreamRates::default(),
+                &mut segments,
+            );
             Vec::from_iter(segments.iter().map(|segment| segment.index))
         };
         assert_eq!(append_rows(60 * 1_024 + 1).len(), 61);

@@ -126,7 +126,9 @@ impl Worker {
             return Vec::new();
         };
         let mut views = self.service.list_views(state, &table);
-        views.retain(|view| job.includes_view(unit, view.id, view.get_demand()));
+        views.retain(|view| {
+            job.includes_view(unit, view) && !self.service.is_deferred(table.id, unit, view)
+        });
         Vec::from_iter(views.into_iter().filter_map(|view| {
             let id = compute_file_id(unit.content, &view);
             let task = ViewTask {
