@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 
-use tallyhouse_circuit::{QueryCircuit, VerifiedPiece};
+use tallyhouse_circuit::{QueryCircuit, VerifiedPiece, gadgets::GroupShape, interval::IntervalExt};
 use tallyhouse_plan::ResultRow;
 use tallyhouse_primitives::{I256, codec};
 
@@ -40,9 +40,14 @@ pub fn find_excess_size(
         tables.extend(secret.list_tables(piece)?.into_iter().next());
     }
     let input_row_count: usize = tables.iter().map(|x| x.get_counts().len()).sum();
-    let counts_bytes = input_row_count * query.plan.group_keys.len() * ResultSize::MAX_KEY_BYTES
-        > limit.byte_count;
-    if input_row_count <= limit.row_count && !counts_bytes
+    let shape = GroupShape::merge(tables.iter().map(|x| &x.table.shape));
+    let key_counts = (shape.key_bounds.iter()).map(|bounds| {
+        usize::try_from(bounds.get_span()).map_or(usize::MAX, |x| x.saturating_add(1))
+    });
+    let max_row_count = input_row_count.min(key_counts.fold(1, usize::saturating_mul));
+    let counts_bytes =
+        max_row_count * query.plan.group_keys.len() * ResultSize::MAX_KEY_BYTES > limit.byte_count;
+    if max_row_count <= limit.row_count && !counts_bytes
         || query.contributors.is_some()
         || query.key_indexes.is_some()
         || query.outer.is_some()

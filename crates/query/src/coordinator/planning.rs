@@ -45,6 +45,34 @@ pub struct PiecePlan {
     pub final_cost: JobCost,
 }
 
+/// The estimate of a final step over one partial table with all groups of a query.
+#[derive(Default)]
+struct MergeEstimate {
+    cost: JobCost,
+    /// A bound on the groups of the largest table.
+    group_count: usize,
+}
+
+impl MergeEstimate {
+    /// The coordinator receives, checks and merges each piece's groups, in about this share of `cost`.
+    const SERIAL_SHARE: f64 = 0.25;
+    /// Skewed keys leave a piece far fewer groups than a large bound allows.
+    const MAX_SERIAL_TIME: Duration = Duration::from_millis(80);
+    /// With fewer rows for each group, larger pieces output about as many groups in total.
+    const MIN_ROWS_PER_GROUP: u64 = 16;
+
+    /// Returns the CPU time of a piece that minimizes that time plus the serial time of all pieces, for
+    /// a scan of `row_count` rows in `scan_time`.
+    fn compute_piece_time(&self, scan_time: Duration, row_count: u64) -> Duration {
+        if row_count < Self::MIN_ROWS_PER_GROUP * self.group_count as u64 {
+            return Duration::ZERO;
+        }
+        let serial_time =
+            (self.cost.cpu_time.mul_f64(Self::SERIAL_SHARE)).min(Self::MAX_SERIAL_TIME);
+        Duration::from_secs_f64((scan_time.as_secs_f64() * serial_time.as_secs_f64()).sqrt())
+    }
+}
+
 impl RowCost {
     /// Estimates a segment with the bounds of `unit`.
     fn new(query: &AdmittedQuery, unit: Option<&PieceUnits>) -> Result<Self, RpcError> {
@@ -97,7 +125,13 @@ impl QueryService {
         let row_count = parts.iter().map(|part| part.row_count).sum();
         let holder_count = BTreeSet::from_iter(parts.iter().flat_map(|x| &x.holders)).len();
         let cpu_time = row_cost.estimate_piece(row_count).cpu_time;
-        let job_limit = self.scheduler.get_job_limit(cpu_time, holder_count);
+        let mut job_limit = self.scheduler.get_job_limit(cpu_time, holder_count);
+        let mut merge = MergeEstimate::default();
+        if row_count > (MAX_UNESTIMATED_SEGMENTS * geometry.row_capacity(Level::Segment)) as u64 {
+            merge = estimate_merge(query, missing, row_count, job_limit.memory_bytes)?;
+            job_limit.cpu_time =
+                (job_limit.cpu_time).max(merge.compute_piece_time(cpu_time, row_count));
+        }
         let max_rows = row_cost.count_max_rows(job_limit);
 
         let (local, mut parts): (Vec<_>, _) =
@@ -138,12 +172,8 @@ impl QueryService {
         };
         let tasks = (pieces.into_iter().map(build_task)).collect::<Result<_, _>>()?;
         let mut final_cost = row_cost.estimate_piece(tail.scan.row_count);
-        if row_count > (MAX_UNESTIMATED_SEGMENTS * geometry.row_capacity(Level::Segment)) as u64 {
-            let max_bytes = self.scheduler.get_job_limit(Duration::ZERO, 1).memory_bytes;
-            let merge_cost = estimate_merge(query, missing, row_count, max_bytes)?;
-            final_cost.cpu_time += merge_cost.cpu_time;
-            final_cost.memory_bytes = final_cost.memory_bytes.max(merge_cost.memory_bytes);
-        }
+        final_cost.cpu_time += merge.cost.cpu_time;
+        final_cost.memory_bytes = final_cost.memory_bytes.max(merge.cost.memory_bytes);
         Ok(PiecePlan {
             reused,
             tasks,
@@ -251,7 +281,7 @@ fn estimate_merge(
     units: Vec<Arc<Unit>>,
     row_count: u64,
     max_job_bytes: u64,
-) -> Result<JobCost, RpcError> {
+) -> Result<MergeEstimate, RpcError> {
     let piece = PieceUnits {
         units,
         ..PieceUnits::default()
@@ -266,5 +296,5 @@ fn estimate_merge(
         .estimate_cost(usize::MAX);
     let mut cost = JobCost::from(cost.map_err(RpcError::invalid)?);
     cost.memory_bytes *= u64::from(query.compiled.circuit().has_fixed_classes());
-    Ok(cost)
+    Ok(MergeEstimate { cost, group_count })
 }

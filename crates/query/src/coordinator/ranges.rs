@@ -1,15 +1,17 @@
 //! The jobs of a step that is divided into key ranges.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use futures::{
-    StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
+    future::BoxFuture,
     stream::{self, BoxStream},
 };
 use tallyhouse_circuit::MAX_RANGE_COUNT;
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_witness::KeyRanges;
+use tokio::sync::Mutex;
 
 use super::{
     final_step::ProvedStep,
@@ -50,15 +52,12 @@ impl TreeProver {
         ranges: KeyRanges,
         costs: Vec<JobCost>,
     ) -> Result<BoxStream<'_, Result<O::Checked, RpcError>>, RpcError> {
-        let ranges = Arc::new(ranges);
+        let (ranges, local_turn) = (Arc::new(ranges), Arc::new(Mutex::new(())));
         let prove_range = |(index, cost): (usize, JobCost)| {
             let content = (self.query.context, &ranges.cuts[index]);
             let key = Digest::hash_value("tallyhouse/key-range/v2", &content);
-            let (workers, roots, ranges) = (
-                self.list_workers(&roots, key),
-                roots.clone(),
-                ranges.clone(),
-            );
+            let workers = self.list_workers(&roots, key);
+            let (roots, ranges, local_turn) = (roots.clone(), ranges.clone(), local_turn.clone());
             async move {
                 let input = self.run_planning(move |prover| {
                     let geometry = prover.query.get_geometry();
@@ -66,8 +65,17 @@ impl TreeProver {
                     let secret = secret.map_err(RpcError::internal)?;
                     Ok(MergeInput::new(ranges.statements[index].clone(), secret))
                 });
-                let job = PartialTableJob::<O>::new(&self.query, input.await?, key, cost, workers);
-                self.service.obtain_job(job).await
+                let input = input.await?;
+                let obtain_from = |workers: &[NodeId]| {
+                    let (input, workers) = (input.clone(), workers.to_vec());
+                    let job = PartialTableJob::<O>::new(&self.query, input, key, cost, workers);
+                    self.service.obtain_job(job).boxed()
+                };
+                let (local, remote) = workers.split_at(1);
+                match remote {
+                    [] => obtain_from(local).await,
+                    _ => steal_work(&local_turn, obtain_from(local), obtain_from(remote)).await,
+                }
             }
         };
         // Each job in progress has a copy of its pages.
@@ -80,8 +88,75 @@ impl TreeProver {
     }
 }
 
+/// Runs `local` if `local_turn` is free. Otherwise it starts `remote`, and also `local` once it has the
+/// turn. Sending a range's pages can take longer than proving it, and no estimate knows the link's
+/// rate. If both fail, the error is that of `local`.
+async fn steal_work<T>(
+    local_turn: &Mutex<()>,
+    local: BoxFuture<'_, Result<T, RpcError>>,
+    mut remote: BoxFuture<'_, Result<T, RpcError>>,
+) -> Result<T, RpcError> {
+    let turn = local_turn.try_lock();
+    let must_wait = turn.is_err();
+    let mut local = pin!(async {
+        let _turn = match turn {
+            Ok(turn) => turn,
+            Err(_) => local_turn.lock().await,
+        };
+        local.await
+    });
+    tokio::select! {
+        result = &mut local => match result {
+            Ok(output) => Ok(output),
+            Err(error) => remote.await.or(Err(error)),
+        },
+        result = &mut remote, if must_wait => match result {
+            Ok(output) => Ok(output),
+            Err(_) => local.await,
+        },
+    }
+}
+
 /// Returns the numbers of ranges to try for a step that needs the time or memory of `job_count` jobs.
 pub(super) fn list_range_counts(job_count: u64) -> [usize; 2] {
     let first_count = job_count.saturating_mul(2).min(MAX_RANGE_COUNT as u64 / 4) as usize;
     [first_count, 4 * first_count]
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// Returns the provers of four ranges, given the duration of each prover and whether it succeeds.
+    async fn list_provers(local: (u64, bool), remote: (u64, bool)) -> Vec<Option<&'static str>> {
+        let prove = |name: &'static str, (duration_ms, succeeds): (u64, bool)| {
+            async move {
+                tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+                (succeeds.then_some(name)).ok_or_else(|| RpcError::unavailable(name))
+            }
+            .boxed()
+        };
+        let turn = Mutex::new(());
+        let ranges =
+            (0..4).map(|_| steal_work(&turn, prove("local", local), prove("remote", remote)));
+        join_all(ranges).await.into_iter().map(Result::ok).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_coordinator_proves_ranges_until_the_workers_answer() {
+        let (local, remote) = (Some("local"), Some("remote"));
+        for (local_prover, remote_prover, expected) in [
+            ((100, true), (50, true), [local, remote, remote, remote]),
+            ((100, true), (350, true), [local, local, local, remote]),
+            ((100, true), (50, false), [local; 4]),
+            ((10, false), (50, true), [remote; 4]),
+            ((10, false), (50, false), [None; 4]),
+        ] {
+            assert_eq!(list_provers(local_prover, remote_prover).await, expected);
+        }
+    }
 }
