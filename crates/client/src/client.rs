@@ -11,7 +11,7 @@ use tallyhouse_sql::{
 use tokio::time::Instant;
 
 use crate::{
-    ClientError, Profile, QueryResponse, Response, Session, StatementScope,
+    ClientError, Profile, QueryResponse, Response, Session,
     caches::QueryCaches,
     delivery::DeliveryGate,
     listing::Listing,
@@ -148,6 +148,8 @@ impl Client {
             Statement::ShowViews(table) => self.show_views(&table, deadline).await?,
             Statement::AuditView(view) => Box::pin(self.audit_view(&view, deadline)).await?,
             Statement::ShowReplication(table) => self.show_replication(&table, deadline).await?,
+            Statement::ShowRetention(table) => self.show_retention(&table, deadline).await?,
+            Statement::ShowQuotas(table) => self.show_quotas(&table, deadline).await?,
             Statement::ShowUsage(table) => self.show_usage(&table, deadline).await?,
             Statement::ShowGrants(table) => self.show_grants(table.as_ref(), deadline).await?,
             Statement::Insert(insert) => {
@@ -156,27 +158,40 @@ impl Client {
             Statement::CreateTable {
                 table,
                 schema,
+                retention_days,
                 replication,
                 if_not_exists,
             } => {
                 return self
-                    .create_table(&table, schema, replication, if_not_exists, deadline)
+                    .create_table(
+                        &table,
+                        schema,
+                        retention_days,
+                        replication,
+                        if_not_exists,
+                        deadline,
+                    )
                     .await;
             }
             Statement::DropTable { table, if_exists } => {
                 return self.drop_table(&table, if_exists, deadline).await;
             }
-            Statement::AlterTable { table, replication } => {
-                let (header, table) = self.find_table_with_header(&table, deadline).await?;
-                let operation = tallyhouse_ledger::Operation::SetReplication {
-                    table: table.id,
-                    max_read_replicas: replication.max_read_replicas,
-                    replicated_segments: replication.replicated_segments,
-                };
-                let scope = StatementScope::Table(table.id);
-                self.execute_operations(header, scope, vec![operation], deadline)
-                    .await?;
-                return Ok(Response::from_tag("ALTER TABLE"));
+            Statement::AlterTable {
+                table,
+                retention_days,
+                replication,
+            } => {
+                return self
+                    .set_table_options(&table, retention_days, replication, deadline)
+                    .await;
+            }
+            Statement::ConsentToRetention {
+                table,
+                retention_days,
+            } => {
+                return self
+                    .consent_to_retention(&table, retention_days, deadline)
+                    .await;
             }
             Statement::Grant(grant) => return self.grant_privileges(&grant, deadline).await,
             Statement::Revoke {
@@ -282,6 +297,8 @@ impl Client {
             Statement::ShowViews(_) => Listing::Views.list_columns(),
             Statement::AuditView(_) => Listing::ViewAudit.list_columns(),
             Statement::ShowReplication(_) => Listing::Replication.list_columns(),
+            Statement::ShowRetention(_) => Listing::Retention.list_columns(),
+            Statement::ShowQuotas(_) => Listing::Quotas.list_columns(),
             Statement::ShowUsage(_) => Listing::Usage.list_columns(),
             Statement::ShowGrants(_) => Listing::Grants.list_columns(),
             _ => Default::default(),

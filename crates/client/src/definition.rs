@@ -1,5 +1,6 @@
 //! Statements that create, drop and share tables and views.
 
+mod alteration;
 mod grants;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use tokio::time::Instant;
 use crate::{
     Client, ClientError, Response, StatementScope,
     catalog::resolve_name,
+    describe_expired_rows,
     error::DUPLICATE_TABLE_SQLSTATE,
     query::{Attempt, RemoteCatalog},
     retry_until,
@@ -35,7 +37,7 @@ fn report_wrong_kind(name: &TableName, kind_name: &str) -> ClientError {
     ClientError::invalid(message).with_sqlstate(WRONG_OBJECT_TYPE_SQLSTATE)
 }
 
-fn report_missing_upgrade(feature: &str, format_version: u16) -> ClientError {
+pub(crate) fn report_missing_upgrade(feature: &str, format_version: u16) -> ClientError {
     ClientError::invalid(format!(
         "{feature} is not available in format {format_version}; the operators must first upgrade the nodes"
     ))
@@ -197,6 +199,7 @@ impl Client {
         &self,
         name: &TableName,
         schema: TableSchema,
+        retention_days: Option<u16>,
         options: ReplicationOptions,
         if_not_exists: bool,
         deadline: Instant,
@@ -222,14 +225,15 @@ impl Client {
             replication,
             schema,
         };
+        let mut operations = vec![operation];
+        operations.extend(alteration::build_retention_operation(
+            &header,
+            &name,
+            retention_days,
+        )?);
         ignore_error(
-            self.execute_operations(
-                header,
-                StatementScope::Name(&name),
-                vec![operation],
-                deadline,
-            )
-            .await,
+            self.execute_operations(header, StatementScope::Name(&name), operations, deadline)
+                .await,
             DUPLICATE_TABLE_SQLSTATE,
             if_not_exists,
         )?;
@@ -282,10 +286,11 @@ impl Client {
             .await?;
         let batch = insert.to_batch(&writer.table().definition.schema, bindings)?;
         let row_count = batch.row_count();
+        let notice = describe_expired_rows(writer.count_expired_rows(&batch));
         writer.write_atomically_until(batch, Some(deadline)).await?;
         Ok(Response::Command {
             tag: "INSERT",
-            notice: None,
+            notice,
             row_count: Some(row_count as u64),
         })
     }

@@ -91,7 +91,7 @@ impl Delivery {
     /// Returns whether that also happened at an earlier header with the same rows.
     pub fn record_late_reply(&self, snapshot: &TableSnapshot) -> bool {
         let (table, height) = (&snapshot.table, snapshot.header().height);
-        let key = (table.id, table.head.row_count);
+        let key = (table.id, table.head.count_changes());
         *self.late_heights.lock().entry(key).or_insert(height) < height
     }
 

@@ -175,6 +175,7 @@ mod tests {
     fn build_head(version: u64, row_count: u64) -> [TableHead; 1] {
         [TableHead {
             isolated_row_count: 0,
+            retention: None,
             table: TableId(3),
             format_version: None,
             column_days: Default::default(),

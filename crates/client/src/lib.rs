@@ -42,7 +42,8 @@ pub use tallyhouse_rpc::{credentials::read_genesis_file, messages::state::Header
 pub use tallyhouse_sql as sql;
 pub use write::{
     BatchReceipt, DimensionValues, Load, LoadOptions, LoadOrigin, LoadReport, PendingWrite,
-    TableWriter, WriteError, WritePart, find_earlier_load, find_invalid_writer, insert_range,
+    TableWriter, WriteError, WritePart, describe_expired_rows, find_earlier_load,
+    find_invalid_writer, insert_range,
 };
 
 mod pending_requests;

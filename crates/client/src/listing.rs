@@ -1,5 +1,7 @@
 //! Statements that describe tables, grants and plans from the verified state.
 
+mod lifecycle;
+
 use std::sync::Arc;
 
 use tallyhouse_ledger::{Grant, Membership, ProvenState, StateQuery, StateReader, Table, TableId};
@@ -26,6 +28,8 @@ pub(crate) enum Listing {
     ViewAudit,
     Usage,
     Replication,
+    Retention,
+    Quotas,
     Plan,
     Account,
     Audit,
@@ -81,6 +85,21 @@ impl Listing {
             Self::Replication => &[
                 ("max_read_replicas", BigInt),
                 ("replicated_segments", BigInt),
+            ],
+            Self::Retention => &[
+                ("cohort", BigInt),
+                ("retention_days", BigInt),
+                ("first_day", SqlType::Date),
+                ("stored_rows", BigInt),
+                ("live_rows", BigInt),
+                ("awaits_consent_of", Text),
+            ],
+            Self::Quotas => &[
+                ("quota", Text),
+                ("subject", Text),
+                ("used", BigInt),
+                ("limit", BigInt),
+                ("remedy", Text),
             ],
             Self::Account => &[
                 ("balance", BigInt),

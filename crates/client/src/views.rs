@@ -229,6 +229,7 @@ impl Client {
                 decided_columns
                     .iter()
                     .all(|x| facts.outcomes.contains_key(x))
+                    && layout.can_select_live_rows(&query.circuit().layout, &facts)
             };
             let is_served = |x: &&ManifestUnit| {
                 serves_days(query.list_column_days(x.info.days, &x.column_days))

@@ -1,7 +1,8 @@
 //! The checks of a writer's batch that need no lane history.
 
 use tallyhouse_ledger::{
-    BatchInfo, LaneId, MAX_CHUNK_BATCHES, Rejection, SessionId, State, StateReader, TableId,
+    BatchInfo, LaneId, MAX_CHUNK_BATCHES, Rejection, Retention, SessionId, State, StateReader,
+    TableId,
 };
 use tallyhouse_primitives::{FormatRules, I256, Identity};
 use tallyhouse_rpc::{
@@ -20,15 +21,17 @@ pub(crate) fn count_buffered_bytes(batch: &Batch) -> usize {
 
 /// Refuses a new session of a file load of format 1, which reserves no lane. The same load, run by a
 /// newer client, finds no such session and sends the rows to a reserved lane instead.
+///
+/// A table with a retention forgets its loads in the end, so there this also refuses their replay.
 fn check_reservation(
     state: &State,
     table: TableId,
     lane: LaneId,
     info: &BatchInfo,
 ) -> Result<(), RpcError> {
-    let needs_reservation = !FormatRules::new(state.genesis().config().version)
-        .has_lane_reservations
-        && matches!(lane, LaneId::Bulk(_))
+    let first_rules = FormatRules::new(state.genesis().config().version);
+    let needs_reservation = (state.get_retention(table).is_some()
+        || !first_rules.has_lane_reservations && matches!(lane, LaneId::Bulk(_)))
         && info.session.expires_at_ms == SessionId::NEVER_EXPIRES
         && state
             .get_session(table, info.writer, info.session)
@@ -130,6 +133,13 @@ pub(crate) fn verify_batch(
     unpack_rows(&batch.rows, info.row_count as usize, schema, dictionaries)
         .map_err(|reason| reason.to_string())
         .and_then(|rows| check_writer(rows, info.writer, schema, dictionaries))
+        .and_then(|rows| {
+            if table.head.retention.is_some() {
+                let days = rows.compute_day_range(&Layout::new(schema), 0..rows.row_count);
+                Retention::check_new_day(days.last, state.header().timestamp_ms)?;
+            }
+            Ok(rows)
+        })
         .map_err(|reason| {
             RpcError::invalid(format!("batch {} is invalid: {reason}", info.sequence))
         })

@@ -99,6 +99,12 @@ impl Parameters {
         timestamp_ms / 86_400_000
     }
 
+    /// Returns the limit on a writer's sessions at which it can start no resumable load. A tenth of the
+    /// quota is kept for sessions that expire, so a writer is never locked out.
+    pub fn compute_load_session_limit(&self) -> u64 {
+        u64::from(self.max_sessions_per_writer) * 9 / 10
+    }
+
     /// Checks that a new network can serve tables with these parameters. [`Genesis::new`] accepts
     /// more, because the files of existing networks must stay readable.
     pub fn check_new_network(&self) -> Result<(), GenesisError> {

@@ -68,6 +68,22 @@ impl SessionId {
     pub const NEVER_EXPIRES: u64 = u64::MAX;
 }
 
+/// Returns the id of a session in `lane`. The first 3 bytes of the nonce name the lane, so a
+/// writer cannot invalidate a certified chunk by using its session in another lane as well.
+pub fn build_session_id(lane: LaneId, expires_at_ms: u64, mut nonce: [u8; 16]) -> SessionId {
+    let (kind, index) = match lane {
+        LaneId::Stream(index) => (0, index.into()),
+        LaneId::Late => (1, 0),
+        LaneId::Bulk(index) => (2, index),
+        LaneId::Generation(_) => (3, 0),
+    };
+    (nonce[0], [nonce[1], nonce[2]]) = (kind, index.to_le_bytes());
+    SessionId {
+        expires_at_ms,
+        nonce,
+    }
+}
+
 impl UnitId {
     pub fn get_segment(self, geometry: Geometry, table: TableId) -> SegmentId {
         SegmentId {

@@ -45,9 +45,15 @@ pub use state::{
     access::Access,
     accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
     dictionary_quota::DictionaryQuota,
+    finished_loads::{CompletionCheck, FinishedLoad, LoadFingerprint},
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
     liveness::Liveness,
+    quotas::{Quota, QuotaKind},
     reader::{Outcome, StateReader},
+    retention::{
+        Cohort, DayCounts, MAX_DAYS_AHEAD, MAX_RETENTION_DAYS, MILLISECONDS_PER_DAY, Retention,
+        WriterRows, get_utc_day,
+    },
     runs::Reservation,
     tables::{
         DictionaryHead, DictionaryUsage, MAX_DICTIONARY_VALUES, Replication, Table,

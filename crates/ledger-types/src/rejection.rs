@@ -108,6 +108,8 @@ pub enum Rejection {
     TooManyValueReservations,
     #[error("a later statement of the same key has executed")]
     Superseded,
+    #[error("another run of the same load has already saved these rows")]
+    LoadFinished,
 }
 
 impl Rejection {

@@ -14,7 +14,7 @@ use crate::{LaneId, Rejection, SegmentId, SegmentInterval, State, StateReader, T
 impl State {
     pub fn list_read_replicas(&self, table: TableId) -> Result<Vec<NodeId>, Rejection> {
         let candidates = self.get_lane(table, LaneId::Stream(0))?.candidates;
-        let row_count = self.get_content(table)?.row_count;
+        let row_count = self.get_content(table)?.count_live_rows();
         Ok(self.select_read_replicas(table, row_count, &candidates))
     }
 
@@ -32,7 +32,7 @@ impl State {
     /// Returns the nodes that may coordinate queries on `table`.
     pub fn list_coordinators(&self, table: TableId) -> Result<Vec<NodeId>, Rejection> {
         let candidates = self.get_lane(table, LaneId::Stream(0))?.candidates;
-        let row_count = self.get_content(table)?.row_count;
+        let row_count = self.get_content(table)?.count_live_rows();
         let replicas = self.select_read_replicas(table, row_count, &candidates);
         Ok([candidates, replicas].concat())
     }
@@ -101,7 +101,8 @@ impl State {
         )
     }
 
-    /// Returns the union of the bounds of `segments`, if they all exist.
+    /// Returns the union of the bounds of `segments`, if they all exist and one filter on days
+    /// selects their live rows.
     pub fn bound_segments(
         &self,
         table: TableId,
@@ -113,7 +114,8 @@ impl State {
             let unit = self.get_numbered_segment(table, number)?;
             bounds = (bounds.0.union(unit.days), bounds.1.union(&unit.column_days));
         }
-        Some(bounds)
+        let retention = self.get_retention(table);
+        (retention.is_none_or(|x| x.has_common_first_day(bounds.0, &bounds.1))).then_some(bounds)
     }
 
     /// Returns whether `node` may copy `segment` because it coordinates the table's queries.

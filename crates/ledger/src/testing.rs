@@ -236,10 +236,19 @@ impl TestChain {
             first_row: lane.row_count,
             expires_at_height: self.state.header().height + 100,
             payload_digest: Digest::default(),
+            day_counts: Vec::new(),
             batches,
             units: Vec::new(),
         };
-        lane.row_count += chunk.count_rows();
+        for batch in &chunk.batches {
+            let rows = lane.row_count..lane.row_count + u64::from(batch.row_count);
+            lane.row_count = rows.end;
+            if self.state.get_retention(lane.table).is_some() {
+                let mut counts = crate::DayCounts::new();
+                rows.for_each(|row| *counts.entry(get_days(row..row + 1).first).or_default() += 1);
+                chunk.day_counts.push(counts);
+            }
+        }
         let units = list_changed_units(
             self.genesis.geometry(),
             lane.id,

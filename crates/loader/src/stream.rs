@@ -224,43 +224,44 @@ impl Loader {
             (FuturesOrdered::new(), None, LoadReport::default());
         while end.is_none() || !writes.is_empty() {
             tokio::select! {
-                // An interrupt may be what ended the input.
-                biased;
-                () = self.interrupt.cancelled(), if end.is_none() => end = Some(Err(report_interrupt())),
-                Some((indexes, outcome)) = writes.next() => {
-                    let (indexes, outcome): (Vec<u64>, Result<Vec<BatchReceipt>, WriteError>) = (indexes, outcome);
-                    match outcome {
-                        Ok(receipts) => {
-                            report.row_count += indexes.len() as u64;
-                            let states = receipts.into_iter().map(|receipt| (receipt.height, receipt.head));
-                            report.state = states.chain(report.state.take()).max_by_key(|(height, _)| *height);
-                            record_rows(&mut saved_rows, &indexes, Some(0..indexes.len() as u64));
-                            report_progress(report.row_count);
+                            // An interrupt may be what ended the input.
+                            biased;
+                            () = self.interrupt.cancelled(), if end.is_none() => end = Some(Err(report_interrupt())),
+                            Some((indexes, outcome)) = writes.next() => {
+                                let (indexes, outcome): (Vec<u64>, Result<Vec<BatchReceipt>, WriteError>) = (indexes, outcome);
+                                match outcome {
+                                    Ok(receipts) => {
+                                        report.row_count += indexes.len() as u64;
+                                        let states = receipts.into_iter().map(|receipt| (receipt.height, receipt.head));
+                                        report.state = states.chain(report.state.take()).max_by_key(|(height, _)| *height);
+                                        record_rows(&mut saved_rows, &indexes, Some(0..indexes.len() as u64));
+                                        report_progress(report.row_count);
+                                    }
+                                    Err(error) => {
+                                        record_rows(&mut saved_rows, &indexes, error.saved_rows);
+                                        record_rows(&mut unconfirmed_rows, &indexes, error.unconfirmed_rows);
+                                        end = Some(end.and_then(Result::err).map_or(Err(error.cause), Err));
+                                    }
+                                }
+                            }
+                            mut input_end = collector.collect_rows(), if end.is_none() && writes.len() < MAX_PENDING_WRITES => {
+                                let (first_row, mut rows) = (collector.first_row, collector.take_rows(&mut input_end));
+                                end = input_end.map(|result| result.map_err(ClientError::from));
+                                let mut indexes = remove_skipped_rows(&mut rows, first_row, &collector.skipped_rows);
+                                if let Some((row, cause)) = find_invalid_writer(schema, &rows, self.session.identity()) {
+                                    end = Some(Err(InputError::new(cause).at_row(indexes[row] + 1).into()));
+                                    indexes.truncate(row);
+                                    rows.columns.iter_mut().for_each(|values| values.truncate(row));
+                                }
+                                if !indexes.is_empty() {
+            report.expired_row_count += writer.count_expired_rows(&rows);
+                                    match writer.submit_rows(rows).await {
+                                        Ok(write) => writes.push_back(async { (indexes, write.wait_for_receipts().await) }),
+                                        Err(cause) => end = Some(Err(cause)),
+                                    }
+                                }
+                            }
                         }
-                        Err(error) => {
-                            record_rows(&mut saved_rows, &indexes, error.saved_rows);
-                            record_rows(&mut unconfirmed_rows, &indexes, error.unconfirmed_rows);
-                            end = Some(end.and_then(Result::err).map_or(Err(error.cause), Err));
-                        }
-                    }
-                }
-                mut input_end = collector.collect_rows(), if end.is_none() && writes.len() < MAX_PENDING_WRITES => {
-                    let (first_row, mut rows) = (collector.first_row, collector.take_rows(&mut input_end));
-                    end = input_end.map(|result| result.map_err(ClientError::from));
-                    let mut indexes = remove_skipped_rows(&mut rows, first_row, &collector.skipped_rows);
-                    if let Some((row, cause)) = find_invalid_writer(schema, &rows, self.session.identity()) {
-                        end = Some(Err(InputError::new(cause).at_row(indexes[row] + 1).into()));
-                        indexes.truncate(row);
-                        rows.columns.iter_mut().for_each(|values| values.truncate(row));
-                    }
-                    if !indexes.is_empty() {
-                        match writer.submit_rows(rows).await {
-                            Ok(write) => writes.push_back(async { (indexes, write.wait_for_receipts().await) }),
-                            Err(cause) => end = Some(Err(cause)),
-                        }
-                    }
-                }
-            }
         }
         let (row_count, skipped_end) = (
             collector.first_row,

@@ -28,6 +28,7 @@ pub struct UsableView {
 impl UsableView {
     pub fn serves_unit(&self, facts: &RowFacts) -> bool {
         (self.decided_columns.iter()).all(|column| facts.outcomes.contains_key(column))
+            && (self.view.layout).can_select_live_rows(&self.view.table_layout, facts)
     }
 
     /// The holder of a shard lacks the rows by which [`Self::separator_rule`] is checked.

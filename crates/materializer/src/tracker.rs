@@ -132,7 +132,7 @@ impl Tracker {
         let mut earlier_tables = std::mem::take(&mut self.tables);
         for id in state.list_table_ids() {
             let mut tracked = earlier_tables.remove(&id).unwrap_or_default();
-            let row_count = state.get_table_head(id).map(|head| head.row_count);
+            let row_count = state.get_table_head(id).map(|head| head.count_changes());
             if (is_rotation_due || tracked.row_count != row_count)
                 && row_count > Some(0)
                 && let Some(table) = state.get_table(id)
@@ -176,11 +176,8 @@ impl Tracker {
         if let Some(time) = self.rotation_start.checked_sub(FILE_RETENTION) {
             self.service.files.remove_unneeded(time);
         }
-        let lanes = self.tables.iter().flat_map(|(table, tracked)| {
-            let lanes = tracked.lane_row_counts.iter();
-            lanes.map(|(lane, row_count)| list_segments(state, *table, *lane, 0..*row_count))
-        });
-        self.rotation = Box::new(Vec::from_iter(lanes).into_iter().flatten());
+        let segments = (self.tables.keys()).flat_map(|table| state.list_segments(*table));
+        self.rotation = Box::new(BTreeSet::from_iter(segments.map(|(id, _)| id)).into_iter());
         self.rotation_start = Instant::now();
     }
 
@@ -246,7 +243,7 @@ impl TrackedTable {
         let describe = |(view, demand): &(Arc<PreparedView>, Demand)| (view.id, *demand);
         let has_same_views = (views.iter().map(describe)).eq(self.views.iter().map(describe));
         self.views = views;
-        let row_count = self.row_count.replace(table.head.row_count);
+        let row_count = self.row_count.replace(table.head.count_changes());
         let lanes =
             (!has_same_views || row_count != self.row_count).then(|| state.list_lanes(table.id));
         for lane in lanes.into_iter().flatten() {

@@ -6,6 +6,7 @@ mod data_directory;
 mod faults;
 mod key_copy;
 mod metrics;
+mod quotas;
 mod services;
 mod startup;
 

@@ -32,6 +32,7 @@ use crate::{
     derive_validator_key,
     key_copy::map_key_copy,
     metrics::serve_metrics,
+    quotas::register_quota_reports,
     services::start_services,
 };
 
@@ -170,6 +171,7 @@ async fn start_tasks(
             height = chain.get_latest().height(),
             "caught up; starting the services"
         );
+        register_quota_reports(&router, &mut metrics.lock(), &chain);
         let context = ServiceContext {
             node,
             key,

@@ -11,6 +11,10 @@ use crate::Expr;
 /// The days of the non-NULL values of dates and timestamps. Those of an absent column are unknown.
 pub type DaysByColumn = BTreeMap<ColumnIndex, DayRange>;
 
+/// The key of [`DaysByColumn`] under which a set with expired rows has the days of the time column
+/// that are live. A scan counts only the rows of those days. No column has this index.
+pub const LIVE_DAYS_KEY: ColumnIndex = ColumnIndex::MAX;
+
 /// The value, on a set of rows, of those conjuncts of a filter that read only one column.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum FilterOutcome {
@@ -34,7 +38,13 @@ pub struct RowSet {
 }
 
 impl RowFacts {
-    /// Returns what holds for the rows of all of `sets`.
+    /// Returns the day before which the rows are expired, unless all are live.
+    pub fn get_first_live_day(&self) -> Option<i32> {
+        self.days.get(&LIVE_DAYS_KEY).map(|days| days.first)
+    }
+
+    /// Returns what holds for the rows of all of `sets`. A scan may use it only if they have the same
+    /// [`Self::get_first_live_day`].
     pub fn unite<'a>(sets: impl IntoIterator<Item = &'a Self>) -> Self {
         fn merge<T: Copy>(
             own: &mut BTreeMap<ColumnIndex, T>,

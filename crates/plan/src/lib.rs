@@ -30,7 +30,7 @@ pub use bounds::{Interval, TableBounds};
 pub use code_limits::CodeLimits;
 pub use day_edges::DayFilter;
 pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
-pub use facts::{DaysByColumn, FilterOutcome, RowFacts, RowSet};
+pub use facts::{DaysByColumn, FilterOutcome, LIVE_DAYS_KEY, RowFacts, RowSet};
 pub use outer::OuterAggregation;
 pub use policy::{AggregatePolicy, PolicyExtensions, PolicyViolation, format_column_sets};
 pub use query::{

@@ -147,6 +147,12 @@ define_format_rules! {
         has_column_trees,
         /// A client can receive the pieces of an answer while the rest is being proved.
         has_streamed_answers,
+        /// A table's rows can expire.
+        has_retention,
+        /// A fingerprint replaces the reservation and the sessions of a finished load.
+        has_finished_loads,
+        /// Columns can be added, renamed and dropped.
+        has_column_changes,
 
         // Plans, circuits and answers.
 

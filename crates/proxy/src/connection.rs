@@ -121,7 +121,8 @@ impl Effect {
         use Statement::*;
         match statement {
             Query(_) | Explain(_) | ShowTables | Describe(_) | ShowViews(_) | AuditView(_)
-            | ShowUsage(_) | ShowGrants(_) => Self::Nothing,
+            | ShowUsage(_) | ShowReplication(_) | ShowRetention(_) | ShowQuotas(_)
+            | ShowGrants(_) => Self::Nothing,
             Insert(insert) => Self::Rows {
                 table: insert.table.clone(),
                 row_count: insert.row_count(),

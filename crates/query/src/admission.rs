@@ -113,6 +113,7 @@ impl QueryService {
             Some(source) => (compiled.with_source_plan(source)).map_err(RpcError::invalid)?,
             None => compiled,
         };
+        let (context, compiled) = (compiled.context(), self.corrupt_retention(compiled));
         let piece_plan = message.source_plan.as_ref().unwrap_or(&message.plan);
         let (terms, missing_use) = check_policy(&latest.state, &table, &request)?;
         if terms.is_some() && !block.header().is_release_point() {
@@ -143,7 +144,7 @@ impl QueryService {
                 &message.first_dictionary_lengths,
             )?
             .unwrap_or(plan_id),
-            context: compiled.context(),
+            context,
             views,
             request,
             block,

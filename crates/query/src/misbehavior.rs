@@ -104,6 +104,20 @@ impl QueryService {
         is_stale.then(build_stale_query).flatten().unwrap_or(query)
     }
 
+    /// Makes a node prove `query` with other first days than those of the table's cohorts.
+    pub(crate) fn corrupt_retention(&self, query: CompiledQuery) -> CompiledQuery {
+        let shift_days = i32::from(self.misbehavior.is_active(Misbehavior::OmitLiveRows))
+            - i32::from(self.misbehavior.is_active(Misbehavior::CountExpiredRows));
+        if shift_days == 0 {
+            return query;
+        }
+        let mut table = query.table().clone();
+        for cohort in (table.head.retention.iter_mut()).flat_map(|x| x.cohorts.values_mut()) {
+            cohort.first_day = cohort.first_day.saturating_add(shift_days);
+        }
+        CompiledQuery::new(self.chain.genesis(), &table, query.circuit().plan()).unwrap_or(query)
+    }
+
     /// Makes a coordinator prove a consistent answer over all units but one.
     pub(crate) fn corrupt_units(&self, mut units: Vec<Arc<Unit>>) -> Vec<Arc<Unit>> {
         if self.misbehavior.is_active(Misbehavior::OmitSegment) {

@@ -131,7 +131,7 @@ impl AdmittedQuery {
     pub fn list_units(&self, manifest: &ManifestQuery) -> Result<Vec<Arc<Unit>>, RpcError> {
         let units = self.block.state.list_selected_units(manifest)?;
         let mut units = Vec::from_iter(units.into_iter().cloned());
-        (self.compiled).retain_covered_units(&mut units, |unit| unit.info());
+        (self.compiled).retain_covered_units(&mut units, |unit| (unit.info(), &unit.column_days));
         Ok(units)
     }
 

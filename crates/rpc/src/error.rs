@@ -109,6 +109,7 @@ impl ErrorCause {
             | Rejection::GrantChanged(_)
             | Rejection::ValuesReserved
             | Rejection::TooManyValueReservations
+            | Rejection::LoadFinished
             | Rejection::Superseded => None,
         }
     }

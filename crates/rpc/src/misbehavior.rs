@@ -42,6 +42,10 @@ pub enum Misbehavior {
     FalseOpening,
     /// Query: returns valid pieces with secrets that do not open their outputs.
     FalseSecret,
+    /// Query: proves answers as if the last expired day were live.
+    CountExpiredRows,
+    /// Query: proves answers as if the first live day had expired.
+    OmitLiveRows,
 }
 
 impl FromStr for Misbehavior {

@@ -1,6 +1,9 @@
 //! Batches of rows, and their conversion to vectors.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{I256, IntSlice, IntVector};
@@ -142,6 +145,17 @@ impl EncodedRows {
     /// A `vector` outside the layout has no rows.
     pub fn get_vector(&self, vector: crate::VectorIndex) -> IntSlice<'_> {
         (self.vectors.get(usize::from(vector))).map_or(IntSlice::U8(&[]), IntVector::as_slice)
+    }
+
+    /// Returns the number of rows of each day of the time column, which must be `NOT NULL`.
+    pub fn count_rows_by_day(&self, layout: &Layout) -> BTreeMap<i32, u64> {
+        let mut counts = BTreeMap::new();
+        if let Some((days, _)) = layout.find_day_vectors() {
+            for day in self.get_vector(days).iter() {
+                *counts.entry(day.as_i32()).or_default() += 1;
+            }
+        }
+        counts
     }
 
     /// Returns the bounds of the time column's non-NULL values in `rows`.

@@ -2,10 +2,10 @@
 //!
 //! Anyone can read a unit's bounds and compare them across appends, so none is the day of one row.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::IntSlice;
+use tallyhouse_primitives::{IntSlice, codec::Extension};
 
 use crate::{
     Column, ColumnIndex, DayRange, Dictionaries, Encoding, Layout, Role, TableSchema, Value,
@@ -23,24 +23,48 @@ const WINDOW_DISTANCES: [i32; 5] = [1 << 10, 1 << 12, 1 << 14, 1 << 16, 1 << 23]
 ///
 /// Cloning takes constant time.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ColumnDays(Arc<[(ColumnIndex, DayRange)]>);
+pub struct ColumnDays {
+    /// The least and the greatest cohort of the rows, which decides from which day they are live.
+    #[serde(with = "Extension::<4>")]
+    cohorts: [CohortId; 2],
+    ranges: Arc<[(ColumnIndex, DayRange)]>,
+}
+
+/// Identifies the rows that a table saved under one retention policy. Cohort 0 was saved under none.
+pub type CohortId = u32;
 
 impl ColumnDays {
     pub fn get(&self, column: ColumnIndex) -> Option<DayRange> {
-        let index = self.0.binary_search_by_key(&column, |entry| entry.0).ok()?;
-        Some(self.0.get(index)?.1)
+        let index = self
+            .ranges
+            .binary_search_by_key(&column, |entry| entry.0)
+            .ok()?;
+        Some(self.ranges.get(index)?.1)
     }
 
     /// Returns the ranges in ascending order of column index.
     pub fn iter(&self) -> impl Iterator<Item = (ColumnIndex, DayRange)> {
-        self.0.iter().copied()
+        self.ranges.iter().copied()
     }
 
     /// Returns the bounds of the rows of both operands. It has the columns that both have.
     pub fn union(&self, other: &Self) -> Self {
-        (self.iter())
-            .filter_map(|(column, days)| Some((column, days.union(other.get(column)?))))
-            .collect()
+        let ([first, last], [other_first, other_last]) = (self.cohorts, other.cohorts);
+        let ranges = (self.iter())
+            .filter_map(|(column, days)| Some((column, days.union(other.get(column)?))));
+        Self {
+            cohorts: [first.min(other_first), last.max(other_last)],
+            ..ranges.collect()
+        }
+    }
+
+    pub fn get_cohorts(&self) -> RangeInclusive<CohortId> {
+        let [first, last] = self.cohorts;
+        first..=last
+    }
+
+    pub fn set_cohort(&mut self, cohort: CohortId) {
+        self.cohorts = [cohort; 2];
     }
 
     /// Returns whether the ranges overlap in every column that both operands have.
@@ -51,7 +75,7 @@ impl ColumnDays {
     /// Returns whether the columns ascend, and each empty range is [`DayRange::EMPTY`]. Decoding
     /// does not check this.
     pub fn is_canonical(&self) -> bool {
-        self.0.is_sorted_by(|left, right| left.0 < right.0)
+        self.ranges.is_sorted_by(|left, right| left.0 < right.0)
             && (self.iter()).all(|(_, days)| !days.is_empty() || days == DayRange::EMPTY)
     }
 }
@@ -62,7 +86,10 @@ impl FromIterator<(ColumnIndex, DayRange)> for ColumnDays {
         entries.sort_by_key(|(column, _)| *column);
         match entries.is_empty() {
             true => Self::default(),
-            false => Self(entries.into()),
+            false => Self {
+                cohorts: [0; 2],
+                ranges: entries.into(),
+            },
         }
     }
 }

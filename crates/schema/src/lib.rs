@@ -21,7 +21,7 @@ mod unit;
 mod value;
 
 pub use batch::{BatchError, EncodedRows, MAX_BATCH_ROWS, RowBatch};
-pub use day_bounds::{ColumnDays, DayBounder};
+pub use day_bounds::{CohortId, ColumnDays, DayBounder};
 pub use dictionary::{Dictionaries, Dictionary, MAX_DICTIONARY_TEXT_BYTES};
 pub use layout::{ColumnLayout, Digit, Encoding, Layout, VectorIndex};
 pub use table::{Column, ColumnIndex, MAX_COLUMNS, Role, SchemaError, TableSchema, validate_name};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tallyhouse_circuit::QueryCircuit;
-use tallyhouse_plan::{DaysByColumn, FilterOutcome, RowFacts};
+use tallyhouse_plan::{DaysByColumn, FilterOutcome, LIVE_DAYS_KEY, RowFacts};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::ColumnIndex;
 use tallyhouse_views::ViewLayout;
@@ -52,9 +52,12 @@ impl LayoutChecker<'_> {
 impl CompiledQuery {
     pub fn build_layout_checker(&self) -> LayoutChecker<'_> {
         let head = &self.table().head;
+        let mut days = self.list_column_days(head.days, &head.column_days);
+        // A view without days still serves the units that have no expired rows.
+        days.remove(&LIVE_DAYS_KEY);
         LayoutChecker {
             circuit: self.circuit(),
-            days: self.list_column_days(head.days, &head.column_days),
+            days,
             day_outcomes: self.filter().assume_days_pass(),
         }
     }

@@ -7,12 +7,14 @@ use std::{
 
 use serde::Serialize;
 use tallyhouse_circuit::{CircuitError, QueryCircuit};
-use tallyhouse_ledger_types::{Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Table};
+use tallyhouse_ledger_types::{
+    Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Retention, Table, TableHead,
+};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult, round_sample_size};
 use tallyhouse_primitives::{Digest, FormatRules, Geometry, I256};
 use tallyhouse_schema::{
-    ColumnIndex, DayRange, Dictionaries, Encoding, Layout, TableSchema, UnitInfo, VectorIndex,
-    decode_short_text,
+    ColumnDays, ColumnIndex, DayRange, Dictionaries, Encoding, Layout, TableSchema, UnitInfo,
+    VectorIndex, decode_short_text,
 };
 use tallyhouse_views::RowFilter;
 
@@ -65,6 +67,29 @@ impl<'a> CircuitInputs<'a> {
     }
 }
 
+/// Returns the vectors of `circuit`, and the days if a scan has to leave out expired rows.
+fn list_read_vectors(Table { head, .. }: &Table, circuit: &QueryCircuit) -> BTreeSet<VectorIndex> {
+    let first_live_day = head.find_first_live_day(head.days, &head.column_days);
+    let days = first_live_day.and(circuit.layout.find_day_vectors());
+    (circuit.list_vectors().into_iter())
+        .chain(days.map(|(vector, _)| vector))
+        .collect()
+}
+
+fn compute_context(genesis: &Genesis, head: &TableHead, plan: &QueryPlan) -> Digest {
+    let content = (
+        genesis.network_id(),
+        head.table,
+        plan,
+        &head.dictionaries,
+        head.days,
+    );
+    match head.retention.as_ref().map(Retention::list_first_days) {
+        None => Digest::hash_value("tallyhouse/query-context/v1", &content),
+        Some(days) => Digest::hash_value("tallyhouse/retention-context/v4", &(content, days)),
+    }
+}
+
 impl CompiledQuery {
     pub fn new(genesis: &Genesis, table: &Table, plan: &QueryPlan) -> Result<Self, CircuitError> {
         let (schema, head) = (&table.definition.schema, &table.head);
@@ -85,20 +110,11 @@ impl CompiledQuery {
             manifest_query: ManifestQuery {
                 days: plan.compute_day_range(schema),
                 column_days: filter.compute_necessary_days(),
-                vectors: circuit.list_vectors().into_iter().collect(),
+                vectors: list_read_vectors(table, &circuit),
                 ..ManifestQuery::new(table.id)
             },
             head_digest: head.compute_digest(),
-            context: Digest::hash_value(
-                "tallyhouse/query-context/v1",
-                &(
-                    genesis.network_id(),
-                    table.id,
-                    plan,
-                    &head.dictionaries,
-                    head.days,
-                ),
-            ),
+            context: compute_context(genesis, head, plan),
             text_key_indexes: keys
                 .filter(|(_, key)| is_text(key))
                 .map(|(index, _)| index)
@@ -122,7 +138,7 @@ impl CompiledQuery {
         let inputs = CircuitInputs::new(self.circuit.geometry(), &self.table, source);
         let circuit = (inputs.build_circuit()?).coarsen_result(self.circuit.plan())?;
         let content = (&inputs, self.circuit_digest);
-        let vectors = circuit.list_vectors().into_iter().collect();
+        let vectors = list_read_vectors(&self.table, &circuit);
         Ok(Self {
             manifest_query: self.build_manifest_query(vectors, false),
             circuit: circuit.into(),
@@ -170,8 +186,13 @@ impl CompiledQuery {
     }
 
     /// Keeps those of the manifest's `units` that an answer must cover: all, or for a
-    /// [sample](Expr::RowSample) the first of the lowest levels that have enough rows.
-    pub fn retain_covered_units<T>(&self, units: &mut Vec<T>, get_info: impl Fn(&T) -> UnitInfo) {
+    /// [sample](Expr::RowSample) the first of the lowest levels that have enough rows. A unit with
+    /// expired rows comes last, and does not count, because it may have only one live row.
+    pub fn retain_covered_units<T>(
+        &self,
+        units: &mut Vec<T>,
+        describe_unit: impl Fn(&T) -> (UnitInfo, &ColumnDays),
+    ) {
         let head = &self.table.head;
         let Some(mut missing_count) = self.get_sample_size().and_then(|count| {
             match self.get_format_rules().has_rounded_samples {
@@ -182,9 +203,13 @@ impl CompiledQuery {
             return;
         };
         let mut sample = Vec::from_iter(std::mem::take(units).into_iter().enumerate());
-        sample.sort_by_key(|(_, unit)| get_info(unit).level);
+        let count_rows = |unit: &T| {
+            let (info, bounds) = describe_unit(unit);
+            (head.find_first_live_day(info.days, bounds)).map_or(info.row_count, |_| 0)
+        };
+        sample.sort_by_key(|(_, unit)| (count_rows(unit) == 0, describe_unit(unit).0.level));
         sample.retain(|(_, unit)| {
-            let remaining_count = missing_count.saturating_sub(get_info(unit).row_count);
+            let remaining_count = missing_count.saturating_sub(count_rows(unit));
             std::mem::replace(&mut missing_count, remaining_count) > 0
         });
         sample.sort_by_key(|(index, _)| *index);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_circuit::{CircuitError, PieceStatement, Rollup};
 use tallyhouse_ledger_types::{ManifestUnit, ViewId};
-use tallyhouse_plan::{CodeLimits, DaysByColumn, RowSet};
+use tallyhouse_plan::{CodeLimits, DaysByColumn, LIVE_DAYS_KEY, RowSet};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
 use tallyhouse_views::{Cover, CoverError, PartVectors, SortOrder, ViewLayout, format1};
@@ -67,17 +67,23 @@ impl CompiledQuery {
         }
     }
 
-    /// Combines the `days` of the time column with those of the other columns.
+    /// Combines the `days` of the time column with those of the other columns, and with the live days
+    /// if some rows with these bounds are expired.
     pub fn list_column_days(
         &self,
         days: DayRange,
         other_days: &tallyhouse_schema::ColumnDays,
     ) -> DaysByColumn {
         let time_column = self.table().definition.schema.find_time_column();
-        (other_days
-            .iter()
-            .chain(time_column.map(|(index, _)| (index, days))))
-        .collect()
+        let first_live_day = self.table().head.find_first_live_day(days, other_days);
+        let live_days = first_live_day.map(|first| DayRange {
+            first,
+            last: i32::MAX,
+        });
+        (other_days.iter())
+            .chain(time_column.map(|(index, _)| (index, days)))
+            .chain(live_days.map(|days| (LIVE_DAYS_KEY, days)))
+            .collect()
     }
 
     /// Returns the statement of the piece over `units`, which come from this query's manifest with

@@ -114,7 +114,7 @@ pub fn reduce_answer(
     if let FinalStep::Whole(step) = &answer.final_step {
         scans.push((&step.unit_indexes, &step.covers, &step.code_limits));
     }
-    query.retain_covered_units(&mut manifest.units, |unit| unit.info);
+    query.retain_covered_units(&mut manifest.units, |unit| (unit.info, &unit.column_days));
     manifest.units.extend(shards);
     let extremes = query.find_time_extremes();
     let is_required = |unit: &ManifestUnit| {

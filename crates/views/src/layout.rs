@@ -110,6 +110,17 @@ impl ViewLayout {
         }
     }
 
+    /// Returns whether the view can leave out the expired rows of a unit with these `facts`.
+    pub fn can_select_live_rows(&self, table: &Layout, facts: &RowFacts) -> bool {
+        let (ViewRows::Permuted(vectors)
+        | ViewRows::Grouped(Rollup {
+            key_vectors: vectors,
+            ..
+        })) = &self.rows;
+        facts.get_first_live_day().is_none()
+            || (table.find_day_vectors()).is_some_and(|(days, _)| vectors.contains(&days))
+    }
+
     /// Returns whether the view holds all that `circuit` reads from rows with these `facts`.
     pub fn can_answer(&self, circuit: &QueryCircuit, facts: &RowFacts) -> bool {
         match &self.rows {

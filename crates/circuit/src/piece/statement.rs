@@ -88,10 +88,15 @@ impl QueryCircuit {
         get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
     ) -> Result<PieceStatement, CircuitError> {
         let min_row_count = MIN_SCAN_BLOCKS * self.geometry.row_capacity(Level::Block);
-        let indexes =
-            (units.iter().enumerate()).filter_map(|(index, x)| (x.row_count > 0).then_some(index));
-        let mut classes = Vec::new();
-        for (rollup, indexes) in group_by_rollup(indexes.collect(), get_rollup) {
+        let (mut classes, mut indexes_by_day) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (index, unit) in units.iter().enumerate().filter(|(_, x)| x.row_count > 0) {
+            (indexes_by_day
+                .entry(unit.facts.get_first_live_day())
+                .or_default())
+            .push(index);
+        }
+        let sets = indexes_by_day.into_values();
+        for (rollup, indexes) in sets.flat_map(|indexes| group_by_rollup(indexes, &get_rollup)) {
             let mut groups = BTreeMap::<_, (Vec<usize>, usize)>::new();
             let members = Vec::from_iter(units).try_select(&indexes)?;
             let common = RowFacts::unite(members.iter().map(|unit| &unit.facts)).outcomes;
@@ -263,7 +268,7 @@ impl QueryCircuit {
         lowering: &Lowering,
         filtered: &Lowering,
     ) -> ScanTerms {
-        let filter = lowering.lower_expression(filter);
+        let filter = lowering.lower_live_filter(filter);
         if filter.get_constant() == Some(I256::ZERO) {
             return Ok(None);
         }

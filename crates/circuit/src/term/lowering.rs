@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tallyhouse_plan::{CodeLimits, DaysByColumn, Expr, Interval, StepFunction, TableBounds};
+use tallyhouse_plan::{
+    CodeLimits, DaysByColumn, Expr, Interval, LIVE_DAYS_KEY, StepFunction, TableBounds,
+};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{
     ColumnIndex, ColumnLayout, Digit, Encoding, Layout, TableSchema, VectorIndex,
@@ -55,6 +57,15 @@ pub(crate) struct Lowering<'a> {
     /// The dimensions that are assumed to have one code.
     codes: BTreeMap<ColumnIndex, I256>,
     code_limits: CodeLimits,
+    /// The predicate that selects the live rows, if some are expired.
+    live_filter: Option<Expr>,
+}
+
+fn build_live_filter(schema: &TableSchema, days: &DaysByColumn) -> Option<Expr> {
+    let first_day = i128::from(days.get(&LIVE_DAYS_KEY)?.first);
+    let (index, column) = schema.find_time_column()?;
+    let first_time = first_day * i128::from(column.data_type.ticks_per_day()?);
+    Some(Expr::Value(index).apply_step(StepFunction::at_least(first_time.into())))
 }
 
 impl<'a> Lowering<'a> {
@@ -70,6 +81,7 @@ impl<'a> Lowering<'a> {
             times: BTreeMap::new(),
             codes: BTreeMap::new(),
             code_limits: CodeLimits::new(),
+            live_filter: build_live_filter(schema, days),
         };
         for (index, column) in schema.iter_columns().filter(|(_, x)| !x.has_dictionary()) {
             let Some((days, ticks)) = days.get(&index).zip(column.data_type.ticks_per_day()) else {
@@ -112,6 +124,15 @@ impl<'a> Lowering<'a> {
         Self {
             code_limits,
             ..self
+        }
+    }
+
+    /// Returns the predicate of the rows that pass `filter` and have not expired.
+    pub fn lower_live_filter(&self, filter: &Expr) -> Term {
+        let filter = self.lower_expression(filter);
+        match &self.live_filter {
+            Some(is_live) => Term::from_product([filter, self.lower_expression(is_live)]),
+            None => filter,
         }
     }
 

@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tallyhouse_client::{
     Client, ClientError, DUPLICATE_TABLE_SQLSTATE, DimensionValues, LoadReport, StatementOptions,
-    UNKNOWN_TABLE_SQLSTATE, WriteError, parse_table_name, resolve_name,
+    UNKNOWN_TABLE_SQLSTATE, WriteError, describe_expired_rows, parse_table_name, resolve_name,
 };
 use tallyhouse_loader::{CheckedFile, FileSet, Loader, ReadOptions, Source, list_directory};
 use tallyhouse_schema::TableSchema;
@@ -146,6 +146,9 @@ fn describe_report(report: &LoadReport, is_stream: bool) -> String {
             " because an earlier load saved them (--allow-duplicates adds them again)"
         };
         text += &format!(", {} skipped{reason}", report.skipped_row_count);
+    }
+    if let Some(notice) = describe_expired_rows(report.expired_row_count) {
+        text += &format!("; {notice}");
     }
     if let Some((_, head)) = &report.state {
         text += &format!(

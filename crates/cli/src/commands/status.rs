@@ -20,7 +20,7 @@ use tallyhouse_rpc::{
     credentials::read_genesis_file,
     messages::{
         chain::{GetClock, GetStatus, NodeStatus},
-        health::{GetStorageHealth, ListAvoidedWorkers},
+        health::{GetStorageHealth, ListAvoidedWorkers, ListQuotas},
         version::{GetVersion, NodeVersion},
     },
 };
@@ -115,6 +115,16 @@ async fn describe_wrong_clocks(pool: &Pool, nodes: &[NodeId], max_skew_ms: u64) 
             .then(|| format!("node {node}: its clock is about {seconds} s {direction}"))
     };
     nodes.iter().zip(offsets).filter_map(describe).collect()
+}
+
+/// Returns one line for each kind of quota, from the first of `nodes` that reports them.
+async fn describe_quotas(pool: &Pool, nodes: &[NodeId]) -> Vec<String> {
+    for node in nodes {
+        if let Ok(quotas) = pool.call(*node, &ListQuotas, STATUS_TIMEOUT).await {
+            return Vec::from_iter(quotas.iter().map(ToString::to_string));
+        }
+    }
+    Vec::new()
 }
 
 impl Arguments {
@@ -254,6 +264,7 @@ impl Arguments {
             avoided_workers,
             "sent an invalid proof or keeps failing to prove",
         ));
+        notes.extend(describe_quotas(&pool, &reachable).await);
         notes.extend(describe_formats(&versions));
         for note in notes {
             writeln!(output, "{note}")?;

@@ -19,7 +19,7 @@ use tallyhouse_rpc::{
 #[test]
 fn encodings_match_their_pins() {
     let pins = tallyhouse_fuzz::pin_calls! {
-        SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion, SubmitBatches, GetReceipt,
+        SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion, ListQuotas, SubmitBatches, GetReceipt,
         ProposeChunk, CheckPendingChunk, ProbeLink, FetchObject, AnswerQuery, FetchAnswer,
         ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts, AuditView, LockAccount, PayVoucher,
         ReportDiscard, ExchangeSubtotals, GetStorageHealth, ListAvoidedWorkers, ReadState,

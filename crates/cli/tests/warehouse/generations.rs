@@ -26,7 +26,7 @@ impl Rpc for OpenPages {
     type Response = tallyhouse_materializer::generations::OpenedPages;
 }
 
-async fn wait_until(description: &str, condition: impl AsyncFn() -> bool) {
+pub async fn wait_until(description: &str, condition: impl AsyncFn() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !condition().await {
         assert!(Instant::now() < deadline, "timed out: {description}");

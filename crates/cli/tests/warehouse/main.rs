@@ -26,6 +26,8 @@ mod payments;
 mod proof_trees;
 mod queries;
 #[cfg(feature = "byzantine")]
+#[cfg(feature = "byzantine")]
+mod retention;
 mod revocation;
 mod scheduling;
 mod sharing;

@@ -14,7 +14,10 @@ use tallyhouse_schema::{
 use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows};
 use tokio::time::Instant;
 
-use super::{DimensionValues, draft::DraftBatch, registration::Registration, sender::SenderConfig};
+use super::{
+    DimensionValues, draft::DraftBatch, registration::Registration, retention::count_expired_rows,
+    sender::SenderConfig,
+};
 use crate::{ClientError, HeaderChoice, Session, TableSnapshot, retry_until};
 
 /// Leaves room in a batch for the description of each vector.
@@ -127,10 +130,21 @@ impl TableEncoder {
         let (encoder, row_count) = (self.clone(), rows.row_count());
         let encode = move || {
             encoder.fill_writer_column(&mut rows)?;
+            encoder.count_expired_rows(&rows)?;
             let (schema, snapshot) = (encoder.schema(), encoder.get_snapshot());
             DraftBatch::encode(&rows, schema, &snapshot, &encoder.provisional_dictionaries)
         };
         (run_encoding(row_count, encode).await?).map_err(|x| convert_batch_error(x, first_row))
+    }
+
+    /// See [`count_expired_rows`].
+    pub fn count_expired_rows(&self, rows: &RowBatch) -> Result<u64, BatchError> {
+        count_expired_rows(
+            &self.get_snapshot().table,
+            self.schema(),
+            rows,
+            self.client.clock().now_ms(),
+        )
     }
 
     /// Returns the values of `draft` that the dictionaries lack.

@@ -20,7 +20,7 @@ impl Observation {
             height: receipt.height,
             timestamp_ms: receipt.timestamp_ms,
             lane_row_count: receipt.lane_row_count,
-            table_row_count: receipt.head.row_count,
+            table_row_count: receipt.head.count_changes(),
             own_row_count: receipt.row_count.into(),
             delay_ms: receipt.lane_delay?.as_millis() as u64,
         })

@@ -24,7 +24,7 @@ use super::{
     draft::DraftBatch,
     encoder::{BatchCutter, TableEncoder},
     outcome::{BatchOutcome, WriteError, insert_range},
-    placement::{DaySample, LoadPart, LoadPlacer},
+    placement::{DaySample, LoadPart, LoadPlacer, SegmentPlacement},
     sender::{BatchSender, SenderConfig},
     window::CongestionWindow,
 };
@@ -73,8 +73,18 @@ pub struct LoadReport {
     pub row_count: u64,
     /// The rows that an earlier load with the same id saved.
     pub skipped_row_count: u64,
+    /// The input's rows that are older than the table's retention.
+    pub expired_row_count: u64,
     /// A finalized height, and the table at it, that contain all the saved rows.
     pub state: Option<(u64, TableHead)>,
+}
+
+impl LoadReport {
+    fn record_state(&mut self, height: u64, head: TableHead) {
+        if self.state.as_ref().is_none_or(|(x, _)| *x < height) {
+            self.state = Some((height, head));
+        }
+    }
 }
 
 /// One input on its way into a table. End it with [`Load::finish`] or [`Load::abort`].
@@ -94,9 +104,11 @@ pub struct Load {
     /// The encoded batches that wait for their segment's placement. In input order.
     held: VecDeque<(u64, DraftBatch)>,
     /// By the index of each segment of which no row has been sent.
-    placements: BTreeMap<u64, JoinHandle<Result<Vec<LoadPart>, ClientError>>>,
+    placements: BTreeMap<u64, JoinHandle<Result<SegmentPlacement, ClientError>>>,
     /// The number of segments whose placement has started.
     placed_count: u64,
+    /// The end, in the input, of the last segment that an earlier load has finished.
+    finished_end_row: u64,
     /// The sessions of the segment that is being sent, each with the end of its rows in the input.
     senders: VecDeque<(u64, BatchSender)>,
     /// The number of unsaved batches of each segment that has any.
@@ -133,6 +145,7 @@ impl Load {
             held: VecDeque::new(),
             placements: BTreeMap::new(),
             placed_count: 0,
+            finished_end_row: 0,
             senders: VecDeque::new(),
             unsaved_counts: BTreeMap::new(),
             unsaved_value_counts: BTreeMap::new(),
@@ -254,6 +267,7 @@ impl Load {
     fn start_encoding(&mut self, (first_row, rows): (u64, RowBatch)) {
         let sample = self.day_samples.entry(first_row / self.segment_rows);
         sample.or_default().add_rows(self.encoder.schema(), &rows);
+        self.report.expired_row_count += self.encoder.count_expired_rows(&rows).unwrap_or(0);
         let encoder = self.encoder.clone();
         let task = tokio::spawn(async move { encoder.draft_batch(rows, first_row).await });
         self.encodings.push_back((first_row, task));
@@ -306,6 +320,10 @@ impl Load {
     /// held, it also waits for the placements that have started.
     async fn send_placed_batches(&mut self, max_held_bytes: usize) -> Result<(), ClientError> {
         while let Some(&(first_row, _)) = self.held.front() {
+            if first_row < self.finished_end_row {
+                self.skip_first_batch();
+                continue;
+            }
             self.senders.retain(|(end_row, _)| *end_row > first_row);
             if self.senders.is_empty() {
                 let segment = first_row / self.segment_rows;
@@ -314,12 +332,32 @@ impl Load {
                 let Some(entry) = entry.filter(|x| must_wait || x.get().is_finished()) else {
                     break;
                 };
-                let parts = entry.remove().await.map_err(ClientError::unavailable)??;
-                self.start_senders(segment, parts).await;
+                match entry.remove().await.map_err(ClientError::unavailable)?? {
+                    SegmentPlacement::Parts(parts) => self.start_senders(segment, parts).await,
+                    SegmentPlacement::Finished { state, .. } => {
+                        let (height, head) = *state;
+                        self.encoder
+                            .client
+                            .advance_marks(height, vec![head.clone()])
+                            .await?;
+                        self.report.record_state(height, head);
+                        self.finished_end_row = (segment + 1) * self.segment_rows;
+                        continue;
+                    }
+                }
             }
             self.send_first_batch().await?;
         }
         Ok(())
+    }
+
+    fn skip_first_batch(&mut self) {
+        if let Some((first_row, draft)) = self.held.pop_front() {
+            let row_count = draft.row_count() as u64;
+            self.report.row_count += row_count;
+            self.report.skipped_row_count += row_count;
+            insert_range(&mut self.saved_rows, first_row..first_row + row_count);
+        }
     }
 
     async fn start_senders(&mut self, segment: u64, parts: Vec<LoadPart>) {
@@ -431,13 +469,7 @@ impl Load {
                 report.row_count += u64::from(receipt.row_count);
                 report.skipped_row_count +=
                     u64::from(receipt.row_count) * u64::from(receipt.was_saved_before);
-                if report
-                    .state
-                    .as_ref()
-                    .is_none_or(|(height, _)| *height < receipt.height)
-                {
-                    report.state = Some((receipt.height, receipt.head));
-                }
+                report.record_state(receipt.height, receipt.head);
                 insert_range(&mut self.saved_rows, rows);
             }
             Err(failure) => {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{
     LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, ReservationRequest, SessionId,
-    StateQuery, StateReader, TableName,
+    StateQuery, StateReader, TableHead, TableName,
 };
 use tallyhouse_primitives::{Digest, FormatRules};
 use tallyhouse_rpc::messages::ingest::build_session_id;
@@ -23,6 +23,16 @@ pub(super) struct LoadPart {
     pub session: SessionId,
     /// The last part of a segment takes all of its remaining rows instead.
     pub row_count: u32,
+}
+
+pub(super) enum SegmentPlacement {
+    Parts(Vec<LoadPart>),
+    /// An earlier load has saved `row_count` rows, and the ledger no longer has its sessions. `state` is a
+    /// height and a head that have those rows.
+    Finished {
+        row_count: u32,
+        state: Box<(u64, TableHead)>,
+    },
 }
 
 #[derive(Clone)]
@@ -85,7 +95,7 @@ impl LoadPlacer {
         segment: u64,
         row_count: u32,
         days: DayRange,
-    ) -> Result<Vec<LoadPart>, ClientError> {
+    ) -> Result<SegmentPlacement, ClientError> {
         let (client, deadline) = (&self.encoder.client, Instant::now() + self.encoder.timeout);
         let id = SessionId {
             expires_at_ms: self.compute_expiry_ms(MAX_TRANSACTION_LIFETIME_MS),
@@ -96,7 +106,15 @@ impl LoadPlacer {
             && let Some(parts) =
                 retry_until(deadline, || self.read_parts(segment, id, height)).await?
         {
-            return Ok(parts);
+            return match parts {
+                SegmentPlacement::Finished {
+                    row_count: saved_count,
+                    ..
+                } if saved_count != row_count => Err(ClientError::invalid(format!(
+                    "segment {segment} of the load has {row_count} rows, but an earlier load with the same id saved {saved_count}"
+                ))),
+                _ => Ok(parts),
+            };
         }
         let request = ReservationRequest {
             table: self.encoder.table.id,
@@ -118,18 +136,27 @@ impl LoadPlacer {
         segment: u64,
         id: SessionId,
         min_height: u64,
-    ) -> Result<Option<Vec<LoadPart>>, ClientError> {
+    ) -> Result<Option<SegmentPlacement>, ClientError> {
         let client = &self.encoder.client;
         let (table, writer) = (self.encoder.table.id, client.identity());
         let build_session =
             |lane| build_session_id(lane, self.compute_expiry_ms(SESSION_LIFETIME_MS), id.nonce);
         let old_lanes = self.list_format_1_lanes(segment);
-        let mut queries = vec![StateQuery::Reservation { table, writer, id }];
+        let mut queries = vec![
+            StateQuery::Reservation { table, writer, id },
+            StateQuery::TableHead(table),
+        ];
         queries.extend(old_lanes.iter().map(|lane| StateQuery::Session {
             table,
             writer,
             session: build_session(*lane),
         }));
+        let rules = self.encoder.get_snapshot().header().get_rules();
+        let find_finished = |state: &ProvenState<'_>| {
+            let finished = (rules.has_finished_loads)
+                .then(|| state.find_finished_load(table, writer, id))??;
+            Some((finished.row_count, state.get_table_head(table)?.clone()))
+        };
         let find_parts = |state: &ProvenState<'_>| {
             let reserved = state.get_reservation(table, writer, id).map(|x| x.parts);
             let is_used = |lane: &&LaneId| {
@@ -140,19 +167,30 @@ impl LoadPlacer {
             reserved.or_else(|| Some(vec![(*old_lanes.iter().find(is_used)?, 0)]))
         };
         let header = client.choose_recent_header(false, min_height);
-        let read = client.read_state(header, queries, find_parts).await?;
+        let read = client
+            .read_state(header, queries, |x| (find_finished(x), find_parts(x)))
+            .await?;
         if !read.header().get_rules().has_lane_reservations {
             return Err(ClientError::unavailable(
                 "the network has not migrated from format 1 yet",
             ));
         }
-        Ok(read.value.map(|mut parts| {
-            parts.dedup_by_key(|(lane, _)| *lane);
-            Vec::from_iter(parts.into_iter().map(|(lane, row_count)| LoadPart {
-                lane,
-                session: build_session(lane),
+        let (height, (finished, parts)) = (read.header().height, read.value);
+        if let Some((row_count, head)) = finished {
+            return Ok(Some(SegmentPlacement::Finished {
                 row_count,
-            }))
+                state: (height, head).into(),
+            }));
+        }
+        Ok(parts.map(|mut parts| {
+            parts.dedup_by_key(|(lane, _)| *lane);
+            SegmentPlacement::Parts(Vec::from_iter(parts.into_iter().map(
+                |(lane, row_count)| LoadPart {
+                    lane,
+                    session: build_session(lane),
+                    row_count,
+                },
+            )))
         }))
     }
 
@@ -226,10 +264,10 @@ pub async fn find_earlier_load(
         placer.read_parts(0, id, height)
     })
     .await?;
-    Ok(
-        parts.map(|parts| match parts.iter().any(|part| part.row_count > 0) {
-            true => LoadOrigin::Reservation,
-            false => LoadOrigin::Format1,
-        }),
-    )
+    Ok(parts.map(|parts| match parts {
+        SegmentPlacement::Parts(parts) if parts.iter().all(|x| x.row_count == 0) => {
+            LoadOrigin::Format1
+        }
+        SegmentPlacement::Parts(_) | SegmentPlacement::Finished { .. } => LoadOrigin::Reservation,
+    }))
 }

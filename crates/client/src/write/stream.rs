@@ -123,6 +123,11 @@ struct LaneRows {
 }
 
 impl TableWriter {
+    /// Returns how many of the valid `rows` are older than the table's retention.
+    pub fn count_expired_rows(&self, rows: &RowBatch) -> u64 {
+        self.encoder.count_expired_rows(rows).unwrap_or(0)
+    }
+
     /// Opens the table `name`. A write fails if the network saves nothing of it for `timeout`.
     pub async fn open(
         session: &Arc<Session>,

@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyhouse_ledger::{ChunkHeader, Lane, LaneId, Rejection, State, StateReader, Unit};
+use tallyhouse_ledger::{
+    ChunkHeader, DayCounts, Lane, LaneId, Rejection, State, StateReader, Unit,
+};
 use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
 use tallyhouse_rpc::{
     Misbehavior, RpcError, messages::ingest::ProposeChunk, run_with_transfer_timeout,
@@ -260,14 +262,15 @@ pub(super) async fn sign_chunk(
     }
     let digit_count = estimate_digit_count(&state, table, row_count + block_rows);
     let build = move || build_chunk(&owner, &state, &proposal, &prefix, &block_prefix);
+    let (built, day_counts) = match completes_block {
+        true => (node.executor.run_on_threads(lane, digit_count, true, build)).await?,
+        false => node.executor.run_compute(lane, digit_count, build).await?,
+    };
     let BuiltUnits {
         mut units,
         objects,
         block_hints,
-    } = match completes_block {
-        true => (node.executor.run_on_threads(lane, digit_count, true, build)).await?,
-        false => node.executor.run_compute(lane, digit_count, build).await?,
-    };
+    } = built;
     let compute_time = start.elapsed();
     if !node.is_misbehaving(Misbehavior::DropData) {
         node.write_objects(objects, Durability::Synced).await?;
@@ -299,6 +302,7 @@ pub(super) async fn sign_chunk(
         first_row,
         expires_at_height: height + CHUNK_LIFETIME_BLOCKS,
         payload_digest,
+        day_counts,
         batches: infos,
         units,
     };
@@ -358,7 +362,7 @@ fn build_chunk(
     proposal: &ProposeChunk,
     open_units: &[Arc<Unit>],
     block_prefix: &BlockPrefix,
-) -> Result<BuiltUnits, RpcError> {
+) -> Result<(BuiltUnits, Vec<DayCounts>), RpcError> {
     let ProposeChunk {
         table,
         lane,
@@ -398,9 +402,20 @@ fn build_chunk(
         block_hints: &proposal.block_hints,
         block_prefix,
     };
-    build_units(&node.context.prover_key, &node.store, &append).map_err(|error| match error {
-        // A large block is built in a temporary file.
-        StorageError::DiskFull(_) => node.record_write_failure(error),
-        _ => convert_storage_error(error),
-    })
+    let day_counts = match state.get_retention(table) {
+        Some(_) => Vec::from_iter(
+            batches
+                .iter()
+                .map(|(_, x)| x.count_rows_by_day(append.layout)),
+        ),
+        None => Vec::new(),
+    };
+    let built = build_units(&node.context.prover_key, &node.store, &append);
+    built
+        .map(|built| (built, day_counts))
+        .map_err(|error| match error {
+            // A large block is built in a temporary file.
+            StorageError::DiskFull(_) => node.record_write_failure(error),
+            _ => convert_storage_error(error),
+        })
 }

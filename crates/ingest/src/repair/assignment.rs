@@ -1,6 +1,6 @@
 //! What the state says about one segment, and which segments a block changes.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use tallyhouse_ledger::{LaneId, Record, SegmentHolders, SegmentId, State, TableId, Unit};
 use tallyhouse_primitives::{Level, NodeId};
@@ -93,10 +93,9 @@ pub(super) fn list_table_segments(
             .ok()
             .filter(|lane| !lanes.contains(lane)),
     );
-    lanes.into_iter().flat_map(|lane| {
-        let open = lane.get_open_segment(state.genesis().geometry());
-        (0..=open.index).map(move |index| SegmentId { index, ..open })
-    })
+    let open = (lanes.into_iter()).map(|lane| lane.get_open_segment(state.genesis().geometry()));
+    let saved = state.list_segments(table).map(|(segment, _)| segment);
+    BTreeSet::from_iter(open.chain(saved)).into_iter()
 }
 
 /// Returns the segments whose [`Assignment`] `record` may have changed. `state` includes `record`.

@@ -178,6 +178,7 @@ impl Maintainer {
             || old_header.version != new_header.version
             || self.previous.get_liveness() != state.get_liveness()
             || !old_tables.is_subset(&new_tables)
+            || (new_tables.iter()).any(|table| state.has_ended_segments(&self.previous, *table))
         {
             self.full_scan_at_ms = self.earliest_full_scan_ms;
         }

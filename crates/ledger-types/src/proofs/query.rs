@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Identity;
 
 use crate::{
-    EscrowId, Grantee, LaneId, SessionId, StateReader, TableId, TableName, TransactionId, ViewId,
-    state::entry::TablePlacements,
+    EscrowId, Grantee, LaneId, Parameters, Quota, SessionId, StateReader, TableId, TableName,
+    TransactionId, ViewId, state::entry::TablePlacements,
 };
 
 /// The limit on the queries of one proof.
@@ -59,7 +59,7 @@ pub enum StateQuery {
     Audit(TableId),
     /// `get_dictionary_quota`. For the owner, [`Self::TableById`] is enough.
     DictionaryQuota { table: TableId, writer: Identity },
-    /// `get_reservation`.
+    /// `get_reservation`, and from format 4 on `find_finished_load`.
     Reservation {
         table: TableId,
         writer: Identity,
@@ -81,6 +81,10 @@ pub enum StateQuery {
     Membership,
     /// `get_table_placement`. From format 4 on.
     TablePlacement(TableId),
+    /// `get_table_head` and `list_cohort_writers`. From format 4 on.
+    Cohorts(TableId),
+    /// [`Quota::list_for_table`]. From format 4 on.
+    Quotas(TableId),
 }
 
 impl StateQuery {
@@ -125,7 +129,19 @@ impl StateQuery {
                     state.get_table_head(table),
                 );
             }
-            Self::Reservation { table, writer, id } => _ = state.get_reservation(table, writer, id),
+            Self::Reservation { table, writer, id } => {
+                _ = (
+                    state.get_reservation(table, writer, id),
+                    state.find_finished_load(table, writer, id),
+                )
+            }
+            Self::Cohorts(table) => {
+                _ = (
+                    state.get_table_head(table),
+                    state.list_cohort_writers(table),
+                )
+            }
+            Self::Quotas(table) => _ = Quota::list_for_table(state, &Parameters::default(), table),
             Self::Upgrade(version) => _ = state.get_upgrade_height(version),
             Self::Replication(table) => _ = state.get_replication(table),
             Self::AggregateTerms { table, grantee } => {

@@ -6,7 +6,7 @@ use tallyhouse_primitives::{Digest, Geometry, Identity, Level, Signable, codec::
 use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
 use crate::{
-    LaneId, Rejection, SessionId, TableId, UnitId, ViewId, list_changed_units,
+    DayCounts, LaneId, Rejection, SessionId, TableId, UnitId, ViewId, list_changed_units,
     rejection::check_limit,
 };
 
@@ -21,7 +21,7 @@ pub const MAX_SESSION_LIFETIME_MS: u64 = 7 * 86_400_000;
 /// # Soundness
 ///
 /// The ledger sees no rows. A replica signs only after it has checked each writer's signature and
-/// [`State::check_batch`](crate::State::check_batch), computed `units` from the rows itself, and
+/// [`State::check_batch`](crate::State::check_batch), computed `units` and `day_counts` from the rows itself, and
 /// durably stored every row of the segments that the chunk touches.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkHeader {
@@ -36,6 +36,9 @@ pub struct ChunkHeader {
     pub expires_at_height: u64,
     /// A salted digest of the chunk's secret content. Opaque to the ledger.
     pub payload_digest: Digest,
+    /// One for each batch if the table has a retention, and otherwise none.
+    #[serde(with = "Extension::<4>")]
+    pub day_counts: Vec<DayCounts>,
     /// In row order.
     pub batches: Vec<BatchInfo>,
     /// Exactly the units that [`list_changed_units`] returns for the chunk's rows.
@@ -204,8 +207,11 @@ impl ChunkHeader {
                     unit.id, unit.days, unit.column_days
                 ));
             }
-            if unit.number.is_some() {
-                return reject(format!("unit {:?} has a number, expected none", unit.id));
+            if unit.number.is_some() || unit.column_days.get_cohorts() != (0..=0) {
+                return reject(format!(
+                    "unit {:?} has a number or a cohort, expected none",
+                    unit.id
+                ));
             }
             unit.check_views(geometry, &unit.views)?;
         }

@@ -174,6 +174,19 @@ pub enum Operation {
         #[serde(serialize_with = "Extension::<3>::serialize_variant")]
         minimum: u64,
     },
+    /// Sets the retention of later rows of the signer's table `name`, which may be new in this
+    /// transaction. Earlier rows get it only if it is longer than theirs.
+    SetRetention {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        name: String,
+        retention_days: u16,
+    },
+    /// Allows the rows that the signer saved under earlier policies to expire after `retention_days`.
+    ConsentToRetention {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        table: TableId,
+        retention_days: u16,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

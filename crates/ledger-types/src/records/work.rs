@@ -10,6 +10,9 @@ pub const MAX_TRANSACTION_VALUES: usize = 16_384;
 const OPERATION_WORK: usize = 32;
 /// A new table has an entry for each default index, and possibly for each stream lane.
 const TABLE_WORK: usize = 128;
+/// A change of a table that visits its lanes and writers.
+const ALTERATION_WORK: usize = 4_096;
+const DAY_COUNTS_PER_WORK_UNIT: usize = 16;
 const ESCROW_WORK: usize = 8;
 const BATCH_WORK: usize = 4;
 const FINGERPRINTS_PER_WORK_UNIT: usize = 8;
@@ -28,6 +31,8 @@ impl Operation {
             Self::CreateTable { .. } | Self::CreateIndexedTable { .. } | Self::DropTable { .. } => {
                 TABLE_WORK
             }
+            Self::SetRetention { .. } => ALTERATION_WORK,
+            Self::ConsentToRetention { .. } => TABLE_WORK,
             Self::FundEscrows { clusters, .. } => clusters.len() * ESCROW_WORK,
             Self::CloseEscrows { .. } | Self::WithdrawEscrows { .. } => {
                 membership.cluster_count() * ESCROW_WORK
@@ -48,7 +53,12 @@ impl Record {
             Self::Transaction(signed) => (signed.message.operations.iter())
                 .map(|operation| operation.estimate_work(membership))
                 .sum(),
-            Self::Append(certificate) => certificate.message.batches.len() * BATCH_WORK,
+            Self::Append(certificate) => {
+                let chunk = &certificate.message;
+                let day_count = chunk.day_counts.iter().map(|x| x.len()).sum::<usize>();
+                (chunk.batches.len() + chunk.day_counts.len()) * BATCH_WORK
+                    + day_count / DAY_COUNTS_PER_WORK_UNIT
+            }
             Self::GenerationChange(certificate) => match &certificate.message.action {
                 GenerationAction::Add(generation) => {
                     OPERATION_WORK

@@ -41,7 +41,7 @@ impl Access {
         let (schema, head) = (&table.definition.schema, &table.head);
         let get_max_code = |column| head.get_dictionary(column).length;
         let requested = (terms.policy)
-            .find_dimension_use(plan, schema, head.row_count, get_max_code)
+            .find_dimension_use(plan, schema, head.count_changes(), get_max_code)
             .map_err(|violation| {
                 let violation = violation.with_statement(
                     &table.definition.name.name,
@@ -52,13 +52,19 @@ impl Access {
         let Some(mut requested) = requested else {
             return Ok(None);
         };
-        let denied_breakdown = (requested.breakdown_row_count).take_if(|row_count| {
-            !allows_breakdown(plan, requested.column, *row_count, head.isolated_row_count)
+        let denied_breakdown = (requested.breakdown_row_count).take_if(|_| {
+            !allows_breakdown(
+                plan,
+                requested.column,
+                head.row_count,
+                head.isolated_row_count,
+            )
         });
         let lacking = self.list_lacking_allowances(requested, schema, head.get_format_version());
         for (grantee, allowance) in &lacking {
             if let Err(mut violation) = allowance.clone().add_use(requested, schema) {
-                if let Some(row_count) = denied_breakdown {
+                if denied_breakdown.is_some() {
+                    let row_count = head.row_count;
                     violation.usage = format!(
                         "a breakdown by the further dimension {:?} with more than count(*), which could reveal whole rows until the table has {SMALL_TABLE_ROW_LIMIT} rows: {} of its {row_count} were saved in appends of fewer than min_group_size rows",
                         schema.get_column(requested.column).map_or("", |x| &x.name),

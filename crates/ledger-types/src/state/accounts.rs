@@ -123,6 +123,12 @@ impl Contribution {
         self.per_row_checkpoint = revenue.per_row;
         self.row_count += row_count;
     }
+
+    /// Removes rows, which keep the revenue that they have earned.
+    pub fn remove_rows(&mut self, revenue: &Revenue, row_count: u64) {
+        self.add_rows(revenue, 0);
+        self.row_count -= row_count;
+    }
 }
 
 impl Escrow {

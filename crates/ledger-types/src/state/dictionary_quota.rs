@@ -8,13 +8,15 @@ use tallyhouse_schema::{Column, ColumnIndex, Dictionary, Value};
 
 use super::{tables::DictionaryUsage, value_reservation::OverlapGraph};
 use crate::{
-    Grantee, MAX_DICTIONARY_VALUES, Parameters, Rejection, TableUsage, ValueReservation,
+    Grantee, MAX_DICTIONARY_VALUES, Parameters, QuotaKind, Rejection, TableUsage, ValueReservation,
     rejection::check_limit,
 };
 
-/// Returns one grantee's share of a table's `quota`.
-fn compute_share(parameters: &Parameters, quota: u64) -> u128 {
-    u128::from(quota) * u128::from(parameters.dictionary_quota_percent) / 100
+impl Parameters {
+    /// Returns one grantee's share of a table's `quota`.
+    pub(super) fn compute_grantee_share(&self, quota: u64) -> u128 {
+        u128::from(quota) * u128::from(self.dictionary_quota_percent) / 100
+    }
 }
 
 /// The usage that one writer's registrations in one table count toward.
@@ -26,12 +28,16 @@ pub struct DictionaryQuota {
 }
 
 impl TableUsage {
-    fn compute_metadata_quota(&self, parameters: &Parameters) -> u64 {
+    pub fn compute_row_quota(&self, parameters: &Parameters) -> u64 {
+        (self.deposit).saturating_mul(parameters.rows_per_deposit_credit)
+    }
+
+    pub(super) fn compute_metadata_quota(&self, parameters: &Parameters) -> u64 {
         (self.deposit).saturating_mul(parameters.metadata_bytes_per_deposit_credit)
     }
 
     pub fn check_metadata_bytes(&self, parameters: &Parameters) -> Result<(), Rejection> {
-        check_limit(
+        QuotaKind::MetadataBytes.check_limit(
             "the bytes of the table's grants, views and dictionaries, which its deposit limits,",
             self.metadata_bytes,
             self.compute_metadata_quota(parameters),
@@ -68,7 +74,7 @@ impl DictionaryQuota {
             [reservations, &own_reservations].map(|list| OverlapGraph::new(list, timestamp_ms));
         let is_within_limit =
             |used: u64, limit: u64, get_amount: &dyn Fn(&DictionaryUsage) -> u64| {
-                let share = compute_share(parameters, limit);
+                let share = parameters.compute_grantee_share(limit);
                 // Overlaps are not verified, so a grantee's total can exceed what it may register.
                 let totals = all_graph.sum_by_grantee(used, get_amount).into_iter().map(
                     |(grantee, total)| {
@@ -139,16 +145,13 @@ impl DictionaryQuota {
         check_limit(
             &format!("the values of column {name:?} registered by {grantee}"),
             *value_count,
-            compute_share(parameters, MAX_DICTIONARY_VALUES.into()),
+            parameters.compute_grantee_share(MAX_DICTIONARY_VALUES.into()),
         )?;
         usage.byte_count += byte_count;
         check_limit(
             &format!("the bytes of dictionary values registered by {grantee}"),
             usage.byte_count,
-            compute_share(
-                parameters,
-                self.table_usage.compute_metadata_quota(parameters),
-            ),
+            parameters.compute_grantee_share(self.table_usage.compute_metadata_quota(parameters)),
         )
     }
 }

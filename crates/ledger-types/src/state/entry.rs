@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
+use tallyhouse_schema::CohortId;
 
 use super::{
     runs::RunAllocator,
@@ -16,10 +17,10 @@ use super::{
     value_reservation::{FingerprintPage, ValueReservation, ValueReservationId},
 };
 use crate::{
-    Account, Contribution, Escrow, Generation, Grant, Grantee, Lane, LaneId, Liveness, Membership,
-    Outcome, Privilege, Purchases, Rejection, Replication, Reservation, Revenue, SegmentHolders,
-    Session, SessionId, TableDefinition, TableHead, TableId, TablePlacement, TableUsage, Totals,
-    TransactionId, VersionReport, View, ViewId,
+    Account, Contribution, Escrow, FinishedLoad, Generation, Grant, Grantee, Lane, LaneId,
+    Liveness, Membership, Outcome, Privilege, Purchases, Rejection, Replication, Reservation,
+    Revenue, SegmentHolders, Session, SessionId, TableDefinition, TableHead, TableId,
+    TablePlacement, TableUsage, Totals, TransactionId, VersionReport, View, ViewId, WriterRows,
 };
 
 pub type Path = [u8; 64];
@@ -144,6 +145,12 @@ define_collections! {
     Memberships: (), () => Arc<Membership>;
     /// Of the tables that were created in format 4 or later.
     TablePlacements: (), TableId => TablePlacement;
+    /// Of the tables with a retention. From format 4 on, as are the next two.
+    CohortWriters: TableId, (CohortId, Identity) => WriterRows;
+    /// The tables in which the next blocks look for expired rows.
+    PendingExpiries: (), TableId => ();
+    /// Keyed by writer and page index.
+    FinishedLoads: TableId, (Identity, u16) => Vec<FinishedLoad>;
 }
 
 /// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.
@@ -175,9 +182,17 @@ impl Entry {
     }
 
     /// Returns the chain time at which the state deletes this entry, if it ever does by itself.
+    /// A reservation with a completion check may be kept then.
     pub fn get_deletion_time_ms(&self) -> Option<u64> {
         let (expires_at_ms, retention_ms) = match self {
             Self::Outcomes(_, _, outcome) => (outcome.expires_at_ms, crate::OUTCOME_RETENTION_MS),
+            Self::Reservations(
+                ..,
+                Reservation {
+                    completion_check: Some(check),
+                    ..
+                },
+            ) => (check.due_at_ms, 0),
             Self::Sessions(_, (_, session), _) | Self::Reservations(_, (_, session), _) => {
                 (session.expires_at_ms, crate::SESSION_RETENTION_MS)
             }

@@ -5,14 +5,15 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
+use tallyhouse_schema::CohortId;
 
 use super::entry::*;
 use crate::{
     Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId,
-    FingerprintPage, Generation, GenerationId, Genesis, Grant, Grantee, Lane, LaneId, Membership,
-    Privilege, Purchases, Rejection, Replication, Reservation, Revenue, Session, SessionId, Table,
-    TableHead, TableId, TableName, TablePlacement, TableUsage, Totals, TransactionId,
-    ValueReservation, ValueReservationId, View, ViewId,
+    FingerprintPage, FinishedLoad, Generation, GenerationId, Genesis, Grant, Grantee, Lane, LaneId,
+    LoadFingerprint, Membership, Privilege, Purchases, Rejection, Replication, Reservation,
+    Revenue, Session, SessionId, Table, TableHead, TableId, TableName, TablePlacement, TableUsage,
+    Totals, TransactionId, ValueReservation, ValueReservationId, View, ViewId, WriterRows,
 };
 
 /// The result of an executed transaction.
@@ -315,6 +316,27 @@ pub trait StateReader: EntrySource {
         id: SessionId,
     ) -> Option<Reservation> {
         self.get::<Reservations>(&table, &(writer, id)).cloned()
+    }
+
+    fn count_reservations(&self, table: TableId, grantee: Grantee) -> u64 {
+        (self.get::<ReservationCounts>(&table, &grantee).copied()).unwrap_or(0)
+    }
+
+    /// Returns what has replaced the reservation or the session `id` of a resumable load.
+    fn find_finished_load(
+        &self,
+        table: TableId,
+        writer: Identity,
+        id: SessionId,
+    ) -> Option<FinishedLoad> {
+        let fingerprint =
+            (id.expires_at_ms == SessionId::NEVER_EXPIRES).then(|| LoadFingerprint::new(id))?;
+        let page = self.get::<FinishedLoads>(&table, &(writer, fingerprint.get_page_index()))?;
+        page.iter().copied().find(|x| x.fingerprint == fingerprint)
+    }
+
+    fn list_cohort_writers(&self, table: TableId) -> Vec<((CohortId, Identity), WriterRows)> {
+        self.list::<CohortWriters>(&table)
     }
 
     /// Returns the height at which format `version` started or is scheduled to start, unless the

@@ -1,13 +1,17 @@
 //! The state of the numbering of a table's segments.
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::codec::Extension;
 use tallyhouse_schema::DayRange;
 
-use crate::{Grantee, LaneId};
+use crate::{CompletionCheck, Grantee, LaneId};
 
 /// The lanes for at most one segment of a load's rows.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
+    /// Set if the reservation never expires.
+    #[serde(with = "Extension::<4>")]
+    pub completion_check: Option<CompletionCheck>,
     /// One or two lanes, each with the number of consecutive rows that it takes.
     pub parts: Vec<(LaneId, u32)>,
     /// Whose quota the reservation counts against.

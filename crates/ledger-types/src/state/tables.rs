@@ -7,7 +7,7 @@ use tallyhouse_plan::ViewDefinition;
 use tallyhouse_primitives::{Digest, FormatRules, codec::Extension};
 use tallyhouse_schema::{ColumnDays, ColumnIndex, DayRange, Dictionary, TableSchema, Value};
 
-use crate::{ProofError, TableId, TableName, ViewId};
+use crate::{ProofError, Retention, TableId, TableName, ViewId};
 
 /// The capacity of one column's dictionary.
 pub const MAX_DICTIONARY_VALUES: u32 = (1 << 18) - 1;
@@ -35,12 +35,15 @@ pub struct TableHead {
     /// current grant. It is 0 from [`tallyhouse_plan::SMALL_TABLE_ROW_LIMIT`] rows on.
     #[serde(with = "Extension::<3>")]
     pub isolated_row_count: u64,
+    /// The live rows.
     pub row_count: u64,
     /// The union of all units' [`Unit::column_days`].
     #[serde(with = "Extension::<2>")]
     pub column_days: ColumnDays,
     /// The union of all units' [`Unit::days`].
     pub days: DayRange,
+    #[serde(with = "Extension::<4>")]
+    pub retention: Option<Retention>,
     /// The non-empty dictionaries.
     pub dictionaries: BTreeMap<ColumnIndex, DictionaryHead>,
     /// The [`Unit::number`](crate::Unit::number) of the next segment. No number is assigned twice.
@@ -61,6 +64,9 @@ pub struct DictionaryHead {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableUsage {
     pub deposit: u64,
+    /// The fingerprints of finished loads.
+    #[serde(with = "Extension::<4>")]
+    pub finished_load_count: u64,
     pub grant_count: u32,
     pub created_view_count: u32,
     /// The encoded size of the grants, views and dictionary values.
@@ -127,6 +133,31 @@ impl TableHead {
 
     pub fn get_rules(&self) -> FormatRules {
         FormatRules::new(self.get_format_version())
+    }
+
+    /// Returns a number that rises with each saved row and each expiry, so that versions with the same
+    /// number have the same live rows.
+    pub fn count_changes(&self) -> u64 {
+        (self.retention.as_ref()).map_or(self.row_count, |x| x.change_count)
+    }
+
+    /// Includes the expired rows of units that have not been removed.
+    pub fn count_stored_rows(&self) -> u64 {
+        (self.retention.as_ref()).map_or(self.row_count, Retention::count_stored_rows)
+    }
+
+    /// Returns the retention of new rows.
+    pub fn get_retention_days(&self) -> Option<u16> {
+        self.retention
+            .as_ref()?
+            .get_current_cohort()?
+            .1
+            .retention_days
+    }
+
+    /// See [`Retention::find_first_live_day`].
+    pub fn find_first_live_day(&self, days: DayRange, bounds: &ColumnDays) -> Option<i32> {
+        self.retention.as_ref()?.find_first_live_day(days, bounds)
     }
 
     pub fn get_dictionary(&self, column: ColumnIndex) -> DictionaryHead {

@@ -2,7 +2,7 @@
 
 use tallyhouse_primitives::{Level, NodeId};
 
-use super::{Executor, runs::number_stream_segment};
+use super::{Executor, expiry::is_expired, runs::number_stream_segment};
 use crate::{
     BatchInfo, Certificate, ChunkHeader, Lane, Rejection, Revenue, SESSION_RETENTION_MS, Session,
     StateReader, TableId, Unit, ViewBackfill, ViewId,
@@ -61,13 +61,19 @@ impl Executor {
         }
         chunk.check_shape(geometry, self.state.get_content(table)?.vector_count.into())?;
         let mut revenue = self.load_revenue(table)?;
-        for batch in &chunk.batches {
-            self.save_batch(chunk, batch, &revenue)?;
+        let (cohort, live_counts) = self.add_cohort_rows(chunk)?;
+        for (batch, live_count) in chunk.batches.iter().zip(live_counts) {
+            self.save_batch(chunk, batch, live_count, &revenue)?;
+            revenue.row_count += live_count;
         }
-        revenue.row_count += chunk.count_rows();
         self.state.put::<Revenues>((), table, revenue);
-        for unit in &chunk.units {
-            self.save_unit(table, unit.clone())?;
+        for mut unit in chunk.units.iter().cloned() {
+            unit.column_days.set_cohort(cohort);
+            let retention = self.state.get_retention(table);
+            if unit.id.level == Level::Segment && retention.is_some_and(|x| is_expired(x, &unit)) {
+                self.schedule_expiry(table);
+            }
+            self.save_unit(table, unit)?;
         }
         let mut segments = Vec::from_iter(
             chunk
@@ -107,6 +113,7 @@ impl Executor {
         &mut self,
         chunk: &ChunkHeader,
         batch: &BatchInfo,
+        live_count: u64,
         revenue: &Revenue,
     ) -> Result<(), Rejection> {
         // From this time on the mark may be deleted, and a replayed batch would look new.
@@ -120,6 +127,9 @@ impl Executor {
         let stored = self
             .state
             .get_session(chunk.table, batch.writer, batch.session);
+        if stored.is_none() {
+            self.state.check_unfinished(chunk.table, batch)?;
+        }
         let mut session = stored.unwrap_or(Session::new(chunk.lane));
         session.advance(chunk.lane, batch)?;
         self.state
@@ -127,7 +137,7 @@ impl Executor {
         self.state
             .update::<Contributions>(chunk.table, batch.writer, |contribution| {
                 contribution.session_count += u32::from(stored.is_none());
-                contribution.add_rows(revenue, batch.row_count.into());
+                contribution.add_rows(revenue, live_count);
             });
         Ok(())
     }

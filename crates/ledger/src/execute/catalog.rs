@@ -177,6 +177,8 @@ impl Executor {
         state.remove::<RunAllocators>(&(), &table);
         state.remove_group::<Reservations>(&table);
         state.remove_group::<ReservationCounts>(&table);
+        state.remove_group::<FinishedLoads>(&table);
+        state.remove_group::<CohortWriters>(&table);
         Ok(())
     }
 
@@ -350,10 +352,11 @@ impl Executor {
                 "column index {index} is not a dimension"
             )));
         }
+        let content = self.state.get_content(table)?;
         check_limit(
             "the row count of the breakdown",
             requested.breakdown_row_count.unwrap_or(0),
-            self.state.get_content(table)?.row_count,
+            (content.retention.as_ref()).map_or(content.row_count, |x| x.change_count),
         )?;
         let access = self.state.get_access_parts(table, buyer);
         let (access, _) = access.ok_or(Rejection::UnknownTable(table))?;

@@ -1,11 +1,11 @@
 //! The numbering of segments, and the generations of merged views.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use super::Executor;
 use crate::{
     Certificate, Generation, GenerationAction, GenerationChange, MAX_GENERATION_SEGMENTS,
-    Rejection, StateReader, TableId, Unit, ViewAttestation, ViewId,
+    Rejection, Retention, StateReader, TableId, Unit, ViewAttestation, ViewId,
     state::{
         content::ManifestLeaf,
         entry::{Collection, Generations, PendingNumberings},
@@ -110,6 +110,29 @@ impl Executor {
             false => self.state.put::<Generations>(table, id.view, generations),
         }
         Ok(())
+    }
+
+    /// Removes the generations that have rows of `removed_units`, or whose cohorts expire differently.
+    pub(super) fn remove_expired_generations(
+        &mut self,
+        table: TableId,
+        retention: &Retention,
+        removed_units: &[Arc<Unit>],
+    ) {
+        let numbers = BTreeSet::from_iter(removed_units.iter().filter_map(|unit| unit.number));
+        for (view, mut generations) in self.state.list::<Generations>(&table) {
+            generations.retain(|x| {
+                numbers
+                    .range(x.id.segments.start..x.id.segments.end)
+                    .next()
+                    .is_none()
+                    && retention.has_common_first_day(x.days, &x.column_days)
+            });
+            match generations.is_empty() {
+                true => self.state.remove::<Generations>(&table, &view),
+                false => self.state.put::<Generations>(table, view, generations),
+            }
+        }
     }
 
     fn check_generation(&self, table: TableId, generation: &Generation) -> Result<(), Rejection> {

@@ -13,12 +13,12 @@ use crate::{
 /// Bounds the work of a block. A table with more grants is taken to have a default aggregate grant.
 const MAX_INSPECTED_GRANTS: usize = 256;
 
-/// Returns [`TableHead::isolated_row_count`] for the version after `previous`, which has `row_count` rows.
-pub(super) fn count_isolated_rows(state: &State, previous: &TableHead, row_count: u64) -> u64 {
-    if row_count >= SMALL_TABLE_ROW_LIMIT {
+/// Returns [`TableHead::isolated_row_count`] for `next`, the version after `previous`.
+pub(super) fn count_isolated_rows(state: &State, previous: &TableHead, next: &TableHead) -> u64 {
+    if next.row_count >= SMALL_TABLE_ROW_LIMIT {
         return 0;
     }
-    let added_count = row_count.saturating_sub(previous.row_count);
+    let added_count = (next.count_changes()).saturating_sub(previous.count_changes());
     let prefix = Grants::compute_prefix(&previous.table);
     let grants = state.list_entries(&prefix).filter_map(Grants::match_entry);
     let is_isolated = AggregatePolicy::default().is_small_append(added_count)
@@ -26,5 +26,5 @@ pub(super) fn count_isolated_rows(state: &State, previous: &TableHead, row_count
             index == MAX_INSPECTED_GRANTS
                 || matches!(grant, Grant::Aggregate(x) if x.policy.is_small_append(added_count))
         });
-    previous.isolated_row_count + if is_isolated { added_count } else { 0 }
+    (previous.isolated_row_count + if is_isolated { added_count } else { 0 }).min(next.row_count)
 }

@@ -2,6 +2,9 @@
 
 mod append;
 mod catalog;
+mod closing;
+mod expiry;
+mod finished_loads;
 mod generations;
 mod isolated_rows;
 mod liveness;
@@ -11,6 +14,7 @@ mod payments;
 mod placement;
 mod repair;
 mod reservation;
+mod retention;
 mod runs;
 mod selection;
 mod session_cleanup;
@@ -207,8 +211,8 @@ impl Executor {
     }
 
     fn delete_expired_entries(&mut self) {
-        let state = &mut self.state;
         for _ in 0..MAX_DELETIONS_PER_BLOCK {
+            let state = &mut self.state;
             let next = state
                 .deletions
                 .get_min()
@@ -219,6 +223,13 @@ impl Executor {
                 Some(&Entry::Sessions(table, (writer, _), _)) => {
                     state
                         .update::<Contributions>(table, writer, |writer| writer.session_count -= 1);
+                }
+                Some(&Entry::Reservations(table, key, ref reservation))
+                    if let Some(check) = reservation.completion_check =>
+                {
+                    let reservation = reservation.clone();
+                    self.check_load_completion(table, key, reservation, check);
+                    continue;
                 }
                 Some(&Entry::Reservations(table, _, Reservation { grantee, .. })) => {
                     state.update::<ReservationCounts>(table, grantee, |count| *count -= 1);
@@ -288,6 +299,9 @@ impl Executor {
     }
 
     fn finish_block(mut self, view: u64, records: &[Record]) -> State {
+        if self.get_rules().has_retention {
+            self.continue_expiries();
+        }
         self.continue_numberings();
         let (rules, mut state) = (self.get_rules(), self.state);
         for table in self.changed_tables {
@@ -302,7 +316,7 @@ impl Executor {
                 );
                 if rules.has_isolated_row_counts {
                     next.isolated_row_count =
-                        isolated_rows::count_isolated_rows(&state, head, next.row_count);
+                        isolated_rows::count_isolated_rows(&state, head, &next);
                 }
                 state.put::<TableHeads>((), table, next);
             }

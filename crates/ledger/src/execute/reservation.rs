@@ -5,8 +5,7 @@ use tallyhouse_schema::DayRange;
 
 use super::{Executor, runs};
 use crate::{
-    Grantee, Privilege, Rejection, Reservation, ReservationRequest, StateReader,
-    internal::check_limit,
+    Grantee, Privilege, QuotaKind, Rejection, Reservation, ReservationRequest, StateReader,
     state::entry::{ReservationCounts, Reservations, RunAllocators},
 };
 
@@ -23,23 +22,33 @@ impl Executor {
             days,
         } = request;
         (self.state).check_privilege(table, writer, Privilege::Insert)?;
-        if self.state.get_reservation(table, writer, id).is_some() {
+        if self.state.get_reservation(table, writer, id).is_some()
+            || self.state.find_finished_load(table, writer, id).is_some()
+        {
             return Ok(());
         }
         self.check_activity_capacity(table, writer, Privilege::Insert)?;
-        let (genesis, state) = (&self.genesis, &mut self.state);
-        let capacity = genesis.geometry().row_capacity(Level::Segment);
+        let capacity = self.genesis.geometry().row_capacity(Level::Segment);
         if !(1..=capacity).contains(&(row_count as usize)) {
             return Err(Rejection::InvalidInput(format!(
                 "the reservation's row_count is {row_count}, expected 1 to {capacity}"
             )));
         }
-        let grantee_usage = state.get_dictionary_quota(table, writer)?.grantee_usage;
+        let grantee_usage = self
+            .state
+            .get_dictionary_quota(table, writer)?
+            .grantee_usage;
         let grantee = grantee_usage.map_or(Grantee::Key(writer), |(grantee, _)| grantee);
-        let count = 1 + state
-            .get::<ReservationCounts>(&table, &grantee)
-            .unwrap_or(&0);
-        check_limit(
+        // A reservation has up to two sessions, which have the same limit.
+        let threshold = u64::from(self.genesis.parameters().max_sessions_per_writer / 4);
+        if self.get_rules().has_finished_loads
+            && self.state.count_reservations(table, grantee) > threshold
+        {
+            self.retire_unchecked_loads(table, grantee);
+        }
+        let (genesis, state) = (&self.genesis, &mut self.state);
+        let count = 1 + state.count_reservations(table, grantee);
+        QuotaKind::Reservations.check_limit(
             "the writer's reservation count",
             count,
             state.get_session_limit(id)?,
@@ -58,8 +67,12 @@ impl Executor {
             self.place_lane(table, *lane)?;
             self.replace_inactive_candidates(table, *lane);
         }
-        self.state
-            .put::<Reservations>(table, (writer, id), Reservation { parts, grantee });
+        let reservation = Reservation {
+            completion_check: self.create_completion_check(table, id),
+            parts,
+            grantee,
+        };
+        (self.state).put::<Reservations>(table, (writer, id), reservation);
         Ok(())
     }
 }

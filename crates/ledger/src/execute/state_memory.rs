@@ -4,14 +4,17 @@
 //! are never refused here. The limits on tables and payments count only what locks credits and can
 //! be released, so keys without credits cannot fill them. Those keys have their own limit.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use tallyhouse_primitives::{Identity, NodeId};
 
 use super::Executor;
 use crate::{
-    Account, Grant, GrantUpdate, Grantee, MAX_TRANSACTION_VALUES, Operation, Privilege, Rejection,
-    State, StateReader, TableId,
+    Account, Grant, GrantUpdate, Grantee, MAX_TRANSACTION_VALUES, Operation, Privilege, Quota,
+    QuotaKind, Rejection, State, StateReader, TableId,
     internal::check_limit,
     state::{
         entry::{Accounts, Collection, Entry, Generations, Grants, NodeVersions, TableDefinitions},
@@ -46,6 +49,7 @@ const UNIT_VECTOR_BYTES: usize = 128;
 /// Includes the entries of its holders and its lane.
 const UNIT_BYTES: usize = 3_072;
 const GENERATION_BYTES: usize = 192;
+const FINISHED_LOAD_BYTES: u64 = 20;
 const DICTIONARY_BYTES: usize = 4_096;
 /// What a dictionary value takes besides its encoded size.
 const VALUE_BYTES: usize = 64;
@@ -87,6 +91,8 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::BuyerPurchases(..)
         | Entry::Contributions(..)
         | Entry::Sessions(..)
+        | Entry::CohortWriters(..)
+        | Entry::FinishedLoads(..)
         | Entry::Reservations(..) => Some(EntryCategory::Activity),
         Entry::Lanes(.., lane) if lane.membership_version > 0 && lane.row_count == 0 => {
             match lane.id.get_stream_set() {
@@ -124,6 +130,7 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::SessionCleanups(..)
         | Entry::MetadataRecounts(..)
         | Entry::StatementFences(..)
+        | Entry::PendingExpiries(..)
         | Entry::PendingNumberings(..) => None,
     }
 }
@@ -182,12 +189,68 @@ impl MemoryUsage {
         compute_share(self.get_budget_bytes(), percent)
     }
 
+    fn compute_catalog_limit(&self, payment_bytes: u64) -> u64 {
+        (self.get_budget_bytes().saturating_sub(WORKING_MEMORY_BYTES))
+            .min(self.compute_share(MAX_CATALOG_PERCENT))
+            .saturating_sub(payment_bytes)
+            .max(self.compute_share(MIN_CATALOG_PERCENT))
+    }
+
+    fn compute_payment_limit(&self) -> u64 {
+        (self.compute_share(MAX_PAYMENT_PERCENT))
+            .saturating_sub(self.get_catalog_bytes())
+            .max(self.compute_share(MIN_PAYMENT_PERCENT))
+    }
+
     fn check_capacity(&self, subject: &str, byte_count: u64, limit: u64) -> Result<(), Rejection> {
         check_capacity(subject, byte_count, limit, self.get_budget_bytes())
     }
 }
 
 impl State {
+    /// Returns the network's quotas, and for each kind of a table's quotas the fullest of any table.
+    pub fn list_fullest_quotas(&self) -> Vec<Quota> {
+        let memory = MemoryUsage::new(self);
+        let payment_bytes = self.estimate_entry_bytes(EntryCategory::Payment);
+        let network_quotas = [
+            (
+                QuotaKind::TableMemoryBytes,
+                memory.get_catalog_bytes(),
+                memory.compute_catalog_limit(payment_bytes),
+            ),
+            (
+                QuotaKind::PaymentMemoryBytes,
+                payment_bytes,
+                memory.compute_payment_limit(),
+            ),
+            (
+                QuotaKind::PublicActivityBytes,
+                self.estimate_unfunded_bytes(),
+                memory.compute_share(UNFUNDED_KEY_PERCENT),
+            ),
+        ];
+        let quotas = (self.list_table_ids())
+            .flat_map(|table| Quota::list_for_table(self, self.genesis.parameters(), table))
+            .chain(
+                network_quotas
+                    .map(|(kind, used, limit)| kind.with_usage("the network", used, limit)),
+            );
+        let mut fullest = BTreeMap::<_, Quota>::new();
+        for quota in quotas {
+            if (fullest.get(&quota.kind))
+                .is_none_or(|x| x.compute_used_ratio() < quota.compute_used_ratio())
+            {
+                fullest.insert(quota.kind, quota);
+            }
+        }
+        fullest.into_values().collect()
+    }
+
+    fn estimate_unfunded_bytes(&self) -> u64 {
+        self.estimate_entry_bytes(EntryCategory::Activity)
+            + self.estimate_entry_bytes(EntryCategory::EmptyAccount)
+    }
+
     fn estimate_entry_bytes(&self, category: EntryCategory) -> u64 {
         (self.entries.count_items(category as usize) * ENTRY_BYTES) as u64
     }
@@ -225,7 +288,12 @@ impl State {
             + pages
                 .map(|page| size_of_val(page.as_slice()))
                 .sum::<usize>();
-        Some(byte_count as u64 + self.get_table_usage(table)?.metadata_bytes)
+        let usage = self.get_table_usage(table)?;
+        Some(
+            byte_count as u64
+                + usage.metadata_bytes
+                + usage.finished_load_count * FINISHED_LOAD_BYTES,
+        )
     }
 
     /// Returns the bytes that every active node has, except in `f` clusters, which may lie. A node
@@ -268,8 +336,7 @@ impl State {
         let budget_bytes = get_budget_bytes();
         check_capacity(
             "sessions and other entries without credits (a limit on keys that rely on a PUBLIC grant)",
-            self.estimate_entry_bytes(EntryCategory::Activity)
-                + self.estimate_entry_bytes(EntryCategory::EmptyAccount),
+            self.estimate_unfunded_bytes(),
             compute_share(budget_bytes, percent),
             budget_bytes,
         )
@@ -297,12 +364,8 @@ impl Executor {
         margin_percent: u64,
     ) -> Result<(), Rejection> {
         let memory = &self.memory;
-        let limit = (memory
-            .get_budget_bytes()
-            .saturating_sub(WORKING_MEMORY_BYTES))
-        .min(memory.compute_share(MAX_CATALOG_PERCENT))
-        .saturating_sub(self.state.estimate_entry_bytes(EntryCategory::Payment))
-        .max(memory.compute_share(MIN_CATALOG_PERCENT));
+        let limit =
+            memory.compute_catalog_limit(self.state.estimate_entry_bytes(EntryCategory::Payment));
         memory.check_capacity(
             "tables",
             memory.get_catalog_bytes().saturating_add(planned_bytes),
@@ -317,9 +380,7 @@ impl Executor {
         }
         let payment_bytes = self.state.estimate_entry_bytes(EntryCategory::Payment);
         let memory = &self.memory;
-        let limit = (memory.compute_share(MAX_PAYMENT_PERCENT))
-            .saturating_sub(memory.get_catalog_bytes())
-            .max(memory.compute_share(MIN_PAYMENT_PERCENT));
+        let limit = memory.compute_payment_limit();
         memory.check_capacity("accounts and escrows with credits", payment_bytes, limit)
     }
 

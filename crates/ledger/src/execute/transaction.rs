@@ -201,6 +201,14 @@ impl Executor {
                 }
                 Ok(())
             }
+            Operation::SetRetention {
+                ref name,
+                retention_days,
+            } => self.set_retention(signer, name, retention_days),
+            Operation::ConsentToRetention {
+                table,
+                retention_days,
+            } => self.record_consent(signer, table, retention_days),
             Operation::ClaimRevenue { table } => self.claim_revenue(signer, table),
             Operation::ClaimDimension { table, requested } => {
                 self.claim_dimension(signer, table, requested)

@@ -6,7 +6,8 @@ use tallyhouse_primitives::{FormatRules, NodeId};
 
 use super::Executor;
 use crate::{
-    ChunkHeader, Membership, Rejection, Replication, State, StateReader, Unit, VersionReport,
+    ChunkHeader, Membership, QuotaKind, Rejection, Replication, State, StateReader, Unit,
+    VersionReport,
     internal::check_limit,
     state::entry::{
         DroppedTables, MetadataRecounts, NodeVersions, Replications, Revenues, Upgrades,
@@ -52,6 +53,22 @@ impl Executor {
                     "",
                     1,
                 ))
+            }
+            Rejection::LimitExceeded {
+                name,
+                actual,
+                limit,
+            } if !self.get_rules().has_unsigned_rejection_texts => {
+                let name = name.replacen(
+                    &format!(" ({})", QuotaKind::MetadataBytes.get_remedy()),
+                    "",
+                    1,
+                );
+                Rejection::LimitExceeded {
+                    name,
+                    actual,
+                    limit,
+                }
             }
             other => other,
         }

@@ -11,7 +11,7 @@ use super::{
     manifest_tree::{DayKey, compute_day_key},
     trie::Trie,
 };
-use crate::{DictionaryHead, TableHead, TableId, Unit, UnitId};
+use crate::{DictionaryHead, Retention, TableHead, TableId, Unit, UnitId};
 
 /// The parts of a table that are too large for an entry. Its [`TableHead`] commits to them.
 #[derive(Clone, Default)]
@@ -22,7 +22,9 @@ pub(crate) struct TableContent {
     /// The same units, as is `units_by_day`.
     pub manifest: Trie<ManifestLeaf>,
     pub units_by_day: imbl::OrdMap<DayKey, Arc<Unit>>,
+    /// The stored rows, expired ones included.
     pub row_count: u64,
+    pub retention: Option<Retention>,
     /// The full segments, by their [`Unit::number`].
     pub numbered_segments: imbl::OrdMap<u32, UnitId>,
     /// As [`TableHead::next_segment_number`].
@@ -92,6 +94,10 @@ impl TableContent {
         Some(unit)
     }
 
+    pub fn count_live_rows(&self) -> u64 {
+        (self.retention.as_ref()).map_or(self.row_count, |x| x.live_row_count)
+    }
+
     pub fn build_head(
         &self,
         table: TableId,
@@ -109,7 +115,8 @@ impl TableContent {
             version,
             previous,
             isolated_row_count: 0,
-            row_count: self.row_count,
+            row_count: self.count_live_rows(),
+            retention: self.retention.clone(),
             column_days: summary
                 .map(|x| x.bounds.column_days.clone())
                 .unwrap_or_default(),

@@ -20,8 +20,8 @@ use self::{
 pub(crate) use crate::internal::{accounts, entry, manifest, reader, runs};
 use crate::{
     BatchInfo, Block, Genesis, Header, Lane, LaneId, MAX_SESSION_LIFETIME_MS, Membership,
-    Placement, Privilege, Rejection, SegmentHolders, SegmentId, SessionId, StateReader, TableId,
-    Unit, UnitId, execute::state_memory::classify_entry, internal::check_limit,
+    Placement, Privilege, QuotaKind, Rejection, SegmentHolders, SegmentId, SessionId, StateReader,
+    TableId, Unit, UnitId, execute::state_memory::classify_entry, internal::check_limit,
 };
 
 /// The state after one block. It is immutable, and cloning takes constant time.
@@ -271,11 +271,12 @@ impl State {
     /// lane's candidates while it is open, then its run's replica set with lost nodes replaced.
     pub fn list_replica_set(&self, segment: SegmentId) -> Result<Vec<NodeId>, Rejection> {
         let lane = self.get_lane(segment.table, segment.lane)?;
-        if segment.index > lane.get_open_segment(self.genesis.geometry()).index {
+        let (stored, no_holders) = (self.get_holders(segment), SegmentHolders::default());
+        // An earlier segment without holders has expired.
+        if stored.is_none() && segment != lane.get_open_segment(self.genesis.geometry()) {
             return Err(Rejection::UnknownSegment(segment));
         }
-        let no_holders = SegmentHolders::default();
-        let holders = self.get_holders(segment).unwrap_or(&no_holders);
+        let holders = stored.unwrap_or(&no_holders);
         Ok(holders.select_replica_set(&self.genesis, &lane, segment, self.header.version))
     }
 
@@ -354,9 +355,8 @@ impl State {
     /// Checks the expiry of `id`, and returns how many such sessions one writer may have.
     pub(crate) fn get_session_limit(&self, id: SessionId) -> Result<u64, Rejection> {
         let limit = u64::from(self.genesis.parameters().max_sessions_per_writer);
-        // A tenth of the quota is kept for sessions that expire, so a writer is never locked out.
         if id.expires_at_ms == SessionId::NEVER_EXPIRES {
-            return Ok(limit * 9 / 10);
+            return Ok(self.genesis.parameters().compute_load_session_limit());
         }
         check_expiry(
             "the session's lifetime in ms",
@@ -365,6 +365,16 @@ impl State {
             MAX_SESSION_LIFETIME_MS,
         )?;
         Ok(limit)
+    }
+
+    /// Rejects a replayed batch of a finished load, whose session has been deleted.
+    pub(crate) fn check_unfinished(
+        &self,
+        table: TableId,
+        batch: &BatchInfo,
+    ) -> Result<(), Rejection> {
+        (self.find_finished_load(table, batch.writer, batch.session))
+            .map_or(Ok(()), |_| Err(Rejection::LoadFinished))
     }
 
     /// Checks the writer's grant, the session's expiry and the quotas for a new batch. Replicas call
@@ -379,8 +389,9 @@ impl State {
             .get_session(table, batch.writer, batch.session)
             .is_none()
         {
+            self.check_unfinished(table, batch)?;
             let session_count = u64::from(self.get_contribution(table, batch.writer).session_count);
-            check_limit(
+            QuotaKind::Sessions.check_limit(
                 "the writer's session count",
                 session_count + 1,
                 max_session_count,
@@ -388,11 +399,11 @@ impl State {
             let get_budget_bytes = || self.compute_memory_budget();
             self.check_activity_capacity(table, batch.writer, Privilege::Insert, get_budget_bytes)?;
         }
-        let deposit = self.get_table_usage(table).unwrap_or_default().deposit;
-        check_limit(
-            "the table's row count, which its deposit limits,",
+        let usage = self.get_table_usage(table).unwrap_or_default();
+        QuotaKind::Rows.check_limit(
+            "the table's row count, which its deposit limits",
             self.get_content(table)?.row_count + u64::from(batch.row_count),
-            deposit.saturating_mul(parameters.rows_per_deposit_credit),
+            usage.compute_row_quota(parameters),
         )
     }
 }

@@ -252,11 +252,12 @@ fn read_table(
     let mut content = TableContent {
         vector_count: head.vector_count,
         next_segment_number: head.next_segment_number,
+        retention: head.retention.clone(),
         dictionaries: Arc::new(dictionaries),
         ..TableContent::default()
     };
     let (unit_count, mut previous_key) = (decoder.decode_value::<u64>()?, None);
-    check_table(head, unit_count <= head.row_count)?;
+    check_table(head, unit_count <= head.count_stored_rows())?;
     for _ in 0..unit_count {
         let unit: Arc<Unit> = decoder.decode_value()?;
         let key = Some((unit.id.lane, unit.id.first_row));

@@ -3,6 +3,7 @@
 mod allowances;
 mod chain;
 mod column_bounds;
+mod finished_loads;
 mod fixture;
 mod format_1_texts;
 mod generations;
@@ -16,6 +17,7 @@ mod payments;
 mod proofs;
 mod random_history;
 mod rejections;
+mod retention;
 mod runs;
 mod state_memory;
 mod transactions;

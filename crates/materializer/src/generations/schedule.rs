@@ -91,6 +91,16 @@ impl Schedule {
         if generations.iter().any(|x| x.id.segments.contains(segments)) {
             return;
         }
+        // Some of the segments have expired, or expire differently.
+        if state.bound_segments(table, segments).is_none() {
+            let middle = segments.start.midpoint(segments.end);
+            for (start, end) in [(segments.start, middle), (middle, segments.end)] {
+                if end - start >= MIN_GENERATION_SEGMENTS {
+                    self.add_merges(state, table, view, SegmentInterval { start, end });
+                }
+            }
+            return;
+        }
         let (mut sources, mut page_counts, mut number) = (Vec::new(), Vec::new(), segments.start);
         while number < segments.end {
             if let Some(largest) = generations.iter().rfind(|x| x.id.segments.start == number) {

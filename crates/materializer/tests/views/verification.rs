@@ -181,10 +181,10 @@ fn a_sample_covers_enough_rows_and_under_suppression_all() {
             row_count: 4_096,
             days: DayRange::EMPTY,
         };
-        let mut units = vec![info; 3];
+        let mut units = vec![(info, Default::default()); 3];
         fixture
             .compile_query(&plan)
-            .retain_covered_units(&mut units, |info| *info);
+            .retain_covered_units(&mut units, |(info, bounds)| (*info, bounds));
         units.len()
     };
     let suppression = Suppression {
@@ -278,12 +278,17 @@ fn suppression_reads_no_sample_and_an_outer_key_is_no_text() {
     let count_units_and_texts = |plan: &QueryPlan| {
         let (query, mut units) = (
             CompiledQuery::new(&chain.genesis, &table, plan).unwrap(),
-            vec![(); 3],
+            vec![tallyhouse_schema::ColumnDays::default(); 3],
         );
-        query.retain_covered_units(&mut units, |()| UnitInfo {
-            level: Level::Page,
-            row_count: 4_096,
-            days: DayRange::EMPTY,
+        query.retain_covered_units(&mut units, |bounds| {
+            (
+                UnitInfo {
+                    level: Level::Page,
+                    row_count: 4_096,
+                    days: DayRange::EMPTY,
+                },
+                bounds,
+            )
         });
         (units.len(), query.iter_text_digests(&result).count())
     };

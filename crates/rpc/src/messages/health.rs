@@ -1,6 +1,7 @@
 //! A node's unverified reports about its storage and its peers.
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::Quota;
 use tallyhouse_primitives::NodeId;
 
 use crate::Rpc;
@@ -29,4 +30,14 @@ pub struct ListAvoidedWorkers;
 impl Rpc for ListAvoidedWorkers {
     const METHOD: &'static str = "/tallyhouse.v1.Health/ListAvoidedWorkers";
     type Response = Vec<NodeId>;
+}
+
+/// Asks for [`State::list_fullest_quotas`](tallyhouse_ledger::State::list_fullest_quotas).
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListQuotas;
+
+impl Rpc for ListQuotas {
+    const METHOD: &'static str = "/tallyhouse.v1.Health/ListQuotas";
+    const MAX_CONCURRENT_REQUESTS: usize = 2;
+    type Response = Vec<Quota>;
 }

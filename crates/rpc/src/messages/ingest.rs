@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+pub use tallyhouse_ledger::build_session_id;
 use tallyhouse_ledger::{
     BatchInfo, CertifiedHeader, Header, LaneId, SessionId, StateProof, TableId,
 };
@@ -63,23 +64,6 @@ impl Batch {
         self.info
             .writer
             .verify_signature(network, &statement, &self.signature)
-    }
-}
-
-/// Returns the id of a session in `lane`. The first 3 bytes of the nonce name the lane, so a
-/// writer cannot invalidate a certified chunk by using its session in another lane as well.
-pub fn build_session_id(lane: LaneId, expires_at_ms: u64, mut nonce: [u8; 16]) -> SessionId {
-    let (kind, index) = match lane {
-        LaneId::Stream(index) => (0, index.into()),
-        LaneId::Late => (1, 0),
-        LaneId::Bulk(index) => (2, index),
-        LaneId::Generation(_) => (3, 0),
-    };
-    nonce[0] = kind;
-    nonce[1..3].copy_from_slice(&index.to_le_bytes());
-    SessionId {
-        expires_at_ms,
-        nonce,
     }
 }
 

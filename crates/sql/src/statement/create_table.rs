@@ -11,6 +11,7 @@ use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 use super::{
     ReplicationOptions, normalize_identifier,
     options::{Options, resolve_columns},
+    retention::RETENTION_OPTION,
 };
 use crate::{
     Datum, SqlState, SqlType,
@@ -29,14 +30,19 @@ const ROLE_OPTIONS: [(&str, Role); 5] = [
 ];
 
 /// Parses `(columns) [WITH (options)]`.
-pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, ReplicationOptions)> {
+pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, Options)> {
     let start = parser.index();
     let (definitions, constraints) = parser.parse_columns()?;
     check_no_dropped_option(parser, start)?;
     let role_names = ROLE_OPTIONS.map(|(name, _)| name);
     let options = Options::parse(
         parser,
-        &[&role_names[..], &ReplicationOptions::NAMES].concat(),
+        &[
+            &role_names[..],
+            &ReplicationOptions::NAMES,
+            &[RETENTION_OPTION],
+        ]
+        .concat(),
     )?;
     let mut checks = Vec::new();
     let mut columns = definitions
@@ -75,7 +81,7 @@ pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, Replication
     }
     let schema = TableSchema::new(columns)
         .map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))?;
-    Ok((schema, ReplicationOptions::from_options(&options)?))
+    Ok((schema, options))
 }
 
 /// `sqlparser` consumes these options of other dialects at the end of a column, and returns nothing.

@@ -8,6 +8,7 @@ mod insert;
 mod options;
 mod parser;
 mod replication;
+mod retention;
 
 use sqlparser::ast;
 use tallyhouse_ledger::{Grantee, Privilege};
@@ -33,6 +34,7 @@ pub enum Statement {
     CreateTable {
         table: TableName,
         schema: TableSchema,
+        retention_days: Option<u16>,
         replication: ReplicationOptions,
         if_not_exists: bool,
     },
@@ -43,7 +45,13 @@ pub enum Statement {
     /// `ALTER TABLE table SET (option = value, ...)`.
     AlterTable {
         table: TableName,
+        retention_days: Option<u16>,
         replication: ReplicationOptions,
+    },
+    /// `ALTER TABLE table CONSENT TO (retention_days = days)`, by a writer.
+    ConsentToRetention {
+        table: TableName,
+        retention_days: u16,
     },
     Insert(Insert),
     Grant(GrantStatement),
@@ -84,6 +92,10 @@ pub enum Statement {
     ShowUsage(TableName),
     /// `SHOW REPLICATION ON table`.
     ShowReplication(TableName),
+    /// `SHOW RETENTION ON table`.
+    ShowRetention(TableName),
+    /// `SHOW QUOTAS ON table`.
+    ShowQuotas(TableName),
     /// `AUDIT [MATERIALIZED] VIEW name` or `AUDIT INDEX name`.
     AuditView(TableName),
 }

@@ -14,6 +14,7 @@ use super::{
     dialect::{StrictDialect, correct_tokens},
     grant,
     options::Options,
+    retention::{RETENTION_OPTION, get_retention_days, parse_consent},
 };
 use crate::{
     SqlState, TableName,
@@ -225,11 +226,12 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
     } else if parser.parse_keywords(&[CREATE, TABLE]) {
         let if_not_exists = parser.parse_keywords(&[IF, NOT, EXISTS]);
         let table = parse_name(parser)?;
-        let (schema, replication) = create_table::parse_definition(parser)?;
+        let (schema, options) = create_table::parse_definition(parser)?;
         Statement::CreateTable {
             table,
             schema,
-            replication,
+            retention_days: get_retention_days(&options)?,
+            replication: ReplicationOptions::from_options(&options)?,
             if_not_exists,
         }
     } else if parser.parse_keywords(&[ALTER, TABLE]) {
@@ -287,9 +289,11 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
         Statement::ShowUsage(parse_name(parser)?)
     } else if parser.parse_keywords(&[SHOW, REPLICATION, ON]) {
         Statement::ShowReplication(parse_name(parser)?)
-    } else if matches!(parser.peek_token().token, Token::Word(x) if x.quote_style.is_none() && x.value.eq_ignore_ascii_case("audit"))
-    {
-        parser.next_token();
+    } else if parse_words(parser, &["show", "retention", "on"]) {
+        Statement::ShowRetention(parse_name(parser)?)
+    } else if parse_words(parser, &["show", "quotas", "on"]) {
+        Statement::ShowQuotas(parse_name(parser)?)
+    } else if parse_words(parser, &["audit"]) {
         if !parser.parse_keywords(&[MATERIALIZED, VIEW]) {
             parser.expect_one_of_keywords(&[VIEW, INDEX])?;
         }
@@ -317,17 +321,34 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
     })
 }
 
+/// As [`Parser::parse_keywords`], for words that need not be keywords of `sqlparser`.
+pub(super) fn parse_words(parser: &mut Parser, words: &[&str]) -> bool {
+    let is_match = words.iter().enumerate().all(|(index, word)| {
+        let token = &parser.peek_nth_token_ref(index).token;
+        matches!(token, Token::Word(x) if x.quote_style.is_none() && x.value.eq_ignore_ascii_case(word))
+    });
+    if is_match {
+        words.iter().for_each(|_| parser.advance_token());
+    }
+    is_match
+}
+
 fn parse_alter_table(parser: &mut Parser) -> Result<Statement> {
     let table = parse_name(parser)?;
+    if parse_words(parser, &["consent"]) {
+        return parse_consent(parser, table);
+    }
     if !parser.peek_keyword(Keyword::SET) {
         bail!(
             Unsupported,
             "ALTER TABLE supports only SET (option = value, ...)"
         );
     }
-    let options = Options::parse_after(parser, Keyword::SET, &ReplicationOptions::NAMES)?;
+    let names = [&ReplicationOptions::NAMES[..], &[RETENTION_OPTION]].concat();
+    let options = Options::parse_after(parser, Keyword::SET, &names)?;
     Ok(Statement::AlterTable {
         table,
+        retention_days: get_retention_days(&options)?,
         replication: ReplicationOptions::from_options(&options)?,
     })
 }

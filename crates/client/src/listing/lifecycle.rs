@@ -1,0 +1,94 @@
+//! `SHOW RETENTION` and `SHOW QUOTAS`.
+
+use tallyhouse_ledger::{Quota, Retention, StateQuery, StateReader, TableId, WriterRows};
+use tallyhouse_primitives::Identity;
+use tallyhouse_schema::CohortId;
+use tallyhouse_sql::{Datum, TableName};
+use tokio::time::Instant;
+
+use super::{Listing, to_integer, to_text};
+use crate::{Client, ClientError, QueryResponse, definition::report_missing_upgrade};
+
+fn describe_cohorts(
+    retention: &Retention,
+    writers: &[((CohortId, Identity), WriterRows)],
+) -> Vec<Vec<Datum>> {
+    let policy = (retention.get_current_cohort()).and_then(|(_, x)| x.retention_days);
+    Vec::from_iter(retention.cohorts.iter().map(|(id, cohort)| {
+        let writers = writers.iter().filter(|((x, _), _)| x == id);
+        let awaited = (writers.clone())
+            .filter(|(_, rows)| {
+                cohort.retention_days != policy
+                    && rows.consented_days.is_none_or(|x| Some(x) > policy)
+            })
+            .map(|((_, writer), _)| writer.to_string());
+        vec![
+            to_integer(u64::from(*id)),
+            (cohort.retention_days).map_or(Datum::Null, |days| to_integer(u64::from(days))),
+            (cohort.retention_days).map_or(Datum::Null, |_| Datum::Date(cohort.first_day)),
+            to_integer(cohort.stored_row_count),
+            to_integer(writers.map(|(_, rows)| rows.count_rows()).sum::<u64>()),
+            to_text(Vec::from_iter(awaited).join(", ")),
+        ]
+    }))
+}
+
+impl Client {
+    /// Returns the id of the table `name`, if the network's format has `statement`.
+    async fn find_upgraded_table(
+        &self,
+        name: &TableName,
+        statement: &str,
+        deadline: Instant,
+    ) -> Result<TableId, ClientError> {
+        let (header, table) = self.find_table_with_header(name, deadline).await?;
+        (header.get_rules().has_retention.then_some(table.id))
+            .ok_or_else(|| report_missing_upgrade(statement, header.version))
+    }
+
+    pub(crate) async fn show_retention(
+        &self,
+        name: &TableName,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let table = self
+            .find_upgraded_table(name, "SHOW RETENTION", deadline)
+            .await?;
+        let rows = self.read_current_state(vec![StateQuery::Cohorts(table)], deadline, |state| {
+            let retention = state.get_table_head(table)?.retention.as_ref()?;
+            Some(describe_cohorts(
+                retention,
+                &state.list_cohort_writers(table),
+            ))
+        });
+        Ok(Listing::Retention.build_response(rows.await?.unwrap_or_default()))
+    }
+
+    pub(crate) async fn show_quotas(
+        &self,
+        name: &TableName,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let table = self
+            .find_upgraded_table(name, "SHOW QUOTAS", deadline)
+            .await?;
+        let quotas = self.read_current_state(vec![StateQuery::Quotas(table)], deadline, |state| {
+            Quota::list_for_table(state, self.session().genesis().parameters(), table)
+        });
+        let describe_quota = |Quota {
+                                  kind,
+                                  subject,
+                                  used,
+                                  limit,
+                              }| {
+            vec![
+                to_text(kind.get_name()),
+                to_text(subject),
+                to_integer(used),
+                to_integer(limit),
+                to_text(kind.get_remedy()),
+            ]
+        };
+        Ok(Listing::Quotas.build_response(quotas.await?.into_iter().map(describe_quota)))
+    }
+}

@@ -1,0 +1,45 @@
+//! What the state keeps of a finished resumable load, so that it is neither repeated nor replayed.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::Digest;
+
+use crate::SessionId;
+
+/// Each writer's fingerprints in a table are divided into this many entries.
+const PAGE_COUNT: u16 = 1_024;
+
+/// Identifies one segment of a load's input: its reservation, and its session in any lane.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LoadFingerprint([u8; 12]);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinishedLoad {
+    pub fingerprint: LoadFingerprint,
+    pub row_count: u32,
+    /// No row is later. It is `i32::MAX` if the load started before the table had a retention.
+    pub last_day: i32,
+}
+
+/// When the ledger next checks whether all rows of a reservation are saved.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompletionCheck {
+    pub reserved_at_ms: u64,
+    pub due_at_ms: u64,
+    /// Whether the table had a retention at `reserved_at_ms`.
+    pub has_retention: bool,
+    /// The result of the last check.
+    pub is_complete: bool,
+}
+
+impl LoadFingerprint {
+    pub fn new(id: SessionId) -> Self {
+        let [_, _, _, lane_independent @ ..] = id.nonce;
+        let digest = Digest::hash_value("tallyhouse/load-fingerprint/v4", &lane_independent);
+        Self(digest.0.first_chunk().copied().unwrap_or_default())
+    }
+
+    pub fn get_page_index(self) -> u16 {
+        let [low, high, ..] = self.0;
+        u16::from_le_bytes([low, high]) % PAGE_COUNT
+    }
+}

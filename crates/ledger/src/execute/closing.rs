@@ -1,0 +1,41 @@
+//! Ends open segments before they are full, so that later rows go to other segments.
+//!
+//! A closed segment keeps its blocks and pages, and its lane skips the rest of its row indexes.
+
+use tallyhouse_primitives::Level;
+
+use super::Executor;
+use crate::{
+    StateReader, TableId, Unit,
+    state::entry::{Holders, Lanes, RunAllocators},
+};
+
+impl Executor {
+    /// Closes each open segment of `table` of which `is_selected` accepts a unit. The lane's new epoch
+    /// voids its unsaved chunks, whose batches are then proposed again.
+    pub(super) fn close_open_segments(
+        &mut self,
+        table: TableId,
+        is_selected: impl Fn(&Unit) -> bool,
+    ) {
+        let geometry = self.genesis.geometry();
+        for mut lane in self.state.list_lanes(table) {
+            let segment = lane.get_open_segment(geometry);
+            if !(self.state.list_segment_units(segment).iter()).any(|unit| is_selected(unit)) {
+                continue;
+            }
+            let mut holders = self.state.get_reported_holders(segment);
+            self.update_replica_set(&mut holders, segment, &lane.candidates);
+            let state = &mut self.state;
+            state.put::<Holders>(table, (lane.id, segment.index), holders);
+            let shared = (state.get::<RunAllocators>(&(), &table)).and_then(|x| x.shared_segment);
+            if shared.is_some_and(|(id, _)| id == lane.id) {
+                state.update::<RunAllocators>((), table, |x| x.shared_segment = None);
+            }
+            lane.row_count = (segment.index + 1) << geometry.row_bits(Level::Segment);
+            lane.epoch += 1;
+            lane.complaints.clear();
+            state.put::<Lanes>(table, lane.id, lane);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Replaces the reservation and the sessions of a finished resumable load by a fingerprint.
+
+use tallyhouse_primitives::Identity;
+
+use super::Executor;
+use crate::{
+    CompletionCheck, FinishedLoad, Grantee, LoadFingerprint, MAX_DAYS_AHEAD, MILLISECONDS_PER_DAY,
+    Reservation, SessionId, StateReader, TableId, build_session_id, get_utc_day,
+    state::entry::{
+        Collection, Contributions, FinishedLoads, ReservationCounts, Reservations, Sessions,
+        TableUsages,
+    },
+};
+
+/// A load's receipts stay provable for at least this long after it has finished.
+const MIN_CHECK_INTERVAL_MS: u64 = 1_800_000;
+/// A load whose page is full keeps its sessions. That takes 16 million loads of one writer.
+const MAX_PAGE_LOADS: usize = 16_384;
+/// The limit on the reservations of earlier formats that one new reservation checks.
+const MAX_CHECKED_RESERVATIONS: usize = 16;
+
+type LoadKey = (Identity, SessionId);
+
+impl Executor {
+    pub(super) fn create_completion_check(
+        &self,
+        table: TableId,
+        id: SessionId,
+    ) -> Option<CompletionCheck> {
+        (self.get_rules().has_finished_loads && id.expires_at_ms == SessionId::NEVER_EXPIRES).then(
+            || CompletionCheck {
+                reserved_at_ms: self.timestamp_ms,
+                due_at_ms: self.timestamp_ms + MIN_CHECK_INTERVAL_MS,
+                has_retention: self.state.get_retention(table).is_some(),
+                is_complete: false,
+            },
+        )
+    }
+
+    /// Retires a load that was complete at its last `check`, or else schedules the next one.
+    pub(super) fn check_load_completion(
+        &mut self,
+        table: TableId,
+        key: LoadKey,
+        mut reservation: Reservation,
+        mut check: CompletionCheck,
+    ) {
+        if check.is_complete && self.retire_load(table, key, &reservation) {
+            return;
+        }
+        let is_new_result = !check.is_complete && self.is_load_complete(table, key, &reservation);
+        let age_ms = self.timestamp_ms - check.reserved_at_ms;
+        check.is_complete |= is_new_result;
+        check.due_at_ms = self.timestamp_ms
+            + match is_new_result {
+                true => MIN_CHECK_INTERVAL_MS,
+                false => age_ms.min(MILLISECONDS_PER_DAY),
+            };
+        reservation.completion_check = Some(check);
+        self.state.put::<Reservations>(table, key, reservation);
+    }
+
+    /// Retires some finished loads of `grantee` from before format 4, which have no completion check.
+    pub(super) fn retire_unchecked_loads(&mut self, table: TableId, grantee: Grantee) {
+        let leaves = self
+            .state
+            .entries
+            .list_items(&Reservations::compute_prefix(&table));
+        let unchecked = (leaves.filter_map(|leaf| Reservations::match_entry(&leaf.entry)))
+            .filter(|((_, id), x)| {
+                id.expires_at_ms == SessionId::NEVER_EXPIRES
+                    && x.completion_check.is_none()
+                    && x.grantee == grantee
+            })
+            .map(|(key, reservation)| (*key, reservation.clone()));
+        for (key, mut reservation) in Vec::from_iter(unchecked.take(MAX_CHECKED_RESERVATIONS)) {
+            if !(self.is_load_complete(table, key, &reservation)
+                && self.retire_load(table, key, &reservation))
+            {
+                let check = self.create_completion_check(table, key.1);
+                reservation.completion_check = check.map(|check| CompletionCheck {
+                    has_retention: false,
+                    ..check
+                });
+                self.state.put::<Reservations>(table, key, reservation);
+            }
+        }
+    }
+
+    fn is_load_complete(
+        &self,
+        table: TableId,
+        (writer, id): LoadKey,
+        reservation: &Reservation,
+    ) -> bool {
+        let sessions = list_session_ids(id, reservation).into_iter();
+        let saved = sessions.filter_map(|session| self.state.get_session(table, writer, session));
+        saved.map(|session| session.row_count).sum::<u64>() == u64::from(count_rows(reservation))
+    }
+
+    /// Returns false if the fingerprint's page is full.
+    fn retire_load(
+        &mut self,
+        table: TableId,
+        (writer, id): LoadKey,
+        reservation: &Reservation,
+    ) -> bool {
+        let (state, fingerprint) = (&mut self.state, LoadFingerprint::new(id));
+        let page_key = (writer, fingerprint.get_page_index());
+        let mut page = (state.get::<FinishedLoads>(&table, &page_key).cloned()).unwrap_or_default();
+        let old_length = page.len() as u64;
+        // Repeating a load whose rows have all expired duplicates no row. Its batches cannot be replayed
+        // either, because in a table with a retention replicas require the reservation.
+        let cohorts = state
+            .get_retention(table)
+            .into_iter()
+            .flat_map(|x| x.cohorts.range(1..));
+        let first_day = cohorts.map(|(_, cohort)| cohort.first_day).min();
+        page.retain(|load| Some(load.last_day) >= first_day);
+        if page.len() >= MAX_PAGE_LOADS {
+            return false;
+        }
+        page.push(FinishedLoad {
+            fingerprint,
+            row_count: count_rows(reservation),
+            last_day: match reservation
+                .completion_check
+                .is_some_and(|x| x.has_retention)
+            {
+                true => get_utc_day(self.timestamp_ms) + MAX_DAYS_AHEAD,
+                false => i32::MAX,
+            },
+        });
+        page.shrink_to_fit();
+        state.update::<TableUsages>((), table, |usage| {
+            usage.finished_load_count = usage.finished_load_count + page.len() as u64 - old_length;
+        });
+        state.put::<FinishedLoads>(table, page_key, page);
+        for session in list_session_ids(id, reservation) {
+            if state.get_session(table, writer, session).is_some() {
+                state.remove::<Sessions>(&table, &(writer, session));
+                state.update::<Contributions>(table, writer, |x| x.session_count -= 1);
+            }
+        }
+        state.remove::<Reservations>(&table, &(writer, id));
+        state.update::<ReservationCounts>(table, reservation.grantee, |count| *count -= 1);
+        true
+    }
+}
+
+fn count_rows(reservation: &Reservation) -> u32 {
+    reservation.parts.iter().map(|(_, count)| count).sum()
+}
+
+fn list_session_ids(id: SessionId, reservation: &Reservation) -> Vec<SessionId> {
+    let lanes = reservation.parts.iter().map(|(lane, _)| *lane);
+    let mut ids =
+        Vec::from_iter(lanes.map(|lane| build_session_id(lane, id.expires_at_ms, id.nonce)));
+    ids.dedup();
+    ids
+}

@@ -1,0 +1,171 @@
+//! Retention policies, writers' consent to them, and the counts of live rows.
+
+use std::collections::BTreeMap;
+
+use tallyhouse_primitives::Identity;
+use tallyhouse_schema::CohortId;
+
+use super::Executor;
+use crate::{
+    ChunkHeader, Cohort, MAX_RETENTION_DAYS, Rejection, Retention, StateReader, TableId,
+    WriterRows, get_utc_day,
+    internal::check_limit,
+    state::entry::{CohortWriters, TableNames},
+};
+
+/// Every answer carries the table's cohorts.
+const MAX_COHORTS: usize = 32;
+
+fn check_retention_days(retention_days: u16) -> Result<(), Rejection> {
+    if !(1..=MAX_RETENTION_DAYS).contains(&retention_days) {
+        return Err(Rejection::InvalidInput(format!(
+            "retention_days is {retention_days}, expected 1 to {MAX_RETENTION_DAYS}"
+        )));
+    }
+    Ok(())
+}
+
+impl Executor {
+    pub(super) fn set_retention(
+        &mut self,
+        owner: Identity,
+        name: &String,
+        retention_days: u16,
+    ) -> Result<(), Rejection> {
+        let Some(&table) = self.state.get::<TableNames>(&owner, name) else {
+            return Err(Rejection::InvalidInput(format!(
+                "table \"{name:.63}\" does not exist"
+            )));
+        };
+        check_retention_days(retention_days)?;
+        let schema = &self.load_definition(table)?.schema;
+        if (schema.find_time_column()).is_none_or(|(_, column)| column.is_nullable) {
+            return Err(Rejection::InvalidInput(
+                "retention_days needs a time_column that is NOT NULL".into(),
+            ));
+        }
+        let mut retention = match self.state.get_retention(table) {
+            Some(retention) => retention.clone(),
+            None => self.create_undated_cohort(table)?,
+        };
+        let current = retention.get_current_cohort();
+        if current.is_some_and(|(_, x)| x.retention_days == Some(retention_days)) {
+            return Ok(());
+        }
+        retention.cohorts.retain(|_, x| x.saved_row_count > 0);
+        for cohort in retention.cohorts.values_mut() {
+            cohort.retention_days = cohort.retention_days.map(|x| x.max(retention_days));
+        }
+        let cohort = Cohort {
+            retention_days: Some(retention_days),
+            first_day: get_utc_day(self.timestamp_ms) - i32::from(retention_days),
+            saved_row_count: 0,
+            stored_row_count: 0,
+        };
+        (retention.cohorts).insert(current.map_or(1, |(id, _)| id + 1), cohort);
+        check_limit(
+            "the number of retention policies under which the table's rows were saved",
+            retention.cohorts.len(),
+            MAX_COHORTS,
+        )?;
+        self.edit_content(table)?.retention = Some(retention);
+        self.close_open_segments(table, |_| true);
+        self.schedule_expiry(table);
+        Ok(())
+    }
+
+    /// Puts all rows of a table that had no retention in cohort 0.
+    fn create_undated_cohort(&mut self, table: TableId) -> Result<Retention, Rejection> {
+        for (writer, contribution) in self.state.list_contributions(table) {
+            let rows = WriterRows {
+                undated_saved_count: contribution.row_count,
+                undated_live_count: contribution.row_count,
+                ..WriterRows::default()
+            };
+            self.put_writer_rows(table, (0, writer), rows);
+        }
+        Ok(Retention::new(self.state.get_content(table)?.row_count))
+    }
+
+    pub(super) fn put_writer_rows(
+        &mut self,
+        table: TableId,
+        key: (CohortId, Identity),
+        rows: WriterRows,
+    ) {
+        match rows.count_rows() {
+            0 => self.state.remove::<CohortWriters>(&table, &key),
+            _ => self.state.put::<CohortWriters>(table, key, rows),
+        }
+    }
+
+    /// A writer whose grant was revoked can still consent.
+    pub(super) fn record_consent(
+        &mut self,
+        writer: Identity,
+        table: TableId,
+        retention_days: u16,
+    ) -> Result<(), Rejection> {
+        check_retention_days(retention_days)?;
+        let Some(retention) = self.state.get_content(table)?.retention.clone() else {
+            return Err(Rejection::InvalidInput(
+                "the table has no retention_days to consent to".into(),
+            ));
+        };
+        for &cohort in retention.cohorts.keys().rev().skip(1) {
+            if let Some(rows) = self.state.get::<CohortWriters>(&table, &(cohort, writer)) {
+                let rows = WriterRows {
+                    consented_days: Some(retention_days),
+                    ..rows.clone()
+                };
+                self.put_writer_rows(table, (cohort, writer), rows);
+                self.schedule_expiry(table);
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts the rows of `chunk`. Returns their cohort, and the number of live rows of each batch.
+    pub(super) fn add_cohort_rows(
+        &mut self,
+        chunk: &ChunkHeader,
+    ) -> Result<(CohortId, Vec<u64>), Rejection> {
+        let table = chunk.table;
+        let row_counts = chunk.batches.iter().map(|x| u64::from(x.row_count));
+        let current = (self.state.get_retention(table)).and_then(Retention::get_current_cohort);
+        let Some((id, mut cohort)) = current else {
+            return Ok((0, row_counts.collect()));
+        };
+        let totals =
+            (chunk.day_counts.iter()).map(|x| x.values().copied().fold(0, u64::saturating_add));
+        if !totals.eq(row_counts) {
+            return Err(Rejection::InvalidInput(
+                "the chunk's day_counts do not add up to the rows of its batches".into(),
+            ));
+        }
+        let (mut writers, mut live_counts) = (BTreeMap::new(), Vec::new());
+        for (batch, day_counts) in chunk.batches.iter().zip(&chunk.day_counts) {
+            let rows: &mut WriterRows =
+                writers.entry((id, batch.writer)).or_insert_with_key(|key| {
+                    (self.state.get::<CohortWriters>(&table, key).cloned()).unwrap_or_default()
+                });
+            let live_days = day_counts.range(cohort.first_day..);
+            live_counts.push(live_days.clone().map(|(_, count)| count).sum());
+            for (day, count) in live_days {
+                *rows.day_counts.entry(*day).or_default() += count;
+            }
+        }
+        for (key, rows) in writers {
+            self.put_writer_rows(table, key, rows);
+        }
+        if let Some(retention) = &mut self.edit_content(table)?.retention {
+            let row_count = chunk.count_rows();
+            cohort.saved_row_count += row_count;
+            cohort.stored_row_count += row_count;
+            retention.cohorts.insert(id, cohort);
+            retention.change_count += row_count;
+            retention.live_row_count += live_counts.iter().sum::<u64>();
+        }
+        Ok((id, live_counts))
+    }
+}

@@ -1,0 +1,227 @@
+//! Expiry, consent, and the size of the state under a steady stream.
+
+use tallyhouse_ledger::{testing::*, *};
+use tallyhouse_primitives::{Identity, codec};
+use tallyhouse_schema::{DayRange, TableSchema};
+
+use crate::fixture::*;
+
+fn get_identity(user: u32) -> Identity {
+    derive_user_key(user).identity()
+}
+
+impl Fixture {
+    /// Its table has a `NOT NULL` time column, and anyone may insert.
+    pub fn with_dated_table(config: GenesisConfig) -> Self {
+        let (mut fixture, mut columns) = (Self::from_config(config), Vec::from(build_schema()));
+        columns[1].is_nullable = false;
+        let schema = TableSchema::new(columns).unwrap();
+        fixture.table = fixture.chain.create_table(&fixture.owner, "dated", schema);
+        fixture.add_grant(Grantee::Public, Grant::Insert);
+        fixture
+    }
+
+    fn with_retention(retention_days: u16) -> Self {
+        let mut fixture = Self::with_dated_table(build_genesis_config(4, 1));
+        fixture.set_retention(retention_days);
+        fixture
+    }
+
+    pub fn set_retention(&mut self, retention_days: u16) {
+        let name = "dated".into();
+        (self.execute_as_owner(Operation::SetRetention {
+            name,
+            retention_days,
+        }))
+        .unwrap();
+    }
+
+    fn give_consent(&mut self, user: u32, retention_days: u16) {
+        let operation = Operation::ConsentToRetention {
+            table: self.table,
+            retention_days,
+        };
+        (self
+            .chain
+            .execute_operation(&derive_user_key(user), operation))
+        .unwrap();
+    }
+
+    pub fn advance_time(&mut self, duration_ms: u64) {
+        self.chain.next_timestamp_ms += duration_ms;
+        self.chain.commit_records(&[]);
+    }
+
+    pub fn build_aged_chunk(&self, lane: LaneId, batch: BatchInfo, age_days: i32) -> ChunkHeader {
+        let days = DayRange::from_day(get_utc_day(self.chain.next_timestamp_ms) - age_days);
+        (self.chain).build_synthetic_chunk(&mut self.get_lane(lane), vec![batch], |_| days)
+    }
+
+    fn append_aged_rows(&mut self, user: u32, row_count: u32, age_days: i32) {
+        let batch = self.build_batch(get_identity(user), row_count);
+        let mut chunk = self.build_aged_chunk(STREAM, batch, age_days);
+        // The first unit includes the earlier rows that it replaces.
+        let first = &mut chunk.units[0];
+        for stored in self.chain.state.list_units(self.table, None).unwrap() {
+            if stored.unit.id.first_row >= first.id.first_row {
+                first.days = first.days.union(stored.unit.days);
+            }
+        }
+        self.commit_chunk(chunk).unwrap();
+    }
+
+    /// Returns the live rows of users 1 and 2, after checking all totals and a snapshot.
+    fn count_live_rows(&self) -> [u64; 2] {
+        let (state, head) = (&self.chain.state, self.get_head());
+        let counts = [1, 2].map(|x| {
+            state
+                .get_contribution(self.table, get_identity(x))
+                .row_count
+        });
+        let revenue = state.get_revenue(self.table).unwrap();
+        assert_eq!(
+            [head.row_count, revenue.row_count],
+            [counts[0] + counts[1]; 2]
+        );
+        let units = state.list_units(self.table, None).unwrap();
+        let stored_count: u64 = units.iter().map(|x| u64::from(x.unit.row_count)).sum();
+        assert_eq!(head.count_stored_rows(), stored_count);
+        State::from_snapshot(self.chain.genesis.clone(), state.to_snapshot()).unwrap();
+        counts
+    }
+}
+
+#[test]
+fn expired_rows_leave_the_shares_at_once_and_the_state_with_their_units() {
+    let mut fixture = Fixture::with_retention(3);
+    fixture.append_aged_rows(1, SEGMENT_ROWS, 3);
+    fixture.append_aged_rows(1, 10, 3);
+    fixture.append_aged_rows(2, 20, 2);
+    fixture.append_aged_rows(2, 5, 4);
+    assert_eq!(fixture.count_live_rows(), [1_034, 20]);
+    let first = SegmentId {
+        table: fixture.table,
+        lane: STREAM,
+        index: 0,
+    };
+    let holder = fixture.chain.state.get_holders(first).unwrap().nodes[0];
+    let change_count = fixture.get_head().count_changes();
+
+    fixture.advance_time(MILLISECONDS_PER_DAY);
+    assert_eq!(fixture.count_live_rows(), [0, 20]);
+    assert_eq!(fixture.get_head().count_stored_rows(), 35);
+    assert!(fixture.get_head().count_changes() > change_count);
+    let report = LossReport {
+        segment: first,
+        node: holder,
+        expires_at_height: fixture.chain.state.header().height + 5,
+    };
+    let record = Record::LossReport(fixture.chain.sign_as_node(holder, report));
+    assert_error!(
+        fixture.chain.commit_record(record),
+        Rejection::UnknownSegment(_)
+    );
+
+    fixture.append_aged_rows(1, 7, 0);
+    fixture.advance_time(MILLISECONDS_PER_DAY);
+    assert_eq!(fixture.count_live_rows(), [7, 0]);
+    assert_eq!(fixture.get_head().count_stored_rows(), 7);
+    assert_eq!(fixture.chain.state.list_segments(fixture.table).count(), 1);
+}
+
+#[test]
+fn earlier_rows_expire_only_with_the_consent_of_all_their_writers() {
+    for initial_days in [None, Some(100)] {
+        let mut fixture = Fixture::with_dated_table(build_genesis_config(4, 1));
+        initial_days.inspect(|days| fixture.set_retention(*days));
+        fixture.append_aged_rows(1, 30, 20);
+        fixture.append_aged_rows(2, 10, 20);
+        let batch = fixture.build_batch(get_identity(1), 1);
+        let unsaved = fixture.build_aged_chunk(STREAM, batch, 0);
+        fixture.set_retention(5);
+        assert_error!(fixture.commit_chunk(unsaved), Rejection::WrongEpoch { .. });
+        fixture.append_aged_rows(1, 3, 20);
+        fixture.append_aged_rows(1, 2, 5);
+        assert_eq!(fixture.count_live_rows(), [32, 10]);
+        for (user, retention_days) in [(0, 1), (1, 1), (3, 1), (2, 30)] {
+            fixture.give_consent(user, retention_days);
+            fixture.advance_time(MILLISECONDS_PER_DAY);
+            assert_eq!(fixture.count_live_rows(), [30, 10]);
+            assert_eq!(fixture.get_head().count_stored_rows(), 40);
+        }
+        fixture.give_consent(2, 5);
+        assert_eq!(fixture.count_live_rows(), [0, 0]);
+        assert_eq!(fixture.get_head().retention.unwrap().cohorts.len(), 1);
+    }
+}
+
+#[test]
+fn a_longer_retention_covers_earlier_rows_and_restores_none() {
+    let mut fixture = Fixture::with_retention(2);
+    fixture.append_aged_rows(1, 4, 3);
+    fixture.append_aged_rows(2, 6, 2);
+    fixture.set_retention(10);
+    fixture.give_consent(2, 1);
+    fixture.advance_time(8 * MILLISECONDS_PER_DAY);
+    assert_eq!(fixture.count_live_rows(), [0, 6]);
+    fixture.advance_time(MILLISECONDS_PER_DAY);
+    assert_eq!(fixture.count_live_rows(), [0, 0]);
+}
+
+#[test]
+fn a_table_without_retention_never_changes_with_time() {
+    let mut fixture = Fixture::with_dated_table(build_genesis_config(4, 1));
+    fixture.append_aged_rows(1, SEGMENT_ROWS + 5, 1_000);
+    let head = fixture.get_head();
+    for (user, name, retention_days) in [(1, "dated", 5), (0, "dated", 0), (0, "events", 5)] {
+        let operation = Operation::SetRetention {
+            name: name.into(),
+            retention_days,
+        };
+        let result = (fixture.chain).execute_operation(&derive_user_key(user), operation);
+        assert_error!(result, Rejection::InvalidInput(_));
+    }
+    fixture.advance_time(40_000 * MILLISECONDS_PER_DAY);
+    assert_eq!(fixture.get_head(), head);
+}
+
+#[test]
+fn a_chunk_needs_the_day_of_every_row() {
+    let mut fixture = Fixture::with_retention(2);
+    let batch = fixture.build_batch(get_identity(1), 5);
+    for day_counts in [
+        vec![],
+        vec![DayCounts::from([(1, 6)])],
+        vec![DayCounts::from([(1, 6), (2, u64::MAX)])],
+    ] {
+        let chunk = ChunkHeader {
+            day_counts,
+            ..fixture.build_aged_chunk(STREAM, batch, 0)
+        };
+        assert_error!(fixture.commit_chunk(chunk), Rejection::InvalidInput(_));
+    }
+}
+
+#[test]
+fn the_state_stays_flat_over_ten_retention_periods() {
+    let (mut fixture, mut sizes) = (Fixture::with_retention(3), Vec::new());
+    for _ in 0..30 {
+        // More segments than one block removes.
+        (0..3).for_each(|_| fixture.append_aged_rows(1, 50 * SEGMENT_ROWS, 0));
+        fixture.advance_time(MILLISECONDS_PER_DAY);
+        fixture.advance_time(0);
+        sizes.push(codec::encode(&fixture.chain.state.to_snapshot()).len());
+    }
+    assert_eq!(
+        fixture.count_live_rows(),
+        [450 * u64::from(SEGMENT_ROWS), 0]
+    );
+    assert!(sizes.iter().all(|x| *x < sizes[3] * 102 / 100), "{sizes:?}");
+    let initial = State::from_genesis(fixture.chain.genesis.clone());
+    (fixture
+        .chain
+        .blocks
+        .iter()
+        .try_fold(initial, |state, block| state.apply_block(block)))
+    .unwrap();
+}
