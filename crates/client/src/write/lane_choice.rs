@@ -2,6 +2,7 @@
 //!
 //! Every lane in use adds an open tail to queries, so writers start in the first one. They move on
 //! only from a lane with a persistent backlog, and return once fewer lanes can carry the table's rate.
+//! A writer that overloads a lane by itself uses several, and sends each batch to its shortest queue.
 //!
 //! A writer of many late rows gains no pruning from splitting them off. It sends all of its rows to
 //! the stream lanes from the second on, which leaves the bounds of the first one narrow.
@@ -52,8 +53,11 @@ pub(super) struct LaneChoice {
     recent_late_count: usize,
     lane_count: u8,
     max_chunk_rows: u64,
-    /// The index of the current lane in [`Self::list_lanes`].
+    /// The index in [`Self::list_lanes`] of the lane whose receipts are observed.
     rank: usize,
+    /// The number of lanes before that one which the writer also uses. Its queues in them are no
+    /// shorter than in the observed lane, for as long as that one gets batches.
+    extra_lane_count: usize,
     /// The height and timestamp of the latest receipt.
     height: u64,
     timestamp_ms: u64,
@@ -62,6 +66,8 @@ pub(super) struct LaneChoice {
     /// The latest receipts, if all of them exceed [`MAX_DELAY_MS`], and if none does.
     backlog_sample: Option<Sample>,
     return_sample: Option<Sample>,
+    /// The rows that the writer has submitted during `backlog_sample`, to all lanes.
+    submitted_row_count: u64,
     latest_capacity: Option<Capacity>,
     peak_capacity: Option<Capacity>,
 }
@@ -101,7 +107,7 @@ impl LaneChoice {
         let min_count = MIN_UNORDERED_ROWS.max(self.recent_row_count * min_percent / 100);
         let is_unordered = self.lane_count > 1 && self.recent_late_count >= min_count;
         if is_unordered != self.is_unordered {
-            self.is_unordered = is_unordered;
+            (self.is_unordered, self.extra_lane_count) = (is_unordered, 0);
             self.move_to_rank(0);
         }
         !is_unordered
@@ -149,8 +155,32 @@ impl LaneChoice {
         (sample.get_or_insert(Sample::new(observation))).add_observation(observation);
     }
 
-    /// Returns the lane of the next batch. It decides here, after all receipts of a block.
-    pub fn choose_lane(&mut self, rng: &mut impl Rng) -> LaneId {
+    /// Returns the lane of the next batch. `count_unsaved` returns the writer's batches in a lane.
+    pub fn choose_lane(
+        &mut self,
+        row_count: u64,
+        rng: &mut impl Rng,
+        count_unsaved: impl Fn(LaneId) -> u64,
+    ) -> LaneId {
+        self.update_lanes(rng);
+        self.submitted_row_count = self
+            .backlog_sample
+            .map_or(0, |_| self.submitted_row_count + row_count);
+        let indexes = self.list_lanes();
+        let descending = indexes[..=self.rank]
+            .iter()
+            .rev()
+            .chain(indexes.iter().rev());
+        let lanes = descending
+            .take(1 + self.extra_lane_count)
+            .map(|x| LaneId::Stream(*x));
+        lanes
+            .min_by_key(|lane| count_unsaved(*lane))
+            .expect("a table has a stream lane")
+    }
+
+    /// Decides before a batch, and so after all receipts of a block.
+    fn update_lanes(&mut self, rng: &mut impl Rng) {
         if let Some(sample) =
             (self.backlog_sample).filter(|x| x.count_blocks() >= MIN_BACKLOG_BLOCKS)
         {
@@ -161,25 +191,26 @@ impl LaneChoice {
             } else if self.is_overloaded(&sample) {
                 self.spread_load(&sample, rng);
             }
+            self.submitted_row_count = 0;
         }
         if let Some(sample) =
             (self.return_sample).take_if(|x| x.count_blocks() >= RETURN_SAMPLE_BLOCKS)
         {
             let needed_count = self.count_needed_lanes(&sample);
-            if self.rank >= needed_count && rng.random_bool(RETURN_PROBABILITY) {
-                self.move_to_rank(rng.random_range(0..needed_count));
+            if self.rank.max(self.extra_lane_count) >= needed_count
+                && rng.random_bool(RETURN_PROBABILITY)
+            {
+                self.extra_lane_count = self.extra_lane_count.min(needed_count - 1);
+                self.move_to_rank(rng.random_range(self.extra_lane_count..needed_count));
             }
         }
-        self.get_lane()
     }
 
     fn is_overloaded(&self, sample: &Sample) -> bool {
-        let row_count = sample.count_lane_rows();
-        let backlog_rows = sample.compute_rate(row_count) * sample.last.delay_ms as f64;
+        let backlog_rows =
+            sample.compute_rate(sample.count_lane_rows()) * sample.last.delay_ms as f64;
         backlog_rows as u64 >= self.max_chunk_rows / MIN_BACKLOG_DIVISOR
             && sample.compute_service_ratio() < MIN_RECOVERY_RATIO
-            // A writer that causes most of the load would take it along.
-            && 2 * sample.own_row_count <= row_count
     }
 
     /// Returns whether the sequencer has left a batch out of many chunks that had room for it.
@@ -191,13 +222,22 @@ impl LaneChoice {
             && sample.compute_service_ratio() < MIN_RECOVERY_RATIO
     }
 
-    /// Moves to one of as many further lanes as the load needs, or stays.
+    /// Moves to one of as many further lanes as the load needs, or stays. A writer that causes most of
+    /// the load would take it along, so it adds lanes instead.
     fn spread_load(&mut self, sample: &Sample, rng: &mut impl Rng) {
         let peak_rate = self.record_capacity(sample.compute_rate(sample.count_lane_rows()));
         let service_ratio = sample.compute_service_ratio();
         let offered_rate = sample.compute_rate(sample.count_table_rows()) / service_ratio;
         let useful_count = (offered_rate / (MIN_UTILIZATION * peak_rate)).ceil() as usize;
         let lane_count = useful_count.max(2).min(self.list_lanes().len());
+        if 2 * sample.own_row_count > sample.count_lane_rows() {
+            let own_rate = sample.compute_rate(self.submitted_row_count);
+            let needed_count = (own_rate / (TARGET_UTILIZATION * peak_rate)).ceil() as usize;
+            let added_count =
+                (needed_count.min(lane_count)).saturating_sub(1 + self.extra_lane_count);
+            self.extra_lane_count += added_count;
+            return self.move_to_rank((self.rank + added_count) % self.list_lanes().len());
+        }
         let needed_count = (TARGET_UTILIZATION * service_ratio).recip();
         // The current lane takes less of the load, because it keeps its backlog.
         let backlog_share = (sample.last.delay_ms as f64 / FULL_BACKLOG_MS).min(1.0);
@@ -238,6 +278,7 @@ mod tests {
 
     const CHUNK_ROWS: u64 = 65_536;
     const BLOCK_MS: u64 = 200;
+    const BLOCK_BATCH_COUNT: usize = 40;
     const FAST_CAPACITY: u64 = 100_000;
     const SLOW_CAPACITY: u64 = 17_000;
 
@@ -270,6 +311,13 @@ mod tests {
         delays_ms: Vec<u64>,
     }
 
+    fn get_index(lane: LaneId) -> u8 {
+        let LaneId::Stream(index) = lane else {
+            panic!("lane {lane} is not a stream lane");
+        };
+        index
+    }
+
     impl Model {
         fn new(writer_count: usize, seed: u64) -> Self {
             Self {
@@ -284,13 +332,17 @@ mod tests {
         /// `rate` is that of all writers, and `capacity` that of one lane, in rows per second.
         fn run_phase(&mut self, seconds: u64, rate: u64, capacity: u64) -> Phase {
             let mut phase = Phase::default();
-            let row_count = rate * BLOCK_MS / 1_000 / self.writers.len() as u64;
+            let row_count = rate * BLOCK_MS / 1_000 / BLOCK_BATCH_COUNT as u64;
             for _ in 0..seconds * 1_000 / BLOCK_MS {
                 self.height += 1;
-                for (writer_index, writer) in self.writers.iter_mut().enumerate() {
-                    let LaneId::Stream(index) = writer.choose_lane(&mut self.rng) else {
-                        panic!("expected a stream lane");
+                for writer_index in (0..self.writers.len()).cycle().take(BLOCK_BATCH_COUNT) {
+                    let writer = &mut self.writers[writer_index];
+                    let count_unsaved = |lane| {
+                        let batches = self.lanes[usize::from(get_index(lane))].batches.iter();
+                        batches.filter(|x| x.writer_index == writer_index).count() as u64
                     };
+                    let index =
+                        get_index(writer.choose_lane(row_count, &mut self.rng, count_unsaved));
                     phase.used_lanes.insert(index);
                     self.lanes[usize::from(index)]
                         .batches
@@ -386,9 +438,24 @@ mod tests {
     }
 
     #[test]
-    fn a_single_writer_keeps_its_overloaded_lane() {
-        let phase = Model::new(1, 0).run_phase(60, 200_000, FAST_CAPACITY);
-        assert_eq!(phase.used_lanes, [0].into());
+    fn a_single_writer_uses_several_lanes_only_while_it_exceeds_one() {
+        for rate in [120_000, 200_000, 300_000] {
+            let mut model = Model::new(1, 0);
+            assert_eq!(
+                model.run_phase(60, 90_000, FAST_CAPACITY).used_lanes,
+                [0].into()
+            );
+            model.run_phase(30, rate, FAST_CAPACITY);
+            let phase = model.run_phase(120, rate, FAST_CAPACITY);
+            assert!(phase.delays_ms.last() <= Some(&1_500), "{rate}");
+            assert!(phase.used_lanes.contains(&0));
+            assert!(phase.used_lanes.len() as u64 <= 2 * rate.div_ceil(FAST_CAPACITY));
+            model.run_phase(120, 30_000, FAST_CAPACITY);
+            assert_eq!(
+                model.run_phase(10, 30_000, FAST_CAPACITY).used_lanes,
+                [0].into()
+            );
+        }
     }
 
     #[test]

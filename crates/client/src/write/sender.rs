@@ -3,7 +3,10 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -118,18 +121,24 @@ struct Request {
 pub(super) struct BatchSender {
     requests: mpsc::UnboundedSender<Request>,
     last_errors: Arc<Mutex<LastErrors>>,
+    saved_count: Arc<AtomicU64>,
 }
 
 impl BatchSender {
     pub fn start(config: SenderConfig) -> Self {
         let (requests, receiver) = mpsc::unbounded_channel();
         let task = SessionTask::new(config);
-        let last_errors = task.last_errors.clone();
+        let (last_errors, saved_count) = (task.last_errors.clone(), task.saved_count.clone());
         tokio::spawn(task.run(receiver));
         Self {
             requests,
             last_errors,
+            saved_count,
         }
+    }
+
+    pub fn count_saved_batches(&self) -> u64 {
+        self.saved_count.load(Ordering::Relaxed)
     }
 
     pub fn has_failed(&self) -> bool {
@@ -225,6 +234,8 @@ struct SessionTask {
     proven: Option<Box<ProvenSession>>,
     /// The mark after the batches that have left `unsaved`.
     mark: SessionMark,
+    /// Its `next_sequence`, for the handle.
+    saved_count: Arc<AtomicU64>,
     /// Batches that `proven` counts, while this process has not yet produced all that it counts.
     unverified: Vec<(BatchInfo, Option<Acceptance>, oneshot::Sender<BatchOutcome>)>,
     unsaved: VecDeque<UnsavedBatch>,
@@ -269,6 +280,7 @@ impl SessionTask {
             calls: FuturesUnordered::new(),
             proven: None,
             mark: SessionMark::new(config.lane),
+            saved_count: Arc::default(),
             unverified: Vec::new(),
             unsaved: VecDeque::new(),
             waiting: None,
@@ -462,6 +474,8 @@ impl SessionTask {
             self.unverified
                 .push((entry.batch.info, entry.acceptance, entry.reply));
         }
+        self.saved_count
+            .store(self.mark.next_sequence, Ordering::Relaxed);
         if self.unverified.is_empty() || self.mark.next_sequence < proven.mark.next_sequence {
             return Ok(());
         }

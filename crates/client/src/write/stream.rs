@@ -307,19 +307,24 @@ impl TableWriter {
             let permit = (self.buffer.clone()).acquire_many_owned(batch.rows.len() as u32);
             let permit = wait_before_sending(deadline, permit).await?;
             let permit = permit.expect("the semaphore is never closed");
-            // A batch cannot change its lane later, because any node that has it can get it saved.
-            let lane = match is_late {
-                true => LaneId::Late,
-                false => self
-                    .lane_choice
-                    .lock()
-                    .choose_lane(&mut *self.lane_rng.lock()),
-            };
             let now_ms = self.encoder.client.clock().now_ms();
             let mut sessions = self.sessions.lock();
             sessions.retain(|_, session| {
                 !session.sender.has_failed() && now_ms < session.start_ms + SESSION_USE_MS
             });
+            let count_unsaved = |lane| {
+                (sessions.get(&lane))
+                    .map_or(0, |x| x.next_sequence - x.sender.count_saved_batches())
+            };
+            // A batch cannot change its lane later, because any node that has it can get it saved.
+            let lane = match is_late {
+                true => LaneId::Late,
+                false => (self.lane_choice.lock()).choose_lane(
+                    batch.row_count.into(),
+                    &mut *self.lane_rng.lock(),
+                    count_unsaved,
+                ),
+            };
             let session = sessions
                 .entry(lane)
                 .or_insert_with(|| self.start_session(lane, now_ms));

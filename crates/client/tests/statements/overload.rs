@@ -251,6 +251,22 @@ async fn writers_spread_over_slow_lanes_and_return_when_the_rate_falls() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_writer_above_the_capacity_of_a_lane_uses_several_and_returns() {
+    let mut fixture = Fixture::start(16, 1, 8).await;
+    fixture.writers.truncate(1);
+    fixture.set_row_time(SLOW_ROW_TIME / 4, 1);
+    let stream = fixture.start_stream(1_000, 50, 30);
+    let writes = fixture.finish_stream(stream).await;
+    let latency = find_max_latency(&writes[writes.len() * 3 / 4..]);
+    assert!(latency < Duration::from_secs(5), "{latency:?}");
+
+    let stream = fixture.start_stream(2, 1, 90);
+    let writes = fixture.finish_stream(stream).await;
+    let lanes = list_used_lanes(&writes[writes.len() - 10..]);
+    assert_eq!(lanes, [LaneId::Stream(0)].into());
+}
+
+#[tokio::test(start_paused = true)]
 async fn faults_in_a_fast_network_move_no_writer() {
     let mut fixture = Fixture::start(7, 2, 16).await;
     fixture.set_row_time(FAST_ROW_TIME, 1);
