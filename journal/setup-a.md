@@ -9,3 +9,42 @@ client are the smallest network with one machine for each cluster and `f = 6`.
 1. With the AVX2 backend and writers that spread by delay, are 50,000 and 150,000 rows/s saved within 1.5 s?
 2. Which stage decides the p99 of queries with 40 ms round trips and six faulty clusters?
 3. How long do loading and deriving take, and what does that predict for 2 billion rows?
+
+## First run: c94c5b8
+
+All 61 machines were AMD EPYC of family 26 (Zen 5) with IFMA, and ran `TALLYHOUSE_BACKEND=avx2`. That is faster
+than a Zen 3, so these figures are not comparable with the 17,000 rows/s that 0.3.0 saved on Zen 3. Each node had
+4 threads and 2,560 MiB, with debug logs of queries. Round trips took 2 ms during the load, and 40 ms afterwards.
+
+Loading 150 million rows from 18 loaders took 53 s. Views were complete 55 s later, and generations after a further
+110 s, during which 5 to 20 machines worked.
+
+Three runs followed each other, at 2,000 queries a minute. Latencies are p50 / p99 in seconds.
+
+| Seconds | Rows/s | Faulty clusters | All queries, p99 | Published | Ad hoc, p99 | Writes |
+|---|---|---|---|---|---|---|
+| 120 | 50,000 | 0 | 2.2 | p50 0.26 to 0.33 | | 0.60 / 0.9 to 1.5 in each 10 s |
+| 150 | 50,000 | 6 candidates, from 33 s | 2.2; 1 of 5,060 failed | 0.29 / 0.90 | 6.4 | 0.63 / 2.6 |
+| 60 | 150,000 | 0, just recovered | Collapse after 20 s | p50 1.2 to 4.9 from then on | Miss | 0.6 to 1.1 / 1.0 to 2.1 in each 5 s, from 10 s on |
+
+The second run's history is clean, with 202 answers compared. The others were not checked.
+
+- **The network was 70% idle** in the first run. Of 73 busy cores, pieces took 22, I/O and consensus 22, views 15, ingest 4 and final steps 4.
+- **Views of the stream cost 300 µs a row**, all on the 14 candidates: one core each, against 0.3 for saving the rows. At 150,000 rows/s their backlog reached 5,679. Every query then scanned raw rows on those machines, and 2,000 queries caused 56,396 retries of jobs.
+- **The write p99 of the second run is the method's fault.** The cluster to be rolled back was paused while its disk was copied, that lasted into the run, and it was the sequencer. From 10 s on, p99 was 1.0 to 1.35 s in each 10 s. It does show that a paused sequencer cost 3.9 s.
+- **The coordinator's checks** waited 888 s in queues for 195 s of CPU time, more than any other task.
+- An idle machine spends 0.2 cores on following the chain with five nodes. That is 5% here and 1% at setup L, so it was left.
+
+### Queries with many groups
+
+The eight slowest queries grouped by two dimensions with 6,000 to 640,000 possible keys, and took 8 to 16 s. Their
+final steps took 3 to 6 s, and several then exceeded the state's age and were repeated.
+
+| Cause | Measured | Change |
+|---|---|---|
+| The check of the result's size merged all partial tables, three times | 0.3 s each | It is skipped if the keys' domain is within the limits |
+| Key ranges waited for their transfer | Four ranges of 0.25 to 0.5 core-seconds arrived after 1.1 to 2.0 s, while the coordinator was idle | The coordinator proves ranges too, until the workers answer |
+| Each of 42 to 62 pieces output most of the groups | Ranges of 0.3 to 0.8 core-seconds each, and up to about two dozen of them | A piece's size follows the cost of its output |
+
+A circuit that takes the extremes of dense tables cell by cell was rejected on paper: it would not serve
+sparse pieces. The three changes were not timed separately.
