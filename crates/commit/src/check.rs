@@ -21,7 +21,7 @@ const LIMB_BITS: u32 = 32;
 const WIDE_LIMB_COUNT: usize = 8;
 
 /// Collects claimed commitments. If [`Self::verify`] accepts, each is exactly the point that
-/// [`ProverKey::commit_runs`] returns, except with a probability of about `2^-63`.
+/// [`ProverKey::commit_runs`] returns, with its blinder, except with a probability of about `2^-63`.
 ///
 /// The weights are fresh secrets of the checking node, so a forger cannot search for a false claim
 /// that passes: each attempt takes a request.
@@ -30,7 +30,56 @@ pub struct CommitmentCheck<'a> {
     /// The weighted sum of all pages, as the sums of the values' 32-bit limbs.
     limb_sums: Vec<Vec<i128>>,
     /// The weighted points to pair with each secret, and last the claims.
-    terms: Vec<(Vec<G1Affine>, Vec<Scalar>)>,
+    terms: Vec<WeightedPoints>,
+}
+
+/// A claimed commitment, with the blinder that it includes. A check cancels the blinders in the field,
+/// which costs far less than unblinding each point.
+#[derive(Clone, Copy)]
+pub struct ClaimedPoint {
+    point: G1Affine,
+    blinder: Scalar,
+}
+
+#[derive(Clone, Default)]
+struct WeightedPoints {
+    points: Vec<G1Affine>,
+    weights: Vec<Scalar>,
+    /// The blinder of their weighted sum.
+    blinder: Scalar,
+}
+
+impl From<UnblindedCommitment> for ClaimedPoint {
+    fn from(UnblindedCommitment(point): UnblindedCommitment) -> Self {
+        Self {
+            point,
+            blinder: Scalar::ZERO,
+        }
+    }
+}
+
+impl ClaimedPoint {
+    /// Decodes pairs of a commitment and its blinder. Returns `None` unless each commitment is the
+    /// canonical encoding of a point of the curve. The points may lie outside G1.
+    pub fn decode_commitments(commitments: &[(Commitment, Scalar)]) -> Option<Vec<Self>> {
+        let (encodings, blinders): (Vec<_>, Vec<_>) = commitments.iter().copied().unzip();
+        let points = decompress_points(&encodings).ok()?;
+        let is_canonical = points.iter().map(|x| Commitment::from(*x)).eq(encodings);
+        let pairs = points.into_iter().zip(blinders);
+        is_canonical.then(|| {
+            pairs
+                .map(|(point, blinder)| Self { point, blinder })
+                .collect()
+        })
+    }
+}
+
+impl WeightedPoints {
+    fn add_point(&mut self, claim: ClaimedPoint, weight: Scalar) {
+        self.points.push(claim.point);
+        self.weights.push(weight);
+        self.blinder += claim.blinder * weight;
+    }
 }
 
 impl<'a> CommitmentCheck<'a> {
@@ -47,11 +96,11 @@ impl<'a> CommitmentCheck<'a> {
     /// # Panics
     ///
     /// If `values` is longer than those pages.
-    pub fn add_pages(&mut self, values: IntSlice<'_>, pages: &[UnblindedCommitment]) {
+    pub fn add_pages(&mut self, values: IntSlice<'_>, pages: &[impl Into<ClaimedPoint> + Copy]) {
         let page_rows = self.key.geometry().row_capacity(Level::Page);
         assert!(values.len() <= pages.len() * page_rows);
         for (index, page) in pages.iter().enumerate() {
-            let weight = self.add_claim(*page);
+            let weight = self.add_claim((*page).into());
             match values.slice(index * page_rows..(index + 1) * page_rows) {
                 IntSlice::U8(values) => self.add_limbs(0, weight, values, i64::from),
                 IntSlice::U16(values) => self.add_limbs(0, weight, values, i64::from),
@@ -85,19 +134,18 @@ impl<'a> CommitmentCheck<'a> {
     /// # Panics
     ///
     /// If `level` is that of pages, or the parts extend past the unit.
-    pub fn add_parts(
+    pub fn add_parts<P: Into<ClaimedPoint> + Copy>(
         &mut self,
         level: Level,
         first_part: usize,
-        parts: &[UnblindedCommitment],
-        whole: UnblindedCommitment,
+        parts: &[P],
+        whole: P,
     ) {
         assert!(level != Level::Page);
-        let weight = Scalar::from(self.add_claim(whole));
+        let weight = Scalar::from(self.add_claim(whole.into()));
         let terms = &mut self.terms[get_secret_range(self.key.geometry(), level)];
-        for ((points, weights), part) in terms[first_part..][..parts.len()].iter_mut().zip(parts) {
-            points.push(part.0);
-            weights.push(weight);
+        for (terms, part) in terms[first_part..][..parts.len()].iter_mut().zip(parts) {
+            terms.add_point((*part).into(), weight);
         }
     }
 
@@ -107,17 +155,18 @@ impl<'a> CommitmentCheck<'a> {
             let sums = self.get_limb_sums(limb).iter_mut();
             sums.zip(other_sums).for_each(|(sum, other)| *sum += other);
         }
-        for ((points, weights), other) in self.terms.iter_mut().zip(other.terms) {
-            points.extend(other.0);
-            weights.extend(other.1);
+        for (terms, other) in self.terms.iter_mut().zip(other.terms) {
+            terms.points.extend(other.points);
+            terms.weights.extend(other.weights);
+            terms.blinder += other.blinder;
         }
         self
     }
 
     /// Returns whether all claims are right.
     pub fn verify(self) -> bool {
-        let (claims, _) = self.terms.last().expect("the last terms are the claims");
-        if !are_in_subgroup(claims, &mut rand::rng()) {
+        let claims = self.terms.last().expect("the last terms are the claims");
+        if !are_in_subgroup(&claims.points, &mut rand::rng()) {
             return false;
         }
         let page_rows = self.key.geometry().row_capacity(Level::Page);
@@ -130,21 +179,24 @@ impl<'a> CommitmentCheck<'a> {
         }));
         let page_bases = self.key.get_bases(Level::Page, 0..page_rows);
         let msms = (self.terms.iter())
-            .map(|(points, weights)| Msm::new(&points[..], &weights[..]))
+            .map(|terms| Msm::new(&terms.points[..], &terms.weights[..]))
             .chain([Msm::new(page_bases, &values[..])]);
         let mut sums = compute_msms(&Vec::from_iter(msms));
         let page_sum = sums.pop().expect("the last MSM is that of the pages");
+        let masks = (self.key).compute_masks(&Vec::from_iter(self.terms.iter().map(|x| x.blinder)));
+        sums.iter_mut()
+            .zip(masks)
+            .for_each(|(sum, mask)| *sum -= mask);
         let claim_sum = sums.pop().expect("the last terms are the claims");
         sums.push(page_sum - claim_sum);
         (self.key.verifier_key().pairings()).is_product_one(&normalize_points(&sums))
     }
 
     /// Returns the claim's weight.
-    fn add_claim(&mut self, claim: UnblindedCommitment) -> u64 {
+    fn add_claim(&mut self, claim: ClaimedPoint) -> u64 {
         let weight = rand::random();
-        let (points, weights) = self.terms.last_mut().expect("there are terms");
-        points.push(claim.0);
-        weights.push(Scalar::from(weight));
+        let claims = self.terms.last_mut().expect("there are terms");
+        claims.add_point(claim, Scalar::from(weight));
         weight
     }
 
@@ -170,19 +222,16 @@ impl<'a> CommitmentCheck<'a> {
 }
 
 impl ProverKey {
-    /// Inverts [`Self::blind_commitments`]. Returns `None` unless each commitment is the canonical
-    /// encoding of a point of the curve. The points may lie outside G1.
+    /// Inverts [`Self::blind_commitments`]. Fails as [`ClaimedPoint::decode_commitments`] does.
     pub fn unblind_commitments(
         &self,
         commitments: &[(Commitment, Scalar)],
     ) -> Option<Vec<UnblindedCommitment>> {
-        let (encodings, blinders): (Vec<_>, Vec<_>) = commitments.iter().copied().unzip();
-        let points = decompress_points(&encodings).ok()?;
-        let is_canonical = points.iter().map(|x| Commitment::from(*x)).eq(encodings);
-        let masks = self.compute_masks(&blinders).into_iter();
-        let sums = Vec::from_iter(masks.zip(points).map(|(mask, point)| -mask + point));
+        let claims = ClaimedPoint::decode_commitments(commitments)?;
+        let masks = self.compute_masks(&Vec::from_iter(claims.iter().map(|x| x.blinder)));
+        let sums = Vec::from_iter(claims.iter().zip(masks).map(|(x, mask)| -mask + x.point));
         let points = normalize_points(&sums).into_iter();
-        is_canonical.then(|| points.map(UnblindedCommitment).collect())
+        Some(points.map(UnblindedCommitment).collect())
     }
 }
 
@@ -230,6 +279,37 @@ mod tests {
         let factor = 0x396c_8c00_5555_e156_8c00_aaab_0000_aaab_u128 / 3;
         let points = vec![point, torsion, multiply(torsion, &factor.to_le_bytes())];
         Vec::from_iter(points.into_iter().filter(|x| !bool::from(x.is_identity())))
+    }
+
+    #[test]
+    fn blinded_claims_pass_only_with_their_own_blinders() {
+        let key = ProverKey::generate(Geometry::SMALLEST).unwrap();
+        let values = Vec::from_iter(0..512);
+        let parts = [
+            (Level::Page, 0..256),
+            (Level::Page, 256..512),
+            (Level::Block, 0..512),
+        ];
+        let mut rng = StdRng::seed_from_u64(1);
+        let commitments = parts.map(|(level, rows)| {
+            let blinder = Scalar::from(rng.random::<u64>()).invert().unwrap();
+            (
+                key.commit_unit(level, IntSlice::U16(&values[rows]), blinder)
+                    .0,
+                blinder,
+            )
+        });
+        for changed_index in [None, Some(0), Some(1), Some(2)] {
+            let mut commitments = commitments;
+            if let Some(index) = changed_index {
+                commitments[index].1 += Scalar::ONE;
+            }
+            let claims = ClaimedPoint::decode_commitments(&commitments).unwrap();
+            let [mut pages, mut block] = [(); 2].map(|()| CommitmentCheck::new(&key));
+            pages.add_pages(IntSlice::U16(&values), &claims[..2]);
+            block.add_parts(Level::Block, 0, &claims[..2], claims[2]);
+            assert_eq!(pages.merge(block).verify(), changed_index.is_none());
+        }
     }
 
     #[test]

@@ -15,7 +15,7 @@ mod reference_string;
 mod trapdoor;
 mod units;
 
-pub use check::CommitmentCheck;
+pub use check::{ClaimedPoint, CommitmentCheck};
 pub use prover_key::{KeyError, ProverKey};
 pub use random_prefixes::RandomPrefix;
 pub use tallyhouse_curve::{CompressedPoint, Scalars};

@@ -2,7 +2,9 @@
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tallyhouse_commit::{Commitment, CommitmentCheck, ProverKey, RowRun, UnblindedCommitment};
+use tallyhouse_commit::{
+    ClaimedPoint, Commitment, CommitmentCheck, ProverKey, RowRun, UnblindedCommitment,
+};
 use tallyhouse_field::Scalar;
 use tallyhouse_primitives::IntVector;
 use tallyhouse_schema::VectorIndex;
@@ -98,7 +100,7 @@ impl PartCommitter<'_> {
         let columns = claims.0.par_chunks(self.parts.len()).zip(self.vectors);
         let checks = columns.try_fold(create_check, |mut check, (commitments, vector)| {
             let pairs = commitments.iter().copied().zip(self.list_blinders(*vector));
-            let points = (self.key.unblind_commitments(&Vec::from_iter(pairs)))
+            let points = ClaimedPoint::decode_commitments(&Vec::from_iter(pairs))
                 .ok_or(StorageError::WrongCommitments)?;
             let values = (self.read_vector)(*vector)?;
             let (pages, blocks) = points.split_at(values.len() >> geometry.page_bits);
