@@ -166,7 +166,14 @@ impl Worker {
         let service = &self.service;
         let state = service.context.chain.get_latest().state.clone();
         task.unit = state.get_unit(task.table, task.unit.id)?.clone();
-        let is_needed = (state.list_views(task.table).iter()).any(|x| x.id == task.view.id)
+        let segment = task
+            .unit
+            .id
+            .get_segment(state.genesis().geometry(), task.table);
+        let is_kept = !state.can_delete_segment(segment, service.context.node)
+            || state.is_read_replica(segment, service.context.node);
+        let is_needed = is_kept
+            && (state.list_views(task.table).iter()).any(|x| x.id == task.view.id)
             && !service.files.has_file(id)
             && service.units.has_unit(task.unit.content)
             && !self.skipped_files.lock().contains(&id);
