@@ -65,6 +65,7 @@ fn main() -> anyhow::Result<()> {
     });
     let suppression = Suppression {
         min_group_size: MIN_GROUP_SIZE,
+        is_perturbed: false,
         contributors: None,
     };
     let started = Instant::now();

@@ -439,6 +439,7 @@ fn compare_answers(
     }));
     let suppression = Suppression {
         min_group_size: history.run.min_group_size,
+        is_perturbed: false,
         contributors: None,
     };
     let differences = evaluate_requests(

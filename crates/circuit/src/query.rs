@@ -2,13 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{
-    Aggregate, AggregateFunction, AggregatePolicy, Expr, QueryPlan, StepFunction, TableBounds,
+    Aggregate, AggregateFunction, AggregatePolicy, Expr, PlanError, QueryPlan, StepFunction,
+    TableBounds,
+    noise::{NoiseInputs, NoiseKey, SumInputs},
 };
 use tallyhouse_primitives::{CheckedSlice, Digest, FormatRules, Geometry, I256, codec};
 use tallyhouse_proof::ProgramError;
 use tallyhouse_schema::{ColumnIndex, DayRange, Layout, Role, TableSchema, VectorIndex};
 
-use crate::{CircuitError, builder::FormatVersion, gadgets::Direction};
+use crate::{CircuitError, builder::FormatVersion, gadgets::Direction, merge::noise::QueryNoise};
 
 /// A validated plan, ready to be specialized to pieces.
 #[derive(Debug, Clone, Serialize)]
@@ -38,6 +40,8 @@ pub struct QueryCircuit {
     pub key_indexes: Option<Vec<usize>>,
     /// The plan's outer aggregation, whose rows are the groups of this circuit.
     pub outer: Option<Box<Self>>,
+    /// Set exactly if the plan is perturbed.
+    pub noise: Option<QueryNoise>,
 }
 
 /// The tables that every piece of a query outputs: one of sums and extremes, then the histograms.
@@ -97,13 +101,13 @@ impl QueryCircuit {
             bounds = TableBounds::new(schema, &get_max_code, days);
             plan.validate(&bounds)?;
         }
-        let mut circuit = Self::decompose_plan(geometry, plan, schema, bounds);
+        let mut circuit = Self::decompose_plan(geometry, plan, schema, bounds)?;
         circuit.has_fixed_classes = is_allowed_by_default(plan, schema, circuit.version);
         if let Some(outer) = plan.to_outer_plan() {
             // The layout of an identifier is one vector, and its validity.
             let schema = plan.build_group_schema(Role::Identifier)?;
             let bounds = circuit.bounds.bound_groups(plan)?;
-            circuit.outer = Some(Self::decompose_plan(geometry, &outer, &schema, bounds).into());
+            circuit.outer = Some(Self::decompose_plan(geometry, &outer, &schema, bounds)?.into());
         }
         Ok(circuit)
     }
@@ -113,7 +117,12 @@ impl QueryCircuit {
         plan: &QueryPlan,
         schema: &TableSchema,
         bounds: TableBounds,
-    ) -> Self {
+    ) -> Result<Self, PlanError> {
+        let noise_inputs = list_noise_inputs(plan, schema)?;
+        let mut noise_summands = Vec::new();
+        for inputs in &noise_inputs {
+            inputs.map_totals(|summand| noise_summands.push(summand.clone()));
+        }
         let contributors = plan.suppression.and_then(|rule| rule.contributors);
         let contributors = contributors.map(|minimum| count_contributors(schema, minimum.column));
         let requirements = Vec::from_iter(
@@ -123,7 +132,9 @@ impl QueryCircuit {
         let (additive, ordered): (Vec<_>, Vec<_>) =
             requirements.iter().partition(|x| x.is_additive());
         let counts = (requirements.iter()).flat_map(|x| [&x.included, &x.contributing]);
-        let summands = counts.chain(additive.iter().map(|x| &x.operand));
+        let summands = counts
+            .chain(additive.iter().map(|x| &x.operand))
+            .chain(&noise_summands);
         let mut sums = vec![Expr::TRUE];
         sums.extend(sort_expressions(summands.filter(|x| **x != Expr::TRUE)));
         let arguments = sort_expressions(ordered.iter().map(|x| &x.operand));
@@ -155,7 +166,14 @@ impl QueryCircuit {
         };
         let mut aggregates = Vec::from_iter(requirements.iter().map(to_parts));
         let contributors = contributors.and_then(|_| Some(aggregates.pop()?.source));
-        Self {
+        let mut noise_inputs =
+            (noise_inputs.iter()).map(|x| x.map_totals(|summand| find_index(&sums, summand)));
+        let noise = noise_inputs.next().map(|group| QueryNoise {
+            key: None,
+            group,
+            aggregates: noise_inputs.collect(),
+        });
+        Ok(Self {
             geometry,
             version: FormatVersion::LATEST,
             rules: FormatRules::LATEST,
@@ -177,7 +195,19 @@ impl QueryCircuit {
             key_indexes: None,
             has_fixed_classes: false,
             outer: None,
-        }
+            noise,
+        })
+    }
+
+    /// Sets the table's key, without which the final step of a perturbed plan cannot be built.
+    pub fn with_noise_key(mut self, key: Option<NoiseKey>) -> Self {
+        self.noise = self.noise.map(|noise| QueryNoise { key, ..noise });
+        self
+    }
+
+    /// Returns the key whose commitment a final step reads, after all its other parts.
+    pub fn get_noise_key(&self) -> Option<NoiseKey> {
+        self.noise.as_ref()?.key
     }
 
     /// Selects the programs of a table with `format_version`, in place of the latest.
@@ -194,16 +224,20 @@ impl QueryCircuit {
 
     /// Returns a circuit with the pieces and merges of this one, whose final step proves `coarser`.
     /// The levels of a `ROLLUP` share their pieces in this way.
-    pub fn coarsen_result(self, coarser: &QueryPlan) -> Result<Self, CircuitError> {
+    pub fn coarsen_result(mut self, coarser: &QueryPlan) -> Result<Self, CircuitError> {
         let source = &self.plan;
         if self.key_indexes.is_some() || !source.refines_plan(coarser) {
             return Err(CircuitError::ForeignSourcePlan);
         }
         let keys = (coarser.group_keys.iter()).map(|key| find_index(&source.group_keys, key));
         let aggregates = (coarser.aggregates.iter()).map(|x| find_index(&source.aggregates, x));
+        let aggregates = Vec::from_iter(aggregates);
+        if let Some(noise) = &mut self.noise {
+            noise.aggregates = noise.aggregates.try_select(&aggregates)?;
+        }
         Ok(Self {
             key_indexes: Some(keys.collect()),
-            aggregates: self.aggregates.try_select(&Vec::from_iter(aggregates))?,
+            aggregates: self.aggregates.try_select(&aggregates)?,
             plan_digest: Digest::hash_value("tallyhouse/circuit/plans/v2", &(source, coarser)),
             plan: coarser.clone(),
             ..self
@@ -236,6 +270,17 @@ impl QueryCircuit {
         };
         (circuit.plan.aggregates, circuit.aggregates) =
             self.sums.iter().enumerate().map(describe_sum).unzip();
+        if let Some(noise) = &mut circuit.noise {
+            let describe_noise = |total| NoiseInputs {
+                sum: Some(SumInputs {
+                    label: Digest::default(),
+                    total,
+                    fourth_powers: vec![(I256::ONE, total)],
+                }),
+                ..noise.group.clone()
+            };
+            noise.aggregates = (0..self.sums.len()).map(describe_noise).collect();
+        }
         circuit
     }
 
@@ -359,6 +404,25 @@ impl Requirement {
             _ => None,
         }
     }
+}
+
+/// Returns the summands of the noise of `COUNT(*)` and then of each aggregate, or none for an exact plan.
+fn list_noise_inputs(
+    plan: &QueryPlan,
+    schema: &TableSchema,
+) -> Result<Vec<NoiseInputs<Expr>>, PlanError> {
+    if !plan.is_perturbed() {
+        return Ok(Vec::new());
+    }
+    if plan.outer.is_some() {
+        return Err(PlanError::Malformed(
+            "a perturbed plan has an outer aggregation",
+        ));
+    }
+    let to_summand = |total: &Aggregate| Requirement::new(total, schema).operand;
+    ([Aggregate::COUNT_ROWS].iter().chain(&plan.aggregates))
+        .map(|aggregate| Ok(NoiseInputs::new(aggregate, schema)?.map_totals(to_summand)))
+        .collect()
 }
 
 /// Returns the greatest code with as many bits as `max_code`.

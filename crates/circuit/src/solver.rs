@@ -11,7 +11,7 @@ use tallyhouse_primitives::{I256, IntSlice, IntVector};
 use crate::{
     builder::Wire,
     gadgets::{Direction, ExtremeSource, GroupShape, Rows},
-    merge::reveal::Disclosure,
+    merge::{noise::PerturbedDisclosure, reveal::Disclosure},
     piece::{
         audit::InputTable,
         coarsening::Coding,
@@ -74,6 +74,8 @@ pub trait Solver: Optimizer {
     fn evaluate_wire(&self, wire: Wire) -> IntVector;
     /// Returns a linear combination on `row_count` rows, reduced modulo the field's order.
     fn combine_in_field(&self, terms: &[(Wire, I256)], row_count: usize) -> IntVector;
+    /// Returns the inverse of a linear combination as an integer in `0..modulus`, or 0 where `mask` is 0.
+    fn invert_in_field(&self, terms: &[(Wire, I256)], mask: Wire) -> IntVector;
     /// Returns the least and the greatest value.
     fn compute_range(&self, wire: Wire) -> Interval;
     /// Returns how many rows hold each value of `0..length`.
@@ -121,6 +123,11 @@ pub trait Solver: Optimizer {
     fn count_selections(&self, rows: &[Option<usize>], row_count: usize) -> Vec<i64>;
     /// Returns the shown groups.
     fn compute_result(&self, disclosure: &Disclosure, absent_cell: Cell) -> QueryResult;
+    /// Returns the shown groups, and the row of each in the table of groups.
+    fn compute_perturbed_result(
+        &self,
+        disclosure: &PerturbedDisclosure,
+    ) -> (QueryResult, Vec<Option<usize>>);
 
     /// Returns how many rows of `source` equal each row of `target` and no earlier one.
     fn count_matches(&self, source: Tuples, target: Tuples) -> Vec<i64>;
@@ -152,6 +159,8 @@ pub enum RowFunction<'a> {
     IsTied(Wire<'a>, Wire<'a>),
     /// The floor of the first wire divided by the second.
     Quotient(Wire<'a>, Wire<'a>),
+    /// The floor of the fourth root.
+    FourthRoot(Wire<'a>),
     ShiftRight(Wire<'a>, u32),
     /// The entry of a table at the wire's value.
     Entry(Wire<'a>, IntSlice<'a>),

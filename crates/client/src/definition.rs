@@ -2,6 +2,7 @@
 
 mod alteration;
 mod grants;
+mod noise_key;
 
 use std::sync::Arc;
 

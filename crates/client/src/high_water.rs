@@ -186,6 +186,7 @@ mod tests {
             dictionaries: Default::default(),
             next_segment_number: 0,
             vector_count: 1,
+            noise_key: None,
             manifest_root: Digest::default(),
         }]
     }

@@ -86,6 +86,13 @@ impl TableCommitment {
 }
 
 impl QueryResponse {
+    /// Returns the warning to show if a grant added noise.
+    pub fn describe_noise(&self) -> Option<&'static str> {
+        (!self.output.is_exact()).then_some(
+            "PERTURBED RESULT: the grant adds noise to counts and sums, and withholds any small group",
+        )
+    }
+
     /// Returns the warning to show if a grant made the result incomplete.
     pub fn describe_withheld_data(&self) -> Option<&'static str> {
         if self.output.partial_operation.is_some() {
@@ -94,7 +101,7 @@ impl QueryResponse {
             );
         }
         match (
-            self.output.has_suppressed_groups,
+            self.output.has_suppressed_groups && self.output.is_exact(),
             self.output.has_withheld_values,
         ) {
             (true, true) => Some("the grant withheld groups and values that cover too few rows"),

@@ -27,5 +27,5 @@ pub use challenge::Challenge;
 pub use ff::{Field, PrimeField};
 pub use multilinear::{build_eq_table, compute_dot_product, evaluate_eq, evaluate_multilinear};
 pub use prefetch::prefetch;
-pub use scalar::{ScalarExt, invert_batch};
+pub use scalar::{MODULUS, ScalarExt, invert_batch};
 pub use vectors::{evaluate_integers, scale_integers, scale_values};

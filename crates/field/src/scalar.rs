@@ -8,7 +8,7 @@ use tallyhouse_primitives::I256;
 use crate::{Field, Scalar};
 
 /// The field's modulus.
-const MODULUS: I256 = I256::from_words(
+pub const MODULUS: I256 = I256::from_words(
     0x73ed_a753_299d_7d48_3339_d808_09a1_d805,
     0x53bd_a402_fffe_5bfe_ffff_ffff_0000_0001,
 );

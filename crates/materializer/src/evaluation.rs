@@ -72,6 +72,9 @@ pub(crate) fn evaluate_rows(
         Expr::Subtract(x, y) => combine(evaluate(x), evaluate(y), I256::wrapping_sub),
         Expr::Multiply(x, y) => combine(evaluate(x), evaluate(y), I256::wrapping_mul),
         Expr::FloorDivide(x, y) => combine(evaluate(x), evaluate(y), I256::div_euclid),
+        Expr::Remainder(x, y) => {
+            combine(evaluate(x), evaluate(&Expr::Constant(*y)), I256::rem_euclid)
+        }
         Expr::Step(input, function) => {
             Vec::from_iter((evaluate(input).into_iter()).map(|x| function.evaluate(x).into()))
         }

@@ -210,6 +210,10 @@ impl TableBounds {
                     .try_for_each(|operand| self.check_predicate(operand))?;
                 Ok(Interval::BOOLEAN)
             }
+            Expr::Remainder(operand, divisor @ 1..) => {
+                bound(operand).map(|_| Interval::new(0, divisor - 1))
+            }
+            Expr::Remainder(..) => Err(PlanError::Malformed("a divisor is not always positive")),
             Expr::Not(operand) => self.check_predicate(operand).map(|()| Interval::BOOLEAN),
         }
     }

@@ -3,7 +3,7 @@
 use std::{cell::Cell, collections::BTreeSet, ops::Deref};
 
 use serde::{Deserialize, Deserializer, Serialize};
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{I256, codec::Extension};
 use tallyhouse_schema::ColumnIndex;
 
 use crate::StepFunction;
@@ -35,6 +35,11 @@ pub enum Expr {
     /// the table's rows, which are at least this many. That serves a `LIMIT` without an order. From
     /// format 3 on, only this many rows of the result are delivered.
     RowSample(u32),
+    /// The non-negative remainder by a positive constant. Only the inputs of noise have one.
+    Remainder(
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")] Operand,
+        i128,
+    ),
 }
 
 /// A boxed [`Expr`] whose decoder limits the nesting depth.
@@ -118,7 +123,9 @@ impl Expr {
             | Self::Subtract(left, right)
             | Self::Multiply(left, right)
             | Self::FloorDivide(left, right) => vec![left, right],
-            Self::Step(operand, _) | Self::Not(operand) => vec![operand],
+            Self::Step(operand, _) | Self::Not(operand) | Self::Remainder(operand, _) => {
+                vec![operand]
+            }
             Self::And(operands) => operands.iter().map(Deref::deref).collect(),
         }
     }
@@ -136,6 +143,7 @@ impl Expr {
             Self::Step(input, function) => map(input).apply_step(function.clone()),
             Self::And(operands) => Self::all(operands.iter().map(|operand| map(operand))),
             Self::Not(operand) => !map(operand),
+            Self::Remainder(operand, divisor) => Self::Remainder(map(operand).into(), *divisor),
         }
     }
 
@@ -173,6 +181,7 @@ impl Expr {
             Self::Step(input, function) => function.evaluate(evaluate(input)).into(),
             Self::And(operands) => operands.iter().all(|operand| evaluate(operand) == 1).into(),
             Self::Not(operand) => 1 - evaluate(operand),
+            Self::Remainder(operand, divisor) => evaluate(operand).rem_euclid((*divisor).into()),
         }
     }
 }

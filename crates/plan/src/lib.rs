@@ -17,6 +17,7 @@ mod code_limits;
 mod day_edges;
 mod expression;
 mod facts;
+pub mod noise;
 mod outer;
 mod policy;
 mod query;

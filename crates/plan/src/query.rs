@@ -74,6 +74,10 @@ pub struct Fraction {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Suppression {
     pub min_group_size: u32,
+    /// Whether counts and sums have [noise](crate::noise). A group or value is then also withheld if
+    /// its perturbed count is small, which replaces [`Self::shows_value`].
+    #[serde(with = "Extension::<4>")]
+    pub is_perturbed: bool,
     pub contributors: Option<ContributorMinimum>,
 }
 
@@ -111,6 +115,10 @@ pub enum PlanError {
     UnknownColumn(ColumnIndex),
     #[error("an expression can exceed 2^{MAX_ARITHMETIC_BITS}; use narrower column types")]
     Overflow,
+    #[error(
+        "the argument of a perturbed sum can exceed 2^{0}; use narrower column types, or a grant with exact = true"
+    )]
+    NoiseOverflow(u32),
     #[error("the query has {actual} {item}; the limit is {limit}")]
     LimitExceeded {
         item: &'static str,
@@ -205,6 +213,10 @@ impl Aggregate {
 }
 
 impl QueryPlan {
+    pub fn is_perturbed(&self) -> bool {
+        self.suppression.is_some_and(|rule| rule.is_perturbed)
+    }
+
     pub fn iter_expressions(&self) -> impl Iterator<Item = &Expr> {
         let aggregates = self.aggregates.iter();
         let parts = aggregates
@@ -252,6 +264,9 @@ impl QueryPlan {
                 "the table's format has no hidden inner groups",
             ));
         }
+        if self.is_perturbed() && !rules.has_noise {
+            return Err(PlanError::Malformed("the table's format has no noise"));
+        }
         Ok(())
     }
 
@@ -262,6 +277,9 @@ impl QueryPlan {
             node_count += nodes.len();
             depth += 1;
             for node in &nodes {
+                if matches!(node, Expr::Remainder(..)) {
+                    return Err(PlanError::Malformed("only noise may use a remainder"));
+                }
                 let Expr::Step(_, function) = node else {
                     continue;
                 };

@@ -4,11 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_primitives::I256;
-use tallyhouse_schema::{ColumnIndex, EncodedRows, Layout};
+use tallyhouse_schema::{ColumnIndex, EncodedRows, Layout, TableSchema};
 
-use crate::{AVERAGE_FACTOR, AggregateFunction, Cell, Expr, QueryPlan, QueryResult, ResultRow};
+use crate::{
+    AVERAGE_FACTOR, Aggregate, AggregateFunction, Cell, Expr, PlanError, QueryPlan, QueryResult,
+    ResultRow, Suppression,
+    noise::{NoiseGenerator, NoiseInputs},
+};
 
-/// Executes a validated plan over `batches`.
+/// Executes a validated plan over `batches`, without noise.
 pub fn execute_plan(plan: &QueryPlan, layout: &Layout, batches: &[EncodedRows]) -> QueryResult {
     let rows = (batches.iter()).flat_map(|batch| (0..batch.row_count).map(move |row| (batch, row)));
     let read_column = |(batch, row): (&EncodedRows, usize), column| {
@@ -23,6 +27,58 @@ pub fn execute_plan(plan: &QueryPlan, layout: &Layout, batches: &[EncodedRows]) 
     };
     let groups = group_rows(&inner, rows, read_column).rows;
     group_rows(&outer, groups.iter(), ResultRow::read_column)
+}
+
+/// Executes a validated plan over `batches`, with the noise of `generator` if it is perturbed.
+pub fn execute_with_noise(
+    plan: &QueryPlan,
+    schema: &TableSchema,
+    batches: &[EncodedRows],
+    generator: &NoiseGenerator,
+) -> Result<QueryResult, PlanError> {
+    let layout = Layout::new(schema);
+    let Some(rule) = plan.suppression.filter(|rule| rule.is_perturbed) else {
+        return Ok(execute_plan(plan, &layout, batches));
+    };
+    let mut exact = QueryPlan {
+        aggregates: Vec::new(),
+        suppression: Some(Suppression {
+            min_group_size: 0,
+            ..rule
+        }),
+        ..plan.clone()
+    };
+    let mut add_total = |total: &Aggregate| {
+        exact.aggregates.push(total.clone());
+        exact.aggregates.len() - 1
+    };
+    let group = NoiseInputs::new(&Aggregate::COUNT_ROWS, schema)?.map_totals(&mut add_total);
+    let mut columns = Vec::new();
+    for aggregate in &plan.aggregates {
+        let inputs = NoiseInputs::new(aggregate, schema)?.map_totals(&mut add_total);
+        columns.push((aggregate.function, inputs, add_total(aggregate)));
+    }
+    let perturb_row = |ResultRow { keys, cells }| {
+        let read = |index: &usize| {
+            cells
+                .get(*index)
+                .and_then(Cell::get_value)
+                .unwrap_or_default()
+        };
+        let count = generator.perturb_count(&group.map_totals(read));
+        let cells = columns.iter().map(|(function, inputs, value)| {
+            generator.compute_cell(rule, *function, &inputs.map_totals(read), read(value))
+        });
+        (count >= rule.get_min_perturbed_count()).then(|| ResultRow {
+            keys,
+            cells: cells.collect(),
+        })
+    };
+    let rows = execute_plan(&exact, &layout, batches).rows;
+    Ok(QueryResult {
+        rows: rows.into_iter().filter_map(perturb_row).collect(),
+        has_suppressed_groups: true,
+    })
 }
 
 /// Executes `plan` without its outer aggregation.

@@ -1,7 +1,7 @@
 //! The result of a query plan.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{I256, codec::Extension};
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 
 use crate::{AggregateFunction, QueryPlan};
@@ -10,6 +10,7 @@ use crate::{AggregateFunction, QueryPlan};
 pub struct QueryResult {
     /// The shown groups, in strictly increasing order of their keys.
     pub rows: Vec<ResultRow>,
+    /// A perturbed plan does not reveal that. It sets this unless public bounds exclude every row.
     pub has_suppressed_groups: bool,
 }
 
@@ -29,16 +30,36 @@ pub enum Cell {
     /// The value fails [`crate::Suppression::shows_value`].
     Withheld,
     Value(#[serde(with = "tallyhouse_primitives::codec::wide_integer")] I256),
+    /// A count or sum that differs from the true one by at most `2^margin_bits`.
+    Perturbed {
+        #[serde(with = "tallyhouse_primitives::codec::wide_integer")]
+        value: I256,
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        margin_bits: u8,
+    },
+}
+
+impl Cell {
+    pub fn get_value(&self) -> Option<I256> {
+        match *self {
+            Self::Value(value) | Self::Perturbed { value, .. } => Some(value),
+            Self::Null | Self::Withheld => None,
+        }
+    }
+
+    pub fn get_margin_bits(&self) -> Option<u8> {
+        match *self {
+            Self::Perturbed { margin_bits, .. } => Some(margin_bits),
+            Self::Null | Self::Withheld | Self::Value(_) => None,
+        }
+    }
 }
 
 impl ResultRow {
     /// Returns one of the keys and then the cells, as an outer aggregation reads it.
     pub fn read_column(&self, column: ColumnIndex) -> Option<I256> {
         let keys = self.keys.iter().copied().map(Cell::Value);
-        match keys.chain(self.cells.iter().copied()).nth(column.into())? {
-            Cell::Value(value) => Some(value),
-            Cell::Null | Cell::Withheld => None,
-        }
+        (keys.chain(self.cells.iter().copied()).nth(column.into())?).get_value()
     }
 }
 

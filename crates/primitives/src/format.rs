@@ -168,5 +168,7 @@ define_format_rules! {
         has_day_edges,
         /// Circuits have version 4: an equality needs no inverse, and short filters are committed.
         has_zero_tests,
+        /// Tables can have a noise key, plans can be perturbed, and new aggregate grants are.
+        has_noise,
     }
 }

@@ -624,10 +624,11 @@ impl Connection {
         let to_warning = |message: String| build_warning("01000", &message);
         match result? {
             Response::Rows(mut response) => {
-                let warnings = response
-                    .describe_withheld_data()
-                    .map(String::from)
-                    .into_iter();
+                let noise = (response.describe_noise())
+                    .map(|x| format!("{x}; tallyhouse.last_margins has the margins"));
+                let warnings = noise
+                    .into_iter()
+                    .chain(response.describe_withheld_data().map(String::from));
                 let warning = warnings
                     .chain(response.notice.clone())
                     .reduce(|first, second| format!("{first}; {second}"));

@@ -171,6 +171,8 @@ fn convert_response<'py>(
     )?;
     fields.set_item("has_withheld_values", response.output.has_withheld_values)?;
     fields.set_item("is_partial", response.output.partial_operation.is_some())?;
+    fields.set_item("margins", &response.output.margins)?;
+    fields.set_item("noise_warning", response.describe_noise())?;
     fields.set_item("notice", &response.notice)?;
     fields.set_item("warning", response.describe_withheld_data())?;
     fields.set_item("price", response.price)?;

@@ -17,6 +17,7 @@ mod memory;
 pub mod messages;
 mod metrics;
 mod misbehavior;
+mod noise;
 mod precomputation;
 mod result;
 mod scheduler;

@@ -4,12 +4,12 @@ use std::{marker::PhantomData, sync::Arc};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_circuit::{FinalProof, MergeStatement, PieceProof};
-use tallyhouse_ledger::UnitId;
+use tallyhouse_ledger::{TableId, UnitId};
 use tallyhouse_plan::{CodeLimits, QueryResult};
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::messages::query::MAX_REPLY_BYTES;
 use tallyhouse_views::Cover;
-use tallyhouse_witness::{MergeSecret, PieceSecret};
+use tallyhouse_witness::{MergeSecret, NoiseSecret, PieceSecret};
 
 pub use crate::scheduler::messages::{GetWorkerLoad, JobId, RunJob, SetWaiterCount, ShareDemand};
 
@@ -98,6 +98,32 @@ impl JobId for TextsId {
     const METHOD: &'static str = "/tallyhouse.v1.Query/ReadTexts";
     const MAX_ENCODED_BYTES: usize = 120 << 20;
     type Output = Vec<String>;
+}
+
+/// A coordinator's proposal of a table's noise secret. The response signs its `NoiseCommitment`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct StoreNoiseSecret {
+    pub table: TableId,
+    /// A height at which the table exists.
+    pub height: u64,
+    pub secret: NoiseSecret,
+}
+
+impl tallyhouse_rpc::Rpc for StoreNoiseSecret {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/StoreNoiseSecret";
+    const MAX_CONCURRENT_REQUESTS: usize = 256;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = tallyhouse_primitives::Signature;
+}
+
+/// A coordinator's request for the secret behind a table's noise key.
+#[derive(Serialize, Deserialize)]
+pub struct FetchNoiseSecret(pub TableId);
+
+impl tallyhouse_rpc::Rpc for FetchNoiseSecret {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/FetchNoiseSecret";
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = NoiseSecret;
 }
 
 #[cfg(test)]

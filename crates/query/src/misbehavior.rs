@@ -136,7 +136,7 @@ impl QueryService {
         let encoded = is_wrong.then(|| codec::encode(answer))?;
         let mut answer = Answer::decode(&query.compiled, &encoded).ok()?;
         match (answer.result.rows.iter_mut().flat_map(|row| &mut row.cells)).next() {
-            Some(Cell::Value(value)) => *value += 1,
+            Some(Cell::Value(value) | Cell::Perturbed { value, .. }) => *value += 1,
             _ => answer.result.has_suppressed_groups ^= true,
         }
         Some(answer)

@@ -21,6 +21,7 @@ use crate::{
     memory::start_prefaulting,
     messages::GetWorkerLoad,
     metrics::Metrics,
+    noise::NoiseSecrets,
     precomputation::start_precomputing_masks,
     scheduler::{Machine, Scheduler, register_job},
     worker::{CheckedPiece, LocalPiece, MergeJob, PieceTask, RangeJob, TextsJob},
@@ -39,6 +40,7 @@ pub(crate) struct QueryService {
     pub forwarded_queries: ForwardedQueries,
     pub layout_checks: LayoutChecks,
     pub billing: Arc<Billing>,
+    pub noise_secrets: Arc<NoiseSecrets>,
     pub streams: Streams,
     pub metrics: Metrics,
     /// The pieces that this node proved, by [`PieceTask::cache_key`](crate::worker::PieceTask).
@@ -91,6 +93,7 @@ pub fn start_service(
     let service = Arc::new(QueryService {
         billing: Billing::start(&context)?,
         streams: Streams::default(),
+        noise_secrets: NoiseSecrets::start(&context)?,
         node: context.node,
         chain: context.chain,
         prover_key: context.prover_key,

@@ -127,7 +127,7 @@ impl From<PolicyViolation> for SqlError {
 impl From<PlanError> for SqlError {
     fn from(error: PlanError) -> Self {
         let state = match error {
-            PlanError::Overflow => SqlState::OutOfRange,
+            PlanError::Overflow | PlanError::NoiseOverflow(_) => SqlState::OutOfRange,
             PlanError::LimitExceeded { .. } => SqlState::LimitExceeded,
             PlanError::UnknownColumn(_) | PlanError::Malformed(_) => SqlState::Internal,
         };

@@ -64,16 +64,20 @@ impl Description {
     }
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq)]
 pub struct QueryOutput {
     pub columns: Vec<OutputColumn>,
     pub rows: Vec<Vec<Datum>>,
-    /// Whether a grant withheld whole groups.
+    /// Set if the query read a table under a grant with noise. For each cell of `rows`, it bounds the
+    /// distance from the true value, in seconds for an interval. A cell has `None` if it is withheld, or
+    /// if no bound is known.
+    pub margins: Option<Vec<Vec<Option<f64>>>>,
+    /// Whether a grant withheld whole groups. Under noise, whether it may have.
     pub has_suppressed_groups: bool,
     /// Whether a grant withheld any value that the query read, even one that is not in `rows`.
     pub has_withheld_values: bool,
     /// Set if the rows cover only the groups and values that a grant shows, and so can differ from
-    /// the result over the whole table. Otherwise each cell is exact or [`Datum::Withheld`].
+    /// the result over the whole table. Otherwise each cell is within its margin or [`Datum::Withheld`].
     pub partial_operation: Option<PartialOperation>,
 }
 
@@ -87,6 +91,18 @@ pub struct Explanation {
 }
 
 impl QueryOutput {
+    pub fn is_exact(&self) -> bool {
+        self.margins.is_none()
+    }
+
+    /// Returns one of [`Self::margins`], also for an exact result.
+    pub fn get_margin(&self, row_index: usize, column_index: usize) -> Option<f64> {
+        match &self.margins {
+            Some(margins) => margins[row_index][column_index],
+            None => (!self.rows[row_index][column_index].is_withheld()).then_some(0.0),
+        }
+    }
+
     /// Fails if a column has more text than an Arrow array holds.
     pub fn check_arrow_size(&self) -> Result<()> {
         for (index, column) in self.columns.iter().enumerate() {

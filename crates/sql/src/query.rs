@@ -22,8 +22,8 @@ use crate::{
     local::{Context, Evaluator, Rows},
     logical::{
         ColumnId, Relation, early_filters::add_early_filters, empty::remove_empty_relations, fold,
-        interval_fields::mark_interval_fields, limit::narrow_limits, prune::prune_columns,
-        session_zone::relation_uses_zone,
+        interval_fields::mark_interval_fields, limit::narrow_limits, margins::add_margins,
+        prune::prune_columns, session_zone::relation_uses_zone,
     },
     lower::{Planner, Request},
 };
@@ -298,10 +298,14 @@ impl Execution {
         }
     }
 
-    fn evaluate_remainder(self) -> Result<QueryOutput, SqlError> {
+    fn evaluate_remainder(mut self) -> Result<QueryOutput, SqlError> {
         let evaluator = Evaluator::new(&self.results, self.window_scope);
-        let result = evaluator.run(&self.relation, &Context::default())?;
+        if evaluator.has_noise() {
+            add_margins(&mut self.relation);
+        }
+        let mut result = evaluator.run(&self.relation, &Context::default())?;
         Ok(QueryOutput {
+            margins: evaluator.has_noise().then(|| result.extract_margins()),
             columns: self.description.columns,
             // A local operator withholds a value that depends on a suppressed group.
             has_withheld_values: self.output.has_withheld_values || result.has_withheld_values(),
@@ -373,7 +377,7 @@ impl Execution {
             let output = plans
                 .get_index_of(&(catalog.normalize_name(&request.table), &request.plan))
                 .map_or_else(assume_output, |index| outputs[index].clone());
-            self.output.has_suppressed_groups |= output.result.has_suppressed_groups;
+            self.output.has_suppressed_groups |= request.has_suppressed_groups(&output);
             self.output.has_withheld_values |= output
                 .result
                 .rows

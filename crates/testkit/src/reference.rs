@@ -9,7 +9,9 @@ use std::{
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{AggregateTerms, Grant};
-use tallyhouse_plan::{AggregatePolicy, PolicyViolation, QueryPlan, ViewDefinition, reference};
+use tallyhouse_plan::{
+    AggregatePolicy, PolicyViolation, QueryPlan, ViewDefinition, noise::NoiseGenerator, reference,
+};
 use tallyhouse_schema::{DayRange, EncodedRows, Layout, Role, RowBatch, Value};
 use tallyhouse_sql::{
     Access, Bindings, Catalog, NamedRelation, PlanOutput, QueryOutput, SqlError, SqlState,
@@ -27,6 +29,8 @@ pub struct ReferenceDatabase {
     pub bindings: Bindings,
     /// The format of the tables that are created, if it is not the current one.
     pub format_version: Option<u16>,
+    /// The key of every table's noise.
+    pub noise_key: u64,
     /// The plans that were executed, in order.
     pub executed_plans: Mutex<Vec<QueryPlan>>,
     /// The time spent on executing them.
@@ -230,7 +234,12 @@ impl Catalog for UserCatalog<'_> {
             })
         };
         let batches = Vec::from_iter(table.batches.iter().filter(is_read).cloned());
-        let result = reference::execute_plan(plan, &layout, &batches);
+        let result = reference::execute_with_noise(
+            plan,
+            schema,
+            &batches,
+            &NoiseGenerator::from_key(self.database.noise_key.into()),
+        )?;
         policy
             .iter()
             .try_for_each(|policy| policy.check_result_size(plan, result.rows.len()))?;

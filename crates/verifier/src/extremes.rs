@@ -75,6 +75,10 @@ impl TimeExtremes {
             outer,
             suppression: _,
         } = plan;
+        // Every row changes the draw that decides whether a perturbed group is shown.
+        if plan.is_perturbed() {
+            return None;
+        }
         let is_sample = matches!(filter, Expr::RowSample(_));
         if is_sample || outer.is_some() || !group_keys.is_empty() || aggregates.is_empty() {
             return None;
@@ -96,7 +100,7 @@ impl TimeExtremes {
         let read_score = |(index, extreme): (usize, &TimeExtreme)| match row.cells.get(index)? {
             Cell::Value(value) if extreme.is_max => i128::try_from(*value).ok(),
             Cell::Value(value) => i128::try_from(*value).ok()?.checked_neg(),
-            Cell::Null | Cell::Withheld => None,
+            Cell::Null | Cell::Withheld | Cell::Perturbed { .. } => None,
         };
         self.0.iter().enumerate().map(read_score).collect()
     }

@@ -10,7 +10,7 @@ use tallyhouse_circuit::{CircuitError, QueryCircuit};
 use tallyhouse_ledger_types::{
     Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Retention, Table, TableHead,
 };
-use tallyhouse_plan::{Expr, QueryPlan, QueryResult, round_sample_size};
+use tallyhouse_plan::{Expr, QueryPlan, QueryResult, noise::NoiseKey, round_sample_size};
 use tallyhouse_primitives::{Digest, FormatRules, Geometry, I256};
 use tallyhouse_schema::{
     ColumnDays, ColumnIndex, DayRange, Dictionaries, Encoding, Layout, TableSchema, UnitInfo,
@@ -42,6 +42,7 @@ struct CircuitInputs<'a> {
     max_codes: BTreeMap<ColumnIndex, u32>,
     days: DayRange,
     format_version: u16,
+    noise_key: Option<NoiseKey>,
 }
 
 impl<'a> CircuitInputs<'a> {
@@ -55,6 +56,7 @@ impl<'a> CircuitInputs<'a> {
             max_codes: schema.iter_columns().map(get_max_code).collect(),
             days: head.days,
             format_version: head.get_format_version(),
+            noise_key: head.noise_key,
         }
     }
 
@@ -63,7 +65,9 @@ impl<'a> CircuitInputs<'a> {
         let get_max_code = |column| self.max_codes.get(&column).copied().unwrap_or_default();
         let days = Some(self.days);
         let circuit = QueryCircuit::new(self.geometry, self.plan, self.schema, get_max_code, days)?;
-        Ok(circuit.with_format_version(self.format_version))
+        Ok(circuit
+            .with_format_version(self.format_version)
+            .with_noise_key(self.noise_key))
     }
 }
 

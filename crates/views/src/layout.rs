@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{CircuitError, QueryCircuit, Rollup};
 use tallyhouse_ledger_types::MAX_DICTIONARY_VALUES;
-use tallyhouse_plan::{Aggregate, Expr, RowFacts, ViewDefinition, ViewKind};
+use tallyhouse_plan::{
+    Expr, QueryPlan, RowFacts, ViewDefinition, ViewKind, noise::find_seed_column,
+};
 use tallyhouse_primitives::{Digest, Geometry, Level, codec};
 use tallyhouse_schema::{
     Column, ColumnIndex, Encoding, Layout, MICROSECONDS_PER_DAY, Role, TableSchema, VectorIndex,
@@ -71,7 +73,7 @@ impl ViewLayout {
             (list_rollup_keys(schema, &rollup), ViewRows::Grouped(rollup))
         } else {
             let keys = list_index_keys(schema, &definition.plan.group_keys)?;
-            let vectors = list_index_vectors(schema, &keys, &definition.plan.aggregates);
+            let vectors = list_index_vectors(schema, &keys, &definition.plan);
             (keys, ViewRows::Permuted(vectors))
         };
         let order = SortOrder::Keys(keys);
@@ -202,17 +204,21 @@ fn list_rollup_keys(schema: &TableSchema, rollup: &Rollup) -> Vec<SortKey> {
 }
 
 /// Vectors that queries tend to read together are adjacent, so that covers need fewer digests.
-/// Unless `included` is empty, the index holds only the columns of those aggregates, and its keys.
+/// If `plan` has aggregates, the index holds only their columns, its keys, and the seed of any noise.
 fn list_index_vectors(
     schema: &TableSchema,
     keys: &[SortKey],
-    included: &[Aggregate],
+    plan: &QueryPlan,
 ) -> Vec<VectorIndex> {
     let layout = Layout::new(schema);
     let mut seen = std::collections::BTreeSet::new();
     let list_key_vectors = |key: SortKey| Some(key.list_vectors(layout.get_column(key.column)?));
-    if !included.is_empty() {
-        let columns = included.iter().flat_map(|x| x.argument.list_columns());
+    if !plan.aggregates.is_empty() {
+        let columns = (plan
+            .aggregates
+            .iter()
+            .flat_map(|x| x.argument.list_columns()))
+        .chain(find_seed_column(schema).filter(|_| plan.is_perturbed()));
         let others = columns.filter_map(|x| Some(layout.get_column(x)?.list_vectors()));
         let vectors = (keys.iter().copied().filter_map(list_key_vectors)).chain(others);
         return vectors.flatten().filter(|x| seen.insert(*x)).collect();

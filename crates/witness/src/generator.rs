@@ -17,6 +17,13 @@ use crate::WitnessError;
 #[cfg(test)]
 pub(crate) type Tamper<'a> = &'a dyn Fn(&'static str, &mut Vec<tallyhouse_primitives::I256>);
 
+/// Replaces a perturbed result and its source rows, before any witness is derived from them.
+#[cfg(test)]
+pub(crate) type ResultForger<'a> = &'a dyn Fn(
+    &tallyhouse_circuit::merge::noise::PerturbedDisclosure,
+)
+    -> (tallyhouse_plan::QueryResult, Vec<Option<usize>>);
+
 /// Computes the witnesses of a program while it is built.
 #[derive(Default)]
 pub struct WitnessGenerator<'a> {
@@ -27,6 +34,8 @@ pub struct WitnessGenerator<'a> {
     pub(crate) has_excess_groups: Cell<bool>,
     #[cfg(test)]
     pub(crate) tamper: Option<Tamper<'a>>,
+    #[cfg(test)]
+    pub(crate) forge_result: Option<ResultForger<'a>>,
 }
 
 pub(crate) enum Witness {

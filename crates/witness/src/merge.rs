@@ -13,7 +13,7 @@ use tallyhouse_primitives::{Geometry, I256, IntVector, Level};
 use tallyhouse_prover::TreeStorage;
 
 use crate::{
-    Cost, InputData, MergeSecret, PieceSecret, WitnessError, WitnessGenerator,
+    Cost, InputData, MergeSecret, NoiseSecret, PieceSecret, WitnessError, WitnessGenerator,
     cost::estimate_bounded_cost, piece::open_inputs, text_bounds::narrow_text_bounds,
 };
 
@@ -110,12 +110,19 @@ pub trait FinalStatementExt: Sized {
         self,
         key: &ProverKey,
         secret: &MergeSecret,
+        noise_secret: Option<NoiseSecret>,
         scan_inputs: &[InputData],
         max_group_count: usize,
     ) -> Result<(QueryResult, FinalProof), WitnessError> {
         let accept = Ok::<_, std::convert::Infallible>;
-        let Ok(proved) =
-            self.prove_checked_result(key, secret, scan_inputs, max_group_count, accept)?;
+        let Ok(proved) = self.prove_checked_result(
+            key,
+            secret,
+            noise_secret,
+            scan_inputs,
+            max_group_count,
+            accept,
+        )?;
         Ok(proved)
     }
 
@@ -124,6 +131,7 @@ pub trait FinalStatementExt: Sized {
         self,
         key: &ProverKey,
         secret: &MergeSecret,
+        noise_secret: Option<NoiseSecret>,
         scan_inputs: &[InputData],
         max_group_count: usize,
         check_result: impl FnOnce(QueryResult) -> Result<T, E>,
@@ -141,11 +149,18 @@ impl FinalStatementExt for FinalStatement<'_> {
         self,
         key: &ProverKey,
         secret: &MergeSecret,
+        noise_secret: Option<NoiseSecret>,
         scan_inputs: &[InputData],
         max_group_count: usize,
         check_result: impl FnOnce(QueryResult) -> Result<T, E>,
     ) -> Result<Result<(T, FinalProof), E>, WitnessError> {
-        let (pages, page_units) = secret.open_pages(self.query, self.merged)?;
+        let (mut pages, mut page_units) = secret.open_pages(self.query, self.merged)?;
+        if let Some(noise_key) = self.query.get_noise_key() {
+            let missing = WitnessError::InvalidSecret("a perturbed plan needs a noise_secret");
+            let (page, unit) = noise_secret.ok_or(missing)?.open_page(&noise_key);
+            pages.push(page);
+            page_units.push(unit);
+        }
         let (vectors, mut units) = match self.scan {
             Some(scan) => open_inputs(scan, scan_inputs)?,
             None => Default::default(),
@@ -175,6 +190,7 @@ impl FinalStatementExt for FinalStatement<'_> {
         let plan = (query.outer.as_mut()).map_or(&mut query.plan, |outer| &mut outer.plan);
         plan.suppression.get_or_insert(Suppression {
             min_group_size: 1,
+            is_perturbed: false,
             contributors: None,
         });
         let statement = FinalStatement {
@@ -231,6 +247,7 @@ pub fn prove_final(
     statement.prove_result(
         key,
         &merged.select_secret(query.geometry, &secrets)?,
+        None,
         &[],
         usize::MAX,
     )

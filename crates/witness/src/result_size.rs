@@ -28,7 +28,7 @@ impl ResultSize {
 /// it exceeds `limit`. `secrets` must have passed [`check_secret`](crate::check_secret).
 ///
 /// It knows of no excess under a minimum of contributors, for a coarsened result or for an outer
-/// aggregation. Otherwise it counts the rows exactly, and the bytes of their keys.
+/// aggregation. Otherwise it counts the rows that no noise can hide, and the bytes of their keys.
 pub fn find_excess_size(
     query: &QueryCircuit,
     pieces: &[Arc<VerifiedPiece>],
@@ -54,7 +54,7 @@ pub fn find_excess_size(
     {
         return Ok(None);
     }
-    let min_size = (query.plan.suppression).map_or(1, |rule| rule.min_group_size.max(1));
+    let min_size = (query.plan.suppression).map_or(1, |rule| rule.get_sufficient_group_size());
     let mut cursors = Vec::from_iter(tables.iter().map(SecretTable::iter_group_rows));
     let mut read_next_group = |index: usize, mut keys: Vec<I256>| {
         let row = cursors[index].next()?;

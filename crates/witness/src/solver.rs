@@ -6,12 +6,12 @@ use tallyhouse_circuit::{
     builder::Wire,
     gadgets::{Direction, ExtremeSource, GroupLayout, GroupShape, Rows},
     interval::divide_floor,
-    merge::reveal::Disclosure,
+    merge::{noise::PerturbedDisclosure, reveal::Disclosure},
     solver::{ExtremeSolution, Groups, RowFunction, Solver, Tuples},
     word::Word,
 };
 use tallyhouse_field::{Scalar, ScalarExt, invert_batch};
-use tallyhouse_plan::{Cell, Interval, QueryResult, ResultRow};
+use tallyhouse_plan::{Cell, Interval, QueryResult, ResultRow, noise::compute_fourth_root};
 use tallyhouse_primitives::{I256, IntSlice, IntVector};
 
 use crate::{
@@ -22,6 +22,7 @@ use crate::{
     extremes::solve_extremes,
     fingerprint::{combine_terms, compute_fraction_sums},
     generator::Witness,
+    noise,
     wires::WireExt,
 };
 
@@ -79,6 +80,10 @@ impl Solver for WitnessGenerator<'_> {
         )
     }
 
+    fn invert_in_field(&self, terms: &[(Wire, I256)], mask: Wire) -> IntVector {
+        self.intercept_values("inverse", noise::invert_terms(terms, mask))
+    }
+
     fn compute_range(&self, wire: Wire) -> Interval {
         wire.compute_range()
     }
@@ -105,6 +110,10 @@ impl Solver for WitnessGenerator<'_> {
             }
             RowFunction::Quotient(dividend, divisor) => {
                 map_rows(bounds, [dividend, divisor], |[x, y]| divide_floor(x, y))
+            }
+            RowFunction::FourthRoot(wire) => {
+                let roots = map_rows(bounds, [wire], |[value]| compute_fourth_root(value));
+                self.intercept_values("fourth root", roots)
             }
             RowFunction::ShiftRight(wire, shift) => {
                 map_rows(bounds, [wire], |[value]| value >> shift)
@@ -266,6 +275,17 @@ impl Solver for WitnessGenerator<'_> {
             rows: shown_rows.map(|(row, _)| read_row(row)).collect(),
             has_suppressed_groups: false,
         }
+    }
+
+    fn compute_perturbed_result(
+        &self,
+        disclosure: &PerturbedDisclosure,
+    ) -> (QueryResult, Vec<Option<usize>>) {
+        #[cfg(test)]
+        if let Some(forge) = self.forge_result {
+            return forge(disclosure);
+        }
+        noise::compute_result(disclosure)
     }
 
     fn count_matches(&self, source: Tuples, target: Tuples) -> Vec<i64> {

@@ -84,7 +84,7 @@ impl<'a> Buyer<'a> {
             .ok()?;
         self.answer_count.fetch_add(1, Ordering::Relaxed);
         let read_cell = |cell: &Cell| match cell {
-            Cell::Value(value) => Some(value.as_i64()),
+            Cell::Value(value) | Cell::Perturbed { value, .. } => Some(value.as_i64()),
             Cell::Null | Cell::Withheld => None,
         };
         let groups = result.rows.iter().filter_map(|row| {

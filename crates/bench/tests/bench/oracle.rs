@@ -13,6 +13,7 @@ const FIRM: usize = 2;
 const DWELL_MINUTES: usize = 9;
 const SUPPRESSION: Suppression = Suppression {
     min_group_size: 3,
+    is_perturbed: false,
     contributors: None,
 };
 

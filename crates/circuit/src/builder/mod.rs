@@ -118,6 +118,10 @@ impl<'a> Builder<'a> {
         }
     }
 
+    pub fn is_estimator(&self) -> bool {
+        matches!(self.role, Role::Estimator { .. })
+    }
+
     /// Returns what was built so far.
     pub fn borrow_circuit(&self) -> Ref<'_, Circuit> {
         Ref::map(self.state.borrow(), |state| &state.circuit)

@@ -1,5 +1,7 @@
 //! Range checks, comparisons and division.
 
+use std::ops::Range;
+
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntVector};
 
@@ -65,17 +67,30 @@ impl<'a> TableRef<'a> {
     /// sum.
     fn add_limbs(self, first_limb: u32, value_bits: u32, values: Option<&IntVector>) -> Wire<'a> {
         let limb_bits = self.choose_limb_bits(value_bits);
-        let mask = u16::MAX >> (u16::BITS - limb_bits);
         let add_limb = |sum: Wire<'a>, shift: u32| {
-            let limbs = (self.builder.get_solver().zip(values))
-                .map(|(solver, values)| solver.extract_limbs(values, shift, mask));
-            let limb =
-                self.add_solved_witness("limb", self.row_count(), Interval::new(0, mask), limbs);
-            limb.assert_limb(limb_bits);
-            sum + limb * (I256::ONE << shift)
+            sum + self.add_limb(shift, limb_bits, values) * (I256::ONE << shift)
         };
         let shifts = (first_limb * limb_bits..value_bits).step_by(limb_bits as usize);
         shifts.fold(self.add_constant(0), add_limb)
+    }
+
+    /// Commits to `bits` of `values`, and proves that the result has no more bits than that range.
+    pub fn add_bit_field(self, bits: Range<u32>, values: Option<&IntVector>) -> Wire<'a> {
+        let limb_bits = self.choose_limb_bits(bits.len() as u32);
+        let add_limb = |sum: Wire<'a>, shift: u32| {
+            let limb = self.add_limb(shift, limb_bits.min(bits.end - shift), values);
+            sum + limb * (I256::ONE << (shift - bits.start))
+        };
+        (bits.clone().step_by(limb_bits as usize)).fold(self.add_constant(0), add_limb)
+    }
+
+    fn add_limb(self, shift: u32, limb_bits: u32, values: Option<&IntVector>) -> Wire<'a> {
+        let mask = u16::MAX >> (u16::BITS - limb_bits);
+        let limbs = (self.builder.get_solver().zip(values))
+            .map(|(solver, values)| solver.extract_limbs(values, shift, mask));
+        let limb = self.add_solved_witness("limb", self.row_count(), Interval::new(0, mask), limbs);
+        limb.assert_limb(limb_bits);
+        limb
     }
 }
 

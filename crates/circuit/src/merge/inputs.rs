@@ -36,6 +36,11 @@ impl<'a> PageReader<'a> {
         })
     }
 
+    /// Returns the part index after that of the last page.
+    pub fn get_next_part(&self) -> usize {
+        self.first_part + self.pages.len()
+    }
+
     /// Returns the concatenation of the pages with `ids`, each extended to a full page.
     pub fn read_pages(
         &self,

@@ -3,6 +3,7 @@
 
 mod aggregates;
 mod inputs;
+pub mod noise;
 pub mod ranges;
 mod reduction;
 pub mod reveal;
@@ -150,6 +151,7 @@ impl FinalStatement<'_> {
         build_final(&builder, self, result)?;
         let mut commitments = self.scan.map_or(Vec::new(), |x| x.commitments.clone());
         commitments.extend(self.merged.list_commitments(self.query)?);
+        commitments.extend(self.query.get_noise_key().map(|key| key.commitment));
         (builder.finish()?).verify(batch, &self.bind_context(), &commitments, &proof.0)?;
         Ok(())
     }

@@ -1,9 +1,14 @@
 //! The circuit of the final step: merge the pieces, apply suppression, and reveal the result.
 
-use tallyhouse_plan::{Cell, Interval, QueryPlan, QueryResult, ResultRow, Suppression};
+use tallyhouse_plan::{Aggregate, Cell, Interval, QueryPlan, QueryResult, ResultRow, Suppression};
 use tallyhouse_primitives::{I256, IntVector};
 
-use super::{FinalStatement, aggregates::Aggregator, inputs::PageReader};
+use super::{
+    FinalStatement,
+    aggregates::Aggregator,
+    inputs::PageReader,
+    noise::{ExactGroups, has_valid_form},
+};
 use crate::{
     CircuitError,
     builder::{Builder, TableRef, Wire},
@@ -78,6 +83,12 @@ pub fn build_final<'a>(
     };
     let (plan, shape, solver) = (&query.plan, &totals.shape, builder.get_solver());
     check_claim(plan, shape, claim)?;
+    let is_verifier = solver.is_none() && !builder.is_estimator();
+    if is_verifier && plan.is_perturbed() && !claim.has_suppressed_groups {
+        return Err(CircuitError::MalformedResult(
+            "it claims to be complete, but the plan is perturbed",
+        ));
+    }
 
     let sources = totals.list_rows();
     let grouping = Grouping::new(builder, &sources, shape);
@@ -125,6 +136,17 @@ pub fn build_final<'a>(
             }
         }
     };
+    if let Some((noise, rule)) = query.noise.as_ref().zip(plan.suppression) {
+        let values = (plan.aggregates.iter().zip(&query.aggregates))
+            .map(|(aggregate, parts)| aggregator.compute_value(aggregate.function, *parts));
+        let groups = ExactGroups {
+            rows: &groups.rows,
+            is_eligible: is_shown,
+            values: values.collect::<Result<_, _>>()?,
+        };
+        aggregator.finish();
+        return noise.reveal_result((plan, rule), groups, reader.get_next_part(), claim);
+    }
     let cells = plan
         .aggregates
         .iter()
@@ -215,16 +237,19 @@ fn check_claim(
     shape: &GroupShape,
     claim: &QueryResult,
 ) -> Result<(), CircuitError> {
-    let is_valid_cell = |cell: &Cell| match cell {
-        Cell::Value(value) => Interval::from_point(*value).fits_bits(MAX_VALUE_BITS),
-        absent => *absent == get_absent_cell(plan),
+    let is_valid_cell = |(cell, aggregate): (&Cell, &Aggregate)| match cell.get_value() {
+        None => *cell == get_absent_cell(plan),
+        Some(value) if !Interval::from_point(value).fits_bits(MAX_VALUE_BITS) => false,
+        Some(_) if plan.is_perturbed() => has_valid_form(aggregate.function, *cell),
+        Some(value) => *cell == Cell::Value(value),
     };
     let has_valid_keys = |row: &ResultRow| {
         row.keys.len() == shape.key_bounds.len()
             && (row.keys.iter().zip(&shape.key_bounds)).all(|(key, bounds)| bounds.contains(*key))
     };
     let has_valid_cells = |row: &ResultRow| {
-        row.cells.len() == plan.aggregates.len() && row.cells.iter().all(is_valid_cell)
+        row.cells.len() == plan.aggregates.len()
+            && row.cells.iter().zip(&plan.aggregates).all(is_valid_cell)
     };
     let reason = if claim.rows.len() > shape.max_group_count {
         "it has more rows than there can be groups"
@@ -266,6 +291,15 @@ fn list_key_columns(plan: &QueryPlan, result: &QueryResult) -> Vec<IntVector> {
     })
 }
 
+pub(super) fn read_key_columns<'a>(
+    table: TableRef<'a>,
+    plan: &QueryPlan,
+    result: &QueryResult,
+) -> Vec<Wire<'a>> {
+    let keys = list_key_columns(plan, result).into_iter();
+    Vec::from_iter(keys.map(|values| read_result_column(table, values)))
+}
+
 fn read_result_column<'a>(table: TableRef<'a>, values: IntVector) -> Wire<'a> {
     table.read_public(values, Interval::new(I256::MIN, I256::MAX))
 }
@@ -273,10 +307,7 @@ fn read_result_column<'a>(table: TableRef<'a>, values: IntVector) -> Wire<'a> {
 impl<'a> Disclosure<'a> {
     /// Returns the public counterparts of the flattened cells, as columns of `table`.
     fn read_public_cells(&self, table: TableRef<'a>, result: &QueryResult) -> Vec<Wire<'a>> {
-        let split_cell = |cell: &Cell| match *cell {
-            Cell::Value(value) => [I256::ONE, value],
-            Cell::Null | Cell::Withheld => [I256::ZERO; 2],
-        };
+        let split_cell = |cell: &Cell| cell.get_value().map_or([I256::ZERO; 2], |x| [I256::ONE, x]);
         let columns = collect_columns(result, 2 * self.cells.len(), |row| {
             row.cells.iter().flat_map(split_cell)
         });
@@ -299,8 +330,7 @@ impl<'a> Disclosure<'a> {
         (self.is_shown.table).add_interaction(bus, &tuple, &[self.is_shown]);
 
         let table = builder.add_table("result", result.rows.len());
-        let keys = list_key_columns(plan, result).into_iter();
-        let mut tuple = Vec::from_iter(keys.map(|values| read_result_column(table, values)));
+        let mut tuple = read_key_columns(table, plan, result);
         tuple.extend(self.read_public_cells(table, result));
         table.add_interaction(
             bus,

@@ -158,6 +158,12 @@ impl<'a> Lowering<'a> {
             Expr::Subtract(left, right) => lower(left).subtract(lower(right)),
             Expr::Multiply(left, right) => Term::from_product([lower(left), lower(right)]),
             Expr::FloorDivide(left, right) => lower(left).divide(lower(right)),
+            Expr::Remainder(operand, divisor) => {
+                let (dividend, divisor) = (lower(operand), I256::from(*divisor));
+                let quotient = dividend.clone().divide(Term::from_constant(divisor));
+                Term::from_sum(0, [(I256::ONE, dividend), (-divisor, quotient)])
+                    .narrow_bounds(Interval::new(0, divisor - 1))
+            }
             Expr::Step(input, function) => {
                 let restricted = expression.restrict_lookup(&self.code_limits);
                 lower(input).apply_step(restricted.as_ref().unwrap_or(function))

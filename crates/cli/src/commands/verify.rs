@@ -81,7 +81,9 @@ fn describe_answer(answer: &SavedAnswer, response: &QueryResponse) -> Vec<String
     }
     lines.extend(
         response
-            .describe_withheld_data()
+            .describe_noise()
+            .into_iter()
+            .chain(response.describe_withheld_data())
             .map(|warning| format!("Note:      {warning}")),
     );
     lines

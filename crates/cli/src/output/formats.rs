@@ -119,10 +119,26 @@ fn is_formula(text: &str) -> bool {
         .is_some_and(|rest| text.contains('=') || !is_number(rest))
 }
 
+/// Returns `convert` of each cell and its margin.
+fn map_cells<T>(output: &QueryOutput, convert: impl Fn(&Datum, Option<f64>) -> T) -> Vec<Vec<T>> {
+    let convert_row = |(row_index, row): (usize, &Vec<Datum>)| {
+        let cells = row.iter().enumerate();
+        Vec::from_iter(
+            cells.map(|(index, datum)| convert(datum, output.get_margin(row_index, index))),
+        )
+    };
+    output.rows.iter().enumerate().map(convert_row).collect()
+}
+
 fn write_table(writer: &mut impl Write, output: &QueryOutput) -> io::Result<()> {
-    let format_cell = |datum: &Datum| match datum {
-        Datum::Withheld => WITHHELD_MARKER.to_owned(),
-        _ => escape_controls(&datum.to_string()).into_owned(),
+    let format_cell = |datum: &Datum, margin| {
+        let text = escape_controls(&datum.to_string()).into_owned();
+        match margin {
+            _ if datum.is_withheld() => WITHHELD_MARKER.to_owned(),
+            Some(0.0) => text,
+            Some(margin) => format!("{text} ± {margin}"),
+            None => format!("{text} ± ?"),
+        }
     };
     let header = Vec::from_iter(
         output
@@ -130,12 +146,7 @@ fn write_table(writer: &mut impl Write, output: &QueryOutput) -> io::Result<()> 
             .iter()
             .map(|column| escape_controls(&column.name).into_owned()),
     );
-    let rows = Vec::from_iter(
-        output
-            .rows
-            .iter()
-            .map(|row| Vec::from_iter(row.iter().map(format_cell))),
-    );
+    let rows = map_cells(output, format_cell);
     let measure_column = |index: usize| {
         rows.iter()
             .chain([&header])
@@ -193,6 +204,8 @@ pub fn build_json_object(response: &QueryResponse) -> Value {
     json!({
         "columns": Vec::from_iter(output.columns.iter().map(|column| &column.name)),
         "rows": Vec::from_iter(output.rows.iter().map(|row| Vec::from_iter(row.iter().map(convert_datum)))),
+        "is_exact": output.is_exact(),
+        "margins": map_cells(output, |_, margin| margin),
         "has_suppressed_groups": output.has_suppressed_groups,
         "has_withheld_values": output.has_withheld_values,
         "withheld_cells": Vec::from_iter(withheld_cells),

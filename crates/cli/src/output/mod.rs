@@ -72,7 +72,11 @@ pub fn summarize_response(response: &QueryResponse, now_ms: u64) -> String {
     if response.price > 0 {
         summary += &format!("; paid {}", format_count(response.price, "credit"));
     }
-    if let Some(warning) = response.describe_withheld_data() {
+    for warning in response
+        .describe_noise()
+        .into_iter()
+        .chain(response.describe_withheld_data())
+    {
         summary += &format!("; {warning}");
     }
     summary

@@ -11,14 +11,15 @@ use tallyhouse_query::messages::*;
 use tallyhouse_rpc::{
     RpcError,
     messages::{
-        audit::*, chain::*, health::*, ingest::*, payment::*, query::*, state::*, stream::*,
-        sync::*, usage::*, version::*,
+        audit::*, chain::*, health::*, ingest::*, noise::*, payment::*, query::*, state::*,
+        stream::*, sync::*, usage::*, version::*,
     },
 };
 
 #[test]
 fn encodings_match_their_pins() {
     let pins = tallyhouse_fuzz::pin_calls! {
+        CreateNoiseSecret, StoreNoiseSecret, FetchNoiseSecret,
         SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion, ListQuotas, SubmitBatches, GetReceipt,
         ProposeChunk, CheckPendingChunk, ProbeLink, FetchObject, AnswerQuery, FetchAnswer,
         ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts, AuditView, LockAccount, PayVoucher,

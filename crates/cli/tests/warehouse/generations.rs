@@ -163,6 +163,7 @@ async fn answers_do_not_grow_with_the_segments_that_are_merged() {
             aggregates: vec![Aggregate::COUNT_ROWS],
             suppression: Some(Suppression {
                 min_group_size,
+                is_perturbed: false,
                 contributors: None,
             }),
             ..build_rare_port_plan()

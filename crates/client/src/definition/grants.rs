@@ -72,6 +72,10 @@ fn build_operations(
     Ok((operations, notice))
 }
 
+fn grants_noise(operation: &Operation) -> bool {
+    matches!(operation, Operation::UpdateGrant(x) if x.terms.policy.suppression.is_perturbed)
+}
+
 impl Client {
     pub(crate) async fn grant_privileges(
         &self,
@@ -86,8 +90,15 @@ impl Client {
             let current = self
                 .read_terms(table.id, &statement.grantees, &header, deadline)
                 .await?;
-            let (operations, notice) =
+            let (mut operations, notice) =
                 build_operations(statement, &table, &current, header.version)?;
+            if table.head.noise_key.is_none() && operations.iter().any(grants_noise) {
+                operations.insert(
+                    0,
+                    self.prepare_noise_key(&table, header.height, deadline)
+                        .await?,
+                );
+            }
             let order = StatementScope::Table(table.id).build_order(&header);
             let result;
             (header, result) = session

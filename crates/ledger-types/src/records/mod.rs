@@ -2,6 +2,7 @@
 
 mod append;
 mod node_signed;
+mod noise;
 mod repair;
 mod transaction;
 mod version;
@@ -16,6 +17,7 @@ pub use append::{
     ViewAttestation, ViewBackfill,
 };
 pub use node_signed::{Certificate, NodeSigned};
+pub use noise::NoiseCommitment;
 pub use repair::{Complaint, HolderAttestation, LossReport, MAX_VOTE_LIFETIME_BLOCKS};
 pub use transaction::{
     AggregateTerms, Grant, GrantUpdate, Grantee, MAX_OPERATIONS, MAX_TRANSACTION_BYTES,

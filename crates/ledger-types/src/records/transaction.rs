@@ -8,7 +8,8 @@ use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed, codec
 use tallyhouse_schema::{DayRange, TableSchema, Value};
 
 use crate::{
-    DictionaryUsage, FingerprintPage, Replication, ReservationOverlap, SessionId, TableId,
+    Certificate, DictionaryUsage, FingerprintPage, NoiseCommitment, Replication,
+    ReservationOverlap, SessionId, TableId,
 };
 
 pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
@@ -186,6 +187,13 @@ pub enum Operation {
         #[serde(serialize_with = "Extension::<4>::serialize_variant")]
         table: TableId,
         retention_days: u16,
+    },
+    /// Gives a table its noise key, unless it has one, and adds the inputs of noise to its views.
+    /// Owner only.
+    SetNoiseKey {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        certificate: Certificate<NoiseCommitment>,
+        nonce: [u8; 32],
     },
 }
 

@@ -13,6 +13,7 @@ const TABLE_WORK: usize = 128;
 /// A change of a table that visits its lanes and writers.
 const ALTERATION_WORK: usize = 4_096;
 const DAY_COUNTS_PER_WORK_UNIT: usize = 16;
+const SIGNATURE_WORK: usize = 32;
 const ESCROW_WORK: usize = 8;
 const BATCH_WORK: usize = 4;
 const FINGERPRINTS_PER_WORK_UNIT: usize = 8;
@@ -36,6 +37,10 @@ impl Operation {
             Self::FundEscrows { clusters, .. } => clusters.len() * ESCROW_WORK,
             Self::CloseEscrows { .. } | Self::WithdrawEscrows { .. } => {
                 membership.cluster_count() * ESCROW_WORK
+            }
+            // It may replace every view.
+            Self::SetNoiseKey { certificate, .. } => {
+                ALTERATION_WORK + certificate.signatures.len() * SIGNATURE_WORK
             }
             Self::ReserveValues { usage, .. } => usage.value_counts.len(),
             Self::PublishFingerprints { page, .. } => page.len() / FINGERPRINTS_PER_WORK_UNIT,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_plan::ViewDefinition;
+use tallyhouse_plan::{ViewDefinition, noise::NoiseKey};
 use tallyhouse_primitives::{Digest, FormatRules, codec::Extension};
 use tallyhouse_schema::{ColumnDays, ColumnIndex, DayRange, Dictionary, TableSchema, Value};
 
@@ -37,6 +37,9 @@ pub struct TableHead {
     pub isolated_row_count: u64,
     /// The live rows.
     pub row_count: u64,
+    /// Set by the table's first grant with noise, and never changed.
+    #[serde(with = "Extension::<4>")]
+    pub noise_key: Option<NoiseKey>,
     /// The union of all units' [`Unit::column_days`].
     #[serde(with = "Extension::<2>")]
     pub column_days: ColumnDays,

@@ -212,10 +212,12 @@ impl Executor {
         check_limit("the view id", id, ViewId::FIRST_DEFAULT.0 - 1)?;
         self.state
             .update::<TableUsages>((), table, |usage| usage.created_view_count += 1);
+        let noise_key = self.state.get_content(table)?.noise_key;
+        let extended = noise_key.and_then(|_| definition.add_noise_inputs(schema));
         let view = View {
             id: ViewId(id),
             name: name.clone(),
-            definition: definition.clone(),
+            definition: extended.unwrap_or_else(|| definition.clone()),
         };
         self.resize_metadata(table, 0, count_view_bytes(&view, self.version))?;
         self.state.put::<Views>(table, name.clone(), Arc::new(view));
@@ -258,6 +260,13 @@ impl Executor {
                 .policy
                 .validate(&definition.schema)
                 .map_err(reject_input)?;
+            if terms.policy.suppression.is_perturbed
+                && self.state.get_content(table)?.noise_key.is_none()
+            {
+                return Err(reject_input(
+                    "a grant with noise needs the table's noise key",
+                ));
+            }
             self.state.remove::<Allowances>(&table, &grantee);
         }
         let key = (grantee, grant.privilege());

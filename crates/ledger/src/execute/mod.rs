@@ -10,6 +10,7 @@ mod isolated_rows;
 mod liveness;
 mod metadata_recount;
 mod metadata_size;
+mod noise;
 mod payments;
 mod placement;
 mod repair;

@@ -135,6 +135,10 @@ impl Executor {
                 ref grant,
             } => self.add_grant(signer, table, grantee, grant),
             Operation::UpdateGrant(ref update) => self.update_grant(signer, update),
+            Operation::SetNoiseKey {
+                ref certificate,
+                nonce,
+            } => self.set_noise_key(signer, certificate, nonce),
             Operation::Revoke {
                 table,
                 grantee,

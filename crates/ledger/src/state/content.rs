@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tallyhouse_plan::noise::NoiseKey;
 use tallyhouse_primitives::{Digest, FormatRules, Level};
 use tallyhouse_schema::{DayRange, Dictionaries, Layout, TableSchema};
 
@@ -17,6 +18,7 @@ use crate::{DictionaryHead, Retention, TableHead, TableId, Unit, UnitId};
 #[derive(Clone, Default)]
 pub(crate) struct TableContent {
     pub vector_count: u16,
+    pub noise_key: Option<NoiseKey>,
     pub dictionaries: Arc<Dictionaries>,
     pub units: imbl::OrdMap<UnitId, Arc<Unit>>,
     /// The same units, as is `units_by_day`.
@@ -121,6 +123,7 @@ impl TableContent {
                 .map(|x| x.bounds.column_days.clone())
                 .unwrap_or_default(),
             days: summary.map_or(DayRange::EMPTY, |summary| summary.bounds.days),
+            noise_key: self.noise_key,
             dictionaries: dictionaries
                 .map(|(column, values)| (*column, DictionaryHead::new(values)))
                 .collect(),

@@ -254,6 +254,7 @@ fn read_table(
         next_segment_number: head.next_segment_number,
         retention: head.retention.clone(),
         dictionaries: Arc::new(dictionaries),
+        noise_key: head.noise_key,
         ..TableContent::default()
     };
     let (unit_count, mut previous_key) = (decoder.decode_value::<u64>()?, None);

@@ -83,6 +83,7 @@ pub fn generate_plan(rng: &mut StdRng) -> QueryPlan {
     });
     plan.suppression = rng.random_bool(0.4).then_some(Suppression {
         min_group_size: 10,
+        is_perturbed: false,
         contributors,
     });
     let threshold = match rng.random_range(0..16) {

@@ -12,6 +12,7 @@ fn valid_proofs_over_any_subset_of_the_units_are_accepted_only_with_the_true_res
     let fixture = Fixture::new(true);
     let suppression = Suppression {
         min_group_size: 10,
+        is_perturbed: false,
         contributors: Some(ContributorMinimum {
             column: FIRM,
             min_count: 4,

@@ -498,6 +498,7 @@ fn a_shard_shows_no_separator_whose_rows_the_grant_could_withhold() {
     ] {
         let suppression = Suppression {
             min_group_size,
+            is_perturbed: false,
             contributors,
         };
         let operation = Operation::Grant {

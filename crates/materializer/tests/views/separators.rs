@@ -133,6 +133,7 @@ fn separators_are_hidden_if_their_rows_could_be_a_withheld_group() {
     ] {
         let suppression = Suppression {
             min_group_size,
+            is_perturbed: false,
             contributors,
         };
         let (table, buyer) = (fixture.table.id, derive_user_key(1).identity());

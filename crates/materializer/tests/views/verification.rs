@@ -189,6 +189,7 @@ fn a_sample_covers_enough_rows_and_under_suppression_all() {
     };
     let suppression = Suppression {
         min_group_size: 2,
+        is_perturbed: false,
         contributors: None,
     };
     assert_eq!([None, Some(suppression)].map(count_units), [1, 3]);

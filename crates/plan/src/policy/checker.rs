@@ -252,6 +252,9 @@ impl<'a> PlanChecker<'a> {
             }
             _ => &self.check_computed_argument(function, argument)?,
         };
+        if function == Sum && !self.policy.is_canonical_summand(argument, self.schema) {
+            self.require_exact("summing this expression with noise");
+        }
         self.check_nulls_are_excluded(unweighted, &aggregate.is_valid)
     }
 

@@ -2,6 +2,7 @@
 
 mod arithmetic;
 mod checker;
+mod noise;
 mod outer;
 mod rounding;
 mod time;
@@ -68,6 +69,7 @@ impl Default for AggregatePolicy {
         Self {
             suppression: Suppression {
                 min_group_size: 10,
+                is_perturbed: false,
                 contributors: None,
             },
             dimension_sets: Vec::new(),
@@ -180,6 +182,7 @@ impl AggregatePolicy {
     pub fn has_wider_option(&self, other: &Self) -> bool {
         let list_flags = |policy: &Self| {
             [
+                !policy.suppression.is_perturbed,
                 policy.allows_distinct_counts,
                 policy.allows_percentiles,
                 policy.allows_min_max,
@@ -270,7 +273,7 @@ impl AggregatePolicy {
         if plan.suppression != Some(self.suppression) {
             return Err(PolicyViolation::new(
                 "another suppression rule",
-                "the plan must use the grant's minimum group size and contributors",
+                "the plan must use the grant's minimum group size, contributors and noise",
             ));
         }
         let mut checker = PlanChecker::new(self, schema);
@@ -278,7 +281,10 @@ impl AggregatePolicy {
         checker.has_age_rounding = rules.has_exact_rounding;
         checker.check_classifier(&plan.filter)?;
         match &plan.outer {
-            Some(outer) => checker.check_outer_aggregation(plan, outer)?,
+            Some(outer) => {
+                checker.check_outer_aggregation(plan, outer)?;
+                checker.require_exact("an aggregate of hidden groups");
+            }
             None => (plan.group_keys.iter()).try_for_each(|key| checker.check_classifier(key))?,
         }
         plan.aggregates

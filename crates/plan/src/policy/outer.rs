@@ -97,6 +97,7 @@ impl<'a> RowExpressions<'a> {
             Expr::Step(input, function) => Expr::Step(substitute(input), function.clone()),
             Expr::And(operands) => Expr::And(operands.iter().map(|x| substitute(x)).collect()),
             Expr::Not(operand) => Expr::Not(substitute(operand)),
+            Expr::Remainder(operand, divisor) => Expr::Remainder(substitute(operand), *divisor),
         }
     }
 

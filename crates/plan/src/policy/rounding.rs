@@ -72,8 +72,9 @@ impl AggregatePolicy {
         for aggregate in &mut aggregates {
             aggregate.filter = checker.round_bounds(&aggregate.filter, &mut gap_tests);
         }
-        // The counts of hidden inner groups would not reach the result.
-        if gap_tests.is_empty() || plan.outer.is_some() {
+        // The counts of hidden inner groups would not reach the result, and equal perturbed counts
+        // would not show that the gaps are empty.
+        if gap_tests.is_empty() || plan.outer.is_some() || plan.is_perturbed() {
             return None;
         }
         let outside_count = Aggregate {

@@ -146,6 +146,7 @@ fn a_plan_must_use_the_grants_suppression() {
         None,
         Some(Suppression {
             min_group_size: 9,
+            is_perturbed: false,
             contributors: None,
         }),
     ] {

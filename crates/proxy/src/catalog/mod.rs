@@ -1,4 +1,4 @@
-//! Queries on PostgreSQL's system catalogs and on `tallyhouse.last_answer`.
+//! Queries on PostgreSQL's system catalogs and on the schema `tallyhouse`.
 //!
 //! Clients send these to list and describe tables, with arrays, OID casts and many catalog
 //! functions. Most of that SQL concerns features that do not exist here, whose relations are empty.

@@ -82,6 +82,7 @@ impl TableDescription {
 pub(super) fn build_relation(name: &str, state: &CatalogState, is_sample: bool) -> Option<Frame> {
     let sample = match name {
         "last_answer" => describe_commitment(&state.last_answer, None),
+        "last_margins" => describe_margin([1, 1], "", Some(0.0)),
         _ => list_records(name, &[TableDescription::build_sample()], state)?.swap_remove(0),
     };
     let names = Vec::from_iter(sample.iter().flat_map(|(names, _)| names.split(' ')));
@@ -121,6 +122,7 @@ fn list_records(name: &str, tables: &[TableDescription], state: &CatalogState) -
         "tables" => map_tables(|table| [qualify_table(table), vec![("table_type", "BASE TABLE".into())]].concat()),
         "pg_attribute" => map_columns(describe_attribute),
         "columns" => map_columns(describe_column),
+        "last_margins" => list_margins(&state.last_answer),
         "last_answer" => state.last_answer.commitments.iter().map(|commitment| describe_commitment(&state.last_answer, Some(commitment))).collect(),
         _ => return None,
     })
@@ -242,5 +244,32 @@ fn describe_commitment(answer: &QueryResponse, commitment: Option<&TableCommitme
         ("has_withheld_values", Boolean(answer.output.has_withheld_values)),
         ("price", answer.price.into()),
         ("proof_bytes", Integer(answer.proof_bytes as i64)),
+        ("is_exact", Boolean(answer.output.is_exact())),
     ]
+}
+
+fn describe_margin(
+    [row_number, column_number]: [i64; 2],
+    name: &str,
+    margin: Option<f64>,
+) -> Record {
+    vec![
+        ("row_number", Integer(row_number)),
+        ("column_number", Integer(column_number)),
+        ("column_name", name.into()),
+        ("margin", margin.map_or(Datum::Null, Datum::Double)),
+    ]
+}
+
+/// Returns a record for each cell of a perturbed result that is not exact.
+fn list_margins(answer: &QueryResponse) -> Vec<Record> {
+    let mut records = Vec::new();
+    for (row_number, margins) in (1..).zip(answer.output.margins.iter().flatten()) {
+        for ((number, column), margin) in (1..).zip(&answer.output.columns).zip(margins) {
+            if *margin != Some(0.0) {
+                records.push(describe_margin([row_number, number], &column.name, *margin));
+            }
+        }
+    }
+    records
 }

@@ -12,7 +12,12 @@ from typing import TYPE_CHECKING, Any, SupportsBytes
 import pyarrow as pa
 
 from ._frames import adapt_to_polars
-from .errors import InvalidRequestError, PartialResultWarning, WithheldDataWarning
+from .errors import (
+    InvalidRequestError,
+    PartialResultWarning,
+    PerturbedResultWarning,
+    WithheldDataWarning,
+)
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -69,6 +74,7 @@ class Answer:
     proof_bytes: int
     verify_ms: float
     _table: pa.Table = field(repr=False)
+    _margins: list[list[float | None]] | None = field(repr=False)
     _saved_answer: SupportsBytes | bytes | None = field(repr=False, compare=False)
 
     @property
@@ -79,11 +85,23 @@ class Answer:
     def rows(self) -> list[tuple[Any, ...]]:
         return list(zip(*(column.to_pylist() for column in self._table.columns), strict=True))
 
+    @property
+    def is_exact(self) -> bool:
+        """False if the statement read a table under a grant with noise."""
+        return self._margins is None
+
+    @property
+    def margins(self) -> list[tuple[float | None, ...]]:
+        """For each value of `rows`, a bound on its noise, or `None` if none is known."""
+        if self._margins is None:
+            return [(0.0,) * self._table.num_columns] * int(self._table.num_rows)
+        return list(map(tuple, self._margins))
+
     def to_arrow(self) -> pa.Table:
         return self._table
 
     def to_pandas(self, *, coerce_float: bool = False) -> pd.DataFrame:
-        """Return a data frame with nullable integers, and the commitments in its `attrs`.
+        """Return a data frame with nullable integers, and `commitments` and `is_exact` in `attrs`.
 
         A `numeric` column holds exact `Decimal` objects, or floats if `coerce_float` is true.
         """
@@ -106,6 +124,7 @@ class Answer:
         frame: pd.DataFrame = table.to_pandas(types_mapper=nullable_types.get)
         frame.columns = pd.Index(self.columns)
         frame.attrs["commitments"] = tuple(map(_JsonCommitment, self.commitments))
+        frame.attrs["is_exact"] = self.is_exact
         return frame
 
     def to_polars(self) -> pl.DataFrame:
@@ -124,6 +143,8 @@ def build_answer(fields: dict[str, Any]) -> Answer:
     """Convert the native module's `fields`, and warn the user's code about withheld data."""
     if fields["notice"]:
         warnings.warn(fields["notice"], stacklevel=3)
+    if fields["noise_warning"] is not None:
+        warnings.warn(fields["noise_warning"], PerturbedResultWarning, stacklevel=3)
     if fields["warning"] is not None:
         category = PartialResultWarning if fields["is_partial"] else WithheldDataWarning
         warnings.warn(fields["warning"], category, stacklevel=3)
@@ -156,5 +177,6 @@ def build_answer(fields: dict[str, Any]) -> Answer:
         proof_bytes=fields["proof_bytes"],
         verify_ms=fields["verify_ms"],
         _table=pa.ipc.open_stream(fields["rows"]).read_all(),
+        _margins=fields["margins"],
         _saved_answer=fields["saved_answer"],
     )

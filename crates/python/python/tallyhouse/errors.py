@@ -25,6 +25,10 @@ class VerificationError(Error):
     """An answer does not match the signed state."""
 
 
+class PerturbedResultWarning(UserWarning):
+    """A grant added noise to counts and sums. `Answer.margins` bounds it."""
+
+
 class WithheldDataWarning(UserWarning):
     """A grant withheld groups or values that cover too few rows."""
 

@@ -71,6 +71,10 @@ impl TreeProver {
         mut scan: PieceUnits,
         confirmation: impl Future + Clone,
     ) -> Result<(Vec<Subtree>, ProvedStep), RpcError> {
+        self.service
+            .noise_secrets
+            .prepare_query(&self.query.compiled)
+            .await?;
         let circuit = self.query.compiled.circuit();
         // Under fixed classes, a second attempt shows that the groups exceeded the first limit.
         let mut fallback = (!circuit.has_fixed_classes() || circuit.allows_second_group_limit())
@@ -194,7 +198,14 @@ impl TreeProver {
         let statement = query.build_final_statement(&inputs.statement, scanned);
         let (outcome, covers) = service.with_inputs(query, scan, sources, |vectors| {
             let check = |result| query.encode_checked_result(&result).map(|x| (x, result));
-            Ok(statement.prove_checked_result(key, &secret, vectors, max_group_count, check))
+            Ok(statement.prove_checked_result(
+                key,
+                &secret,
+                service.noise_secrets.get_secret(&query.compiled),
+                vectors,
+                max_group_count,
+                check,
+            ))
         })?;
         let ((encoded, result), proof) = match outcome {
             Err(WitnessError::TooManyGroups(_)) => return Ok(None),

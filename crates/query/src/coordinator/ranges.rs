@@ -52,11 +52,17 @@ impl TreeProver {
         ranges: KeyRanges,
         costs: Vec<JobCost>,
     ) -> Result<BoxStream<'_, Result<O::Checked, RpcError>>, RpcError> {
+        // Only coordinators hold a table's noise secret.
+        let list_workers =
+            |key| match O::REVEALS_RESULT && self.query.compiled.circuit().noise.is_some() {
+                true => vec![self.service.node],
+                false => self.list_workers(&roots, key),
+            };
         let (ranges, local_turn) = (Arc::new(ranges), Arc::new(Mutex::new(())));
         let prove_range = |(index, cost): (usize, JobCost)| {
             let content = (self.query.context, &ranges.cuts[index]);
             let key = Digest::hash_value("tallyhouse/key-range/v2", &content);
-            let workers = self.list_workers(&roots, key);
+            let workers = list_workers(key);
             let (roots, ranges, local_turn) = (roots.clone(), ranges.clone(), local_turn.clone());
             async move {
                 let input = self.run_planning(move |prover| {
@@ -80,7 +86,7 @@ impl TreeProver {
         };
         // Each job in progress has a copy of its pages.
         let input_bytes: usize = roots.iter().map(|root| root.checked.byte_count).sum();
-        let worker_count = self.list_workers(&roots, Digest::default()).len();
+        let worker_count = list_workers(Digest::default()).len();
         let concurrency = MAX_CONCURRENT_RANGES.min(2 * worker_count).min(costs.len());
         self.reserve_memory(input_bytes / costs.len() * concurrency)?;
         let jobs = Vec::from_iter(costs.into_iter().enumerate().map(prove_range));

@@ -31,6 +31,8 @@ pub struct PartialTableJob<O> {
 
 /// What differs between the two jobs, by the type of their output.
 pub(crate) trait Step: MergeOutput {
+    /// Whether the step reveals groups, and so needs the secret of a perturbed plan.
+    const REVEALS_RESULT: bool;
     type Checked: Send + 'static;
 
     fn estimate_cost(
@@ -71,6 +73,7 @@ impl QueryService {
 }
 
 impl Step for ProvedPiece {
+    const REVEALS_RESULT: bool = false;
     type Checked = Arc<CheckedPiece>;
 
     fn estimate_cost(
@@ -121,6 +124,7 @@ impl Step for ProvedPiece {
 }
 
 impl Step for ProvedRange {
+    const REVEALS_RESULT: bool = true;
     type Checked = (EncodedResult, FinalProof);
 
     fn estimate_cost(
@@ -135,8 +139,13 @@ impl Step for ProvedRange {
 
     fn prove_step(job: &RangeJob, service: &QueryService) -> Result<Self, WitnessError> {
         let statement = job.query.build_final_statement(&job.input.statement, None);
-        let (result, proof) =
-            statement.prove_result(&service.prover_key, &job.input.secret, &[], usize::MAX)?;
+        let (result, proof) = statement.prove_result(
+            &service.prover_key,
+            &job.input.secret,
+            service.noise_secrets.get_secret(&job.query.compiled),
+            &[],
+            usize::MAX,
+        )?;
         Ok(Self { result, proof })
     }
 

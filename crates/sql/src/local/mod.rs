@@ -4,6 +4,7 @@ mod aggregate;
 mod arithmetic;
 mod interpolation;
 mod join;
+mod margins;
 mod regex_match;
 mod regex_replace;
 mod regex_syntax;
@@ -43,6 +44,8 @@ pub struct Rows {
     pub missing: Option<MissingRows>,
     /// Whether the rows were sorted by a value that is withheld.
     pub has_unknown_order: bool,
+    /// Whether the rows are the result of a perturbed plan.
+    pub is_perturbed: bool,
 }
 
 /// The current row of a query and of each enclosing query.
@@ -111,6 +114,11 @@ impl<'a> Evaluator<'a> {
             zone_rules,
             ..Self::new(self.results, self.window_scope)
         }
+    }
+
+    /// Returns whether any plan so far is perturbed.
+    pub fn has_noise(&self) -> bool {
+        self.results.iter().any(|rows| rows.is_perturbed)
     }
 
     fn count_steps(&self, count: usize) -> Result<()> {

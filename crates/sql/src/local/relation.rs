@@ -11,12 +11,12 @@ use sqlparser::ast::SetOperator;
 
 use super::{
     Context, Evaluator, MissingRows, PartialOperation, Row, Rows, check_not_withheld,
-    check_result_size, refuse_withheld_input,
+    check_result_size, refuse_withheld_input, withheld::has_sort,
 };
 use crate::{
     Datum,
     error::{Result, bail},
-    logical::{ColumnSet, Node, Relation, Scalar, SortKey},
+    logical::{ColumnSet, Node, Relation, Scalar, SortKey, margins::has_perturbed_source},
 };
 
 impl Evaluator<'_> {
@@ -95,7 +95,12 @@ impl Evaluator<'_> {
                     .map_or(0, |missing| missing.max_row_count.unwrap_or(usize::MAX));
                 let may_be_full =
                     is_full || input.rows.len().saturating_add(max_missing_count) > range.end;
-                if !range.is_empty() && (range.start > 0 || may_be_full && !input.rows.is_empty()) {
+                // Noise makes any ranking approximate, so it is defined over the shown groups.
+                if self.has_noise() && has_sort(&relation.inputs[0]) {
+                    missing = None;
+                } else if !range.is_empty()
+                    && (range.start > 0 || may_be_full && !input.rows.is_empty())
+                {
                     self.check_truncation(&relation.inputs[0], &input);
                 }
                 missing = missing.filter(|_| !is_full);
@@ -128,6 +133,7 @@ impl Evaluator<'_> {
             rows,
             missing,
             has_unknown_order,
+            is_perturbed: false,
         })
     }
 
@@ -247,6 +253,7 @@ impl Evaluator<'_> {
         });
         if let Some((outer_key, own_key)) = correlation
             && input.list_outer_columns().is_empty()
+            && !has_perturbed_source(input)
         {
             let table = self.run(input, &Context::default())?;
             if table.has_withheld_data() {

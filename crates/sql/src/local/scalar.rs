@@ -107,7 +107,8 @@ impl Evaluator<'_> {
                 Err(error) if !error.is_data_error() => Err(error),
                 result => Ok(Datum::Boolean(result.is_err())),
             },
-            Operator::UsedIf => evaluate(&operands[0]),
+            Operator::UsedIf | Operator::WithMargin => evaluate(&operands[0]),
+            Operator::Margin => self.evaluate_margin(operands, context),
             Operator::IsWithheld => Ok(Datum::Boolean(evaluate(&operands[0])?.is_withheld())),
             Operator::Case => self.evaluate_case(operands, context),
             Operator::Coalesce => {

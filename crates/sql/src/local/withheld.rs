@@ -153,6 +153,6 @@ impl Evaluator<'_> {
     }
 }
 
-fn has_sort(relation: &Relation) -> bool {
+pub(super) fn has_sort(relation: &Relation) -> bool {
     matches!(relation.node, Node::Sort(_)) || relation.inputs.iter().any(has_sort)
 }

@@ -53,7 +53,12 @@ pub fn fold_root(scalar: &mut Scalar, evaluator: &Evaluator) -> Result<()> {
     let is_failure = |operand: &Scalar| matches!(operand.operator, Operator::Failure(_));
     if scalar.as_call().is_some() && scalar.operands.iter().any(is_null) {
         *scalar = Scalar::from_datum(Datum::Null, scalar.sql_type);
-    } else if scalar.operands.is_empty() || matches!(scalar.operator, Operator::Subquery(..)) {
+    } else if scalar.operands.is_empty()
+        || matches!(
+            scalar.operator,
+            Operator::Subquery(..) | Operator::WithMargin
+        )
+    {
     } else if scalar
         .operands
         .iter()

@@ -6,6 +6,7 @@ pub mod empty;
 pub mod fold;
 pub mod interval_fields;
 pub mod limit;
+pub mod margins;
 pub mod modifiers;
 pub mod predicate;
 pub mod prune;

@@ -79,6 +79,10 @@ pub enum Operator {
     Extreme(Ordering),
     /// The sum of the non-NULL operands. It is withheld if any of them is.
     AddParts,
+    /// The first operand: the constant result of a perturbed subquery. The second is its margin.
+    WithMargin,
+    /// A bound on the noise in the product of the operands.
+    Margin,
     /// A function that is NULL if any operand is.
     Call(Function),
 }
@@ -259,6 +263,18 @@ impl Function {
 
 impl ColumnId {
     /// Returns this identifier, and advances it to the next.
+    /// No allocated id has this bit.
+    const MARGIN_BIT: u32 = 1 << 31;
+
+    /// Returns the column that holds this one's margin, if it is perturbed.
+    pub fn to_margin(self) -> Self {
+        Self(self.0 | Self::MARGIN_BIT)
+    }
+
+    pub fn is_margin(self) -> bool {
+        self == self.to_margin()
+    }
+
     pub fn allocate(&mut self) -> Self {
         self.0 += 1;
         Self(self.0 - 1)

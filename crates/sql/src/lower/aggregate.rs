@@ -366,6 +366,11 @@ impl RequestBuilder<'_> {
             is_valid,
             filter,
         };
+        if sql_type != SqlType::Interval
+            && let Some(terms) = self.expand_summand(&aggregate.argument, factor)
+        {
+            return self.add_polynomial_sum(&aggregate, terms, scale, sql_type);
+        }
         Ok(self.add_aggregate(
             aggregate,
             sql_type,

@@ -10,7 +10,7 @@ use crate::{
     Datum, PlanOutput, SqlState, SqlType, TableName,
     error::{Result, bail},
     local::{MissingRows, Rows, check_result_size},
-    logical::ColumnId,
+    logical::{ColumnId, margins::UNBOUNDED_MARGIN},
     value::numeric,
 };
 
@@ -29,6 +29,8 @@ pub struct Request {
     pub(super) has_withheld_row: bool,
     /// An upper bound on the number of groups, suppressed ones included, if one is known.
     pub(super) max_group_count: Option<usize>,
+    /// Set if the plan has a constant that is itself perturbed, so that its cells have no known margin.
+    pub(super) has_perturbed_constant: bool,
 }
 
 pub(super) struct ProvedColumn {
@@ -89,6 +91,16 @@ impl Coding {
                 }
                 _ => true,
             }
+    }
+
+    fn decode_margin(&self, cell: Cell) -> f64 {
+        match (cell.get_margin_bits(), self) {
+            (None, _) => 0.0,
+            (Some(bits), Self::Number { scale, factor, .. }) => {
+                2f64.powi(bits.into()) * factor.unsigned_abs() as f64 / 10f64.powf((*scale).into())
+            }
+            (Some(_), _) => UNBOUNDED_MARGIN,
+        }
     }
 
     fn decode(
@@ -169,7 +181,31 @@ impl Request {
         }
     }
 
+    /// Returns the columns that have a margin.
+    fn iter_perturbed_columns(&self) -> impl Iterator<Item = &ProvedColumn> {
+        self.columns.iter().filter(|column| match column.origin {
+            Origin::Count(_) | Origin::Cell(_) => {
+                self.plan.is_perturbed() || self.has_perturbed_constant
+            }
+            Origin::Key { .. } => self.has_perturbed_constant && column.sql_type.is_number(),
+        })
+    }
+
+    /// Returns the columns of the decoded result, whose margins come last.
+    pub(super) fn list_columns(&self) -> Vec<ColumnId> {
+        let margins = self.iter_perturbed_columns().map(|x| x.id.to_margin());
+        self.columns.iter().map(|x| x.id).chain(margins).collect()
+    }
+
+    /// Returns whether `output` lacks a group. If it is perturbed, returns whether it may.
+    pub fn has_suppressed_groups(&self, output: &PlanOutput) -> bool {
+        let has_every_group = self.plan.is_perturbed()
+            && (self.max_group_count).is_some_and(|count| count <= output.result.rows.len());
+        output.result.has_suppressed_groups && !has_every_group
+    }
+
     pub fn decode_result(&self, output: &PlanOutput) -> Result<Rows> {
+        let has_suppressed_groups = self.has_suppressed_groups(output);
         check_result_size(output.result.rows.len(), self.columns.len())?;
         let long_texts = output
             .long_texts
@@ -186,9 +222,18 @@ impl Request {
                     row.cells.len()
                 );
             }
+            let margins = self.iter_perturbed_columns().map(|column| {
+                Ok(Datum::Double(match column.origin {
+                    Origin::Count(index) | Origin::Cell(index) if !self.has_perturbed_constant => {
+                        column.coding.decode_margin(row.cells[index])
+                    }
+                    _ => UNBOUNDED_MARGIN,
+                }))
+            });
             self.columns
                 .iter()
                 .map(|column| column.decode(row, &long_texts))
+                .chain(margins)
                 .collect()
         };
         let mut rows = output
@@ -197,14 +242,26 @@ impl Request {
             .iter()
             .map(decode_row)
             .collect::<Result<Vec<_>>>()?;
-        let lacks_rows = output.result.has_suppressed_groups && !self.has_withheld_row;
+        let lacks_rows = has_suppressed_groups && !self.has_withheld_row;
         if rows.is_empty() && self.has_default_row && !lacks_rows {
             let get_default = |column: &ProvedColumn| match column.origin {
-                _ if output.result.has_suppressed_groups => Datum::Withheld,
+                _ if has_suppressed_groups => Datum::Withheld,
                 Origin::Count(_) => Datum::Integer(0),
                 _ => Datum::Null,
             };
-            rows.push(self.columns.iter().map(get_default).collect());
+            let margin = if self.has_perturbed_constant {
+                UNBOUNDED_MARGIN
+            } else {
+                0.0
+            };
+            let margins = self.iter_perturbed_columns().map(|_| Datum::Double(margin));
+            rows.push(
+                self.columns
+                    .iter()
+                    .map(get_default)
+                    .chain(margins)
+                    .collect(),
+            );
         }
         Ok(Rows {
             missing: lacks_rows.then(|| MissingRows {
@@ -212,7 +269,8 @@ impl Request {
                     .and_then(|count| count.checked_sub(rows.len())),
                 ..self.describe_suppressed_groups()
             }),
-            ..Rows::new(self.columns.iter().map(|column| column.id).collect(), rows)
+            is_perturbed: self.plan.is_perturbed(),
+            ..Rows::new(self.list_columns(), rows)
         })
     }
 
@@ -253,7 +311,9 @@ impl ProvedColumn {
         match cell {
             Cell::Null => Ok(Datum::Null),
             Cell::Withheld => Ok(Datum::Withheld),
-            Cell::Value(integer) => self.coding.decode(integer, self.sql_type, long_texts),
+            Cell::Value(integer) | Cell::Perturbed { value: integer, .. } => {
+                self.coding.decode(integer, self.sql_type, long_texts)
+            }
         }
     }
 }

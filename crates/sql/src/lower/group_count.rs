@@ -22,6 +22,16 @@ impl Lowerer<'_> {
             | Expr::FloorDivide(left, right) => {
                 (self.bound_value_count(left)).saturating_mul(self.bound_value_count(right))
             }
+            // Only this bound can show that a perturbed result has every group. Code 0 is NULL.
+            Expr::Value(column)
+                if self
+                    .get_policy()
+                    .is_some_and(|x| x.suppression.is_perturbed)
+                    && !self.table.schema.columns()[usize::from(*column)].is_nullable
+                    && let Some(dictionary) = self.table.dictionaries.get(column) =>
+            {
+                dictionary.len().into()
+            }
             _ => u64::MAX,
         };
         let range = self.bounds.bound_expression(key).ok();

@@ -19,6 +19,7 @@ mod having;
 mod interval_sum;
 mod join;
 mod key;
+mod monomials;
 mod nested;
 mod number;
 mod outer_join;

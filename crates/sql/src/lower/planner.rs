@@ -16,11 +16,15 @@ use super::{
     weights::group_by_weights,
 };
 use crate::{
-    Access, Datum, SqlState, WindowScope,
+    Access, Datum, SqlState, SqlType, WindowScope,
     error::{Result, bail},
     local::{Context, Evaluator, PartialOperation, Rows, refuse_withheld_input},
     logical::{
-        ColumnId, Grouping, Node, Operator, Relation, Scalar, SubqueryKind, fold::fold_root,
+        ColumnId, Grouping, Node, Operator, Relation, Scalar, SubqueryKind,
+        fold::fold_root,
+        margins::{
+            UNBOUNDED_MARGIN, add_margins, has_perturbed_source, scans_with_perturbed_value,
+        },
     },
 };
 
@@ -177,6 +181,8 @@ impl<'a> Planner<'a> {
                 return Ok(false);
             }
             if relation.list_outer_columns().is_empty() {
+                let margin =
+                    (*kind == SubqueryKind::Value).then(|| self.find_subquery_margin(relation));
                 let folded = match kind {
                     SubqueryKind::In => {
                         self.evaluator
@@ -200,10 +206,39 @@ impl<'a> Planner<'a> {
                     }
                     folded => scalar.operator = folded?,
                 }
+                if let Some(margin) = margin.flatten() {
+                    *scalar = Scalar::new(
+                        Operator::WithMargin,
+                        [scalar.clone(), margin],
+                        scalar.sql_type,
+                    );
+                }
             }
         }
         fold_root(scalar, &self.evaluator)?;
         Ok(is_ready)
+    }
+
+    /// Returns the margin of the value of an uncorrelated subquery, if that is perturbed.
+    fn find_subquery_margin(&self, subquery: &Relation) -> Option<Scalar> {
+        let mut relation = has_perturbed_source(subquery).then(|| subquery.clone())?;
+        let column = relation.list_columns().pop()?.to_margin();
+        add_margins(&mut relation);
+        let index = relation.list_columns().iter().position(|x| *x == column)?;
+        let margin = match self.evaluator.run(&relation, &Context::default()) {
+            Ok(mut result) => result.rows.pop()?.swap_remove(index),
+            Err(_) => Datum::Double(UNBOUNDED_MARGIN),
+        };
+        Some(Scalar::from_datum(margin, SqlType::Double))
+    }
+
+    /// Replaces perturbed constants by their values, since a plan can hold no margin.
+    fn remove_margins(&self, scalar: &mut Scalar) -> Result<()> {
+        if scalar.operator == Operator::WithMargin {
+            *scalar = scalar.operands.swap_remove(0);
+        }
+        (scalar.operands.iter_mut()).try_for_each(|operand| self.remove_margins(operand))?;
+        fold_root(scalar, &self.evaluator)
     }
 
     /// Plans a source. If its grant allows no such plan, applies the weights of its sums locally.
@@ -270,12 +305,16 @@ impl<'a> Planner<'a> {
         }
         // A projection is evaluated locally. Anything else can become a look-up table of the plan.
         let planned = if matches!(relation.node, Node::Project(_)) {
-            &relation.inputs[0]
+            &mut relation.inputs[0]
         } else {
-            &relation
+            &mut relation
         };
         if self.has_withheld_data && self.reads_withheld_data(planned)? {
             return refuse_withheld_input("a filter, join or aggregate over a table's rows");
+        }
+        let has_perturbed_constant = scans_with_perturbed_value(planned);
+        if has_perturbed_constant {
+            planned.visit_scalars(&mut |scalar| self.remove_margins(scalar))?;
         }
         let outer = OuterQuery::split_off(&mut relation, &self.evaluator)?;
         let source = Source::flatten(relation.inputs.remove(0), &self.evaluator)?;
@@ -291,7 +330,15 @@ impl<'a> Planner<'a> {
             part_aggregate_count: None,
             outer,
         };
-        let (request, remainder) = planner.plan_node(source, &relation.node)?;
+        let (mut request, mut remainder) = planner.plan_node(source, &relation.node)?;
+        request.has_perturbed_constant = has_perturbed_constant;
+        remainder.visit_nodes(&mut |relation| {
+            if let Node::Proved { index, columns } = &mut relation.node
+                && *index == request_index
+            {
+                *columns = request.list_columns();
+            }
+        });
         self.requests.push(request);
         Ok(remainder)
     }

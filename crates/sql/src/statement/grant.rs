@@ -211,6 +211,7 @@ fn set_all_options(policy: &mut AggregatePolicy, is_enabled: bool, schema: &Tabl
         .iter_columns()
         .filter(|(_, column)| column.role == Role::Dimension);
     policy.dimension_sets = vec![dimensions.map(|(index, _)| index).collect()];
+    policy.suppression.is_perturbed = false;
     (policy.time_granularity_seconds, policy.max_cells) = (1, LARGEST_MAX_CELLS);
     for (_, get_field, _) in FLAGS {
         *get_field(policy) = true;
@@ -239,8 +240,8 @@ fn apply_options(
     for (name, get_field, _) in FLAGS {
         options.update_value(name, get_field(policy))?;
     }
-    if options.get_value("exact")? == Some(false) {
-        bail!(Unsupported, "exact = false is not supported");
+    if let Some(is_exact) = options.get_value::<bool>("exact")? {
+        policy.suppression.is_perturbed = !is_exact;
     }
     options.update_value("min_group_size", &mut policy.suppression.min_group_size)?;
     options.update_value("max_cells", &mut policy.max_cells)?;
@@ -347,6 +348,7 @@ pub fn describe_options(policy: &AggregatePolicy, schema: &TableSchema) -> Strin
     for (name, get_field, _) in FLAGS {
         options.extend(get_field(&mut flags).then(|| format!("{name} = true")));
     }
+    options.extend((policy.suppression.is_perturbed).then(|| "exact = false".to_owned()));
     options.join(", ")
 }
 

@@ -8,6 +8,7 @@ mod grant_options;
 mod interval_fields;
 mod limits;
 mod nesting;
+mod noise;
 mod parameters;
 mod plans;
 mod prices;

@@ -66,6 +66,7 @@ pub fn list_queries() -> Vec<(&'static str, QueryPlan)> {
     let suppress = |contributors, plan| QueryPlan {
         suppression: Some(Suppression {
             min_group_size: 10,
+            is_perturbed: false,
             contributors,
         }),
         ..plan

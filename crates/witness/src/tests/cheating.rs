@@ -47,7 +47,7 @@ pub(super) fn run_cheat(
         piece: (stage == Stage::Piece).then_some(&tamper),
         merge: (stage == Stage::Merge).then_some(&tamper),
         final_step: (stage == Stage::Final).then_some(&tamper),
-        result: None,
+        ..Cheat::default()
     };
     let outcome = build_small_table().check_query(plan, 1, cheat);
     assert_eq!(replaced_count.get(), replacements.len());
@@ -171,6 +171,7 @@ fn contributors_cannot_be_miscounted() {
     let mut plan = build_plan(PORT_ID, &[]);
     plan.suppression = Some(Suppression {
         min_group_size: 1,
+        is_perturbed: false,
         contributors: Some(ContributorMinimum {
             column: DWELL,
             min_count: 2,
@@ -363,7 +364,7 @@ pub(super) fn perturb_witnesses(
             piece: (stage == Stage::Piece).then_some(&tamper),
             merge: (stage == Stage::Merge).then_some(&tamper),
             final_step: (stage == Stage::Final).then_some(&tamper),
-            result: None,
+            ..Cheat::default()
         };
         let outcome = table.check_query(plan, piece_size, cheat);
         let is_sound = outcome.as_ref().map_or(true, |result| *result == expected);

@@ -16,25 +16,39 @@ use tallyhouse_circuit::{
 };
 use tallyhouse_commit::{BatchVerifier, Commitment, CompressedPoint, ProverKey, UnitHint};
 use tallyhouse_field::{Field, Scalar};
-use tallyhouse_plan::{QueryPlan, QueryResult, reference::execute_plan};
+use tallyhouse_plan::{
+    QueryPlan, QueryResult,
+    noise::{NoiseGenerator, NoiseKey},
+    reference::execute_with_noise,
+};
 use tallyhouse_primitives::{FORMAT_VERSION, Geometry, I256, IntSlice, IntVector, Level, codec};
 use tallyhouse_proof::UnitShape;
 use tallyhouse_prover::{CommittedPage, check_program};
 use tallyhouse_schema::{Dictionaries, EncodedRows, Layout, RowBatch, TableSchema, UnitInfo};
 
-use crate::{generator::Tamper, *};
+use crate::{
+    generator::{ResultForger, Tamper},
+    *,
+};
 
 pub const GEOMETRY: Geometry = Geometry::SMALLEST;
 pub const CONTEXT: &[u8] = b"test";
-/// Generated on its own pool, because workers of the global one may be waiting for it.
-pub static KEY: LazyLock<ProverKey> = LazyLock::new(|| {
+pub static KEY: LazyLock<ProverKey> =
+    LazyLock::new(|| run_on_own_pool(|| ProverKey::generate(GEOMETRY).unwrap()));
+pub const NOISE_SECRET: NoiseSecret = NoiseSecret([1; 32]);
+pub static NOISE_KEY: LazyLock<NoiseKey> = LazyLock::new(|| NoiseKey {
+    commitment: run_on_own_pool(|| NOISE_SECRET.compute_commitment(&KEY)),
+    nonce: [2; 32],
+});
+
+/// Initializes a static, for which workers of the global pool may be waiting.
+fn run_on_own_pool<T: Send>(initialize: impl FnOnce() -> T + Send) -> T {
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(2)
         .build()
         .unwrap();
-    let generate = || pool.install(|| ProverKey::generate(GEOMETRY).unwrap());
-    std::thread::scope(|scope| scope.spawn(generate).join().unwrap())
-});
+    std::thread::scope(|scope| scope.spawn(|| pool.install(initialize)).join().unwrap())
+}
 
 /// Returns the number of random tables, which `TALLYHOUSE_CIRCUIT_SEEDS` overrides.
 pub fn count_seeds() -> u64 {
@@ -59,6 +73,7 @@ pub struct Cheat<'a> {
     /// If set, all pieces pass through one merge, to which it applies.
     pub merge: Option<Tamper<'a>>,
     pub final_step: Option<Tamper<'a>>,
+    pub perturbed_result: Option<ResultForger<'a>>,
     /// Changes the result that is sent to the verifier.
     pub result: Option<&'a dyn Fn(&mut QueryResult)>,
 }
@@ -113,12 +128,16 @@ impl TestTable {
 
     pub fn compile_query(&self, plan: &QueryPlan) -> Result<QueryCircuit, CircuitError> {
         let get_max_code = |column| self.dictionaries.get(&column).map_or(0, |x| x.len());
-        QueryCircuit::new(GEOMETRY, plan, &self.schema, get_max_code, None)
-            .map(|query| query.with_format_version(self.format_version))
+        QueryCircuit::new(GEOMETRY, plan, &self.schema, get_max_code, None).map(|query| {
+            query
+                .with_format_version(self.format_version)
+                .with_noise_key(Some(*NOISE_KEY))
+        })
     }
 
     pub fn execute_reference(&self, plan: &QueryPlan) -> QueryResult {
-        execute_plan(plan, &Layout::new(&self.schema), &self.rows)
+        let generator = NoiseGenerator::new(&NOISE_KEY, NOISE_SECRET.derive_value());
+        execute_with_noise(plan, &self.schema, &self.rows, &generator).unwrap()
     }
 
     /// Builds a statement whose commitments are placeholders.
@@ -404,8 +423,11 @@ pub fn check_final(
         merged,
         scan,
     };
-    let mut generator = WitnessGenerator::new(parts);
+    let key_page = NOISE_SECRET.open_page(&NOISE_KEY).0;
+    let parts = [parts, &[key_page.as_slice()]].concat();
+    let mut generator = WitnessGenerator::new(&parts);
     generator.tamper = cheat.final_step;
+    generator.forge_result = cheat.perturbed_result;
     let prover = generator.create_builder(GEOMETRY);
     let mut result =
         build_final(&prover, statement, &QueryResult::default()).map_err(|x| x.to_string())?;

@@ -130,6 +130,7 @@ impl Generator {
                 outer: None,
                 suppression: self.rng.random::<bool>().then(|| Suppression {
                     min_group_size: self.pick(&[0, 1, 2, 3, 10]),
+                    is_perturbed: false,
                     contributors: self.rng.random_ratio(1, 3).then(|| ContributorMinimum {
                         column: self.pick(&[1, 1, 2]),
                         min_count: self.pick(&[0, 1, 2, 3]),

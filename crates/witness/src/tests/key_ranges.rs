@@ -146,7 +146,7 @@ fn ranges_are_proved_and_each_reads_a_part_of_the_pages() {
             assert!(time < whole_time);
             let secret = transmit(&ranges.select_secret(GEOMETRY, &secrets, index).unwrap());
             let (result, proof) = statement
-                .prove_result(&KEY, &secret, &[], usize::MAX)
+                .prove_result(&KEY, &secret, None, &[], usize::MAX)
                 .unwrap();
             statement
                 .verify_result(&result, &proof, &mut batch)

@@ -13,6 +13,7 @@ mod generator;
 mod key_ranges;
 mod large_scans;
 mod merges;
+mod noise;
 mod protocol;
 mod range_aliases;
 mod reductions;

@@ -91,6 +91,7 @@ pub fn build_plan(key: ColumnIndex, functions: &[AggregateFunction]) -> QueryPla
 pub fn require_size(plan: QueryPlan, min_group_size: u32) -> QueryPlan {
     let suppression = Some(Suppression {
         min_group_size,
+        is_perturbed: false,
         contributors: None,
     });
     QueryPlan {

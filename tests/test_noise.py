@@ -1,0 +1,100 @@
+"""A grant with noise, through every client."""
+
+import json
+import shutil
+from pathlib import Path
+from typing import Any
+
+import psycopg
+import pytest
+
+import tallyhouse
+from network import TIMEOUT_SECONDS, Network, User, wait_until
+
+BY_PORT = """SELECT port, count(*), sum(weight), avg(cost) FROM calls
+    GROUP BY 1 HAVING count(*) >= 10 ORDER BY 1"""
+
+
+@pytest.fixture(scope="module")
+def buyer(network: Network) -> User:
+    ports = ["A"] * 600 + ["B"] * 300 + ["C"] * 100 + ["D"]
+    rows = (f"('{port}', {100 + i * i % 977}, {i % 89}.25)" for i, port in enumerate(ports))
+    network.owner.run_sql(f"""
+        CREATE TABLE calls (port VARCHAR, weight BIGINT, cost DECIMAL(12, 2))
+            WITH (dimensions = 'port', measures = 'weight, cost');
+        INSERT INTO calls VALUES {", ".join(rows)};
+        GRANT AGGREGATE ON calls TO '{network.buyer.get_identity()}' WITH (exact = false)""")
+    return network.buyer
+
+
+def assert_within_margins(rows: Any, margins: Any, owner: User) -> None:
+    errors = [
+        (abs(float(value) - float(exact)), margin)
+        for cells in zip(rows, owner.query_rows(BY_PORT), margins, strict=True)
+        for value, exact, margin in list(zip(*cells, strict=True))[1:]
+    ]
+    assert all(error <= margin for error, margin in errors), errors
+    assert any(error > 0 for error, _ in errors)
+
+
+def test_command_line_marks_a_perturbed_result(owner: User, buyer: User, tmp_path: Path) -> None:
+    path = tmp_path / "answer"
+    answer = json.loads(buyer.run_sql(BY_PORT, "--format", "json", "--save-answer", path).stdout)
+    verified = json.loads(buyer.run_command("verify", "--format", "json", path).stdout)
+    for result in answer, verified:
+        assert result["is_exact"] is False
+        assert_within_margins(result["rows"], result["margins"], owner)
+    assert " ± 4 " in buyer.run_sql(BY_PORT).stdout
+    assert "PERTURBED RESULT" in buyer.run_sql(BY_PORT, "--format", "csv").stderr
+    exact = owner.query_json(BY_PORT)
+    assert (exact["is_exact"], exact["margins"]) == (True, [[0] * 4] * 3)
+
+
+def test_python_marks_a_perturbed_result(owner: User, buyer: User) -> None:
+    with (
+        tallyhouse.connect(buyer.profile) as connection,
+        pytest.warns(tallyhouse.PerturbedResultWarning),
+    ):
+        answer = connection.query(BY_PORT, timeout=TIMEOUT_SECONDS)
+    assert (answer.is_exact, answer.to_pandas().attrs["is_exact"]) == (False, False)
+    assert_within_margins(answer.rows, answer.margins, owner)
+
+
+def test_proxy_lists_margins_and_serves_a_top_chart(owner: User, buyer: User) -> None:
+    with (
+        buyer.run_proxy("--timeout", TIMEOUT_SECONDS) as uri,
+        psycopg.connect(uri, autocommit=True) as connection,
+    ):
+        notices: list[str] = []
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary or ""))
+        rows = connection.execute(BY_PORT).fetchall()
+        assert "PERTURBED RESULT" in notices[0]
+        flags = connection.execute("SELECT is_exact FROM tallyhouse.last_answer").fetchall()
+        assert flags == [(False,)]
+        margins = [[0.0] * 4 for _ in rows]
+        listing = "SELECT row_number, column_number, margin FROM tallyhouse.last_margins"
+        for row_number, column_number, margin in connection.execute(listing):
+            margins[row_number - 1][column_number - 1] = margin
+        assert_within_margins(rows, margins, owner)
+        top = "SELECT port FROM calls GROUP BY 1 ORDER BY sum(weight) DESC LIMIT 2"
+        assert connection.execute(top).fetchall() == [("A",), ("B",)]
+
+
+def test_noise_outlasts_a_new_grant_and_lost_secrets(network: Network, buyer: User) -> None:
+    expected, identity = buyer.query_rows(BY_PORT), buyer.get_identity()
+    network.owner.run_sql(f"""
+        REVOKE AGGREGATE ON calls FROM '{identity}';
+        GRANT AGGREGATE ON calls TO '{identity}' WITH (exact = false)""")
+    nodes = json.loads((network.directory / "nodes.json").read_text())
+
+    def list_holders() -> list[Any]:
+        return [node for node in nodes if any(Path(node["data_dir"], "noise").glob("*"))]
+
+    wait_until(lambda: len(list_holders()) == 4)
+    lost = list_holders()[1:]
+    network.kill_clusters({node["cluster"] for node in lost})
+    for node in lost:
+        shutil.rmtree(Path(node["data_dir"], "noise"))
+    network.start_nodes()
+    wait_until(lambda: len(list_holders()) == 4)
+    assert buyer.query_rows(BY_PORT) == expected
