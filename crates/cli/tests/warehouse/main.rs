@@ -26,8 +26,8 @@ mod payments;
 mod proof_trees;
 mod queries;
 #[cfg(feature = "byzantine")]
-#[cfg(feature = "byzantine")]
 mod retention;
+#[cfg(feature = "byzantine")]
 mod revocation;
 mod scheduling;
 mod sharing;
