@@ -29,9 +29,6 @@ const SCANNED_SEGMENTS_PER_MS: u64 = 5;
 const ESCALATION_INTERVAL_MS: u64 = 10_000;
 /// How long a migration waits for a new holder to derive the segment's views.
 const MAX_VIEW_WAIT_MS: u64 = 20_000;
-/// A streamed segment is better off on its candidates, which have the views of its blocks and are
-/// deriving its own. Its new holders would start that work again.
-const MAX_STREAM_VIEW_WAIT_MS: u64 = 60_000;
 const VIEW_POLL_INTERVAL_MS: u64 = 1_000;
 const REPORT_POLL_INTERVAL_MS: u64 = 10_000;
 const ATTESTATION_INTERVAL_MS: u64 = 2_000;
@@ -325,16 +322,9 @@ impl Maintainer {
         } = assignment;
         let store = &self.node.store;
         // Queries follow the holders, and would scan raw rows here. No copy is missing meanwhile.
-        let is_reachable = |holder: &NodeId| !self.silent_peers.contains(holder);
-        let max_wait_ms = match segment.lane.get_stream_set() {
-            Some(_) if holders.lost.is_empty() && holders.nodes.iter().all(is_reachable) => {
-                MAX_STREAM_VIEW_WAIT_MS
-            }
-            _ => MAX_VIEW_WAIT_MS,
-        };
         let is_awaiting_views = holders.nodes.len() >= state.membership().append_quorum()
             && !assignment.is_open
-            && now_ms - work.deficit_since_ms.unwrap_or(now_ms) < max_wait_ms
+            && now_ms - work.deficit_since_ms.unwrap_or(now_ms) < MAX_VIEW_WAIT_MS
             && !state.list_views(segment.table).is_empty()
             && !units
                 .iter()
