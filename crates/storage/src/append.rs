@@ -7,7 +7,9 @@ use std::{
 };
 
 use rayon::prelude::*;
-use tallyhouse_commit::{Commitment, ProverKey, RowRun, UnblindedCommitment, derive_blinder};
+use tallyhouse_commit::{
+    Commitment, CommitmentCheck, ProverKey, RowRun, UnblindedCommitment, derive_blinder,
+};
 use tallyhouse_ledger::{
     LaneId, TableId, Unit, UnitId, ViewAttestation, extend_block_chain, list_changed_units,
 };
@@ -19,8 +21,8 @@ use tallyhouse_schema::{
 
 use crate::{
     BlockPrefix, Object, Origin, StorageError, Store, WriterRun,
-    block_check::check_block,
     block_prefix::list_block_runs,
+    claims::read_claims,
     concatenate_vectors,
     object::{Kind, Metadata, ObjectWriter},
     packing::pack_vector,
@@ -61,7 +63,7 @@ pub struct BuiltUnits {
     pub units: Vec<Unit>,
     /// The new objects. A replica stores them before it signs.
     pub objects: Vec<Object>,
-    /// The unblinded commitments to the completed blocks. As secret as the rows.
+    /// The unblinded commitments to the completed blocks, and then to the pages. As secret as the rows.
     pub block_hints: Vec<u8>,
 }
 
@@ -83,7 +85,8 @@ pub fn build_units(
         append,
         long_texts: texts.map(|text| (encode_text(text), text)).collect(),
         objects: Vec::new(),
-        block_points: Vec::new(),
+        points: Vec::new(),
+        check: None,
         claimed_points: claimed_points.map_err(|_| StorageError::WrongCommitments)?,
     };
     let row_count: usize = append.batches.iter().map(|(_, rows)| rows.row_count).sum();
@@ -91,10 +94,14 @@ pub fn build_units(
     let units = list_changed_units(key.geometry(), append.lane, append.first_row, end_row)
         .map(|(id, row_count)| builder.build_unit(id, row_count as u32))
         .collect();
+    let units = store.record_corruption(units)?;
+    if !builder.check.is_none_or(CommitmentCheck::verify) {
+        return Err(StorageError::WrongCommitments);
+    }
     Ok(BuiltUnits {
-        units: store.record_corruption(units)?,
+        units,
         objects: builder.objects,
-        block_hints: codec::encode(&builder.block_points),
+        block_hints: codec::encode(&builder.points),
     })
 }
 
@@ -134,9 +141,12 @@ struct Builder<'a> {
     append: &'a Append<'a>,
     long_texts: BTreeMap<I256, &'a String>,
     objects: Vec<Object>,
-    /// The hints of every vector of each completed block, in row order.
-    block_points: Vec<UnblindedCommitment>,
+    /// The hints of every vector of each block and page, in row order.
+    points: Vec<UnblindedCommitment>,
+    /// The units after their end are computed. Release 0.3.0 sends those of blocks only.
     claimed_points: Vec<UnblindedCommitment>,
+    /// Covers all claims that were used.
+    check: Option<CommitmentCheck<'a>>,
 }
 
 /// The part of one batch that falls in a unit.
@@ -311,15 +321,16 @@ impl<'a> Builder<'a> {
                     .compute_partial_bounds(first_vector, &vectors, is_full)
                     .iter(),
             );
-            match self.claimed_points.get(self.block_points.len()..) {
-                Some(claims @ [_, ..]) if id.level == Level::Block => {
-                    hints = check_block(self.key, id, &vectors, claims)?;
+            match self.claimed_points.get(self.points.len()..) {
+                Some(claims @ [_, ..]) => {
+                    let check;
+                    (hints, check) = read_claims(self.key, id, &vectors, claims)?;
+                    self.check = (self.check.take().into_iter().chain([check]))
+                        .reduce(CommitmentCheck::merge);
                 }
                 _ => self.commit_vectors(id, stored_row_count, first_vector, &vectors, &mut hints),
             }
-            if id.level == Level::Block {
-                (self.block_points).extend(hints.iter().flat_map(VectorHints::iter_points));
-            }
+            (self.points).extend(hints.iter().flat_map(VectorHints::iter_points));
             let vectors = vectors.into_par_iter().with_min_len(min_task_vectors);
             let packed: Vec<_> = vectors.map(pack_vector).collect();
             for ((packing, bytes), hints) in packed.into_iter().zip(hints) {

@@ -9,8 +9,8 @@
 
 mod append;
 mod batch;
-mod block_check;
 mod block_prefix;
+mod claims;
 mod disk;
 mod error;
 mod free_space;

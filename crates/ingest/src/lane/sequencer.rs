@@ -20,6 +20,7 @@ use tokio::{sync::mpsc, time::Instant};
 use super::{
     ActiveLane,
     certificate::{Reply, certify_chunk, request_signatures},
+    clock::estimate_digit_count,
     count_chunk_rows,
     queue::{BatchQueue, PendingSequences},
     replica::{SLOW_DELAY, SignedChunk, sign_chunk},
@@ -36,6 +37,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_UNCERTIFIED_CHUNKS: usize = 2;
 pub(super) const MAX_STREAM_PIPELINE_DEPTH: usize = 16;
 const MAX_BULK_PIPELINE_DEPTH: usize = 2;
+/// From this size on the replicas wait for this node's commitments, and check them at under half the
+/// cost. They compute a smaller chunk at the same time as this node.
+const MIN_CHECKED_DIGITS: usize = 1 << 19;
 /// A chunk is renewed before it is sent if its build has used more of its lifetime.
 const MAX_PROPOSAL_AGE_BLOCKS: u64 = 25;
 
@@ -135,10 +139,10 @@ impl Sequencer {
         if node.is_misbehaving(Misbehavior::Slow) {
             tokio::time::sleep(SLOW_DELAY).await;
         }
-        // The replicas compute pages at the same time as this node, and check its blocks afterwards.
-        let (_, completes_block) = count_chunk_rows(state, &proposal);
-        let signatures =
-            (!completes_block).then(|| request_signatures(node, active, lane, &proposal));
+        let (row_count, completes_block) = count_chunk_rows(state, &proposal);
+        let is_checked = completes_block
+            || estimate_digit_count(state, lane.table, row_count) >= MIN_CHECKED_DIGITS;
+        let signatures = (!is_checked).then(|| request_signatures(node, active, lane, &proposal));
         let mut result = sign_chunk(node, active, proposal.clone()).await;
         let is_old = node.get_state().header().height > proposal.height + MAX_PROPOSAL_AGE_BLOCKS;
         if result.is_ok() && signatures.is_none() && is_old {

@@ -134,7 +134,7 @@ pub struct ProposeChunk {
     /// The secret from which the chunk's blinders derive.
     pub seed: [u8; 32],
     pub batches: Vec<Batch>,
-    /// The sequencer's unblinded commitments to the blocks that the chunk completes, which cost less
+    /// The sequencer's unblinded commitments to the chunk's blocks and pages, which cost less
     /// to check than to compute. If it is empty, the replica computes them.
     pub block_hints: Bytes,
 }
