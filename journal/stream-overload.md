@@ -57,9 +57,24 @@ Twelve nodes in four clusters, each pinned to one core of a shared AMD EPYC at a
 
 Ten unpinned nodes with the default backend, views and one rollback saved 50,000 rows/s at a p99 of 0.85 s and within 1.05 s, in one run. Its lanes were not counted, but a move needs 2 s in which every write exceeds 1 s.
 
-## Not built
+## One fast writer
 
-- **Moving queued batches.** Any node that has a signed batch can get it saved, so a copy in another lane could duplicate rows. That needs a ledger record that closes the session first. Moving only unsent batches gains little, since a session sends up to 256 batches or 12 MiB ahead. This backlog sets the slowest writes above, and a sequencer that saves one batch within each timeout keeps the batches that it has.
-- **Dividing one writer among lanes.** A writer above the capacity of one lane stays in it.
-- **Refilling lane 0.** It can stay idle after all writers have left it, until the rate falls.
-- **Priorities between the nodes of one machine.** Nice values already order ingest, proofs and views. They act only within one cgroup or autogroup, which may be why ingest waited for cores. That was not measured.
+A writer that causes most of its lane's backlog adds lanes, and sends each batch to the one in which it has the fewest unsaved, so the old backlog drains first. At twice a simulated lane's capacity, its slowest write takes 6.6 s, and 1.5 s in the last quarter.
+
+Doubling its lanes at each decision overshot: the new lanes take all batches until the queues are equal, and so look overloaded. At three times the capacity the model used 8 lanes. Counting the rows that the writer submits gives 5, in one step.
+
+## Moving queued batches: not built
+
+Any node that has a signed batch can get it saved, so a copy in another lane could duplicate rows. The old lane would first have to save a record that closes the session. The queue model tried the best case: a writer that changes lanes takes along, at no cost, its batches behind the first two chunks.
+
+| 40 writers, lanes of 50,000 rows/s, 90 s, five seeds | Slowest write | Writes over 1.5 s | p99 from 10 s on |
+|---|---|---|---|
+| 75,000 rows/s, either way | 2.6 s | 2% | 0.4 s |
+| 150,000 rows/s, **batches stay** | 7.8 s | 3% | 0.4 to 1.0 s |
+| The same, batches move | 4.6 s | 2 to 4% | 0.4 to 1.4 s |
+| 400,000 rows/s, **batches stay** | 34 s | 5 to 36% | 0.4 to 6.8 s |
+| The same, batches move | 7.8 to 9 s | 11 to 35% | 2.2 to 4.6 s |
+
+Moving shortens the slowest write. But the old lane idles while its backlog delays the new ones, and more lanes are opened, each with a tail for every query. A sequencer that saves one batch within each timeout also keeps the batches that it has.
+
+Lane 0 can stay idle after all writers have left it, until the rate falls. [Write latency](write-latency.md) has the priorities.

@@ -1,0 +1,41 @@
+# The cost of deriving views
+
+CPU times are for `freight`, with 16 indexes and 4 materialized views, on a shared Zen 5 machine with `avx2`.
+
+| CPU ms | Block: compute; check | Segment: compute; check |
+|---|---|---|
+| Each of 11 indexes of all columns | 220; 31 | Estimated: 4,000; 350 |
+| Each of 4 indexes by a measure | 140; 21 | |
+| The index of three columns | 31; 13 | 1,100; 116 |
+| All materialized views, computed by each signer | 69 | 740, merged from blocks |
+
+Three quarters of the views' profile are point arithmetic, whose [kernel](msm.md#the-avx2-multiplication) runs at 55% of its roofline. Sorting and gathering are a few percent. What can change is therefore which views are derived, and whether threads wait.
+
+## Loads
+
+A load of 9 million rows had used 10 of 32 idle cores. The guess was a serial worker. But those rows are about one run, and its three holders had three threads each. With eight holders a segment takes about 160 core-seconds to load and derive, by the figures above, so 2 billion rows need 4.5 minutes of 1,200 such cores. That is an estimate. Sixty machines of four cores loaded and derived 150 million rows in 108 s, before any change below and without generations.
+
+## Streams
+
+On those machines a stream's views cost 300 µs a row, and ingest 80. At 150,000 rows/s the backlog reached 5,679 views, and queries collapsed.
+
+| Change | Reason | Gain by itself |
+|---|---|---|
+| One task for each view | The backlog was mostly on nodes that both sign and copy views, and a candidate derived on only 0.8 of its 4 workers. Each worker made one 40 ms call at a time, and took no new unit while a poll was due | By arithmetic, 16 calls on blocks at once in place of 2. Not timed with round trips |
+| Substitutes in a different order for each view | The successor of six faulty signers computed half of all indexes | At most 16%, in a unit test |
+| Materialized views and narrow indexes first, in their own record | They were attested with every index that queries read | They wait for 0.1 core-seconds of a block in place of 3.1. It costs one more record a unit |
+| No default indexes of blocks while a lane exceeds 16,000 rows/s | See below | By the table, a block takes 3.7 core-seconds on 14 candidates in place of 9.7 |
+| Blinders cancelled in the field | Each claimed point took a fixed-base multiplication | The curve's part of checking 34 vectors of a segment: 173 to 179 ms before, 110 to 128 after |
+| A copy in place of a check, if the view was attested during the wait | Six of 14 signers are not needed | 1 ms in place of 31, only under load |
+
+**Break-even.** An index of one block costs 14 candidates 0.6 core-seconds, and saves a selective query an estimated 15 to 30 ms. It needs 20 to 40 uncached readers before a segment replaces it, which takes about 20 s at 50,000 rows/s. A default index of `freight` gets about five. Queries that would use one now scan the open segment. Declared indexes stay, as the owner's choice. Deferred indexes are derived once the lane slows.
+
+| Other rule | Why not |
+|---|---|
+| Counting each index's readers | Better at ten times the query rate. But only coordinators see queries, and all signers must agree |
+| Skipping indexes while the node has a backlog | Nodes disagree, time out on each other, and compute more. The lane's rate is the same for all |
+
+## Not built
+
+- **Checking materialized views.** That of a block costs less than the fixed part of a check.
+- **Deriving a streamed segment's indexes on its new holders.** It would relieve the candidates, but one run has the same eight holders for all lanes, and they also serve the newest rows. At 150,000 rows/s that is two cores of each.
