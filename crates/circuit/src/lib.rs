@@ -39,6 +39,6 @@ pub use merge::{
 };
 pub use piece::{
     AuditProof, AuditStatement, AuditedRows, InputId, KeyRanks, PieceProof, PieceStatement, Rollup,
-    VerifiedPiece, verify_piece,
+    SegmentPart, VerifiedPiece, verify_piece,
 };
 pub use query::QueryCircuit;

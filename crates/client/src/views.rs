@@ -6,10 +6,11 @@ mod usage;
 use std::sync::Arc;
 
 use tallyhouse_ledger::{
-    Generation, ManifestQuery, ManifestUnit, ProvenState, StateQuery, StateReader, TableId,
-    TableName, View,
+    Generation, Header, ManifestQuery, ManifestUnit, ProvenState, SegmentSet, StateQuery,
+    StateReader, TableId, TableName, View,
 };
 use tallyhouse_plan::{ViewDefinition, ViewKind};
+use tallyhouse_primitives::Geometry;
 use tallyhouse_rpc::messages::state::{HeaderChoice, ReadManifest};
 use tallyhouse_schema::{MICROSECONDS_PER_DAY, TableSchema};
 use tallyhouse_verifier::CompiledQuery;
@@ -57,16 +58,27 @@ pub(crate) fn find_view(
         .then(|| (table.definition.name.clone(), view.definition.clone()))
 }
 
-/// Returns the page count of `view` for each of `units` that has an attestation of it.
-fn list_page_counts<'a>(
+/// Returns the segments whose own index of `view` one of `generations` replaces.
+fn list_run_segments<'a>(
     view: &View,
+    generations: impl IntoIterator<Item = &'a Generation>,
+) -> SegmentSet {
+    let runs = (generations.into_iter()).filter(|_| view.definition.is_derived_by_run());
+    SegmentSet::from_disjoint(runs.map(|x| x.id.segments)).unwrap_or_default()
+}
+
+/// Returns the page count of a view for each of `units` that has an attestation of it, or whose run has.
+fn list_page_counts<'a>(
+    geometry: Geometry,
+    (view, generations): &MergedView,
     units: impl IntoIterator<Item = &'a ManifestUnit>,
 ) -> Vec<u32> {
-    let attestations = units.into_iter().flat_map(|unit| &unit.views);
-    (attestations
-        .filter(|x| x.view == view.id)
-        .map(|x| x.page_count))
-    .collect()
+    let run_segments = list_run_segments(view, generations);
+    let count_pages = |unit: &ManifestUnit| match run_segments.contains_unit(unit.number) {
+        true => Some(unit.info.row_count >> geometry.page_bits),
+        false => Some(unit.views.iter().find(|x| x.view == view.id)?.page_count),
+    };
+    units.into_iter().filter_map(count_pages).collect()
 }
 
 fn format_keys(schema: &TableSchema, keys: &[SortKey]) -> String {
@@ -107,7 +119,7 @@ impl Client {
         };
         let units = session.call_any_node(READ_HEDGE_DELAY, attempt).await?;
         Ok((
-            self.read_generations(table, &read.value, request.height)
+            self.read_generations(table, &read.value, read.header())
                 .await?,
             units,
         ))
@@ -117,16 +129,20 @@ impl Client {
         &self,
         table: TableId,
         views: &[Arc<View>],
-        height: u64,
+        header: &Header,
     ) -> Result<Vec<MergedView>, ClientError> {
-        let merged_views = views.iter().filter(|view| view.definition.is_merged);
+        let has_generations = |view: &View| {
+            view.definition.is_merged
+                || view.definition.is_derived_by_run() && header.get_rules().has_run_indexes
+        };
+        let merged_views = views.iter().filter(|view| has_generations(view));
         let queries =
             Vec::from_iter(merged_views.map(|x| StateQuery::Generations { table, view: x.id }));
         if queries.is_empty() {
             return Ok(views.iter().map(|x| (x.clone(), Vec::new())).collect());
         }
         let list_largest = |state: &ProvenState<'_>, view: &View| {
-            let all = match view.definition.is_merged {
+            let all = match has_generations(view) {
                 true => state.list_generations(table, view.id),
                 false => &[],
             };
@@ -134,11 +150,11 @@ impl Client {
                 |own: &&Generation| !all.iter().any(|x| x.id.replaces_generation(own.id));
             all.iter().filter(is_largest).cloned().collect()
         };
-        let read = self
-            .session()
-            .read_state(HeaderChoice::AtHeight(height), queries, |state| {
-                Vec::from_iter(views.iter().map(|x| (x.clone(), list_largest(state, x))))
-            });
+        let read =
+            self.session()
+                .read_state(HeaderChoice::AtHeight(header.height), queries, |state| {
+                    Vec::from_iter(views.iter().map(|x| (x.clone(), list_largest(state, x))))
+                });
         Ok(read.await?.value)
     }
 
@@ -153,14 +169,15 @@ impl Client {
             self.read_views(ManifestQuery::new(table), header)
         })
         .await?;
-        let to_progress = |(view, generations): &MergedView| ViewProgress {
+        let geometry = self.session().genesis().geometry();
+        let to_progress = |merged @ (view, generations): &MergedView| ViewProgress {
             generations: generations.clone(),
             name: view.name.clone(),
             unit_count: units
                 .iter()
                 .filter(|unit| is_attestable(unit.id.level))
                 .count(),
-            attested_unit_count: list_page_counts(view, &units).len(),
+            attested_unit_count: list_page_counts(geometry, merged, &units).len(),
         };
         Ok(views.iter().map(to_progress).collect())
     }
@@ -184,9 +201,9 @@ impl Client {
             &table.definition.schema,
         );
         let unit_count = units.iter().filter(|x| is_attestable(x.id.level)).count();
-        let describe_view = |(view, generations): &MergedView| {
+        let describe_view = |merged @ (view, generations): &MergedView| {
             let layout = ViewLayout::new(geometry, schema, &view.definition);
-            let page_counts = list_page_counts(view, &units);
+            let page_counts = list_page_counts(geometry, merged, &units);
             let page_count: u64 = page_counts.iter().copied().map(u64::from).sum();
             vec![
                 to_text(&view.name),
@@ -218,7 +235,7 @@ impl Client {
         let (views, units) = self.read_views(selection, header).await?;
         let (geometry, schema) = (query.circuit().geometry(), &table.table.definition.schema);
         let row_count: u64 = units.iter().map(|x| u64::from(x.info.row_count)).sum();
-        let describe_view = |(view, generations): &MergedView| {
+        let describe_view = |merged @ (view, generations): &MergedView| {
             let layout = ViewLayout::new(geometry, schema, &view.definition).ok()?;
             let mut keys = layout.get_keys().to_vec();
             keys.retain(|key| query.filter().restricts_column(key.column));
@@ -234,7 +251,8 @@ impl Client {
             let is_served = |x: &&ManifestUnit| {
                 serves_days(query.list_column_days(x.info.days, &x.column_days))
             };
-            let mut page_counts = list_page_counts(view, units.iter().filter(is_served));
+            let mut page_counts =
+                list_page_counts(geometry, merged, units.iter().filter(is_served));
             page_counts.retain(|count| *count > 0);
             let mut line = format!(
                 "  Can use {} {} for {} units: {} rows",

@@ -137,9 +137,12 @@ fn collect_part_sums(
         let weights = build_eq_table(&point[upper_variables]);
         sums.coefficients
             .extend(weights.iter().map(|weight| weight * coefficient));
-        // Only blocks have blinded pages, so their weight is 1.
-        for (sum, blinder) in sums.included_blinders.iter_mut().zip(&*hint.page_blinders) {
-            *sum += blinder * coefficient;
+        let blinders = hint.part_blinders[level as usize - 1].chunks(geometry.fanout());
+        let coefficients = &sums.coefficients[sums.coefficients.len() - weights.len()..];
+        for (blinders, coefficient) in blinders.zip(coefficients) {
+            for (sum, blinder) in sums.included_blinders.iter_mut().zip(blinders) {
+                *sum += blinder * coefficient;
+            }
         }
         for (index, part) in hint.parts[level as usize - 1].iter().enumerate() {
             sums.points[index % geometry.fanout()].push(part.0);

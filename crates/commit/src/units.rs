@@ -42,8 +42,8 @@ pub struct UnitHint {
     blinder: Scalar,
     /// The unit's pages and blocks, for the levels below `level`.
     pub(crate) parts: [Arc<[UnblindedCommitment]>; 2],
-    /// The blinder that each page in `parts` includes. Empty if they include none.
-    pub(crate) page_blinders: Arc<[Scalar]>,
+    /// The blinder that each of `parts` includes. Empty if they include none.
+    pub(crate) part_blinders: [Arc<[Scalar]>; 2],
 }
 
 impl UnitHint {
@@ -53,7 +53,7 @@ impl UnitHint {
             level: Level::Page,
             blinder,
             parts: Default::default(),
-            page_blinders: Arc::default(),
+            part_blinders: Default::default(),
         }
     }
 
@@ -70,12 +70,25 @@ impl UnitHint {
     /// cancels those blinders in the field, which costs far less than unblinding each point. Returns
     /// `None` if a commitment is not a point of the curve.
     pub fn for_blinded_pages(blinder: Scalar, pages: &[(Commitment, Scalar)]) -> Option<Self> {
-        let (encodings, page_blinders): (Vec<_>, Vec<_>) = pages.iter().copied().unzip();
+        Self::for_block(blinder, []).with_blinded_parts(Level::Page, pages)
+    }
+
+    /// As [`Self::for_blinded_pages`], for a segment.
+    pub fn for_blinded_blocks(
+        blinder: Scalar,
+        blocks: &[(Commitment, Scalar)],
+        pages: &[(Commitment, Scalar)],
+    ) -> Option<Self> {
+        (Self::for_segment(blinder, [], []).with_blinded_parts(Level::Page, pages)?)
+            .with_blinded_parts(Level::Block, blocks)
+    }
+
+    fn with_blinded_parts(mut self, level: Level, parts: &[(Commitment, Scalar)]) -> Option<Self> {
+        let (encodings, blinders): (Vec<_>, Vec<_>) = parts.iter().copied().unzip();
         let points = decompress_points(&encodings).ok()?.into_iter();
-        Some(Self {
-            page_blinders: page_blinders.into(),
-            ..Self::for_block(blinder, Vec::from_iter(points.map(UnblindedCommitment)))
-        })
+        self.parts[level as usize] = points.map(UnblindedCommitment).collect();
+        self.part_blinders[level as usize] = blinders.into();
+        Some(self)
     }
 
     /// Returns the hint of a segment, given its `fanout` block-level and `fanout^2` page-level

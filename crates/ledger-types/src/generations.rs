@@ -1,6 +1,6 @@
 //! Generations: one view of many segments, merged into one sorted sequence and cut into shards.
 //!
-//! A table with a merged view numbers its full segments. A generation holds exactly the rows of an
+//! A table with views numbers its full segments. A generation holds exactly the rows of an
 //! interval of those numbers, so generations with disjoint intervals share no row.
 
 use std::fmt;
@@ -13,7 +13,15 @@ use crate::{LaneId, TableId, UnitId, ViewId};
 
 /// The segments of a generation are an aligned power of two within these limits.
 pub const MIN_GENERATION_SEGMENTS: u32 = 8;
-pub const MAX_GENERATION_SEGMENTS: u32 = 1_024;
+pub const MAX_GENERATION_SEGMENTS: u32 = 4_096;
+/// A run has indexes of its own if its number of segments is within these limits.
+pub const MIN_RUN_SEGMENTS: u32 = 4;
+pub const MAX_RUN_SEGMENTS: u32 = 64;
+
+/// Returns how many rows of a view share each separator, at least.
+pub fn count_separator_rows(geometry: Geometry) -> usize {
+    geometry.row_capacity(Level::Page) / 16
+}
 
 /// The segments whose [`Unit::number`](crate::Unit::number) is in `start..end`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,7 +53,7 @@ pub struct Generation {
     pub days: DayRange,
 }
 
-/// What the merge nodes of a table sign.
+/// What the merge nodes of a table sign, or the replicas of a run.
 ///
 /// # Soundness
 ///
@@ -99,7 +107,7 @@ impl SegmentInterval {
         }
     }
 
-    /// Returns whether a generation may have this interval. Any two such are nested or disjoint.
+    /// Returns whether a merged generation may have this interval. Any two such are nested or disjoint.
     pub fn is_aligned(self) -> bool {
         let count = self.count_segments();
         (MIN_GENERATION_SEGMENTS..=MAX_GENERATION_SEGMENTS).contains(&count)
@@ -130,6 +138,11 @@ impl SegmentSet {
             }
         }
         Some(Self(union))
+    }
+
+    /// `number` is a [`Unit::number`](crate::Unit::number).
+    pub fn contains_unit(&self, number: Option<u32>) -> bool {
+        number.is_some_and(|number| self.contains(SegmentInterval::from_number(number)))
     }
 
     pub fn contains(&self, interval: SegmentInterval) -> bool {

@@ -53,6 +53,11 @@ pub struct NodeConfig {
     pub address: String,
 }
 
+/// A genesis file without the field keeps the meaning that it had in formats 1 to 3.
+fn get_omitted_run_length() -> u32 {
+    8
+}
+
 /// The time limits, quotas and payment terms of a network.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -63,7 +68,8 @@ pub struct Parameters {
     pub max_header_age_ms: u64,
     /// The first header of each interval of this length is a release point.
     pub release_interval_ms: u64,
-    /// The number of consecutive segments of a lane that share a replica set.
+    /// The most consecutive segments that share a replica set. The first runs of a table are shorter.
+    #[serde(default = "get_omitted_run_length")]
     pub run_length: u32,
     /// Writers use the first, and later ones only while the earlier ones are busy.
     pub stream_lane_count: u8,
@@ -159,7 +165,7 @@ impl Default for Parameters {
             max_clock_skew_ms: 1_000,
             max_header_age_ms: 10_000,
             release_interval_ms: 1_000,
-            run_length: 8,
+            run_length: 32,
             stream_lane_count: 16,
             bulk_lane_count: 4_096,
             table_deposit: 1_000,

@@ -13,6 +13,8 @@ use crate::{
     Genesis, LaneId, MemberStatus, Membership, Parameters, Replication, SegmentId, TableId,
 };
 
+const MIN_SHORTENED_RUN_LENGTH: u32 = 8;
+
 /// The sequence of the active nodes of one membership.
 #[derive(Debug)]
 pub struct Placement {
@@ -21,6 +23,7 @@ pub struct Placement {
     append_quorum: usize,
     pub(crate) candidate_count: usize,
     run_length: u32,
+    first_run_length: u32,
     /// The distance between the clusters of a run's consecutive holders.
     run_stride: u64,
 }
@@ -95,6 +98,10 @@ impl Placement {
             append_quorum: membership.append_quorum(),
             candidate_count: membership.candidate_count(),
             run_length: parameters.run_length,
+            first_run_length: match rules.has_run_indexes {
+                true => (parameters.run_length / 4).max(MIN_SHORTENED_RUN_LENGTH),
+                false => parameters.run_length,
+            },
             run_stride: 1,
         };
         // With `f` = 1, consecutive holders keep the first runs of a table off its stream candidates.
@@ -118,6 +125,14 @@ impl Placement {
     /// all of them.
     pub fn is_run_on_candidates(&self, lane: LaneId, run: u64) -> bool {
         run == 0 && (matches!(lane, LaneId::Bulk(_)) || !self.has_spare_clusters())
+    }
+
+    /// Returns how many of the `run_length` numbers of `run` are used. Short runs spread a small table
+    /// over all clusters, and long ones keep answers small, so they double with each cycle of clusters.
+    pub fn count_run_segments(&self, run: u64) -> u64 {
+        let cycle =
+            run.saturating_mul(self.append_quorum as u64) / self.clusters.len().max(1) as u64;
+        (u64::from(self.first_run_length) << cycle.min(3)).min(self.run_length.into())
     }
 
     /// Returns the position in the node sequence of the first candidate of a lane.

@@ -9,6 +9,7 @@
 
 mod execute;
 mod prove;
+mod run_indexes;
 mod serving;
 mod state;
 #[cfg(feature = "testing")]
@@ -16,6 +17,7 @@ pub mod testing;
 
 pub use execute::Proposal;
 pub use prove::StoredUnit;
+pub use run_indexes::IndexPolicy;
 pub use state::{
     State,
     snapshot::{Snapshot, SnapshotError},

@@ -4,12 +4,17 @@
 //! table has *read replicas*. Both kinds are *coordinators*: they keep a copy of the newest segments,
 //! for which they sign nothing, see partial results before suppression, and bill buyers.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tallyhouse_primitives::NodeId;
 use tallyhouse_schema::{ColumnDays, DayRange};
 
-use crate::{LaneId, Rejection, SegmentId, SegmentInterval, State, StateReader, TableId, Unit};
+use crate::{
+    LaneId, MemberStatus, Rejection, SegmentId, SegmentInterval, State, StateReader, TableId, Unit,
+};
+
+/// All merge nodes of a table follow each other's reports, which takes a quadratic number of calls.
+const MAX_MERGE_NODES_PER_CLUSTER: usize = 6;
 
 impl State {
     pub fn list_read_replicas(&self, table: TableId) -> Result<Vec<NodeId>, Rejection> {
@@ -69,9 +74,31 @@ impl State {
         self.list_assigned_nodes(segment).contains(&node) || self.is_read_replica(segment, node)
     }
 
-    /// Returns the nodes that derive and hold the generations of `table`: its coordinators once it is
-    /// large. The candidates also ingest, so they are omitted if enough read replicas are active.
+    /// Returns the nodes that derive and hold the merged generations of `table`: one coordinator of each
+    /// cluster, and then the other active nodes of those clusters, round-robin.
     pub fn list_merge_nodes(&self, table: TableId) -> Vec<NodeId> {
+        let (mut nodes, membership) = (self.list_merging_coordinators(table), self.membership());
+        let liveness = self.get_liveness();
+        let mut others = BTreeMap::from_iter(nodes.iter().map(|x| (x.cluster, Vec::new())));
+        for (node, _) in membership.list_nodes() {
+            if let Some(cluster_nodes) = others.get_mut(&node.cluster)
+                && !nodes.contains(&node)
+                && membership.get_status(node) == Some(MemberStatus::Active)
+                && liveness.is_none_or(|x| !x.inactive_nodes.contains(&node))
+            {
+                cluster_nodes.push(node);
+            }
+        }
+        let clusters = Vec::from_iter(nodes.iter().map(|node| &others[&node.cluster]));
+        for index in 0..MAX_MERGE_NODES_PER_CLUSTER - 1 {
+            nodes.extend(clusters.iter().filter_map(|x| x.get(index)));
+        }
+        nodes
+    }
+
+    /// Returns the coordinators that `table` has once it is large. The candidates also ingest, so they
+    /// are omitted if enough read replicas are active.
+    pub fn list_merging_coordinators(&self, table: TableId) -> Vec<NodeId> {
         let replication = self.get_replication(table);
         let candidates = match self.get_lane(table, LaneId::Stream(0)) {
             Ok(lane) if replication.replicated_segments > 0 => lane.candidates,

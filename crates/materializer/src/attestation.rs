@@ -173,9 +173,11 @@ impl Materializer {
     fn begin_draft(&self, state: &State, batch: Batch) -> Option<(Draft, Duration)> {
         let (table, unit) = (state.get_table(batch.0)?, state.get_unit(batch.0, batch.1)?);
         let mut views = self.list_views(state, &table);
+        let policy = state.get_index_policy(table.id);
         views.retain(|view| {
             ViewClass::from_view(view) == batch.2
                 && !self.is_deferred(table.id, unit, view)
+                && view.is_kept_for_unit(&policy, unit)
                 && unit.views.iter().all(|x| x.view != view.id)
         });
         views.first()?;

@@ -5,7 +5,9 @@ use std::{cell::LazyCell, sync::Arc};
 use moka::sync::Cache;
 use parking_lot::Mutex;
 use tallyhouse_circuit::Rollup;
-use tallyhouse_ledger::{State, StateReader, Table, TableId, Unit, ViewAttestation, ViewId};
+use tallyhouse_ledger::{
+    IndexPolicy, State, StateReader, Table, TableId, Unit, ViewAttestation, ViewId,
+};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{Encoding, Layout, TableSchema, VectorIndex};
 use tallyhouse_views::{ViewLayout, is_comparable_number};
@@ -40,6 +42,8 @@ pub struct PreparedView {
     pub(crate) row_weight: usize,
     /// Whether the first key is a number, date or timestamp, of which queries select long ranges.
     pub(crate) has_range_key: bool,
+    /// Whether the holders of a run derive one generation of it from their own rows.
+    pub is_derived_by_run: bool,
     demand: Mutex<Demand>,
     sample: Mutex<Option<Arc<Unit>>>,
 }
@@ -70,6 +74,7 @@ impl PreparedView {
                 .is_some_and(|x| is_comparable_number(x) || x.data_type.ticks_per_day().is_some()),
             layout,
             table_layout,
+            is_derived_by_run: false,
             demand: Mutex::default(),
             sample: Mutex::default(),
         }
@@ -81,6 +86,15 @@ impl PreparedView {
             root: tree.compute_root(self.layout_digest),
             page_count: tree.count_pages() as u32,
         }
+    }
+
+    /// Returns whether `unit` has this view of its own, or should get it.
+    pub(crate) fn is_kept_for_unit(&self, policy: &IndexPolicy, unit: &Unit) -> bool {
+        let is_attested = |id| unit.find_attestation(id).is_some();
+        !self.is_derived_by_run
+            || is_attested(self.id)
+            || is_attested(self.id.to_inherited())
+            || policy.needs_own_indexes(unit)
     }
 
     /// Returns the index of `vector` among the view's vectors.
@@ -140,12 +154,15 @@ impl Catalog {
             self.0.get_with((table.id, view.id), || {
                 let layout = ViewLayout::new(geometry, schema, &view.definition)
                     .inspect_err(|error| tracing::warn!(view.name, %error, "ignoring a view"));
-                Some(Arc::new(PreparedView::with_table_layout(
-                    view.id,
-                    layout.ok()?,
-                    schema,
-                    table_layout.clone(),
-                )))
+                Some(Arc::new(PreparedView {
+                    is_derived_by_run: view.definition.is_derived_by_run(),
+                    ..PreparedView::with_table_layout(
+                        view.id,
+                        layout.ok()?,
+                        schema,
+                        table_layout.clone(),
+                    )
+                }))
             })
         }));
         views.sort_by_key(|view| view.id);

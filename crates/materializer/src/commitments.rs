@@ -6,7 +6,7 @@ use tallyhouse_commit::{
     ClaimedPoint, Commitment, CommitmentCheck, ProverKey, RowRun, UnblindedCommitment,
 };
 use tallyhouse_field::Scalar;
-use tallyhouse_primitives::IntVector;
+use tallyhouse_primitives::{IntVector, Level};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_storage::StorageError;
 use tallyhouse_views::PartId;
@@ -24,7 +24,7 @@ pub struct ViewCommitments(pub Vec<Commitment>);
 pub(crate) struct PartCommitter<'a> {
     pub key: &'a ProverKey,
     pub seed: [u8; 32],
-    /// All pages in order, and then the blocks.
+    /// All pages in order, then the blocks, and then the segment if it has all its blocks.
     pub parts: &'a [PartId],
     pub vectors: &'a [VectorIndex],
     /// Returns the values of a vector in the order of the view.
@@ -105,8 +105,12 @@ impl PartCommitter<'_> {
             let values = (self.read_vector)(*vector)?;
             let (pages, blocks) = points.split_at(values.len() >> geometry.page_bits);
             check.add_pages(values.as_slice(), pages);
-            for (block, point) in self.parts[pages.len()..].iter().zip(blocks) {
-                check.add_parts(block.level, 0, &pages[block.list_pages(geometry)], *point);
+            for (part, point) in self.parts[pages.len()..].iter().zip(blocks) {
+                let children = match part.level {
+                    Level::Segment => &blocks[..geometry.fanout()],
+                    Level::Page | Level::Block => &pages[part.list_pages(geometry)],
+                };
+                check.add_parts(part.level, 0, children, *point);
             }
             Ok::<_, StorageError>(check)
         });

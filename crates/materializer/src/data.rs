@@ -11,7 +11,7 @@ use tallyhouse_schema::VectorIndex;
 use tallyhouse_storage::{PackedVector, StorageError, UnitReader, concatenate_vectors};
 use tallyhouse_views::{OpenedVectors, PartId};
 
-use crate::{PartTree, PreparedView};
+use crate::{PartTree, PreparedView, row_list::RowList};
 
 /// A view as it is derived. As secret as the unit's rows.
 #[derive(Default, Serialize, Deserialize)]
@@ -20,64 +20,29 @@ pub struct ViewData {
     pub(crate) parts: BTreeMap<PartId, StoredPart>,
 }
 
-/// A block has no rows of its own, and an index of a unit has no values of its own.
+/// A block has no rows of its own, and an index of a unit or run has no values of its own.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct StoredPart {
     /// One for each of the view's vectors.
     pub commitments: Vec<Commitment>,
-    /// The rows of the unit in a page of an index.
+    /// The rows of the unit or run in a page of an index.
     pub rows: RowList,
-    /// Each vector of a page of a materialized view or of a shard.
+    /// Each vector of a page of a materialized view or of a merged shard.
     pub values: Vec<PackedVector>,
-}
-
-/// Increasing row indexes in the Elias-Fano encoding: at most 10 bits each for a page of a segment.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct RowList {
-    low_bytes: bytes::Bytes,
-    /// Entry `i` sets the bit `i + row / 256`.
-    high_bits: bytes::Bytes,
 }
 
 /// All that a prover needs of one part, besides the unit.
 pub struct LoadedPart {
     pub id: PartId,
-    block: Option<StoredPart>,
-    pages: Vec<StoredPart>,
+    /// Its pages, its blocks and its segment, up to its own level.
+    levels: Vec<Vec<StoredPart>>,
 }
 
-/// The unit of a view, which a shard lacks, and the seed of the view's blinders.
+/// The unit or run of a view, which a merged shard lacks, and the seed of the view's blinders.
 pub(crate) type RowSource<'a> = (Option<UnitReader<'a>>, [u8; 32]);
 
 pub(crate) fn derive_part_blinder(seed: &[u8; 32], part: PartId, vector: VectorIndex) -> Scalar {
     derive_blinder(seed, &(part, vector))
-}
-
-impl RowList {
-    pub fn new(rows: &[u32]) -> Self {
-        let bit_count = rows.len() + rows.last().map_or(0, |row| *row as usize >> 8);
-        let mut high_bits = vec![0u8; bit_count.div_ceil(64) * 8];
-        for (index, row) in rows.iter().enumerate() {
-            let bit = index + (*row as usize >> 8);
-            high_bits[bit / 8] |= 1 << (bit % 8);
-        }
-        Self {
-            low_bytes: rows.iter().map(|row| *row as u8).collect(),
-            high_bits: high_bits.into(),
-        }
-    }
-
-    pub(crate) fn append_to(&self, rows: &mut Vec<u32>) {
-        let mut index = 0;
-        for (first_bit, word) in (0..).step_by(64).zip(self.high_bits.as_chunks().0) {
-            let mut word = u64::from_le_bytes(*word);
-            while word != 0 {
-                let high = first_bit + word.trailing_zeros() - index;
-                rows.push(high << 8 | u32::from(self.low_bytes[index as usize]));
-                (word, index) = (word & (word - 1), index + 1);
-            }
-        }
-    }
 }
 
 impl ViewData {
@@ -113,13 +78,17 @@ impl LoadedPart {
         id: PartId,
         read_part: impl Fn(PartId) -> Option<StoredPart>,
     ) -> Option<Self> {
-        let block = match id.level {
-            Level::Page => None,
-            _ => Some(read_part(id)?),
-        };
-        let pages = id.list_pages(geometry).map(PartId::from_page);
-        let pages = pages.map(read_part).collect::<Option<_>>()?;
-        Some(Self { id, block, pages })
+        let levels = [Level::Page, Level::Block, Level::Segment].into_iter();
+        let read_level = |level| id.iter_parts(geometry, level).map(&read_part).collect();
+        let levels = levels.filter(|level| *level <= id.level).map(read_level);
+        Some(Self {
+            id,
+            levels: levels.collect::<Option<_>>()?,
+        })
+    }
+
+    fn get_pages(&self) -> &[StoredPart] {
+        &self.levels[Level::Page as usize]
     }
 
     pub(crate) fn open_vectors(
@@ -131,13 +100,14 @@ impl LoadedPart {
     }
 
     pub(crate) fn get_stored_part(&self) -> &StoredPart {
-        self.block.as_ref().unwrap_or(&self.pages[0])
+        &self.levels[self.id.level as usize][0]
     }
 
     /// Returns the rows of the unit, if the part does not store their values.
     pub(crate) fn list_rows(&self) -> Vec<u32> {
-        let mut rows = Vec::with_capacity(self.pages.len() * self.pages[0].rows.low_bytes.len());
-        (self.pages.iter()).for_each(|page| page.rows.append_to(&mut rows));
+        let mut rows =
+            Vec::with_capacity(self.get_pages().len() * self.get_pages()[0].rows.count_rows());
+        (self.get_pages().iter()).for_each(|page| page.rows.append_to(&mut rows));
         rows
     }
 
@@ -149,24 +119,40 @@ impl LoadedPart {
         values: &IntVector,
     ) -> Result<UnitHint, StorageError> {
         let blinder = derive_part_blinder(seed, self.id, vector);
-        if self.block.is_none() {
+        if self.id.level == Level::Page {
             return Ok(UnitHint::for_page(blinder));
         }
+        let is_block = self.id.level == Level::Block;
         // The highest digits of a number, and the lowest of a time, are often zero on every row.
         if matches!(values, IntVector::U8(bytes) if bytes.iter().fold(0, |x, y| x | y) == 0) {
-            return Ok(UnitHint::for_block(
-                blinder,
-                vec![Default::default(); self.pages.len()],
-            ));
+            let list_zeros = |level| vec![Default::default(); self.levels[level as usize].len()];
+            return Ok(match is_block {
+                true => UnitHint::for_block(blinder, list_zeros(Level::Page)),
+                false => UnitHint::for_segment(
+                    blinder,
+                    list_zeros(Level::Block),
+                    list_zeros(Level::Page),
+                ),
+            });
         }
-        let ids = self.id.list_pages(geometry).map(PartId::from_page);
-        let pages = Vec::from_iter(ids.zip(&self.pages).map(|(id, page)| {
-            (
-                page.commitments[position],
-                derive_part_blinder(seed, id, vector),
-            )
-        }));
-        UnitHint::for_blinded_pages(blinder, &pages).ok_or(StorageError::WrongCommitments)
+        let list_blinded = |level| {
+            let parts = self
+                .id
+                .iter_parts(geometry, level)
+                .zip(&self.levels[level as usize]);
+            Vec::from_iter(parts.map(|(id, x)| {
+                (
+                    x.commitments[position],
+                    derive_part_blinder(seed, id, vector),
+                )
+            }))
+        };
+        let pages = list_blinded(Level::Page);
+        let hint = match is_block {
+            true => UnitHint::for_blinded_pages(blinder, &pages),
+            false => UnitHint::for_blinded_blocks(blinder, &list_blinded(Level::Block), &pages),
+        };
+        hint.ok_or(StorageError::WrongCommitments)
     }
 }
 
@@ -182,7 +168,9 @@ pub(crate) fn read_part_inputs(
     requests: &[(&LoadedPart, VectorIndex)],
 ) -> Result<Vec<(IntVector, UnitHint)>, StorageError> {
     let parts = BTreeMap::from_iter(requests.iter().map(|(part, _)| (part.id, *part)));
-    let has_values = parts.values().any(|part| !part.pages[0].values.is_empty());
+    let has_values = parts
+        .values()
+        .any(|part| !part.get_pages()[0].values.is_empty());
     let index_rows = unit.as_ref().filter(|_| !has_values).map(|unit| {
         let select_rows =
             |(id, part): (&PartId, &&LoadedPart)| (*id, unit.select_rows(part.list_rows()));
@@ -206,7 +194,7 @@ pub(crate) fn read_part_inputs(
             None => Vec::from_iter(
                 parts
                     .clone()
-                    .map(|x| unpack_values(geometry, x.pages.iter(), position)),
+                    .map(|x| unpack_values(geometry, x.get_pages().iter(), position)),
             ),
         };
         let add_hint = |(part, values): (&LoadedPart, IntVector)| {

@@ -161,6 +161,7 @@ impl Derivation<'_> {
             view: self.view,
             seed: self.unit.derive_seed(self.view.layout_digest),
             pack_page: PackedVector::new,
+            is_run_shard: false,
             max_batch_bytes: self.max_vector_bytes / 2,
         }
     }

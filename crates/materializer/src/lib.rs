@@ -20,6 +20,7 @@ mod memory;
 mod parts;
 mod queue;
 mod reading;
+mod row_list;
 mod rows;
 mod selection;
 mod separators;

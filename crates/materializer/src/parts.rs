@@ -10,9 +10,8 @@ use tallyhouse_storage::{PackedVector, StorageError};
 use tallyhouse_views::{OpenedVectors, PartId, Separator};
 
 use crate::{
-    PartTree, PreparedView, ViewCommitments, ViewData,
-    commitments::PartCommitter,
-    data::{RowList, StoredPart},
+    PartTree, PreparedView, ViewCommitments, ViewData, commitments::PartCommitter,
+    data::StoredPart, row_list::RowList,
 };
 
 /// Builds one view of one unit or shard.
@@ -22,6 +21,8 @@ pub(crate) struct PartBuilder<'a> {
     /// Secret, and unique to the view and its rows.
     pub seed: [u8; 32],
     pub pack_page: fn(IntSlice<'_>) -> PackedVector,
+    /// Whether it builds a shard of a run, which is as long as a segment.
+    pub is_run_shard: bool,
     /// See [`PartCommitter::max_batch_bytes`].
     pub max_batch_bytes: usize,
 }
@@ -60,7 +61,10 @@ impl PartBuilder<'_> {
             .iter_mut()
             .zip(unit_rows.unwrap_or_default().chunks(page_rows))
         {
-            part.rows = RowList::new(rows);
+            part.rows = match self.is_run_shard {
+                true => RowList::for_run(rows),
+                false => RowList::for_unit(rows),
+            };
         }
         let pack_pages = |vector: &VectorIndex| {
             let values = read_vector(*vector)?;
@@ -108,21 +112,30 @@ impl PartBuilder<'_> {
         ViewData { tree, parts }
     }
 
-    /// Returns every page, and then the blocks that a query is likely to read whole. A block adds
+    /// Returns every page, and then the blocks and the segment that a query is likely to read whole. Each adds
     /// about 70% to the cost of its pages. The choice depends only on the first key's separators, so
     /// it reveals nothing more.
     fn list_parts(&self, separators: &[Separator]) -> Vec<PartId> {
         let (fanout, page_count) = (self.key.geometry().fanout(), separators.len() + 1);
-        let is_read_whole = |first_page: &usize| {
-            let ranges = separators[*first_page..][..fanout - 1].iter();
-            let ranges = Vec::from_iter(ranges.map(Separator::to_range));
-            let has_frequent_value =
-                (ranges.windows(fanout / 2)).any(|run| run[0].low[0] == run[run.len() - 1].high[0]);
+        let is_read_whole = |separators: &[Separator]| {
+            let ranges = Vec::from_iter(separators.iter().map(Separator::to_range));
+            let has_frequent_value = (ranges.windows(ranges.len().div_ceil(2)))
+                .any(|run| run[0].low[0] == run[run.len() - 1].high[0]);
             self.view.layout.get_rollup().is_some()
                 || page_count > fanout && (self.view.has_range_key || has_frequent_value)
         };
         let first_pages = (0..page_count / fanout).map(|block| block * fanout);
-        let blocks = first_pages.filter(is_read_whole).map(PartId::from_block);
+        let blocks = first_pages
+            .filter(|page| is_read_whole(&separators[*page..][..fanout - 1]))
+            .map(PartId::from_block);
+        // The queries of an index by several columns, besides the day, select short ranges.
+        if self.is_run_shard && self.view.layout.get_keys().len() <= 2 && is_read_whole(separators)
+        {
+            let levels = [Level::Page, Level::Block, Level::Segment].into_iter();
+            return Vec::from_iter(
+                levels.flat_map(|x| PartId::SEGMENT.iter_parts(self.key.geometry(), x)),
+            );
+        }
         Vec::from_iter((0..page_count).map(PartId::from_page).chain(blocks))
     }
 }

@@ -15,7 +15,7 @@ use tallyhouse_views::{Cover, InheritedProof, PartFilter, PartId, RowFilter};
 use crate::{
     LoadedPart, PreparedView, UsableView, ViewFile, ViewStore,
     data::{RowSource, read_part_inputs, restore_order},
-    store::SegmentBlocks,
+    store::{SegmentBlocks, ShardOrigin},
 };
 
 /// Reads a node's views for queries. Its methods block on the disk, and return `None` if the node
@@ -211,8 +211,9 @@ impl ViewReader<'_> {
         file: &ViewFile,
         view: &PreparedView,
     ) -> Result<RowSource<'_>, StorageError> {
-        if let Some(seed) = file.shard_seed {
-            return Ok((None, seed));
+        if let Some(ShardOrigin { seed, segments }) = &file.shard {
+            let rows = (!segments.is_empty()).then(|| self.units.open_run(segments));
+            return Ok((rows.transpose()?, *seed));
         }
         let rows = self.units.open_unit(content)?;
         let seed = rows.derive_seed(view.layout_digest);

@@ -32,9 +32,11 @@ use crate::{LoadedPart, PartTree, PreparedView, ViewData, data::StoredPart};
 const CACHED_BYTES_PER_PART: usize = 256;
 const CACHED_BYTES_PER_FILE: usize = 1_024;
 /// The division of [`Consumer::ViewCache`].
-const FILE_CACHE_PERCENT: u64 = 65;
+const FILE_CACHE_PERCENT: u64 = 50;
 const BLOCK_CACHE_PERCENT: u64 = 10;
-pub(crate) const DIRECTORY_CACHE_PERCENT: u64 = 100 - FILE_CACHE_PERCENT - BLOCK_CACHE_PERCENT;
+pub(crate) const RUN_CACHE_PERCENT: u64 = 15;
+pub(crate) const DIRECTORY_CACHE_PERCENT: u64 =
+    100 - FILE_CACHE_PERCENT - BLOCK_CACHE_PERCENT - RUN_CACHE_PERCENT;
 
 pub struct ViewStore {
     directory: PathBuf,
@@ -62,13 +64,21 @@ struct FileEntry {
 pub struct ViewFile {
     id: Digest,
     pub tree: PartTree,
-    /// The seed of a shard's blinders. That of any other view follows from its unit.
     #[serde(with = "codec::Extension::<4>")]
-    pub(crate) shard_seed: Option<[u8; 32]>,
+    pub(crate) shard: Option<ShardOrigin>,
     sections: BTreeMap<PartId, Range<u64>>,
     /// Whether a rule shows the rows of every separator of a number of keys.
     #[serde(skip)]
     pub(crate) separator_checks: Mutex<HashMap<(Suppression, usize), bool>>,
+}
+
+/// What any other view has from its unit.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct ShardOrigin {
+    /// The seed of the blinders.
+    pub seed: [u8; 32],
+    /// The content of each segment of a run. Empty if the shard stores its own values.
+    pub segments: Vec<Digest>,
 }
 
 /// Names the file of one view of one unit. Views with equal layouts share it.
@@ -95,14 +105,14 @@ fn append_section(bytes: &mut Vec<u8>, id: Digest, value: &impl Serialize) -> Ra
 pub(crate) fn encode_view(
     id: Digest,
     ViewData { tree, parts }: ViewData,
-    shard_seed: Option<[u8; 32]>,
+    shard: Option<ShardOrigin>,
 ) -> Vec<u8> {
     let mut bytes = Vec::new();
     let sections = (parts.into_iter()).map(|(part, x)| (part, append_section(&mut bytes, id, &x)));
     let file = ViewFile {
         id,
         tree,
-        shard_seed,
+        shard,
         sections: sections.collect(),
         separator_checks: Mutex::default(),
     };
@@ -285,7 +295,7 @@ impl ViewStore {
         (self.stored_bytes).inc_by(byte_count as i64 - replaced_bytes as i64);
     }
 
-    fn remove_file(&self, id: Digest) {
+    pub(crate) fn remove_file(&self, id: Digest) {
         // A file that remains is listed again at the next start.
         let _ = fs::remove_file(self.directory.join(id.to_string()));
         let entry = self.files.lock().remove(&id);

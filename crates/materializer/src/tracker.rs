@@ -11,7 +11,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyhouse_ledger::{LaneId, SegmentId, State, StateReader, Table, TableId, Unit};
+use tallyhouse_ledger::{IndexPolicy, LaneId, SegmentId, State, StateReader, Table, TableId, Unit};
 use tallyhouse_primitives::Level;
 use tallyhouse_views::is_attestable;
 use tokio::sync::Notify;
@@ -159,8 +159,12 @@ impl Tracker {
         }
         let rotation_count = ROTATION_SEGMENT_COUNT * usize::from(is_rotation_due);
         let rotated = Vec::from_iter(self.rotation.by_ref().take(rotation_count));
+        let mut policies = BTreeMap::new();
         for segment in segments.iter().chain(&rotated) {
-            self.visit_segment(state, *segment);
+            let policy = policies
+                .entry(segment.table)
+                .or_insert_with(|| state.get_index_policy(segment.table));
+            self.visit_segment(state, policy, *segment);
         }
         if is_rotation_due {
             self.next_rotation_time = Instant::now() + ROTATION_INTERVAL;
@@ -181,7 +185,7 @@ impl Tracker {
         self.rotation_start = Instant::now();
     }
 
-    fn visit_segment(&mut self, state: &State, segment: SegmentId) {
+    fn visit_segment(&mut self, state: &State, policy: &IndexPolicy, segment: SegmentId) {
         let (service, node) = (&self.service, self.service.context.node);
         let Some(table) = self.tables.get_mut(&segment.table) else {
             return;
@@ -209,7 +213,9 @@ impl Tracker {
             _ => Duty::Copy,
         };
         for unit in &units {
-            let is_complete = service.visit_unit(segment.table, unit, &table.views, duty);
+            let mut views = table.views.clone();
+            views.retain(|(view, _)| view.is_kept_for_unit(policy, unit));
+            let is_complete = service.visit_unit(segment.table, unit, &views, duty);
             let is_open = unit.id.level != Level::Segment;
             if !is_complete
                 && duty == Duty::Copy

@@ -15,6 +15,8 @@ use tallyhouse_views::{
 /// A block takes one commitment in an answer where its pages take many, so it is read if a filter
 /// selects this many eighths of its pages.
 const MIN_BLOCK_EIGHTHS: usize = 5;
+/// The same for a segment, whose other pages cost far more to prove.
+const MIN_SEGMENT_EIGHTHS: usize = 6;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct PartTree(TreeDigests);
@@ -38,7 +40,8 @@ impl PartTree {
             let root = vectors.compute_root().unwrap_or_default();
             match id.level {
                 Level::Page => tree.pages.push(hash_page(root)),
-                _ => _ = tree.blocks.insert(id.first_page, root),
+                Level::Block => _ = tree.blocks.insert(id.first_page, root),
+                Level::Segment => tree.segment = Some(root),
             }
         }
         Self(tree).with_roots(seed, content_digest, key_count)
@@ -89,6 +92,11 @@ impl PartTree {
                 None => return None,
             }
         }
+        if self.0.segment.is_some()
+            && 8 * selected.len() >= MIN_SEGMENT_EIGHTHS * self.0.pages.len()
+        {
+            return Some(vec![PartId::SEGMENT]);
+        }
         let find_block = |page: &usize| page - page % self.0.block_page_count.max(1);
         let mut parts = Vec::new();
         for pages in selected.chunk_by(|left, right| find_block(left) == find_block(right)) {
@@ -113,7 +121,8 @@ impl PartTree {
         self.prove_leaves(filter, key_count, |id, pages_digest| {
             Some(match id.level {
                 Level::Page => Node::Page(open_part(id)?),
-                _ => Node::Block(open_part(id)?, pages_digest),
+                Level::Block => Node::Block(open_part(id)?, pages_digest),
+                Level::Segment => Node::Segment(open_part(id)?, pages_digest),
             })
         })
     }
@@ -127,6 +136,11 @@ impl PartTree {
     ) -> TreeProof {
         let branches = self.0.get_branches(key_count);
         let (mut nodes, mut pending) = (Vec::new(), vec![(0..self.0.pages.len(), KeyRange::FULL)]);
+        if let Some(root) = self.0.segment {
+            let blocks_digest = self.0.hash_subtree(&(0..self.0.pages.len()), branches);
+            let segment = open_leaf(PartId::SEGMENT, blocks_digest).inspect(|_| pending.clear());
+            nodes.push(segment.unwrap_or(Node::SkippedSegment(root)));
+        }
         while let Some(subtree) = pending.pop() {
             let (pages, range) = &subtree;
             if !filter.selects(range) {
@@ -159,12 +173,13 @@ impl PartTree {
         }
     }
 
-    /// Returns every page, and then every block.
+    /// Returns every page, then every block, and then the segment.
     pub fn list_parts(&self) -> Vec<PartId> {
         let blocks = self.0.blocks.keys().copied().map(PartId::from_block);
         (0..self.0.pages.len())
             .map(PartId::from_page)
             .chain(blocks)
+            .chain(self.0.segment.map(|_| PartId::SEGMENT))
             .collect()
     }
 
@@ -175,6 +190,7 @@ impl PartTree {
         commitments: Vec<Vec<CompressedPoint>>,
     ) -> TreeDisclosure {
         TreeDisclosure {
+            has_segment: self.0.segment.is_some(),
             blocks: self.0.blocks.keys().copied().collect(),
             commitments,
             separators: Vec::from_iter(self.0.separators.iter().map(|x| x.truncate(key_count))),

@@ -176,6 +176,7 @@ impl Worker {
             && (state.list_views(task.table).iter()).any(|x| x.id == task.view.id)
             && !service.files.has_file(id)
             && service.units.has_unit(task.unit.content)
+            && (task.view).is_kept_for_unit(&state.get_index_policy(task.table), &task.unit)
             && !self.skipped_files.lock().contains(&id);
         is_needed.then_some(state)
     }

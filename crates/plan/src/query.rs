@@ -130,6 +130,11 @@ pub enum PlanError {
 }
 
 impl ViewDefinition {
+    /// Returns whether the holders of a run derive one generation of this view from their own rows.
+    pub fn is_derived_by_run(&self) -> bool {
+        self.kind == ViewKind::Index && !self.is_merged
+    }
+
     /// Returns the definition of an index. Each key is a column, divided by a constant or not.
     pub fn for_index(sql: String, keys: Vec<Expr>) -> Self {
         let plan = QueryPlan {

@@ -127,6 +127,8 @@ define_format_rules! {
 
         /// Views can be merged over runs of segments.
         has_generations,
+        /// Runs grow with their table, and an index that is not merged has one generation for each.
+        has_run_indexes,
         /// Indexes can have measures as keys and `INCLUDE` columns, and tables get such by default.
         has_measure_indexes,
         /// The operation that creates a table can set its replication.

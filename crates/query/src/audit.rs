@@ -89,8 +89,13 @@ impl QueryService {
             .ok_or_else(|| RpcError::invalid(format!("view {} does not exist", message.view.0)))?;
         let is_merged =
             |x: &Arc<tallyhouse_ledger::View>| x.id == view.id && x.definition.is_merged;
-        if message.challenge.is_some() && !latest.state.list_views(table.id).iter().any(is_merged) {
-            return Err(RpcError::denied("only a merged view has fingerprints"));
+        if message.challenge.is_some()
+            && !latest.state.list_views(table.id).iter().any(is_merged)
+            && (!view.is_derived_by_run || latest.state.list_index_runs(table.id).is_empty())
+        {
+            return Err(RpcError::denied(
+                "only a view with generations has fingerprints",
+            ));
         }
         let max_key_count = count_auditable_keys(&access, table, view.layout.get_keys());
         if usize::from(message.key_count) > max_key_count {
@@ -151,6 +156,8 @@ impl QueryService {
             let unit = self.materializer.find_unit(state, table.id, message.unit)?;
             let views = self.materializer.list_views(state, &table);
             let view = views.into_iter().find(|view| view.id == message.view)?;
+            let is_run_segment =
+                view.is_derived_by_run && message.challenge.is_some() && unit.number.is_some();
             let audit = UnitAudit {
                 geometry: genesis.geometry(),
                 schema: table.definition.schema.clone(),
@@ -159,7 +166,10 @@ impl QueryService {
                 key_count: message.key_count.into(),
                 unit_level: unit.id.level,
                 unit_commitments: unit.commitments.to_vec(),
-                attested_root: unit.find_attestation(view.id)?.root,
+                attested_root: match is_run_segment {
+                    true => None,
+                    false => Some(unit.find_attestation(view.id)?.root),
+                },
                 challenge: message.challenge,
                 shard_range,
             };
@@ -195,6 +205,13 @@ impl AuditTask {
     fn load_view(&self) -> Result<(ViewData, TreeDisclosure, AuditStatement), RpcError> {
         let (service, content) = (&self.service, self.unit.content);
         let load = || {
+            if self.audit.attested_root.is_none() {
+                let statement = self
+                    .audit
+                    .build_statement(&TreeDisclosure::default())
+                    .ok()?;
+                return Some((ViewData::default(), TreeDisclosure::default(), statement));
+            }
             let data =
                 (service.materializer.files).read_view(compute_file_id(content, &self.view))?;
             let trees = data.disclose_trees(self.audit.key_count);
@@ -270,15 +287,24 @@ impl AuditTask {
             units: &service.store,
             files: &service.materializer.files,
         };
-        let unit_inputs = match statement.rows.unit_vectors() {
+        let has_view = self.audit.attested_root.is_some();
+        let unit_vectors = if has_view {
+            statement.rows.unit_vectors()
+        } else {
+            vectors
+        };
+        let unit_inputs = match unit_vectors {
             [] => Vec::new(),
             vectors => {
                 (reader.read_vectors(self.unit.content, vectors)).map_err(RpcError::unavailable)?
             }
         };
-        let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, data, vectors))
-            .map_err(RpcError::unavailable)?;
-        if service.misbehavior.is_active(Misbehavior::WrongResult) {
+        let mut view_inputs = match has_view {
+            true => (reader.read_all_parts(&self.unit, &self.view, data, vectors))
+                .map_err(RpcError::unavailable)?,
+            false => Vec::new(),
+        };
+        if has_view && service.misbehavior.is_active(Misbehavior::WrongResult) {
             let values = Vec::from_iter(view_inputs[0].0.as_slice().iter().map(|x| x ^ 1));
             view_inputs[0].0 = IntVector::from_values(&values);
         }

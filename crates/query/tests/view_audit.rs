@@ -174,7 +174,7 @@ impl TestView {
         );
         let audit = UnitAudit {
             geometry: GEOMETRY,
-            attested_root: tree.compute_root(layout.compute_digest()),
+            attested_root: Some(tree.compute_root(layout.compute_digest())),
             schema,
             dictionaries,
             layout,
@@ -212,7 +212,7 @@ impl TestView {
                 .is_err()
         );
         let other = UnitAudit {
-            attested_root: Digest::default(),
+            attested_root: Some(Digest::default()),
             ..audit.clone()
         };
         assert!(

@@ -96,6 +96,23 @@ impl Store {
             parts,
         })
     }
+
+    /// Opens full `segments` as one sequence of rows, for [`UnitReader::gather_vector`]. Its seed is that
+    /// of the first.
+    ///
+    /// # Panics
+    ///
+    /// If `segments` is empty.
+    pub fn open_run(&self, segments: &[Digest]) -> Result<UnitReader<'_>, StorageError> {
+        let mut run = self.open_unit(segments[0])?;
+        for content in &segments[1..] {
+            let segment = self.open_unit(*content)?;
+            run.info.row_count += segment.info.row_count;
+            run.info.days = run.info.days.union(segment.info.days);
+            run.parts.extend(segment.parts);
+        }
+        Ok(run)
+    }
 }
 
 impl UnitReader<'_> {

@@ -1,6 +1,7 @@
 //! The durable set of objects that one node holds.
 
 use std::{
+    collections::BTreeSet,
     io,
     path::Path,
     sync::{
@@ -44,6 +45,7 @@ pub struct Store {
     temporary_file_count: AtomicU64,
     corruption_count: AtomicU64,
     listeners: RwLock<Vec<ChangeListener>>,
+    pinned_segments: RwLock<BTreeSet<SegmentId>>,
 }
 
 type ChangeListener = Box<dyn Fn(&Origin) + Send + Sync>;
@@ -141,6 +143,7 @@ impl Store {
             unreadable_files,
             temporary_file_count: AtomicU64::new(temporary_file_count),
             corruption_count: AtomicU64::new(0),
+            pinned_segments: RwLock::default(),
             listeners: RwLock::default(),
         })
     }
@@ -163,6 +166,20 @@ impl Store {
         origin
             .inspect(|origin| self.notify_listeners(origin))
             .is_some()
+    }
+
+    /// Names the segments that this node needs for the indexes of their runs. It copies and keeps those
+    /// of which it is not a holder.
+    pub fn set_pinned_segments(&self, segments: BTreeSet<SegmentId>) {
+        *self.pinned_segments.write() = segments;
+    }
+
+    pub fn list_pinned_segments(&self) -> BTreeSet<SegmentId> {
+        self.pinned_segments.read().clone()
+    }
+
+    pub fn is_segment_pinned(&self, segment: SegmentId) -> bool {
+        self.pinned_segments.read().contains(&segment)
     }
 
     /// Records that this process has the indexes and materialized views of the unit `content`.

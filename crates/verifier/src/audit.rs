@@ -1,12 +1,14 @@
 //! The audit of one view of one unit against the unit's own commitments.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_circuit::{AuditProof, AuditStatement, AuditedRows, CircuitError, KeyRanks};
+use tallyhouse_circuit::{
+    AuditProof, AuditStatement, AuditedRows, CircuitError, KeyRanks, SegmentPart,
+};
 use tallyhouse_ledger_types::{Access, Table};
 use tallyhouse_opening::{BatchVerifier, Commitment, VerifierKey};
 use tallyhouse_plan::Suppression;
 use tallyhouse_primitives::{Digest, FormatRules, Geometry, I256, Level, codec};
-use tallyhouse_schema::{Dictionaries, Encoding, Layout, TableSchema, Value};
+use tallyhouse_schema::{Dictionaries, Encoding, Layout, TableSchema, Value, VectorIndex};
 use tallyhouse_views::{
     CoverError, KeyRange, NULL_KEY, Separator, SortKey, TreeDisclosure, ViewLayout,
     build_count_plan,
@@ -27,7 +29,8 @@ pub struct UnitAudit {
     pub unit_level: Level,
     /// One for each vector of the table.
     pub unit_commitments: Vec<Commitment>,
-    pub attested_root: Digest,
+    /// `None` for a segment of a run, whose own rows are fingerprinted in place of a view.
+    pub attested_root: Option<Digest>,
     /// Requests a fingerprint, for the audit of a generation.
     pub challenge: Option<Digest>,
     /// Set for a shard, which has no unit: its key range in the trees of its generation.
@@ -95,12 +98,15 @@ impl UnitAudit {
     pub fn build_statement(&self, trees: &TreeDisclosure) -> Result<AuditStatement, AnswerError> {
         let (table, layout) = (Layout::new(&self.schema), &self.layout);
         let vectors = layout.list_vectors(&table);
+        let Some(attested_root) = self.attested_root else {
+            return self.build_segment_statement(trees, vectors);
+        };
         let ranges = trees.verify_trees(
             self.geometry,
             layout,
             &vectors,
             self.key_count,
-            self.attested_root,
+            attested_root,
         )?;
         let keys =
             (layout.get_keys().iter().take(self.key_count)).map(|x| self.describe_key(&table, *x));
@@ -135,12 +141,10 @@ impl UnitAudit {
         if self.shard_range.is_some() {
             rows = rows.for_shard();
         }
-        let mut commitments = Vec::new();
-        for &vector in rows.unit_vectors() {
-            let commitment = self.unit_commitments.get(usize::from(vector));
-            commitments
-                .push(*commitment.ok_or(CircuitError::MissingCommitment { unit: 0, vector })?);
+        if trees.has_segment {
+            rows = rows.with_segment_part(SegmentPart::AfterPages);
         }
+        let mut commitments = self.select_commitments(rows.unit_vectors())?;
         commitments.extend(trees.commitments.iter().flatten());
         Ok(AuditStatement {
             geometry: self.geometry,
@@ -152,6 +156,40 @@ impl UnitAudit {
             commitments,
             challenge: self.challenge,
         })
+    }
+
+    /// Returns the statement that fingerprints the `vectors` of an index in the segment itself.
+    fn build_segment_statement(
+        &self,
+        trees: &TreeDisclosure,
+        vectors: Vec<VectorIndex>,
+    ) -> Result<AuditStatement, AnswerError> {
+        if *trees != TreeDisclosure::default()
+            || self.unit_level != Level::Segment
+            || self.layout.get_rollup().is_some()
+        {
+            return Err(CoverError::Malformed.into());
+        }
+        let commitments = self.select_commitments(&vectors)?;
+        let rows = AuditedRows::new(&self.schema, &self.dictionaries, vectors, None);
+        Ok(AuditStatement {
+            geometry: self.geometry,
+            unit_level: self.unit_level,
+            rows: rows.for_shard().with_segment_part(SegmentPart::Alone),
+            keys: Vec::new(),
+            page_bounds: vec![Default::default(); self.geometry.fanout() * self.geometry.fanout()],
+            blocks: Vec::new(),
+            commitments,
+            challenge: self.challenge,
+        })
+    }
+
+    fn select_commitments(&self, vectors: &[VectorIndex]) -> Result<Vec<Commitment>, CircuitError> {
+        let find_commitment = |&vector: &VectorIndex| {
+            let commitment = self.unit_commitments.get(usize::from(vector)).copied();
+            commitment.ok_or(CircuitError::MissingCommitment { unit: 0, vector })
+        };
+        vectors.iter().map(find_commitment).collect()
     }
 
     /// Checks an encoded [`AuditEvidence`], and returns the commitment to its fingerprint.

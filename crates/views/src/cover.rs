@@ -73,6 +73,12 @@ pub enum Node {
     SkippedBlock(Digest),
     /// The tree of a generation has these leaves in place of pages.
     Shard(ShardRoot),
+    /// As [`Self::Block`] and [`Self::SkippedBlock`], for all pages of a shard of a run.
+    Segment(
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")] OpenedVectors,
+        Digest,
+    ),
+    SkippedSegment(#[serde(serialize_with = "Extension::<4>::serialize_variant")] Digest),
 }
 
 /// The root of one shard of a generation, which has the form of a view's root for one unit.
@@ -127,6 +133,10 @@ pub fn hash_shard(shard: &ShardRoot) -> Digest {
 
 pub(crate) fn hash_block(vectors: Digest, pages: Digest) -> Digest {
     Digest::hash_value("tallyhouse/view-block/v2", &(vectors, pages))
+}
+
+pub(crate) fn hash_segment(vectors: Digest, blocks: Digest) -> Digest {
+    Digest::hash_value("tallyhouse/view-segment/v4", &(vectors, blocks))
 }
 
 pub(crate) fn hash_branch(separator: &Separator, children: [Digest; 2]) -> Digest {
@@ -344,6 +354,12 @@ impl<'a, 'f> Walker<'a, 'f> {
             Node::Page(vectors) => hash_page(self.add_part(Level::Page, range, vectors)?),
             Node::Block(vectors, pages) => {
                 hash_block(self.add_part(Level::Block, range, vectors)?, *pages)
+            }
+            Node::Segment(vectors, blocks) => {
+                hash_segment(self.add_part(Level::Segment, range, vectors)?, *blocks)
+            }
+            Node::SkippedSegment(vectors) => {
+                hash_segment(*vectors, self.walk_subtree(nodes, range, max_depth)?)
             }
             Node::Shard(shard) => {
                 self.shards.push((*shard, range));

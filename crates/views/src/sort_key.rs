@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{Aggregate, Expr, QueryPlan, Suppression};
-use tallyhouse_primitives::{Geometry, Level};
+use tallyhouse_primitives::Geometry;
 use tallyhouse_schema::{
     Column, ColumnIndex, ColumnLayout, Digit, Encoding, Role, TableSchema, VectorIndex,
 };
@@ -88,7 +88,7 @@ impl Separator {
     /// Returns how many rows of a view share each separator, at least. A filter selects one page
     /// too many if it falls among them, which is a chance of about one in ten.
     pub fn get_min_row_count(geometry: Geometry) -> usize {
-        geometry.row_capacity(Level::Page) / 16
+        tallyhouse_ledger_types::count_separator_rows(geometry)
     }
 
     /// Returns the longest prefix of a row's `keys` whose range `is_shared` accepts. It must also

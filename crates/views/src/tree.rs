@@ -5,15 +5,15 @@ pub(crate) mod disclosure;
 use std::{collections::BTreeMap, ops::Range, sync::OnceLock};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Digest, Geometry, Level};
+use tallyhouse_primitives::{Digest, Geometry, Level, codec::Extension};
 
 use crate::{
     KeyRange, Separator,
-    cover::{extend_chain, hash_block, hash_branch, hash_root, hash_tree},
+    cover::{extend_chain, hash_block, hash_branch, hash_root, hash_segment, hash_tree},
     sort_key::MAX_SORT_KEYS,
 };
 
-/// A page of a view's rows, or an aligned block of such pages.
+/// A page of a view's rows, an aligned block of such pages, or all pages of a full shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartId {
     pub level: Level,
@@ -22,6 +22,9 @@ pub struct PartId {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct TreeDigests {
+    /// The root of the vectors of all pages, if they are also committed as one segment.
+    #[serde(with = "Extension::<4>")]
+    pub segment: Option<Digest>,
     /// The digest of each page.
     pub pages: Vec<Digest>,
     /// The root of the vectors of each block, by its first page.
@@ -43,6 +46,11 @@ pub struct TreeDigests {
 pub type Subtree = (Range<usize>, KeyRange);
 
 impl PartId {
+    pub const SEGMENT: Self = Self {
+        level: Level::Segment,
+        first_page: 0,
+    };
+
     pub fn from_page(first_page: usize) -> Self {
         let level = Level::Page;
         Self { level, first_page }
@@ -51,6 +59,15 @@ impl PartId {
     pub fn from_block(first_page: usize) -> Self {
         let level = Level::Block;
         Self { level, first_page }
+    }
+
+    /// Returns the parts of `level` within this one.
+    pub fn iter_parts(self, geometry: Geometry, level: Level) -> impl Iterator<Item = Self> {
+        let page_count = geometry.row_capacity(level) >> geometry.page_bits;
+        let first_pages = self
+            .list_pages(geometry)
+            .filter(move |x| x.is_multiple_of(page_count));
+        first_pages.map(move |first_page| Self { level, first_page })
     }
 
     pub fn list_pages(self, geometry: Geometry) -> Range<usize> {
@@ -67,6 +84,7 @@ fn find_middle(pages: &Range<usize>) -> usize {
 impl TreeDigests {
     pub fn hash_whole_tree(&self, key_count: usize, salt: [u8; 16]) -> Digest {
         let top = self.hash_subtree(&(0..self.pages.len()), self.get_branches(key_count));
+        let top = self.segment.map_or(top, |root| hash_segment(root, top));
         hash_tree(key_count as u8, salt, top)
     }
 

@@ -61,7 +61,7 @@ pub struct AuditStatement {
     pub page_bounds: Vec<[I256; 2]>,
     /// The first page of each block.
     pub blocks: Vec<usize>,
-    /// Those of the unit's vectors, and then of the view's vectors in each page and each block.
+    /// Those of the unit's vectors, and then of the view's vectors in each part.
     pub commitments: Vec<Commitment>,
     /// If set, the proof outputs a fingerprint of the view.
     pub challenge: Option<Digest>,
@@ -79,6 +79,17 @@ pub struct AuditedRows {
     partial_keys: PartialKeys,
     /// A shard has no unit. Only its fingerprint relates its rows to the table's.
     is_shard: bool,
+    segment_part: SegmentPart,
+}
+
+/// Whether the last of the audited parts has all rows, as one segment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SegmentPart {
+    Absent,
+    /// It must equal the pages.
+    AfterPages,
+    /// It is one of the table's own segments, and no page has a commitment.
+    Alone,
 }
 
 /// A zero-knowledge proof of an [`AuditStatement`]. Its shape depends on the statement and on the
@@ -182,6 +193,7 @@ impl AuditedRows {
                 view_vectors,
                 groups: None,
                 is_shard: false,
+                segment_part: SegmentPart::Absent,
             };
         };
         let get_max_code = |column| dictionaries.get(&column).map_or(0, |x| x.len());
@@ -215,6 +227,7 @@ impl AuditedRows {
             source_rows: SourceRows::Omitted,
             partial_keys: PartialKeys::default(),
             is_shard: false,
+            segment_part: SegmentPart::Absent,
         }
     }
 
@@ -223,6 +236,13 @@ impl AuditedRows {
         Self {
             unit_vectors: Vec::new(),
             is_shard: true,
+            ..self
+        }
+    }
+
+    pub fn with_segment_part(self, segment_part: SegmentPart) -> Self {
+        Self {
+            segment_part,
             ..self
         }
     }
@@ -276,13 +296,29 @@ impl AuditStatement {
 
     pub fn list_input_lengths(&self) -> Vec<usize> {
         let vector_count = self.rows.view_vectors.len();
+        let parts = self
+            .count_parts()
+            .map(|(level, count)| (level, count * vector_count));
+        let inputs = [(self.unit_level, self.rows.unit_vectors.len())]
+            .into_iter()
+            .chain(parts);
+        Vec::from_iter(
+            inputs.flat_map(|(level, count)| vec![self.geometry.row_capacity(level); count]),
+        )
+    }
+
+    /// Returns the number of the view's committed parts of each level.
+    fn count_parts(&self) -> [(Level, usize); 3] {
+        let (page_count, segment_count) = match self.rows.segment_part {
+            SegmentPart::Absent => (self.page_bounds.len(), 0),
+            SegmentPart::AfterPages => (self.page_bounds.len(), 1),
+            SegmentPart::Alone => (0, 1),
+        };
         [
-            (self.unit_level, self.rows.unit_vectors.len()),
-            (Level::Page, vector_count * self.page_bounds.len()),
-            (Level::Block, vector_count * self.blocks.len()),
+            (Level::Page, page_count),
+            (Level::Block, self.blocks.len()),
+            (Level::Segment, segment_count),
         ]
-        .map(|(level, count)| vec![self.geometry.row_capacity(level); count])
-        .concat()
     }
 
     fn check_shape(&self) -> Result<(), CircuitError> {
@@ -300,6 +336,11 @@ impl AuditStatement {
         {
             return Err(CircuitError::MalformedProof(
                 "the view has no pages, more pages than its unit, or a block beyond its pages",
+            ));
+        }
+        if self.rows.segment_part != SegmentPart::Absent && page_count != fanout * fanout {
+            return Err(CircuitError::MalformedProof(
+                "the view has a segment part, but not the pages of one segment",
             ));
         }
         let actual = (self
@@ -346,7 +387,18 @@ impl AuditStatement {
             read_inputs(table, self.unit_level, unit_vectors, &[0])
         });
         let table = builder.add_table("view", page_count << geometry.page_bits);
-        let view = read_parts(table, Level::Page, (0..page_count).collect());
+        let view = match self.rows.segment_part {
+            SegmentPart::Alone => read_parts(table, Level::Segment, vec![0]),
+            SegmentPart::Absent | SegmentPart::AfterPages => {
+                read_parts(table, Level::Page, (0..page_count).collect())
+            }
+        };
+        if self.rows.segment_part == SegmentPart::AfterPages {
+            let segment = read_parts(table, Level::Segment, vec![page_count + self.blocks.len()]);
+            for (vector, wire) in segment.wires {
+                (wire - view.get_wire(vector)).assert_zero("segment");
+            }
+        }
         // With a unit, each row of the view is shown to copy one of its rows, and so to be in range.
         if let (Some(unit), Some(groups)) = (&unit, groups) {
             groups.assert_groups(unit, &view);

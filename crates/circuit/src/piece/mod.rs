@@ -28,7 +28,7 @@ use crate::{
     query::Partials,
 };
 
-pub use audit::{AuditProof, AuditStatement, AuditedRows, KeyRanks};
+pub use audit::{AuditProof, AuditStatement, AuditedRows, KeyRanks, SegmentPart};
 pub use rollup::Rollup;
 pub use statement::{InputId, PieceStatement};
 

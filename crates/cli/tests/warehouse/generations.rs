@@ -15,7 +15,7 @@ use crate::fixture::{
     Fixture, TIMEOUT, format_rows, get_dwell, get_note, get_port, query_lines, run_sql,
 };
 
-const SEGMENT_ROWS: i64 = 1_024;
+pub const SEGMENT_ROWS: i64 = 1_024;
 
 /// The call by which merge nodes read rows: a table, a view, a unit and a range of its pages.
 #[derive(Serialize, Deserialize)]
@@ -54,6 +54,11 @@ impl Fixture {
             ..NetworkOptions::default()
         };
         let fixture = Self::start_network(options).await;
+        fixture.create_merged_views().await;
+        fixture
+    }
+
+    async fn create_merged_views(&self) {
         for statement in [
             "DROP INDEX calls_port_default_idx",
             "DROP INDEX calls_arrived_at_default_idx",
@@ -61,13 +66,12 @@ impl Fixture {
             "CREATE INDEX by_port ON calls (port) INCLUDE (dwell, note) WITH (merged = true)",
             "CREATE MATERIALIZED VIEW totals AS SELECT port, avg(dwell), min(dwell) FROM calls GROUP BY 1",
         ] {
-            run_sql(&fixture.owner, statement).await.unwrap();
+            run_sql(&self.owner, statement).await.unwrap();
         }
-        fixture
     }
 
     /// Waits until each view has generations of these sizes, and `nodes` have all of their files.
-    async fn wait_for_generations(&self, segment_counts: &[u32], nodes: &[NodeId]) {
+    pub async fn wait_for_generations(&self, segment_counts: &[u32], nodes: &[NodeId]) {
         let table = self.read_table(&self.owner).await.table.id;
         wait_until(&format!("generations of {segment_counts:?}"), async || {
             let views = self
@@ -87,13 +91,13 @@ impl Fixture {
     }
 
     /// Returns the answer to a query that only the index can narrow, with its size in bytes.
-    async fn request_rare_port(&self) -> (Answer, usize) {
+    pub async fn request_rare_port(&self) -> (Answer, usize) {
         let plan = build_rare_port_plan();
         let (.., reply) = self.send_plan(&self.owner, &plan).await.unwrap();
         (codec::decode(&reply.answer).unwrap(), reply.answer.len())
     }
 
-    async fn assert_exact_answers(&self, row_count: i64) {
+    pub async fn assert_exact_answers(&self, row_count: i64) {
         for port in ["AAA", "BBB", "CCC", "ZZZ"] {
             let ids = (0..row_count).filter(|id| get_port(*id) == port);
             let dwells = Vec::from_iter(ids.clone().filter_map(get_dwell));
@@ -267,5 +271,29 @@ async fn lost_shards_cost_no_answer_and_are_derived_again() {
         fixture.request_rare_port().await.0.generations.is_some()
     })
     .await;
+    fixture.assert_exact_answers(row_count).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_node_of_the_coordinating_clusters_derives_shards() {
+    let options = NetworkOptions {
+        cluster_count: 4,
+        nodes_per_cluster: 2,
+        ..NetworkOptions::default()
+    };
+    let fixture = Fixture::start_network(options).await;
+    fixture.create_merged_views().await;
+    let (nodes, row_count) = (fixture.network.list_nodes(), 16 * SEGMENT_ROWS + 9);
+    fixture.append_rows(0..row_count).await;
+    fixture.wait_for_generations(&[16], &nodes).await;
+    for node in nodes {
+        assert!(
+            !fixture
+                .read_metrics(node)
+                .contains("generations_derived_shards_total 0\n"),
+            "node {node}"
+        );
+    }
+    assert!(fixture.request_rare_port().await.0.generations.is_some());
     fixture.assert_exact_answers(row_count).await;
 }

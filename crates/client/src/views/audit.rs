@@ -145,7 +145,7 @@ impl Auditor<'_> {
             if Instant::now() > state.expires_at {
                 return Ok(false);
             }
-            let build_audit = |state: &AuditedState| state.build_unit_audit(unit.id, root);
+            let build_audit = |state: &AuditedState| state.build_unit_audit(unit.id, Some(root));
             let result = self
                 .audit_unit(state, unit.id, &BTreeSet::new(), build_audit)
                 .await;

@@ -76,8 +76,10 @@ impl Garbage {
         }
         let saved_objects = list_saved_objects(node, state, segment);
         let is_assigned = !state.can_delete_segment(segment, node.context.node);
-        let is_read_replica =
-            std::cell::LazyCell::new(|| state.is_read_replica(segment, node.context.node));
+        let is_copied = std::cell::LazyCell::new(|| {
+            node.store.is_segment_pinned(segment)
+                || state.is_read_replica(segment, node.context.node)
+        });
         let check_object = |(digest, origin, durability)| {
             let is_saved = saved_objects
                 .as_ref()
@@ -85,7 +87,7 @@ impl Garbage {
             if is_saved && is_assigned && durability == Durability::Synced {
                 return None;
             }
-            if is_saved && *is_read_replica || is_undecided(state, &origin) {
+            if is_saved && *is_copied || is_undecided(state, &origin) {
                 return Some(now_ms + POLL_INTERVAL_MS);
             }
             let since_ms = *previous.get(&digest).unwrap_or(&now_ms);

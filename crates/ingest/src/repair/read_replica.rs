@@ -1,6 +1,7 @@
-//! Copying a table's newest rows to its coordinators, so that they can prove queries locally.
+//! Copying a table's newest rows to its coordinators, so that they can prove queries locally, and
+//! copying the segments that a node lacks of a run that it indexes.
 //!
-//! The copies are not synced, and no signature or attestation depends on them.
+//! The copies are not synced, and no attestation of a holder depends on them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -131,7 +132,7 @@ impl ReadReplica {
         });
     }
 
-    /// Copies the other segments one at a time, newest first.
+    /// Copies the other segments one at a time, newest first, and then the pinned ones.
     async fn copy_history(self: Arc<Self>) {
         loop {
             tokio::time::sleep(HISTORY_INTERVAL).await;
@@ -140,8 +141,9 @@ impl ReadReplica {
             };
             let state = &latest.state;
             let mut missing = Vec::new();
-            for segment in
-                (state.list_table_ids()).flat_map(|table| self.list_segments(state, table))
+            for segment in (state.list_table_ids())
+                .flat_map(|table| self.list_segments(state, table))
+                .chain(self.node.store.list_pinned_segments())
             {
                 let is_streamed = segment.lane.get_stream_set() == Some(0);
                 let mut units = state.list_segment_units(segment);

@@ -1,6 +1,6 @@
 //! The work of executing a record, in units of one new dictionary value: about 2 µs.
 
-use crate::{GenerationAction, Membership, Operation, Record};
+use crate::{GenerationAction, MAX_RUN_SEGMENTS, Membership, Operation, Record};
 
 /// The limit on the work of one block. It leaves most of a proposal's timeout to a busy machine.
 pub const MAX_BLOCK_WORK: usize = 49_152;
@@ -18,6 +18,8 @@ const ESCROW_WORK: usize = 8;
 const BATCH_WORK: usize = 4;
 const FINGERPRINTS_PER_WORK_UNIT: usize = 8;
 const SEGMENTS_PER_WORK_UNIT: usize = 4;
+/// The generation of a run checks the replicas of each segment, and removes an attestation from it.
+const RUN_SEGMENT_WORK: usize = 64;
 
 impl Operation {
     pub fn count_values(&self) -> usize {
@@ -66,8 +68,10 @@ impl Record {
             }
             Self::GenerationChange(certificate) => match &certificate.message.action {
                 GenerationAction::Add(generation) => {
+                    let segment_count = generation.id.segments.count_segments();
                     OPERATION_WORK
-                        + generation.id.segments.count_segments() as usize / SEGMENTS_PER_WORK_UNIT
+                        + segment_count as usize / SEGMENTS_PER_WORK_UNIT
+                        + segment_count.min(MAX_RUN_SEGMENTS) as usize * RUN_SEGMENT_WORK
                 }
                 GenerationAction::Remove(_) => OPERATION_WORK,
             },

@@ -12,15 +12,16 @@ use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
 use tallyhouse_schema::CohortId;
 
 use super::{
-    runs::RunAllocator,
+    runs::{PendingNumbering, RunAllocator},
     tables::DictionaryUsage,
     value_reservation::{FingerprintPage, ValueReservation, ValueReservationId},
 };
 use crate::{
     Account, Contribution, Escrow, FinishedLoad, Generation, Grant, Grantee, Lane, LaneId,
     Liveness, Membership, Outcome, Privilege, Purchases, Rejection, Replication, Reservation,
-    Revenue, SegmentHolders, Session, SessionId, TableDefinition, TableHead, TableId,
-    TablePlacement, TableUsage, Totals, TransactionId, VersionReport, View, ViewId, WriterRows,
+    Revenue, SegmentHolders, SegmentInterval, Session, SessionId, TableDefinition, TableHead,
+    TableId, TablePlacement, TableUsage, Totals, TransactionId, VersionReport, View, ViewId,
+    WriterRows,
 };
 
 pub type Path = [u8; 64];
@@ -138,7 +139,7 @@ define_collections! {
     /// Sorted by id, and absent if there are none. From format 4 on.
     Generations: TableId, ViewId => Vec<Generation>;
     /// The tables whose segments the next blocks number. From format 4 on.
-    PendingNumberings: (), TableId => ();
+    PendingNumberings: (), TableId => PendingNumbering;
     /// Grouped by signer and keyed by scope. From format 4 on.
     StatementFences: Identity, Digest => StatementFence;
     /// From format 4 on.
@@ -151,6 +152,8 @@ define_collections! {
     PendingExpiries: (), TableId => ();
     /// Keyed by writer and page index.
     FinishedLoads: TableId, (Identity, u16) => Vec<FinishedLoad>;
+    /// The runs that have indexes of their own, in ascending order. From format 4 on.
+    IndexRuns: (), TableId => Vec<SegmentInterval>;
 }
 
 /// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.

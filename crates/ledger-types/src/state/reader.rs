@@ -12,8 +12,9 @@ use crate::{
     Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId,
     FingerprintPage, FinishedLoad, Generation, GenerationId, Genesis, Grant, Grantee, Lane, LaneId,
     LoadFingerprint, Membership, Privilege, Purchases, Rejection, Replication, Reservation,
-    Revenue, Session, SessionId, Table, TableHead, TableId, TableName, TablePlacement, TableUsage,
-    Totals, TransactionId, ValueReservation, ValueReservationId, View, ViewId, WriterRows,
+    Revenue, SegmentInterval, Session, SessionId, Table, TableHead, TableId, TableName,
+    TablePlacement, TableUsage, Totals, TransactionId, ValueReservation, ValueReservationId, View,
+    ViewId, WriterRows,
 };
 
 /// The result of an executed transaction.
@@ -190,13 +191,19 @@ pub trait StateReader: EntrySource {
             .collect()
     }
 
+    /// Returns the runs whose holders derive one generation of each index, in ascending order.
+    fn list_index_runs(&self, table: TableId) -> &[SegmentInterval] {
+        self.get::<IndexRuns>(&(), &table).map_or(&[], |x| x)
+    }
+
     /// Also returns the generations that a larger one is about to replace.
     fn list_generations(&self, table: TableId, view: ViewId) -> &[Generation] {
         self.get::<Generations>(&table, &view).map_or(&[], |x| x)
     }
 
     fn get_generation(&self, table: TableId, id: GenerationId) -> Option<&Generation> {
-        (self.list_generations(table, id.view).iter()).find(|generation| generation.id == id)
+        let generations = self.list_generations(table, id.view);
+        generations.get(generations.binary_search_by_key(&id, |x| x.id).ok()?)
     }
 
     fn list_grants(&self, table: TableId) -> Vec<(Grantee, Grant)> {

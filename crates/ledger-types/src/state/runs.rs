@@ -36,3 +36,11 @@ pub struct OpenRun {
     /// The union of its reservations' days.
     pub days: DayRange,
 }
+
+/// The chain times at which a table's full segments get their [`Unit::number`](crate::Unit::number).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingNumbering {
+    pub due_at_ms: u64,
+    /// A load that continues postpones `due_at_ms` up to this time.
+    pub deadline_ms: u64,
+}

@@ -106,7 +106,7 @@ impl Executor {
         }
         lane.head = chunk.compute_digest();
         self.state.put::<Lanes>(table, chunk.lane, lane);
-        Ok(())
+        self.schedule_numbering(table, chunk.lane.get_stream_set().is_none())
     }
 
     fn save_batch(
@@ -195,9 +195,6 @@ impl Executor {
             return Err(Rejection::NoEffect);
         }
         self.save_unit(table, unit)?;
-        match id.level {
-            Level::Segment => self.schedule_numbering(table, views),
-            _ => Ok(()),
-        }
+        self.schedule_numbering(table, false)
     }
 }

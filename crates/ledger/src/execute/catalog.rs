@@ -167,6 +167,7 @@ impl Executor {
         state.remove::<TablePlacements>(&(), &table);
         state.remove_group::<Views>(&table);
         state.remove_group::<Generations>(&table);
+        state.remove::<IndexRuns>(&(), &table);
         state.remove_group::<Grants>(&table);
         state.remove_group::<Allowances>(&table);
         state.remove_group::<DictionaryUsages>(&table);

@@ -1,77 +1,20 @@
-//! The numbering of segments, and the generations of merged views.
+//! The generations of merged views, and those of runs.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::Executor;
 use crate::{
-    Certificate, Generation, GenerationAction, GenerationChange, MAX_GENERATION_SEGMENTS,
-    Rejection, Retention, StateReader, TableId, Unit, ViewAttestation, ViewId,
-    state::{
-        content::ManifestLeaf,
-        entry::{Collection, Generations, PendingNumberings},
-        manifest::VIEW_COLUMN_COUNT,
-        reader::EntrySource,
-    },
+    Certificate, Generation, GenerationAction, GenerationChange, GenerationId, MAX_RUN_SEGMENTS,
+    Rejection, Retention, SegmentInterval, SegmentSet, StateReader, TableId, Unit, View,
+    state::entry::{Generations, IndexRuns},
 };
 
-/// A numbered unit is hashed again, with a leaf and about one branch in each column of the manifest.
-/// A block numbers no further unit after this many hashes.
-const MAX_NUMBERING_HASHES: usize = 1 << 17;
-
 impl Executor {
-    fn list_merged_views(&self, table: TableId) -> Vec<ViewId> {
-        let views = self.state.list_views(table).into_iter();
-        Vec::from_iter(views.filter(|x| x.definition.is_merged).map(|x| x.id))
-    }
-
-    /// Schedules the numbering of a table's full segments, after one of them has got `attestations`.
-    ///
-    /// A parallel load seals its segments in any order. They wait until a merged view has been
-    /// backfilled for all of them, so that each generation gets a range of days.
-    pub(super) fn schedule_numbering(
-        &mut self,
-        table: TableId,
-        attestations: &[ViewAttestation],
-    ) -> Result<(), Rejection> {
-        let content = self.state.get_content(table)?;
-        let segments = &content.unnumbered_segments;
-        let is_backfilled = |view: ViewId| {
-            let mut loaded =
-                (segments.iter().rev()).take_while(|x| x.lane.get_stream_set().is_none());
-            segments.len() >= MAX_GENERATION_SEGMENTS as usize
-                || loaded.all(|id| content.units[id].find_attestation(view).is_some())
-        };
-        let merged_views = self.list_merged_views(table);
-        if (attestations.iter()).any(|x| merged_views.contains(&x.view) && is_backfilled(x.view)) {
-            self.state.put::<PendingNumberings>((), table, ());
-        }
-        Ok(())
-    }
-
-    /// Numbers the segments of the scheduled tables in the order of their days, within the limit of
-    /// one block. It runs after the block's records.
-    pub(super) fn continue_numberings(&mut self) {
-        let (prefix, mut hash_count) = (PendingNumberings::compute_prefix(&()), 0);
-        while hash_count < MAX_NUMBERING_HASHES {
-            let next = (self.state.list_entries(&prefix)).find_map(PendingNumberings::match_entry);
-            let Some((&table, ())) = next else { return };
-            if let Some(content) = self.state.tables.get_mut(&table) {
-                let ids = content.unnumbered_segments.iter();
-                let mut segments = Vec::from_iter(ids.map(|id| content.units[id].clone()));
-                segments.sort_by_cached_key(|unit| ManifestLeaf::compute_path(unit));
-                for unit in segments {
-                    if hash_count >= MAX_NUMBERING_HASHES {
-                        return;
-                    }
-                    hash_count += 2 * (usize::from(content.vector_count) + VIEW_COLUMN_COUNT);
-                    content.insert_unit(Arc::new(Unit {
-                        number: Some(content.next_segment_number),
-                        ..Arc::unwrap_or_clone(unit)
-                    }));
-                    self.changed_tables.insert(table);
-                }
+    pub(super) fn remove_merged_generations(&mut self, table: TableId) {
+        for view in self.state.list_views(table) {
+            if view.definition.is_merged {
+                self.state.remove::<Generations>(&table, &view.id);
             }
-            self.state.remove::<PendingNumberings>(&(), &table);
         }
     }
 
@@ -81,16 +24,14 @@ impl Executor {
     ) -> Result<(), Rejection> {
         let (change, table) = (&certificate.message, certificate.message.table);
         self.check_expiry_height(change.expires_at_height)?;
-        let merge_nodes = self.state.list_merge_nodes(table);
-        if let Some((node, _)) =
-            (certificate.signatures.iter()).find(|x| !merge_nodes.contains(&x.0))
-        {
-            return Err(Rejection::InvalidInput(format!(
-                "node {node} is not a merge node of table {table}"
-            )));
-        }
         let (GenerationAction::Add(Generation { id, .. }) | GenerationAction::Remove(id)) =
             change.action;
+        let nodes = self.state.list_generation_nodes(table, id);
+        if let Some((node, _)) = (certificate.signatures.iter()).find(|x| !nodes.contains(&x.0)) {
+            return Err(Rejection::InvalidInput(format!(
+                "node {node} may not sign generation {id} of table {table}"
+            )));
+        }
         let mut generations = self.state.list_generations(table, id.view).to_vec();
         match (
             &change.action,
@@ -109,10 +50,43 @@ impl Executor {
             true => self.state.remove::<Generations>(&table, &id.view),
             false => self.state.put::<Generations>(table, id.view, generations),
         }
+        if matches!(change.action, GenerationAction::Add(_))
+            && self.state.is_run_generation(table, id)
+        {
+            self.remove_replaced_attestations(table, id)?;
+        }
         Ok(())
     }
 
-    /// Removes the generations that have rows of `removed_units`, or whose cohorts expire differently.
+    /// Removes the attestations of `id.view` that the generations of runs replace. It also visits the
+    /// segments before `id`, which may have been replicated when their own generation was added.
+    fn remove_replaced_attestations(
+        &mut self,
+        table: TableId,
+        id: GenerationId,
+    ) -> Result<(), Rejection> {
+        let (state, policy) = (&self.state, self.state.get_index_policy(table));
+        let intervals = state
+            .list_generations(table, id.view)
+            .iter()
+            .map(|x| x.id.segments);
+        let covered = SegmentSet::from_disjoint(intervals).unwrap_or_default();
+        let distance =
+            MAX_RUN_SEGMENTS + u32::from(state.get_replication(table).replicated_segments);
+        let views = [id.view, id.view.to_inherited()];
+        let units = (id.segments.start.saturating_sub(distance)..id.segments.end)
+            .filter(|number| covered.contains(SegmentInterval::from_number(*number)))
+            .filter_map(|number| state.get_numbered_segment(table, number))
+            .filter(|unit| unit.views.iter().any(|x| views.contains(&x.view)))
+            .filter(|unit| !policy.needs_own_indexes(unit));
+        for mut unit in Vec::from_iter(units.map(|unit| Unit::clone(unit))) {
+            unit.views.retain(|x| !views.contains(&x.view));
+            self.edit_content(table)?.insert_unit(unit.into());
+        }
+        Ok(())
+    }
+
+    /// Removes the generations and runs that have rows of `removed_units`, or whose cohorts expire differently.
     pub(super) fn remove_expired_generations(
         &mut self,
         table: TableId,
@@ -120,6 +94,15 @@ impl Executor {
         removed_units: &[Arc<Unit>],
     ) {
         let numbers = BTreeSet::from_iter(removed_units.iter().filter_map(|unit| unit.number));
+        let mut runs = self.state.list_index_runs(table).to_vec();
+        runs.retain(|run| {
+            numbers.range(run.start..run.end).next().is_none()
+                && (self.state.bound_segments(table, *run))
+                    .is_some_and(|(days, others)| retention.has_common_first_day(days, &others))
+        });
+        if runs != self.state.list_index_runs(table) {
+            self.state.put::<IndexRuns>((), table, runs);
+        }
         for (view, mut generations) in self.state.list::<Generations>(&table) {
             generations.retain(|x| {
                 numbers
@@ -138,10 +121,11 @@ impl Executor {
     fn check_generation(&self, table: TableId, generation: &Generation) -> Result<(), Rejection> {
         let id = generation.id;
         let bounds = (generation.days, generation.column_days.clone());
-        let expected = if !self.list_merged_views(table).contains(&id.view) {
-            "a merged view"
-        } else if !id.segments.is_aligned() {
-            "an aligned interval"
+        let is_merged = |view: &Arc<View>| view.id == id.view && view.definition.is_merged;
+        let has_valid_id = self.state.is_run_generation(table, id)
+            || id.segments.is_aligned() && self.state.list_views(table).iter().any(is_merged);
+        let expected = if !has_valid_id {
+            "a run of an index, or an aligned interval of a merged view"
         } else if self.state.bound_segments(table, id.segments) != Some(bounds) {
             "the day bounds of numbered segments"
         } else {

@@ -11,6 +11,7 @@ mod liveness;
 mod metadata_recount;
 mod metadata_size;
 mod noise;
+mod numbering;
 mod payments;
 mod placement;
 mod repair;

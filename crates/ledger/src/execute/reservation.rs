@@ -59,9 +59,9 @@ impl Executor {
         } else {
             days
         };
-        let mut parts = Vec::new();
+        let (mut parts, placement) = (Vec::new(), state.placement().clone());
         state.update::<RunAllocators>((), table, |allocator| {
-            parts = runs::reserve_rows(allocator, genesis, row_count, days);
+            parts = runs::reserve_rows(allocator, genesis, &placement, row_count, days);
         });
         for (lane, _) in &parts {
             self.place_lane(table, *lane)?;

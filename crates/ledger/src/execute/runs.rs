@@ -23,12 +23,12 @@ pub(super) fn number_stream_segment(
     placement: &Placement,
 ) -> Option<u64> {
     let run_length = u64::from(genesis.parameters().run_length);
-    let run = allocator.sealed_stream_count / run_length;
+    let run = allocator.sealed_stream_count / placement.count_run_segments(0);
     allocator.sealed_stream_count += 1;
     if placement.is_run_on_candidates(LaneId::Stream(0), run) {
         return None;
     }
-    if allocator.next_stream_number.is_multiple_of(run_length) {
+    if is_run_full(placement, run_length, allocator.next_stream_number) {
         allocator.next_stream_number = start_run(allocator, run_length);
     }
     allocator.next_stream_number += 1;
@@ -39,18 +39,22 @@ pub(super) fn number_stream_segment(
 pub(super) fn reserve_rows(
     allocator: &mut RunAllocator,
     genesis: &Genesis,
+    placement: &Placement,
     mut row_count: u32,
     days: DayRange,
 ) -> Vec<(LaneId, u32)> {
     let capacity = genesis.geometry().row_capacity(Level::Segment) as u32;
     if row_count == capacity {
-        return vec![(open_bulk_segment(allocator, genesis, days), capacity)];
+        return vec![(
+            open_bulk_segment(allocator, genesis, placement, days),
+            capacity,
+        )];
     }
     let mut parts = Vec::new();
     while row_count > 0 {
         let (lane, free_count) = (allocator.shared_segment).unwrap_or_else(|| {
             (
-                open_bulk_segment(allocator, genesis, DayRange::EMPTY),
+                open_bulk_segment(allocator, genesis, placement, DayRange::EMPTY),
                 capacity,
             )
         });
@@ -63,6 +67,12 @@ pub(super) fn reserve_rows(
     parts
 }
 
+/// Returns whether the run of the number before `next_number` takes no further segment.
+fn is_run_full(placement: &Placement, run_length: u64, next_number: u64) -> bool {
+    let segment_count = next_number % run_length;
+    segment_count == 0 || segment_count >= placement.count_run_segments(next_number / run_length)
+}
+
 /// Returns the first number of a new run.
 fn start_run(allocator: &mut RunAllocator, run_length: u64) -> u64 {
     allocator.run_count += 1;
@@ -71,7 +81,12 @@ fn start_run(allocator: &mut RunAllocator, run_length: u64) -> u64 {
 
 /// Numbers a segment, and returns the lane whose candidates are the replica set of its run.
 /// Concurrent loads cover different days, so it joins the run that is nearest in time.
-fn open_bulk_segment(allocator: &mut RunAllocator, genesis: &Genesis, days: DayRange) -> LaneId {
+fn open_bulk_segment(
+    allocator: &mut RunAllocator,
+    genesis: &Genesis,
+    placement: &Placement,
+    days: DayRange,
+) -> LaneId {
     let parameters = genesis.parameters();
     let run_length = u64::from(parameters.run_length);
     let measure_distance = |from: i32, to: i32| u64::from(to.max(from).abs_diff(from));
@@ -81,7 +96,10 @@ fn open_bulk_segment(allocator: &mut RunAllocator, genesis: &Genesis, days: DayR
             .max(measure_distance(days.last, run.days.first)),
     };
     let max_gap = match allocator.open_runs.len() < MAX_OPEN_RUNS {
-        true => 1 + measure_distance(days.first, days.last) * (run_length / 2),
+        true => {
+            1 + measure_distance(days.first, days.last)
+                * (placement.count_run_segments(allocator.run_count) / 2)
+        }
         false => u64::MAX,
     };
     let gaps = allocator.open_runs.iter().map(measure_gap).zip(0..);
@@ -95,6 +113,6 @@ fn open_bulk_segment(allocator: &mut RunAllocator, genesis: &Genesis, days: DayR
     let lane_index = (run.next_number).checked_rem(parameters.bulk_lane_count.into());
     run.next_number += 1;
     run.days = run.days.union(days);
-    (allocator.open_runs).retain(|run| !run.next_number.is_multiple_of(run_length));
+    (allocator.open_runs).retain(|run| !is_run_full(placement, run_length, run.next_number));
     lane_index.map_or(LaneId::Late, |index| LaneId::Bulk(index as u16))
 }

@@ -114,6 +114,7 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::RunAllocators(..)
         | Entry::Replications(..)
         | Entry::Generations(..)
+        | Entry::IndexRuns(..)
         | Entry::ValueFingerprints(..)
         | Entry::ValueReservations(..) => Some(EntryCategory::Catalog),
         Entry::NetworkTotals(..)

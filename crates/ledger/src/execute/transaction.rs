@@ -9,7 +9,7 @@ use crate::{
     internal::check_limit,
     state::{
         check_expiry,
-        entry::{Generations, NetworkTotals, Outcomes, Replications},
+        entry::{NetworkTotals, Outcomes, Replications},
     },
 };
 
@@ -201,7 +201,7 @@ impl Executor {
                 self.state.put::<Replications>((), table, replication);
                 // Other nodes would hold the shards. They derive them again.
                 if self.state.list_merge_nodes(table) != merge_nodes {
-                    self.state.remove_group::<Generations>(&table);
+                    self.remove_merged_generations(table);
                 }
                 Ok(())
             }

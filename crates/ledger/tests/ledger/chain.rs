@@ -272,8 +272,8 @@ fn replica_sets_have_distinct_clusters_and_spread_evenly() {
             is_disjoint(&get_order(0)[..genesis.initial_membership().candidate_count()]),
             cluster_count == 60
         );
-        assert_eq!(get_order(8), get_order(15));
-        assert_ne!(get_order(15), get_order(16));
+        assert_eq!(get_order(32), get_order(63));
+        assert_ne!(get_order(63), get_order(64));
     }
 }
 
@@ -321,10 +321,12 @@ fn signed_message_has_the_simplex_layout() {
 #[test]
 fn placement_of_released_formats_is_pinned() {
     let compute_digest = |version, cluster_count| {
-        let config = GenesisConfig {
+        let mut config = GenesisConfig {
             version,
             ..build_genesis_config(cluster_count, 5)
         };
+        // The default of those releases.
+        config.parameters.run_length = 8;
         let (genesis, mut orders) = (Genesis::from_trusted(config).unwrap(), Vec::new());
         for table in (0..4).map(TableId) {
             let lanes = (0..4)

@@ -8,7 +8,7 @@ use tallyhouse_ledger::{
     *,
 };
 use tallyhouse_plan::{AggregateFunction, ViewDefinition};
-use tallyhouse_primitives::{Digest, Level, codec};
+use tallyhouse_primitives::{ClusterId, Digest, Level, NodeId, codec};
 use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
 
 use crate::{
@@ -20,6 +20,10 @@ const VIEW: ViewId = ViewId(0);
 
 fn build_interval(start: u32, end: u32) -> SegmentInterval {
     SegmentInterval { start, end }
+}
+
+fn list_clusters(nodes: &[NodeId]) -> Vec<ClusterId> {
+    nodes.iter().map(|node| node.cluster).collect()
 }
 
 impl Fixture {
@@ -42,14 +46,15 @@ impl Fixture {
         })
     }
 
-    /// Loads one segment into each of `segment_count` lanes, with days in a shuffled order.
+    /// Loads one segment into each of `segment_count` lanes, with the days of each run in reverse order.
     fn with_loaded_segments(segment_count: u16) -> Self {
         let mut fixture = Self::new();
         fixture.create_merged_view();
         for index in 0..segment_count {
             let batch = fixture.build_batch(fixture.owner.identity(), SEGMENT_ROWS);
             let mut lane = fixture.get_lane(LaneId::Bulk(index));
-            let get_days = |_| DayRange::from_day((index * 7 % segment_count).into());
+            let run_end = (index + 1).next_multiple_of(32).min(segment_count);
+            let get_days = |_| DayRange::from_day((run_end - 1 - index % 32).into());
             let mut chunk = (fixture.chain).build_synthetic_chunk(&mut lane, vec![batch], get_days);
             chunk.units[0].column_days = [(2, chunk.units[0].days)].into_iter().collect();
             fixture.commit_chunk(chunk).unwrap();
@@ -59,8 +64,13 @@ impl Fixture {
 
     fn with_numbered_segments(segment_count: u16) -> Self {
         let mut fixture = Self::with_loaded_segments(segment_count);
-        (0..segment_count).for_each(|index| fixture.attest_first_segment(LaneId::Bulk(index)));
+        fixture.end_load();
         fixture
+    }
+
+    pub fn end_load(&mut self) {
+        self.chain.next_timestamp_ms += 5_000;
+        self.chain.commit_records(&[]);
     }
 
     fn attest_first_segment(&mut self, lane: LaneId) {
@@ -135,18 +145,15 @@ impl Fixture {
 }
 
 #[test]
-fn loaded_segments_are_numbered_by_day_once_a_merged_view_is_backfilled() {
+fn loaded_segments_are_numbered_by_day_once_the_load_has_ended() {
     let mut fixture = Fixture::with_loaded_segments(20);
-    for index in 0..20 {
-        assert_eq!(
-            fixture.chain.state.count_numbered_segments(fixture.table),
-            0
-        );
-        fixture.attest_first_segment(LaneId::Bulk(index));
-    }
+    assert_eq!(
+        fixture.chain.state.count_numbered_segments(fixture.table),
+        0
+    );
+    fixture.end_load();
     // Streamed segments do not wait for each other.
     fixture.append_rows(STREAM, 2 * SEGMENT_ROWS + 1);
-    fixture.attest_first_segment(STREAM);
     let state = State::from_snapshot(
         fixture.chain.genesis.clone(),
         fixture.chain.state.to_snapshot(),
@@ -209,8 +216,8 @@ fn only_valid_generations_are_added_and_a_removed_one_cannot_be_replayed() {
     fixture.execute_as_owner(operation).unwrap();
     assert!(fixture.list_intervals().is_empty());
     assert_eq!(
-        fixture.chain.state.list_merge_nodes(table),
-        fixture.chain.state.list_coordinators(table).unwrap()
+        list_clusters(&fixture.chain.state.list_merge_nodes(table)),
+        list_clusters(&fixture.chain.state.list_coordinators(table).unwrap()).repeat(2)
     );
     let change = fixture.build_change(GenerationAction::Add(valid.clone()));
     let record =
@@ -293,7 +300,7 @@ fn targets_are_the_binary_digits_of_the_segment_count() {
     };
     assert!(list_counts(0).is_empty() && list_counts(7).is_empty());
     assert_eq!(list_counts(477), [256, 128, 64, 16, 8]);
-    assert_eq!(list_counts(2_056), [1_024, 1_024, 8]);
+    assert_eq!(list_counts(8_200), [4_096, 4_096, 8]);
 }
 
 #[test]
@@ -483,7 +490,7 @@ fn enough_merge_nodes_stay_active_after_the_first_ones_are_lost() {
             "t",
             TableSchema::new(columns).unwrap(),
         );
-        let lost_nodes = chain.state.list_merge_nodes(table);
+        let lost_nodes = chain.state.list_merging_coordinators(table);
         while chain.state.get_liveness().is_none() {
             let report = VersionReport {
                 version: FORMAT_VERSION,
@@ -499,7 +506,10 @@ fn enough_merge_nodes_stay_active_after_the_first_ones_are_lost() {
             chain.commit_records(&Vec::from_iter(heartbeats));
         }
         chain.commit_records(&[]);
-        let nodes = chain.state.list_merge_nodes(table);
+        let nodes = chain.state.list_merging_coordinators(table);
+        let merge_nodes = chain.state.list_merge_nodes(table);
+        let others = merge_nodes.strip_prefix(&nodes[..]).unwrap();
+        assert!(others.iter().all(|node| !lost_nodes.contains(node)));
         let active_count = nodes.iter().filter(|x| !lost_nodes.contains(x)).count();
         assert_eq!(active_count, chain.state.membership().candidate_count());
         assert_eq!(

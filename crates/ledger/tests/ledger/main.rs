@@ -18,6 +18,7 @@ mod proofs;
 mod random_history;
 mod rejections;
 mod retention;
+mod run_indexes;
 mod runs;
 mod state_memory;
 mod transactions;

@@ -66,7 +66,7 @@ fn list_serving_nodes(fixture: &Fixture) -> [Vec<NodeId>; 2] {
     let (state, table) = (&fixture.chain.state, fixture.table);
     [
         state.list_coordinators(table).unwrap(),
-        state.list_merge_nodes(table),
+        state.list_merging_coordinators(table),
     ]
 }
 

@@ -48,8 +48,11 @@ fn short_loads_fill_shared_segments_exactly_and_once() {
             *row_counts.entry(lane).or_default() += count;
         }
     }
-    let expected = (0..13).map(|index| (LaneId::Bulk(index), SEGMENT_ROWS));
-    let open_segment = (LaneId::Bulk(13), 57 * 195 % SEGMENT_ROWS);
+    // The first run has only 8 of its 32 lanes.
+    let expected = (0..8)
+        .chain(32..37)
+        .map(|index| (LaneId::Bulk(index), SEGMENT_ROWS));
+    let open_segment = (LaneId::Bulk(37), 57 * 195 % SEGMENT_ROWS);
     assert_eq!(row_counts, expected.chain([open_segment]).collect());
 }
 

@@ -3,19 +3,21 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Generation, State, TableId};
-use tallyhouse_primitives::{Digest, NodeId, codec};
+use tallyhouse_ledger::{Generation, Rejection, State, TableId};
+use tallyhouse_primitives::{Digest, Level, NodeId, codec};
 use tallyhouse_rpc::{ErrorKind, RpcError};
+use tallyhouse_schema::Dictionaries;
 
 use super::{
-    CheckedRuns, MergePlan, OpenedPages, PageRun, ShardDerivation, SourceOutline,
+    CheckedRuns, DerivedShard, MergePlan, OpenedPages, PageRun, RowBuckets, RunDerivation,
+    ShardDerivation, SourceOutline,
     certification::SignedShard,
-    directory::MergeFile,
+    directory::{MergeFile, hash_file},
     run_on_pool,
     schedule::{ScheduledMerge, Source},
     transfer::ReadMergeFile,
@@ -29,6 +31,15 @@ const BYTES_PER_WEIGHT: usize = 3;
 const BYTES_PER_SUM: usize = 6;
 const BYTES_PER_KEY: usize = 20;
 
+/// The memory for a row of a shard of a run: as for the index of a segment, and its share of the buckets.
+const BYTES_PER_RUN_ROW: usize = 224;
+
+/// What a shard is derived from.
+enum ShardRows {
+    Pages(CheckedRuns),
+    Run(RowBuckets),
+}
+
 /// A merge whose generation is not in the state yet.
 pub(super) struct Merge {
     pub table: TableId,
@@ -40,6 +51,8 @@ pub(super) struct Merge {
     sources: Vec<Source>,
     pub plan: OnceLock<MergePlan>,
     pub progress: Mutex<MergeProgress>,
+    /// The digest of [`MergeFile::Buckets`], locked while a task reads or writes that file.
+    buckets_digest: tokio::sync::Mutex<Digest>,
 }
 
 #[derive(Default)]
@@ -50,8 +63,8 @@ pub(super) struct MergeProgress {
     pub uncertified_shards: BTreeSet<u32>,
     /// Set once this node has checked the signatures on all shards.
     pub certified_generation: Option<Generation>,
-    /// The time for which this node has derived no shard of any merge, since it planned this one.
-    pub idle_time: Duration,
+    /// The most signatures that the nodes have reported at one time.
+    pub max_signature_count: usize,
     /// The nodes that sent wrong pages, or none in time. They are asked last.
     failed_nodes: BTreeSet<NodeId>,
 }
@@ -66,11 +79,17 @@ impl Merge {
         let (days, column_days) = state.bound_segments(table, scheduled.id.segments)?;
         let generation = Generation {
             id: scheduled.id,
-            merge_id: scheduled.compute_merge_id(state, table),
+            merge_id: scheduled.compute_merge_id(table),
             root: Digest::default(),
             page_count: 0,
             column_days,
             days,
+        };
+        let plan = match scheduled.sources[0] {
+            Source::Rows(_) => {
+                MergePlan::for_run(scheduled.count_shards(state.genesis().geometry(), view)).into()
+            }
+            Source::Segment(_) | Source::Generation(_) => OnceLock::new(),
         };
         Some(Self {
             table,
@@ -78,7 +97,8 @@ impl Merge {
             generation,
             is_deferrable: !scheduled.reads_segments(),
             sources: scheduled.sources,
-            plan: OnceLock::new(),
+            plan,
+            buckets_digest: Default::default(),
             progress: Mutex::default(),
         })
     }
@@ -134,20 +154,23 @@ impl Materializer {
     }
 
     async fn read_outline(
-        &self,
+        self: &Arc<Self>,
         merge: &Merge,
         source: &Source,
     ) -> Result<SourceOutline, RpcError> {
         let unit = match source {
-            Source::Segment(unit) => unit,
+            Source::Segment(unit) | Source::Rows(unit) => unit,
             Source::Generation(generation) => {
-                let directory = self.get_directory(generation).ok_or_else(|| {
-                    RpcError::not_found(format!(
-                        "the node lacks the directory of {}",
-                        generation.id
-                    ))
-                })?;
+                let (service, view, generation) =
+                    (self.clone(), merge.view.clone(), generation.clone());
                 return run_on_pool(&self.generations.transfer_threads, move || {
+                    let directory =
+                        service.read_directory(&view, &generation).ok_or_else(|| {
+                            RpcError::not_found(format!(
+                                "the node lacks the directory of {}",
+                                generation.id
+                            ))
+                        })?;
                     Ok(directory.build_outline())
                 })
                 .await;
@@ -256,6 +279,78 @@ impl Materializer {
         codec::decode(&self.try_sources(merge, signers, download).await.ok()?).ok()
     }
 
+    fn get_dictionaries(&self, table: TableId) -> Result<Arc<Dictionaries>, Rejection> {
+        let state = &self.context.chain.get_latest().state;
+        (state.get_dictionaries(table).cloned()).ok_or(Rejection::UnknownTable(table))
+    }
+
+    fn with_run_derivation<T>(
+        &self,
+        merge: &Merge,
+        derive: impl FnOnce(RunDerivation) -> Result<T, tallyhouse_storage::StorageError>,
+    ) -> Result<T, RpcError> {
+        let segments = merge.sources.iter().filter_map(|source| match source {
+            Source::Rows(unit) => Some(unit.content),
+            Source::Segment(_) | Source::Generation(_) => None,
+        });
+        let derivation = RunDerivation {
+            key: &self.context.prover_key,
+            units: &self.units,
+            view: &merge.view,
+            dictionaries: &*self.get_dictionaries(merge.table)?,
+            merge_id: merge.generation.merge_id,
+            segments: &Vec::from_iter(segments),
+        };
+        derive(derivation).map_err(RpcError::internal)
+    }
+
+    /// Reads the buckets of a run from their file, or else computes and writes them.
+    async fn load_buckets(self: &Arc<Self>, merge: &Arc<Merge>) -> Result<RowBuckets, RpcError> {
+        let mut digest = merge.buckets_digest.lock().await;
+        let (service, merge, expected) = (self.clone(), merge.clone(), *digest);
+        let load = move || {
+            let id = MergeFile::Buckets.compute_file_id(merge.generation.merge_id, &merge.view);
+            let stored = service.files.read_bytes(id, 0, usize::MAX);
+            if let Some(bytes) = stored.filter(|bytes| hash_file(bytes) == expected) {
+                return Ok((codec::decode(&bytes).map_err(RpcError::internal)?, expected));
+            }
+            let buckets = service.with_run_derivation(&merge, |run| run.partition_rows())?;
+            let bytes = codec::encode(&buckets);
+            service
+                .files
+                .write_bytes(id, &bytes)
+                .map_err(RpcError::internal)?;
+            Ok((buckets, hash_file(&bytes)))
+        };
+        let buckets;
+        (buckets, *digest) = run_on_pool(&self.generations.derivation_threads, load).await?;
+        Ok(buckets)
+    }
+
+    fn derive_shard(
+        &self,
+        merge: &Merge,
+        index: u32,
+        rows: ShardRows,
+        claims: Option<ViewCommitments>,
+    ) -> Result<DerivedShard, RpcError> {
+        match rows {
+            ShardRows::Run(buckets) => {
+                self.with_run_derivation(merge, |run| run.derive_shard(index, &buckets, claims))
+            }
+            ShardRows::Pages(pages) => {
+                let derivation = ShardDerivation {
+                    key: &self.context.prover_key,
+                    view: &merge.view,
+                    dictionaries: &*self.get_dictionaries(merge.table)?,
+                    merge_id: merge.generation.merge_id,
+                    plan: merge.get_plan(),
+                };
+                (derivation.derive_shard(index, pages, claims)).map_err(RpcError::internal)
+            }
+        }
+    }
+
     /// Derives, stores and signs the shard at `index`.
     pub(super) async fn build_shard(
         self: &Arc<Self>,
@@ -263,37 +358,30 @@ impl Materializer {
         index: u32,
     ) -> Result<(), RpcError> {
         let (view, geometry) = (&merge.view, self.context.genesis.geometry());
-        let input_pages: usize = merge
-            .get_plan()
-            .list_runs(index)
-            .iter()
-            .map(|x| x.pages.len())
-            .sum();
+        let is_run = matches!(merge.sources[0], Source::Rows(_));
+        let runs = merge.get_plan().list_runs(index).iter();
+        let input_pages: usize = runs.map(|x| x.pages.len()).sum();
         let sum_count = view.layout.get_rollup().map_or(0, |x| x.summands.len());
         let row_bytes = BYTES_PER_WEIGHT * view.row_weight
             + BYTES_PER_SUM * sum_count
             + BYTES_PER_KEY * (view.layout.get_keys().len() + 1);
+        let byte_count = match is_run {
+            true => BYTES_PER_RUN_ROW * geometry.row_capacity(Level::Segment),
+            false => row_bytes * (input_pages << geometry.page_bits),
+        };
         let _reservation = (self.generations.task_memory)
-            .reserve_memory(row_bytes * (input_pages << geometry.page_bits))
+            .reserve_memory(byte_count)
             .await?;
         let start = Instant::now();
-        let inputs = self.read_shard_inputs(&merge, index).await?;
+        let rows = match is_run {
+            true => ShardRows::Run(self.load_buckets(&merge).await?),
+            false => ShardRows::Pages(self.read_shard_inputs(&merge, index).await?),
+        };
         let (service, claims) = (self.clone(), self.download_claims(&merge, index).await);
         let (input_time, has_claims) = (start.elapsed(), claims.is_some());
         run_on_pool(&self.generations.derivation_threads, move || {
-            let (context, merge_id) = (&service.context, merge.generation.merge_id);
-            let state = &context.chain.get_latest().state;
-            let derivation = ShardDerivation {
-                key: &context.prover_key,
-                view: &merge.view,
-                dictionaries: (state.get_dictionaries(merge.table))
-                    .ok_or(tallyhouse_ledger::Rejection::UnknownTable(merge.table))?,
-                merge_id,
-                plan: merge.get_plan(),
-            };
-            let shard = derivation
-                .derive_shard(index, inputs, claims)
-                .map_err(RpcError::internal)?;
+            let merge_id = merge.generation.merge_id;
+            let shard = service.derive_shard(&merge, index, rows, claims)?;
             let claims_id = MergeFile::Commitments(index).compute_file_id(merge_id, &merge.view);
             for (id, bytes) in [(claims_id, codec::encode(&shard.commitments))]
                 .into_iter()

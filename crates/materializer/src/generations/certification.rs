@@ -1,6 +1,6 @@
 //! The two levels of signatures on a generation.
 //!
-//! `f + 2` nodes sign each shard. Every merge node collects those signatures, and so gets the same
+//! `f + 2` nodes sign each shard. Every node of the merge collects those signatures, and so gets the same
 //! directory. `f + 2` of them then sign its root, so validators check one certificate for any number
 //! of shards. Each level has an honest signer.
 
@@ -35,7 +35,7 @@ pub(super) struct SignedShard {
     signature: Signature,
 }
 
-/// Returns the shards of a pending merge that the node has derived. Only merge nodes call it.
+/// Returns the shards of a pending merge that the node has derived. Only its possible signers call it.
 #[derive(Serialize, Deserialize)]
 pub(super) struct ListShardSignatures(Digest);
 
@@ -135,10 +135,14 @@ impl Materializer {
             .cloned();
         let merge =
             merge.ok_or_else(|| RpcError::not_found(format!("merge {merge_id} is not pending")))?;
-        if peer.is_none_or(|peer| !state.list_merge_nodes(merge.table).contains(&peer)) {
+        if peer.is_none_or(|peer| {
+            !state
+                .list_generation_nodes(merge.table, merge.generation.id)
+                .contains(&peer)
+        }) {
             return Err(RpcError::denied(format!(
-                "the caller is not a merge node of table {}",
-                merge.table
+                "the caller may not sign generation {} of table {}",
+                merge.generation.id, merge.table
             )));
         }
         Ok(merge
@@ -163,8 +167,11 @@ impl Materializer {
             tokio::time::sleep(delay).await;
             (node, self.generations.peers.call_node(node, request).await)
         };
-        let mut unanswered_nodes =
-            (self.context.chain.get_latest().state).list_merge_nodes(merge.table);
+        let signers =
+            (self.generations.inventory).list_nodes(request.0, |x| !x.signed_shards.is_empty());
+        let mut unanswered_nodes = (self.context.chain.get_latest().state)
+            .list_generation_nodes(merge.table, merge.generation.id);
+        unanswered_nodes.retain(|node| signers.contains(node));
         let mut responses = FuturesUnordered::from_iter(
             unanswered_nodes
                 .iter()
@@ -226,7 +233,7 @@ impl Materializer {
                 shards.collect(),
             );
             let generation = directory.generation.clone();
-            service.insert_directory(directory)?;
+            service.insert_directory(view, directory)?;
             merge.progress.lock().certified_generation = Some(generation);
             Ok(())
         })
@@ -246,11 +253,12 @@ impl Materializer {
         Ok((is_approved && change.expires_at_height <= max_height).then(sign_change))
     }
 
-    /// Collects `f + 2` signatures on `action`, and submits it.
+    /// Collects `f + 2` signatures of `nodes` on `action`, and submits it.
     pub(super) async fn submit_action(
         &self,
         table: TableId,
         action: GenerationAction,
+        nodes: &[NodeId],
     ) -> Result<(), RpcError> {
         let (genesis, chain) = (&self.context.genesis, &self.context.chain);
         let membership = chain.get_membership();
@@ -263,13 +271,15 @@ impl Materializer {
         let (request, mut signatures) = (&SignGenerationChange(message.clone()), Vec::new());
         let call_node =
             |node| async move { (node, self.generations.peers.call_node(node, request).await) };
-        let nodes = chain.get_latest().state.list_merge_nodes(table);
-        let mut responses = FuturesUnordered::from_iter(nodes.into_iter().map(call_node));
+        let mut responses = FuturesUnordered::from_iter(nodes.iter().copied().map(call_node));
         while signatures.len() < membership.append_quorum() {
             let (node, response) = responses.next().await.ok_or_else(|| {
                 RpcError::unavailable(format!("{} nodes signed, expected f + 2", signatures.len()))
             })?;
             if let Ok(Some(signature)) = response
+                && signatures
+                    .iter()
+                    .all(|(x, _): &(NodeId, _)| x.cluster != node.cluster)
                 && membership
                     .verify_node_signature(genesis, node, &message, &signature)
                     .is_ok()

@@ -1,26 +1,30 @@
 //! The task that finds a node's duties for generations, and runs them.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeSet, HashMap},
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use tallyhouse_ledger::{GenerationAction, MIN_GENERATION_SEGMENTS, State, StateReader, TableId};
+use tallyhouse_ledger::{GenerationAction, GenerationId, MIN_RUN_SEGMENTS, StateReader, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::{
-    building::Merge,
-    duties::{Duties, ViewPass},
-    placement::rotate_nodes,
-    transfer::RecordedGeneration,
+    building::Merge, directory::MergeFile, duties::Duties, placement::rotate_nodes,
+    table_pass::TablePass, transfer::RecordedGeneration,
 };
 use crate::Materializer;
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(1);
+/// A pass is followed by a pause of this many times its duration, which limits its share of a core.
+const PASS_PAUSE_FACTOR: u32 = 9;
+/// After each such [`Escalation::idle_time`](super::duties::Escalation), a node stands in for one more
+/// node before it. The time of two of its own derivations is added.
+const MIN_ESCALATION_INTERVAL: Duration = Duration::from_secs(15);
 /// A task that is still due after it has ended waits as long as it ran, up to this.
 const MAX_PAUSE: Duration = Duration::from_secs(10);
 /// A task that fails, or that submits a record, ends this much later.
@@ -40,7 +44,7 @@ pub(super) enum Task {
     CollectShards(Arc<Merge>),
     LoadDirectory(RecordedGeneration),
     CopyShard(RecordedGeneration, u32),
-    SubmitAction(TableId, GenerationAction),
+    SubmitAction(TableId, GenerationAction, Arc<[NodeId]>),
 }
 
 /// The kind of a task, the digest of its subject, and the index of its shard.
@@ -71,7 +75,7 @@ impl Task {
             Self::BuildShard { merge, index, .. } => (merge.generation.merge_id, *index),
             Self::LoadDirectory(recorded) => (recorded.generation.merge_id, 0),
             Self::CopyShard(recorded, index) => (recorded.generation.merge_id, *index),
-            Self::SubmitAction(table, action) => (hash_action(*table, action), 0),
+            Self::SubmitAction(table, action, _) => (hash_action(*table, action), 0),
         };
         (std::mem::discriminant(self), subject, index)
     }
@@ -86,17 +90,18 @@ impl Task {
     }
 
     /// The least task runs first. A large merge must not delay the small ones that follow the stream,
-    /// and the other signers of a shard wait for its first candidate.
-    fn get_priority(&self) -> Option<(u32, bool, bool)> {
+    /// the indexes of runs complete one at a time, and the other signers of a shard wait for its first
+    /// candidate.
+    fn get_priority(&self) -> Option<(Option<Reverse<GenerationId>>, u32, bool, bool)> {
         let Self::BuildShard { merge, rank, .. } = self else {
             return None;
         };
-        let is_index = merge.view.layout.get_rollup().is_none();
-        Some((
-            merge.generation.id.segments.count_segments(),
-            is_index,
-            *rank > 0,
-        ))
+        let (id, is_index) = (
+            merge.generation.id,
+            merge.view.layout.get_rollup().is_none(),
+        );
+        let run = merge.view.is_derived_by_run.then_some(Reverse(id));
+        Some((run, id.segments.count_segments(), is_index, *rank > 0))
     }
 
     async fn run_task(self, service: Arc<Materializer>) -> Result<(), RpcError> {
@@ -106,8 +111,8 @@ impl Task {
             Self::CollectShards(merge) => service.collect_shards(merge).await,
             Self::LoadDirectory(recorded) => service.load_directory(recorded).await,
             Self::CopyShard(recorded, index) => service.copy_shard(recorded, index).await,
-            Self::SubmitAction(table, action) => {
-                service.submit_action(table, action).await?;
+            Self::SubmitAction(table, action, nodes) => {
+                service.submit_action(table, action, &nodes).await?;
                 tokio::time::sleep(RETRY_DELAY).await;
                 Ok(())
             }
@@ -132,6 +137,7 @@ impl Compactor {
     pub async fn run_tasks(mut self) {
         let service = self.service.clone();
         loop {
+            let start = Instant::now();
             let pass = tokio::task::spawn_blocking(move || {
                 self.update_duties();
                 self
@@ -139,6 +145,7 @@ impl Compactor {
             let Ok(compactor) = pass.await else { return };
             self = compactor;
             self.start_tasks();
+            tokio::time::sleep(MAX_PASS_INTERVAL.min(start.elapsed() * PASS_PAUSE_FACTOR)).await;
             let next_time = (self.paused_tasks.values().copied())
                 .fold(Instant::now() + MAX_PASS_INTERVAL, Instant::min);
             let timer = async {
@@ -164,18 +171,6 @@ impl Compactor {
         }
     }
 
-    /// Returns the tables whose generations this node derives or reads, with their merge nodes.
-    fn list_tables(&self, state: &State) -> Vec<(TableId, Vec<NodeId>)> {
-        let node = self.service.context.node;
-        let tables = (state.list_table_ids())
-            .filter(|table| state.count_numbered_segments(*table) >= MIN_GENERATION_SEGMENTS)
-            .map(|table| (table, state.list_merge_nodes(table)));
-        Vec::from_iter(tables.filter(|(table, nodes)| {
-            !nodes.is_empty()
-                && (nodes.contains(&node) || state.is_coordinator(*table, node) == Ok(true))
-        }))
-    }
-
     fn watch_nodes(&mut self, nodes: BTreeSet<NodeId>) {
         let service = &self.service;
         (self.watchers.extract_if(|node, _| !nodes.contains(node))).for_each(|(_, x)| x.abort());
@@ -193,70 +188,62 @@ impl Compactor {
             &service.context.chain.get_latest().state,
             &service.generations,
         );
-        let tables = self.list_tables(state);
-        self.watch_nodes(
-            tables
-                .iter()
-                .flat_map(|(_, nodes)| nodes)
-                .copied()
-                .collect(),
-        );
-        let elapsed = std::mem::replace(&mut self.last_pass_time, Instant::now()).elapsed();
-        if !self
-            .duties
-            .tasks
-            .iter()
-            .any(|x| matches!(x, Task::BuildShard { .. }))
-        {
-            let planned = self
-                .duties
-                .pending_merges
-                .values()
-                .filter(|x| x.plan.get().is_some());
-            planned.for_each(|merge| {
-                merge.progress.lock().idle_time += elapsed.min(2 * MAX_PASS_INTERVAL)
-            });
-        }
-        let (inventory, mut duties) = (&generations.inventory.take_snapshot(), Duties::default());
-        let can_add_directory = !generations.directories.is_full();
-        for (table, merge_nodes) in tables {
-            let (Some(table), first_action) =
-                (&state.get_table(table), duties.approved_actions.len())
-            else {
-                continue;
+        self.escalate_merges();
+        let (peers, mut duties) = (&generations.inventory.take_snapshot(), Duties::default());
+        let (node, can_add_directory) = (service.context.node, !generations.directories.is_full());
+        let tables = (state.list_table_ids()).filter(|x| {
+            state.count_numbered_segments(*x) >= MIN_RUN_SEGMENTS || state.is_numbering_pending(*x)
+        });
+        for table in tables.filter_map(|table| state.get_table(table)) {
+            let pass = TablePass {
+                service: &service,
+                state,
+                peers,
+                earlier: &self.duties,
+                table: &table,
+                is_coordinator: state.is_coordinator(table.id, node) == Ok(true),
+                can_add_directory,
             };
-            for view in service.list_merged_views(state, table.id) {
-                let nodes = rotate_nodes(&merge_nodes, &view.id);
-                let pass = ViewPass {
-                    service: &service,
-                    state,
-                    inventory,
-                    earlier: &self.duties,
-                    table,
-                    view,
-                    nodes,
-                    can_add_directory,
-                };
-                pass.add_duties(&mut duties);
-            }
-            for (table, action) in &duties.approved_actions[first_action..] {
-                let digest = hash_action(*table, action);
-                let approval_time = self
-                    .approval_times
-                    .entry(digest)
-                    .or_insert_with(Instant::now);
-                let rank = (rotate_nodes(&merge_nodes, &digest).iter())
-                    .position(|x| *x == service.context.node);
-                if rank.is_some_and(|rank| approval_time.elapsed() >= RANK_DELAY * rank as u32) {
-                    duties
-                        .tasks
-                        .push(Task::SubmitAction(*table, action.clone()));
-                }
+            pass.add_duties(&mut duties);
+        }
+        // The pass has taken the nodes that are not watched yet for dead.
+        if (duties.watched_nodes.iter()).any(|x| *x != node && !self.watchers.contains_key(x)) {
+            self.watch_nodes(duties.watched_nodes);
+            return generations.inventory.change.notify_one();
+        }
+        self.watch_nodes(std::mem::take(&mut duties.watched_nodes));
+        let earlier_times = std::mem::take(&mut self.approval_times);
+        for (table, action, nodes) in &duties.approved_actions {
+            let digest = hash_action(*table, action);
+            let approval_time = earlier_times
+                .get(&digest)
+                .copied()
+                .unwrap_or_else(Instant::now);
+            self.approval_times.insert(digest, approval_time);
+            let rank = rotate_nodes(nodes, &digest).iter().position(|x| *x == node);
+            if rank.is_some_and(|rank| approval_time.elapsed() >= RANK_DELAY * rank as u32) {
+                (duties.tasks).push(Task::SubmitAction(*table, action.clone(), nodes.clone()));
             }
         }
         duties.tasks.sort_by_key(Task::get_priority);
         self.duties = duties;
         self.publish_duties();
+    }
+
+    /// Counts the time since the last pass toward each escalation, if this node had nothing to derive.
+    fn escalate_merges(&mut self) {
+        let elapsed = std::mem::replace(&mut self.last_pass_time, Instant::now()).elapsed();
+        if (self.duties.tasks.iter()).any(|x| matches!(x, Task::BuildShard { .. })) {
+            return;
+        }
+        let interval =
+            MIN_ESCALATION_INTERVAL + 2 * *self.service.generations.last_derivation_time.lock();
+        for escalation in self.duties.escalations.values_mut() {
+            escalation.idle_time += elapsed.min(2 * MAX_PASS_INTERVAL);
+            if escalation.idle_time >= interval {
+                (escalation.level, escalation.idle_time) = (escalation.level + 1, Duration::ZERO);
+            }
+        }
     }
 
     /// Shares the duties with the request handlers, and removes what they no longer name.
@@ -273,22 +260,16 @@ impl Compactor {
         let files = &self.service.files;
         (generations.directories)
             .retain_directories(|x| is_known(&x.generation.merge_id) || files.has_file(x.file_id));
-        let digests = BTreeSet::from_iter(
-            duties
-                .approved_actions
-                .iter()
-                .map(|(x, action)| hash_action(*x, action)),
-        );
-        self.approval_times
-            .retain(|digest, _| digests.contains(digest));
+        (generations.directories.run_views.write())
+            .retain(|id, view| files.has_file(MergeFile::Directory.compute_file_id(*id, view)));
+        (self.service.units).set_pinned_segments(std::mem::take(&mut duties.pinned_segments));
         generations
             .pending_merges
             .lock()
             .clone_from(&duties.pending_merges);
-        generations
-            .approved_actions
-            .lock()
-            .clone_from(&duties.approved_actions);
+        let actions = duties.approved_actions.iter();
+        *generations.approved_actions.lock() =
+            actions.map(|(table, x, _)| (*table, x.clone())).collect();
         generations
             .inventory
             .publish_report(std::mem::take(&mut duties.report));

@@ -34,6 +34,7 @@ pub struct PageRun {
     pub(super) first_position: usize,
 }
 
+#[derive(Clone, Default)]
 pub(super) struct ShardInputs {
     pub start: Cut,
     pub runs: Vec<PageRun>,
@@ -41,7 +42,7 @@ pub(super) struct ShardInputs {
 
 pub struct MergePlan {
     pub(super) shards: Vec<ShardInputs>,
-    /// Secret. Nodes with equal seeds have equal plans.
+    /// As secret as the cuts. Nodes with equal seeds have equal plans.
     pub(super) seed: Digest,
 }
 
@@ -130,6 +131,14 @@ impl MergePlan {
         Self {
             shards: cuts.iter().enumerate().map(plan_shard).collect(),
             seed: Digest::hash_value("tallyhouse/merge-plan/v2", &(salts, &cuts)),
+        }
+    }
+
+    /// Returns the plan of a run, whose shards read no pages.
+    pub fn for_run(shard_count: usize) -> Self {
+        Self {
+            shards: vec![ShardInputs::default(); shard_count],
+            seed: Digest::default(),
         }
     }
 

@@ -11,10 +11,12 @@ use tallyhouse_views::{GenerationCover, PartFilter, Separator, ShardRoot};
 use super::{MergePlan, SourceOutline};
 use crate::{PartTree, PreparedView, compute_file_id};
 
-/// Bounds the memory for a forged directory. A segment yields at most 32 shards.
-const MAX_SHARD_COUNT: usize = 32 * MAX_GENERATION_SEGMENTS as usize;
+/// Bounds the size of a directory's file.
+pub(super) const MAX_SHARD_COUNT: usize = 2 * MAX_GENERATION_SEGMENTS as usize;
+/// A directory with more shards has only coarse separators in memory.
+const MAX_DETAILED_SHARDS: usize = 256;
 /// The memory of a shard besides its separators: its summary, unit, and nodes in the search trees.
-const BYTES_PER_SHARD: usize = 1_024;
+const BYTES_PER_SHARD: usize = 768;
 
 /// The files that a merge yields.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -23,6 +25,8 @@ pub(super) enum MergeFile {
     Shard(u32),
     /// The commitments of a shard, kept for its other signers until the merge ends.
     Commitments(u32),
+    /// The [`RowBuckets`](super::RowBuckets) of a run, kept while the node derives its shards.
+    Buckets,
 }
 
 /// What the signers of a shard agree on. As secret as separators.
@@ -32,7 +36,7 @@ pub struct ShardSummary {
     pub(super) page_count: u32,
     /// It lies between this shard and the one before.
     first_separator: Separator,
-    /// The encoded separators between its pages, in a seventh of their decoded memory.
+    /// The encoded separators between its pages or blocks, in a seventh of their decoded memory.
     separators: Bytes,
     pub(super) file_digest: Digest,
     pub(super) byte_count: usize,
@@ -82,6 +86,16 @@ impl ShardSummary {
         }
     }
 
+    /// Keeps only the separators between blocks.
+    pub(super) fn coarsen_separators(&mut self, geometry: Geometry) {
+        let separators = self
+            .decode_separators()
+            .into_iter()
+            .skip(geometry.fanout() - 1);
+        self.separators =
+            codec::encode(&Vec::from_iter(separators.step_by(geometry.fanout()))).into();
+    }
+
     fn decode_separators(&self) -> Vec<Separator> {
         codec::decode(&self.separators).expect("an honest signer has encoded the separators")
     }
@@ -96,7 +110,10 @@ impl Directory {
         plan: &MergePlan,
         shards: Vec<ShardSummary>,
     ) -> Self {
-        Self::from_content(geometry, view, generation, (plan.seed, shards))
+        // A shard's file has its secret seed.
+        let file_digests = Vec::from_iter(shards.iter().map(|shard| shard.file_digest));
+        let seed = Digest::hash_value("tallyhouse/directory-seed/v4", &(plan.seed, file_digests));
+        Self::from_content(geometry, view, generation, (seed, shards))
     }
 
     /// Reverses [`Self::encode_file`]. Returns `None` unless `bytes` have the root of `generation`.
@@ -213,7 +230,8 @@ impl Directory {
         )
     }
 
-    /// Returns how many pages of a shard `filter` selects, unless they exceed `max_count`.
+    /// Returns how many pages of a shard `filter` selects, unless they exceed `max_count`. With coarse
+    /// separators it is an estimate.
     pub fn count_pages(
         &self,
         index: u32,
@@ -221,8 +239,27 @@ impl Directory {
         key_count: usize,
         max_count: usize,
     ) -> Option<usize> {
-        let tree = PartTree::from_separators(self.shards.get(index as usize)?.decode_separators());
-        Some(tree.select_parts(filter, key_count, max_count)?.len())
+        let shard = self.shards.get(index as usize)?;
+        let tree = PartTree::from_separators(shard.decode_separators());
+        let leaves = tree.select_parts(filter, key_count, max_count)?;
+        // On average, a range of pages reaches into one leaf more than it fills.
+        let range_count = leaves
+            .chunk_by(|x, next| x.first_page + 1 == next.first_page)
+            .count();
+        let leaf_pages = shard.page_count as usize / tree.count_pages();
+        let count = match leaves.len() == tree.count_pages() {
+            true => shard.page_count as usize,
+            false => (leaves.len() - range_count) * leaf_pages + range_count,
+        };
+        (count <= max_count).then_some(count)
+    }
+
+    /// Releases the memory of most separators of a large directory, which then yields neither its file
+    /// nor its outline.
+    pub(super) fn coarsen_separators(&mut self, geometry: Geometry) {
+        if self.shards.len() > MAX_DETAILED_SHARDS {
+            (self.shards.iter_mut()).for_each(|shard| shard.coarsen_separators(geometry));
+        }
     }
 
     /// Describes the generation as a source of a larger one.

@@ -1,33 +1,36 @@
 //! What one node keeps, derives, copies and approves, given the state and the other nodes' reports.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeSet, HashMap},
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use tallyhouse_ledger::{Generation, GenerationAction, State, StateReader, Table, TableId};
+use tallyhouse_ledger::{Generation, GenerationAction, SegmentId, SegmentInterval, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 
 use super::{
     building::Merge,
     compactor::Task,
     directory::MergeFile,
-    inventory::{InventorySnapshot, MergeFiles, Report},
-    placement::{ShardPlacement, is_copied_to_coordinators},
-    schedule::Schedule,
+    inventory::{MergeFiles, MergeReports, Report},
+    placement::{ShardPlacement, count_sharing_nodes, is_copied_to_coordinators, rotate_nodes},
+    schedule::{ScheduledMerge, count_shard_pages},
+    table_pass::TablePass,
     transfer::RecordedGeneration,
 };
-use crate::{Materializer, PreparedView};
+use crate::PreparedView;
 
-/// For each such time that a node has had nothing to derive, it stands in for one more node before it.
-/// The time of two of its own derivations is added.
-const MIN_ESCALATION_INTERVAL: Duration = Duration::from_secs(15);
 /// Coordinators have this long to copy a generation before those within it are removed.
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(3);
+/// The other nodes do not see when those copies end, so they wait this much longer.
+const REPLACEMENT_DELAY_FACTOR: u32 = 10;
 /// A generation is removed once a file has been missing for about as long as its merge would take.
 const MIN_LOSS_DELAY: Duration = Duration::from_secs(5);
 const LOSS_DELAY_PER_SEGMENT: Duration = Duration::from_millis(500);
+
+/// The nodes of a run, and when they were read from the state.
+type RunNodes = (Arc<[NodeId]>, Instant);
 
 /// The result of one pass over all tables.
 #[derive(Default)]
@@ -35,10 +38,25 @@ pub(super) struct Duties {
     pub tasks: Vec<Task>,
     pub report: Report,
     pub pending_merges: HashMap<Digest, Arc<Merge>>,
-    pub approved_actions: Vec<(TableId, GenerationAction)>,
+    /// Each with the nodes that may approve it too.
+    pub approved_actions: Vec<(TableId, GenerationAction, Arc<[NodeId]>)>,
     /// For each generation in the state, by merge id: its availability, and since when.
     pub availabilities: HashMap<Digest, (Availability, Instant)>,
+    /// For the segments of each pending merge.
+    pub escalations: HashMap<(TableId, SegmentInterval), Escalation>,
+    pub run_nodes: HashMap<(TableId, SegmentInterval), RunNodes>,
+    pub watched_nodes: BTreeSet<NodeId>,
+    pub pinned_segments: BTreeSet<SegmentId>,
     pub backlog: usize,
+}
+
+/// How far a node stands in for others in the merges of some segments.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Escalation {
+    /// The number of further nodes that derive each shard.
+    pub level: usize,
+    /// The time for which this node has had nothing to derive, and no node has signed a further shard.
+    pub idle_time: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,36 +68,47 @@ pub(super) enum Availability {
     Complete,
 }
 
-/// The visit of one merged view.
+/// The visit of one merged view, or of one index of one run.
 pub(super) struct ViewPass<'a> {
-    pub service: &'a Materializer,
-    pub state: &'a State,
-    pub inventory: &'a InventorySnapshot,
-    pub earlier: &'a Duties,
-    pub table: &'a Table,
-    pub view: Arc<PreparedView>,
-    /// The table's merge nodes, in the view's order.
-    pub nodes: Vec<NodeId>,
-    pub can_add_directory: bool,
+    pub table: &'a TablePass<'a>,
+    pub view: &'a Arc<PreparedView>,
+    /// The table's merge nodes in the view's order, or the nodes of the run.
+    pub nodes: &'a Arc<[NodeId]>,
+    /// Whether this node has all rows that the shards refer to.
+    pub has_rows: bool,
 }
 
 impl ViewPass<'_> {
-    pub fn add_duties(&self, duties: &mut Duties) {
-        let (state, table) = (self.state, self.table.id);
-        let generations = state.list_generations(table, self.view.id);
+    /// Returns whether this node holds a shard of `generations`, or should.
+    pub fn visit_generations(&self, generations: &[Generation], duties: &mut Duties) -> bool {
+        let TablePass {
+            service,
+            state,
+            earlier,
+            ..
+        } = self.table;
+        if self.view.is_derived_by_run && !self.nodes.contains(&self.get_node()) {
+            for generation in generations {
+                self.keep_directory(generation, duties);
+            }
+            return false;
+        }
         let list_replacements = |generation: &Generation| {
             let id = generation.id;
             (generations.iter()).filter(move |x| x.id.replaces_generation(id))
         };
+        // The holders of a view's quantiles change only when its largest generation doubles.
+        let page_count = generations.iter().map(|x| x.page_count as usize).max();
+        let shard_count =
+            page_count.unwrap_or(0) / count_shard_pages(state.genesis().geometry(), self.view);
+        let sharing_count = count_sharing_nodes(self.nodes, shard_count.next_power_of_two());
+        let mut is_holder = false;
         for generation in generations {
             let is_replaced = list_replacements(generation).next().is_some();
-            let availability = self.visit_generation(generation, is_replaced, duties);
-            let earlier = self
-                .earlier
-                .availabilities
-                .get(&generation.merge_id)
-                .copied();
-            let entry = earlier
+            let (availability, has_duty) =
+                self.visit_generation(generation, sharing_count, is_replaced, duties);
+            is_holder |= has_duty;
+            let entry = (earlier.availabilities.get(&generation.merge_id).copied())
                 .filter(|(x, _)| *x == availability)
                 .unwrap_or((availability, Instant::now()));
             duties.availabilities.insert(generation.merge_id, entry);
@@ -88,7 +117,11 @@ impl ViewPass<'_> {
             let (actual, start) = duties.availabilities[&generation.merge_id];
             actual == availability && start.elapsed() >= duration
         };
-        let read_failures = self.service.generations.read_failures.lock().clone();
+        let replacement_delay = match self.table.is_coordinator {
+            true => REPLACEMENT_DELAY,
+            false => REPLACEMENT_DELAY * REPLACEMENT_DELAY_FACTOR,
+        };
+        let read_failures = service.generations.read_failures.lock().clone();
         for generation in generations {
             let loss_delay =
                 MIN_LOSS_DELAY + LOSS_DELAY_PER_SEGMENT * generation.id.segments.count_segments();
@@ -96,187 +129,269 @@ impl ViewPass<'_> {
                 .iter()
                 .filter(|(key, _)| key.0 == generation.merge_id);
             if list_replacements(generation)
-                .any(|x| has_lasted(x, Availability::Complete, REPLACEMENT_DELAY))
+                .any(|x| has_lasted(x, Availability::Complete, replacement_delay))
                 || has_lasted(generation, Availability::Missing, loss_delay)
                 || failures.any(|(_, [first, last])| *last - *first >= loss_delay)
             {
-                duties
-                    .approved_actions
-                    .push((table, GenerationAction::Remove(generation.id)));
+                let action = GenerationAction::Remove(generation.id);
+                (duties.approved_actions).push((self.get_table_id(), action, self.nodes.clone()));
             }
         }
-        let schedule = Schedule::new(state, table, &self.view);
-        duties.backlog += schedule.merges.len() + schedule.waiting_count;
-        let is_merge_node = self.nodes.contains(&self.service.context.node);
-        for scheduled in schedule.merges.into_iter().filter(|_| is_merge_node) {
-            let merge_id = scheduled.compute_merge_id(state, table);
-            let earlier = self.earlier.pending_merges.get(&merge_id).cloned();
-            if let Some(merge) =
-                earlier.or_else(|| Some(Merge::new(state, table, &self.view, scheduled)?.into()))
-            {
-                self.visit_merge(&merge, duties);
-                duties.pending_merges.insert(merge_id, merge);
-            }
+        is_holder
+    }
+
+    /// Returns whether this node derives a shard of `scheduled`.
+    pub fn visit_scheduled_merge(&self, scheduled: ScheduledMerge, duties: &mut Duties) -> bool {
+        let (state, table) = (self.table.state, self.get_table_id());
+        let merge_id = scheduled.compute_merge_id(table);
+        duties.backlog += 1;
+        // Each small merge has its own nodes, so that many use them all. A large one is derived by its
+        // holders.
+        let mut nodes = self.nodes.clone();
+        let shard_count = scheduled.count_shards(state.genesis().geometry(), self.view);
+        if !self.view.is_derived_by_run && shard_count < nodes.len() {
+            let rotated = rotate_nodes(self.nodes, &merge_id);
+            nodes = rotated[..count_sharing_nodes(&rotated, shard_count)].into();
+        }
+        if !nodes.contains(&self.get_node()) {
+            return false;
+        }
+        let earlier = self.table.earlier.pending_merges.get(&merge_id).cloned();
+        let Some(merge) =
+            earlier.or_else(|| Some(Merge::new(state, table, self.view, scheduled)?.into()))
+        else {
+            return false;
+        };
+        duties.pending_merges.insert(merge_id, merge.clone());
+        ViewPass {
+            nodes: &nodes,
+            ..*self
+        }
+        .visit_merge(&merge, duties)
+    }
+
+    fn get_node(&self) -> NodeId {
+        self.table.service.context.node
+    }
+
+    fn get_table_id(&self) -> TableId {
+        self.table.table.id
+    }
+
+    fn list_reports(&self, generation: &Generation) -> MergeReports {
+        let mut reports =
+            (self.table.service.generations.inventory).list_reports(generation.merge_id);
+        reports.retain(|node, _| self.nodes.contains(node));
+        reports
+    }
+
+    fn place_shard(
+        &self,
+        sharing_count: usize,
+        index: u32,
+        shard_count: usize,
+    ) -> ShardPlacement<'_> {
+        let quorum = self.table.state.membership().append_quorum();
+        match self.view.is_derived_by_run {
+            true => ShardPlacement::for_run(self.nodes, quorum, index.wrapping_add(self.view.id.0)),
+            false => ShardPlacement::new(self.nodes, sharing_count, index, shard_count),
         }
     }
 
-    /// Returns how many of the candidates before this node `is_counted` accepts, if it is one.
-    fn find_rank(
+    /// Returns whether this node has the shard at `index` and keeps it, because it `is_assigned` or too
+    /// few candidates before it report the shard.
+    fn keep_shard(
         &self,
-        placement: &ShardPlacement,
-        is_counted: impl Fn(&NodeId) -> bool,
-    ) -> Option<usize> {
-        let candidates = &placement.candidates;
-        let position = candidates
-            .iter()
-            .position(|x| *x == self.service.context.node)?;
-        Some(
-            candidates[..position]
-                .iter()
-                .filter(|x| is_counted(x))
-                .count(),
-        )
-    }
-
-    /// Returns whether too few candidates before this node report the shard at `index`.
-    fn lacks_copies(
-        &self,
-        reports: &BTreeMap<NodeId, &MergeFiles>,
+        generation: &Generation,
+        reports: &MergeReports,
         placement: &ShardPlacement,
         index: u32,
+        is_assigned: bool,
     ) -> bool {
-        let is_holder = |node: &NodeId| {
-            reports
-                .get(node)
-                .is_some_and(|x| x.stored_shards.contains(&index))
-        };
-        self.find_rank(placement, is_holder)
-            .is_some_and(|rank| rank < placement.copy_count)
+        let files = &self.table.service.files;
+        let id = MergeFile::Shard(index).compute_file_id(generation.merge_id, self.view);
+        let is_holder = |node: &NodeId| reports.get(node).is_some_and(|x| x.has_shard(index));
+        files.has_file(id)
+            && (is_assigned
+                || placement
+                    .find_rank(self.get_node(), placement.copy_count, is_holder)
+                    .is_some())
+            && files.mark_needed(id)
+            && self.has_rows
     }
 
     /// Returns whether the node has `file`. One that is not kept is soon deleted.
     fn keep_file(&self, generation: &Generation, file: MergeFile) -> bool {
-        (self.service.files).mark_needed(file.compute_file_id(generation.merge_id, &self.view))
+        (self.table.service.files).mark_needed(file.compute_file_id(generation.merge_id, self.view))
     }
 
+    fn record_generation(&self, generation: &Generation) -> RecordedGeneration {
+        RecordedGeneration {
+            table: self.get_table_id(),
+            view: self.view.clone(),
+            generation: generation.clone(),
+        }
+    }
+
+    /// Returns whether the node has loaded the directory of `generation`, and otherwise schedules that.
+    fn keep_directory(&self, generation: &Generation, duties: &mut Duties) -> bool {
+        let directories = &self.table.service.generations.directories;
+        let is_loaded = directories
+            .run_views
+            .read()
+            .contains_key(&generation.merge_id)
+            || (directories.get_directory(generation.merge_id))
+                .is_some_and(|x| x.generation == *generation);
+        if self.keep_file(generation, MergeFile::Directory) && is_loaded {
+            return true;
+        }
+        if self.table.can_add_directory || is_loaded || self.view.is_derived_by_run {
+            duties
+                .tasks
+                .push(Task::LoadDirectory(self.record_generation(generation)));
+        }
+        duties.backlog += 1;
+        false
+    }
+
+    /// Also returns whether this node holds one of the shards, or should.
     fn visit_generation(
         &self,
         generation: &Generation,
+        sharing_count: usize,
         is_replaced: bool,
         duties: &mut Duties,
-    ) -> Availability {
-        let reports = self.inventory.list_files(generation.merge_id, &self.nodes);
-        let recorded = RecordedGeneration {
-            table: self.table.id,
-            view: self.view.clone(),
-            generation: generation.clone(),
-        };
-        let has_directory = self.keep_file(generation, MergeFile::Directory);
-        let Some(directory) = self.service.get_directory(generation) else {
-            if self.can_add_directory {
-                duties.tasks.push(Task::LoadDirectory(recorded));
-            }
-            duties.backlog += 1;
+    ) -> (Availability, bool) {
+        let TablePass {
+            service,
+            state,
+            peers,
+            table,
+            ..
+        } = self.table;
+        let reports = self.list_reports(generation);
+        let directory = self
+            .keep_directory(generation, duties)
+            .then(|| service.get_directory(generation));
+        let Some(directory) = directory.flatten() else {
             return match reports.values().any(|files| files.has_directory) {
-                true => Availability::Remote,
-                false => Availability::Missing,
+                true => (Availability::Remote, false),
+                false => (Availability::Missing, false),
             };
         };
-        let is_copied = is_copied_to_coordinators(self.state, self.table, &self.view, generation);
-        let (mut own, mut availability) = (
-            MergeFiles {
-                has_directory,
-                ..MergeFiles::default()
-            },
-            Availability::Complete,
-        );
+        let is_copied = self.table.is_coordinator
+            && is_copied_to_coordinators(state, table, self.view, generation);
+        let mut is_reported =
+            vec![reports.values().any(|x| x.has_all_shards); directory.shards.len()];
+        for index in reports
+            .values()
+            .flat_map(|files| files.stored_shards.range(..directory.shards.len() as u32))
+        {
+            is_reported[*index as usize] = true;
+        }
+        let (mut own, mut availability) = (MergeFiles::default(), Availability::Complete);
+        let mut is_holder = false;
         for index in directory.iter_indexes() {
-            let placement = ShardPlacement::new(&self.nodes, index, directory.shards.len());
-            let live_rank = self.find_rank(&placement, |x| self.inventory.live_nodes.contains(x));
-            let is_assigned =
-                is_copied || live_rank.is_some_and(|rank| rank < placement.copy_count);
-            if (is_assigned || self.lacks_copies(&reports, &placement, index))
-                && self.keep_file(generation, MergeFile::Shard(index))
-            {
+            let placement = self.place_shard(sharing_count, index, directory.shards.len());
+            let is_live = |node: &NodeId| peers.live_nodes.contains(node);
+            let is_assigned = is_copied
+                || placement
+                    .find_rank(self.get_node(), placement.copy_count, is_live)
+                    .is_some();
+            is_holder |= is_assigned;
+            if self.keep_shard(generation, &reports, &placement, index, is_assigned) {
                 own.stored_shards.insert(index);
-            } else if !reports
-                .values()
-                .any(|files| files.stored_shards.contains(&index))
-            {
+                is_holder = true;
+            } else if !is_reported[index as usize] {
                 duties.backlog += 1;
                 availability = Availability::Missing;
             } else if is_assigned && !is_replaced {
-                duties.tasks.push(Task::CopyShard(recorded.clone(), index));
+                let task = Task::CopyShard(self.record_generation(generation), index);
+                duties.tasks.extend(self.has_rows.then_some(task));
                 duties.backlog += 1;
                 availability = availability.min(Availability::Remote);
             }
         }
+        own.has_directory = true;
+        own.has_all_shards = own.stored_shards.len() == directory.list_units().len();
+        if own.has_all_shards {
+            own.stored_shards.clear();
+        }
         duties.report.insert(generation.merge_id, own.into());
-        availability
+        (availability, is_holder)
     }
 
-    fn visit_merge(&self, merge: &Arc<Merge>, duties: &mut Duties) {
+    /// Returns whether this node derives one of the shards.
+    fn visit_merge(&self, merge: &Arc<Merge>, duties: &mut Duties) -> bool {
         let generation = &merge.generation;
         let Some(plan) = merge.plan.get() else {
-            if self.can_add_directory {
+            if self.table.can_add_directory {
                 duties.tasks.push(Task::PlanMerge(merge.clone()));
             }
-            return;
+            return false;
         };
-        let (reports, progress) = (
-            self.inventory.list_files(generation.merge_id, &self.nodes),
-            merge.progress.lock(),
-        );
-
-        let membership = self.state.membership();
-        let interval =
-            MIN_ESCALATION_INTERVAL + 2 * *self.service.generations.last_derivation_time.lock();
-        let escalation_count = progress.idle_time.div_duration_f64(interval) as usize;
-        let (mut own, mut is_signed) = (MergeFiles::default(), true);
+        let (reports, mut progress) = (self.list_reports(generation), merge.progress.lock());
+        let mut signer_counts = vec![0; plan.shards.len()];
+        for index in reports
+            .values()
+            .flat_map(|x| x.signed_shards.range(..plan.count_shards()))
+        {
+            signer_counts[*index as usize] += 1;
+        }
+        let key = (merge.table, generation.id.segments);
+        let earlier = self.table.earlier.escalations.get(&key).copied();
+        let escalation = duties
+            .escalations
+            .entry(key)
+            .or_insert(earlier.unwrap_or_default());
+        let signature_count = signer_counts.iter().sum();
+        if progress.max_signature_count < signature_count {
+            (progress.max_signature_count, escalation.idle_time) =
+                (signature_count, Duration::ZERO);
+        }
+        let (membership, level) = (self.table.state.membership(), escalation.level);
+        let (mut own, mut is_building) = (MergeFiles::default(), false);
         own.has_directory = self.keep_file(generation, MergeFile::Directory);
-        for index in 0..plan.count_shards() {
-            let placement = ShardPlacement::new(&self.nodes, index, plan.shards.len());
-            let signer_count = reports
-                .values()
-                .filter(|x| x.signed_shards.contains(&index))
-                .count();
-            is_signed &= signer_count >= membership.append_quorum();
+        for (index, signer_count) in (0..).zip(&signer_counts) {
+            let placement = self.place_shard(self.nodes.len(), index, plan.shards.len());
             if progress.signed_shards.contains_key(&index) {
                 own.signed_shards.insert(index);
                 self.keep_file(generation, MergeFile::Commitments(index));
-                if self.lacks_copies(&reports, &placement, index)
-                    && self.keep_file(generation, MergeFile::Shard(index))
-                {
+                if self.keep_shard(generation, &reports, &placement, index, false) {
                     own.stored_shards.insert(index);
                 }
                 continue;
             }
             // The first candidate computes the commitments, and the others then only check them.
-            let builder_count = match signer_count {
+            let builder_count = match *signer_count {
                 _ if progress.certified_generation.is_some() => 0,
                 _ if progress.uncertified_shards.contains(&index) => membership.candidate_count(),
-                0 => 1 + escalation_count,
-                count if count < membership.append_quorum() => {
-                    membership.append_quorum() + escalation_count
-                }
+                0 => 1 + level,
+                count if count < membership.append_quorum() => membership.append_quorum() + level,
                 _ => 0,
             };
-            let rank = self.find_rank(&placement, |x| self.inventory.reports.contains_key(x));
-            if let Some(rank) = rank.filter(|rank| *rank < builder_count) {
-                duties.tasks.push(Task::BuildShard {
-                    merge: merge.clone(),
+            let is_responsive = |node: &NodeId| self.table.peers.responsive_nodes.contains(node);
+            if let Some(rank) = placement.find_rank(self.get_node(), builder_count, is_responsive) {
+                let merge = merge.clone();
+                (duties.tasks).extend(self.has_rows.then_some(Task::BuildShard {
+                    merge,
                     index,
                     rank,
-                });
+                }));
+                is_building = true;
             }
         }
+        self.keep_file(generation, MergeFile::Buckets);
         duties.report.insert(generation.merge_id, own.into());
-        match &progress.certified_generation {
-            Some(x) => duties
-                .approved_actions
-                .push((self.table.id, GenerationAction::Add(x.clone()))),
-            None if is_signed => duties.tasks.push(Task::CollectShards(merge.clone())),
-            None => {}
+        if let Some(certified) = &progress.certified_generation {
+            let action = GenerationAction::Add(certified.clone());
+            (duties.approved_actions).push((merge.table, action, self.nodes.clone()));
+        } else if signer_counts
+            .iter()
+            .all(|x| *x >= membership.append_quorum())
+        {
+            duties.tasks.push(Task::CollectShards(merge.clone()));
         }
+        is_building || !progress.signed_shards.is_empty()
     }
 }

@@ -2,18 +2,26 @@
 
 use std::{collections::HashMap, sync::Arc};
 
+use moka::sync::Cache;
 use parking_lot::RwLock;
 use tallyhouse_primitives::Digest;
 use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reservation};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Directory;
-use crate::store::DIRECTORY_CACHE_PERCENT;
+use crate::{
+    PreparedView,
+    store::{DIRECTORY_CACHE_PERCENT, RUN_CACHE_PERCENT},
+};
 
-/// The directories that a node has in memory, by merge id.
+/// The directories that a node has checked, by merge id.
 pub(super) struct Directories {
     memory: MemoryPool,
+    /// Those of merged generations stay in memory.
     entries: RwLock<HashMap<Digest, DirectoryEntry>>,
+    /// Those of runs are small and numerous, and are read from their files on demand.
+    pub run_views: RwLock<HashMap<Digest, Arc<PreparedView>>>,
+    pub run_cache: Cache<Digest, Arc<Directory>>,
 }
 
 struct DirectoryEntry {
@@ -32,7 +40,14 @@ pub(super) struct TaskMemory {
 
 impl Directories {
     pub fn new(memory: MemoryPool) -> Self {
+        let count_bytes = |_: &Digest, directory: &Arc<Directory>| directory.count_bytes();
         Self {
+            run_views: RwLock::default(),
+            run_cache: memory.build_partial_cache(
+                Consumer::ViewCache,
+                RUN_CACHE_PERCENT,
+                count_bytes,
+            ),
             memory,
             entries: RwLock::default(),
         }

@@ -1,13 +1,16 @@
-//! Merged generations: one view of many segments, sorted as a whole and cut into shards.
+//! Generations: one view of many segments, sorted as a whole and cut into shards.
 //!
 //! No node leads a merge. From the state, each merge node of a table computes the same merges
 //! (`schedule`), the same cuts (`cuts`) and the same assignment of shards (`placement`). It downloads
 //! the pages that its shards need and checks them (`transfer`, `pages`), and derives and signs those
 //! shards (`building`, `shard`). `f + 2` equal summaries of each shard make a `directory`, whose root
 //! enters the state (`certification`). Nodes tell each other which files they have (`inventory`), from
-//! which each finds its next tasks (`duties`, `compactor`).
+//! which each finds its next tasks (`table_pass`, `duties`, `compactor`).
 //!
-//! See `journal/generations.md`.
+//! The index of a run takes the same steps on the run's replicas. They read their own rows, and its shards
+//! store only the order of those (`run`).
+//!
+//! See `journal/generations.md` and `journal/run-indexes.md`.
 
 mod building;
 mod certification;
@@ -21,8 +24,10 @@ mod misbehavior;
 mod pages;
 mod peers;
 mod placement;
+mod run;
 mod schedule;
 mod shard;
+mod table_pass;
 mod transfer;
 
 use std::{
@@ -51,6 +56,7 @@ pub use self::{
     cuts::{MergePlan, PageRun, SourceOutline},
     directory::{Directory, ShardSummary},
     pages::{CheckedRuns, OpenedPages},
+    run::{RowBuckets, RunDerivation},
     shard::{DerivedShard, ShardDerivation},
 };
 use crate::Materializer;
@@ -145,8 +151,16 @@ impl Materializer {
         tokio::spawn(Compactor::new(self.clone()).run_tasks());
     }
 
+    /// It may read one small file.
     pub fn get_directory(&self, generation: &Generation) -> Option<Arc<Directory>> {
-        let directory = (self.generations.directories).get_directory(generation.merge_id);
+        let (directories, merge_id) = (&self.generations.directories, generation.merge_id);
+        let directory = directories.get_directory(merge_id).or_else(|| {
+            let view = directories.run_views.read().get(&merge_id)?.clone();
+            let read_file = || self.read_directory(&view, generation).map(Arc::new);
+            directories
+                .run_cache
+                .optionally_get_with(merge_id, read_file)
+        });
         directory.filter(|directory| directory.generation == *generation)
     }
 
@@ -175,7 +189,7 @@ impl Materializer {
     /// Returns the nodes that report the shard at `index`.
     pub fn list_shard_holders(&self, directory: &Directory, index: u32) -> Vec<NodeId> {
         let (inventory, merge_id) = (&self.generations.inventory, directory.generation.merge_id);
-        inventory.list_nodes(merge_id, |files| files.stored_shards.contains(&index))
+        inventory.list_nodes(merge_id, |files| files.has_shard(index))
     }
 
     /// Records that `node` has sent a false proof or false data, so that other nodes hold its shards.

@@ -1,8 +1,10 @@
-//! The assignment of shards to a table's merge nodes.
+//! The assignment of shards to nodes.
 //!
-//! A shard's nodes follow from its quantile among the shards of its generation. Keys keep about their
+//! A merged shard's holders follow from its quantile among the shards of its generation. Keys keep about their
 //! quantile from one generation to the next, so one node usually holds a key's shard of each, and a
 //! selective query needs one piece.
+
+use std::collections::BTreeSet;
 
 use tallyhouse_ledger::{Generation, State, StateReader, Table};
 use tallyhouse_primitives::{Digest, Level, NodeId};
@@ -13,9 +15,10 @@ use crate::PreparedView;
 /// of the table's replicated segments.
 const COPIED_SHARE_DIVISOR: u64 = 4;
 
-pub(super) struct ShardPlacement {
-    /// Every merge node, in the order in which they sign and hold the shard.
-    pub candidates: Vec<NodeId>,
+/// The order in which nodes sign or hold one shard.
+pub(super) struct ShardPlacement<'a> {
+    /// The order is their concatenation.
+    candidates: [&'a [NodeId]; 3],
     /// At least 2. A shard can be derived again, so it needs fewer copies than signers.
     pub copy_count: usize,
 }
@@ -28,17 +31,65 @@ pub(super) fn rotate_nodes(merge_nodes: &[NodeId], key: &impl serde::Serialize) 
     nodes
 }
 
-impl ShardPlacement {
-    /// `nodes` are in the same order for all generations of the view.
-    pub fn new(nodes: &[NodeId], index: u32, shard_count: usize) -> Self {
-        let first = index as usize * nodes.len() / shard_count;
-        let end = ((index as usize + 1) * nodes.len()).div_ceil(shard_count);
-        let mut candidates = nodes.to_vec();
-        candidates.rotate_left(first);
+/// Returns how many of the first `nodes` share `shard_count` shards. They include every cluster.
+pub(super) fn count_sharing_nodes(nodes: &[NodeId], shard_count: usize) -> usize {
+    let mut clusters = BTreeSet::new();
+    let counts = (1..)
+        .zip(nodes)
+        .filter(|(_, node)| clusters.insert(node.cluster));
+    shard_count.clamp(counts.last().map_or(0, |(count, _)| count), nodes.len())
+}
+
+impl<'a> ShardPlacement<'a> {
+    /// Spreads the shards by their quantiles over the first `sharing_count` of `nodes`.
+    pub fn new(nodes: &'a [NodeId], sharing_count: usize, index: u32, shard_count: usize) -> Self {
+        let first = index as usize * sharing_count / shard_count;
+        let end = ((index as usize + 1) * sharing_count).div_ceil(shard_count);
+        Self::from_rotation(nodes, sharing_count, first, end - first + 1)
+    }
+
+    /// The first `quorum` of `nodes` have the rows of a run, so each holds every shard. They take turns
+    /// in computing the commitments.
+    pub fn for_run(nodes: &'a [NodeId], quorum: usize, index: u32) -> Self {
+        let sharing_count = quorum.min(nodes.len());
+        Self::from_rotation(nodes, sharing_count, index as usize % sharing_count, quorum)
+    }
+
+    fn from_rotation(
+        nodes: &'a [NodeId],
+        sharing_count: usize,
+        first: usize,
+        copy_count: usize,
+    ) -> Self {
         Self {
-            candidates,
-            copy_count: end - first + 1,
+            candidates: [
+                &nodes[first..sharing_count],
+                &nodes[..first],
+                &nodes[sharing_count..],
+            ],
+            copy_count,
         }
+    }
+
+    /// Returns how many clusters have a candidate before `node` that `is_counted` accepts, if they are
+    /// fewer than `limit` and do not include that of `node`.
+    pub fn find_rank(
+        &self,
+        node: NodeId,
+        limit: usize,
+        is_counted: impl Fn(&NodeId) -> bool,
+    ) -> Option<usize> {
+        let mut clusters = Vec::new();
+        for candidate in self.candidates.into_iter().flatten() {
+            if clusters.len() >= limit || clusters.last() == Some(&node.cluster) {
+                break;
+            } else if *candidate == node {
+                return Some(clusters.len());
+            } else if !clusters.contains(&candidate.cluster) && is_counted(candidate) {
+                clusters.push(candidate.cluster);
+            }
+        }
+        None
     }
 }
 
@@ -65,15 +116,53 @@ mod tests {
     use super::*;
 
     #[test]
+    fn shards_spread_over_all_nodes_and_their_signers_over_distinct_clusters() {
+        // Six clusters, of which the first two have five nodes.
+        let nodes = (0..5).flat_map(|index| {
+            (0..6).map(move |x| NodeId {
+                cluster: ClusterId(x),
+                index,
+            })
+        });
+        let mut nodes = Vec::from_iter(nodes.filter(|x| x.index == 0 || x.cluster.0 < 2));
+        nodes.rotate_left(4);
+        assert_eq!(
+            [1, 1_000].map(|x| count_sharing_nodes(&nodes[..4], x)),
+            [4, 4]
+        );
+        let (sharing_count, mut first_nodes) = (count_sharing_nodes(&nodes, 28), BTreeSet::new());
+        for index in 0..28 {
+            let placement = ShardPlacement::new(&nodes, sharing_count, index, 28);
+            first_nodes.extend(
+                nodes
+                    .iter()
+                    .filter(|x| placement.find_rank(**x, 1, |_| true).is_some()),
+            );
+            let is_live = |node: &NodeId| *node != nodes[2];
+            let signers = nodes
+                .iter()
+                .filter(|x| is_live(x) && placement.find_rank(**x, 6, is_live).is_some());
+            let mut clusters = Vec::from_iter(signers.map(|node| node.cluster.0));
+            clusters.sort_unstable();
+            assert_eq!(clusters, [0, 1, 2, 3, 4, 5]);
+        }
+        assert_eq!(first_nodes, BTreeSet::<NodeId>::from_iter(nodes));
+    }
+
+    #[test]
     fn one_node_holds_a_quantile_of_every_generation_although_it_shifts() {
         let nodes = Vec::from_iter((0..28).map(|x| NodeId {
             cluster: ClusterId(x),
             index: 0,
         }));
         let list_holders = |quantile: f64, shard_count: usize| {
-            let placement =
-                ShardPlacement::new(&nodes, (quantile * shard_count as f64) as u32, shard_count);
-            placement.candidates[..placement.copy_count].to_vec()
+            let placement = ShardPlacement::new(
+                &nodes,
+                28,
+                (quantile * shard_count as f64) as u32,
+                shard_count,
+            );
+            placement.candidates.concat()[..placement.copy_count].to_vec()
         };
         for quantile in (1..99).map(|percent| f64::from(percent) / 100.0) {
             let generations = [

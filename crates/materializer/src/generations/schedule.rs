@@ -11,6 +11,7 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::{Digest, Geometry, Level};
 
+use super::directory::MAX_SHARD_COUNT;
 use crate::PreparedView;
 
 /// A view with a greater `row_weight` has shorter shards, so that they fit the same memory.
@@ -23,6 +24,8 @@ const MIN_PAGES_PER_SOURCE: usize = 8;
 pub(super) enum Source {
     Segment(Arc<Unit>),
     Generation(Generation),
+    /// The rows of a segment of a run. All sources of its merge are such.
+    Rows(Arc<Unit>),
 }
 
 pub(super) struct ScheduledMerge {
@@ -47,19 +50,34 @@ pub(super) fn count_shard_pages(geometry: Geometry, view: &PreparedView) -> usiz
 }
 
 impl ScheduledMerge {
-    /// Returns a digest of all that the merge's files and their placement depend on. Its namespace
-    /// must change with the rules of `cuts.rs` and `shard.rs`.
-    pub fn compute_merge_id(&self, state: &State, table: TableId) -> Digest {
+    /// Returns a digest of all that the merge's files depend on. Its namespace
+    /// must change with the rules of `cuts.rs`, `shard.rs` and `run.rs`.
+    pub fn compute_merge_id(&self, table: TableId) -> Digest {
         let roots = Vec::from_iter(self.sources.iter().map(|source| match source {
             Source::Segment(unit) => unit.find_attestation(self.id.view).map(|x| x.root),
             Source::Generation(generation) => Some(generation.root),
+            Source::Rows(unit) => Some(unit.content),
         }));
-        let content = (table, self.id, roots, state.list_merge_nodes(table));
+        let content = (table, self.id, roots);
         Digest::hash_value("tallyhouse/merge-id/v2", &content)
     }
 
+    pub fn count_shards(&self, geometry: Geometry, view: &PreparedView) -> usize {
+        let mut page_count = 0;
+        for source in &self.sources {
+            page_count += match source {
+                Source::Segment(unit) => unit.find_attestation(view.id).map_or(0, |x| x.page_count),
+                Source::Generation(generation) => generation.page_count,
+                Source::Rows(_) => return self.sources.len(),
+            } as usize;
+        }
+        page_count.div_ceil(count_shard_pages(geometry, view))
+    }
+
     pub fn reads_segments(&self) -> bool {
-        self.sources.iter().any(|x| matches!(x, Source::Segment(_)))
+        self.sources
+            .iter()
+            .any(|x| !matches!(x, Source::Generation(_)))
     }
 }
 
@@ -91,16 +109,9 @@ impl Schedule {
         if generations.iter().any(|x| x.id.segments.contains(segments)) {
             return;
         }
-        // Some of the segments have expired, or expire differently.
-        if state.bound_segments(table, segments).is_none() {
-            let middle = segments.start.midpoint(segments.end);
-            for (start, end) in [(segments.start, middle), (middle, segments.end)] {
-                if end - start >= MIN_GENERATION_SEGMENTS {
-                    self.add_merges(state, table, view, SegmentInterval { start, end });
-                }
-            }
-            return;
-        }
+        let geometry = state.genesis().geometry();
+        let max_source_count = (count_shard_pages(geometry, view) / MIN_PAGES_PER_SOURCE)
+            .max(MIN_GENERATION_SEGMENTS as usize);
         let (mut sources, mut page_counts, mut number) = (Vec::new(), Vec::new(), segments.start);
         while number < segments.end {
             if let Some(largest) = generations.iter().rfind(|x| x.id.segments.start == number) {
@@ -108,23 +119,29 @@ impl Schedule {
                 number = largest.id.segments.end;
                 continue;
             }
-            let Some(unit) = state.get_numbered_segment(table, number) else {
-                return;
+            // Segments do not wait for a large merge.
+            let unit = state.get_numbered_segment(table, number);
+            let Some(unit) =
+                unit.filter(|_| segments.count_segments() as usize <= max_source_count)
+            else {
+                break;
             };
             page_counts.push(unit.find_attestation(view.id).map(|x| x.page_count));
             sources.push(Source::Segment(unit.clone()));
             number += 1;
         }
-        let shard_pages = count_shard_pages(state.genesis().geometry(), view);
-        let max_source_count =
-            (shard_pages / MIN_PAGES_PER_SOURCE).max(MIN_GENERATION_SEGMENTS as usize);
-        // Segments do not wait for a large merge.
-        let source_count = match page_counts.is_empty() {
-            true => sources.len(),
-            false => segments.count_segments() as usize,
+        let id = GenerationId {
+            segments,
+            view: view.id,
         };
+        let merge = ScheduledMerge { id, sources };
         // A view that would be larger than its segment has no pages, and is in no generation.
-        if source_count > max_source_count || page_counts.contains(&Some(0)) {
+        if number < segments.end
+            || merge.sources.len() > max_source_count
+            || merge.count_shards(geometry, view) > MAX_SHARD_COUNT
+            || page_counts.contains(&Some(0))
+            || state.bound_segments(table, segments).is_none()
+        {
             let middle = segments.start.midpoint(segments.end);
             let halves = [
                 SegmentInterval {
@@ -142,11 +159,7 @@ impl Schedule {
         } else if page_counts.contains(&None) {
             self.waiting_count += 1;
         } else {
-            let id = GenerationId {
-                segments,
-                view: view.id,
-            };
-            self.merges.push(ScheduledMerge { id, sources });
+            self.merges.push(merge);
         }
     }
 }

@@ -7,18 +7,19 @@ use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_storage::{
     PackedVector, StorageError, StoredVector, concatenate_vectors, gather_rows,
 };
+use tallyhouse_views::Separator;
 
 use super::{CheckedRuns, MergePlan, ShardSummary, directory::MergeFile};
 use crate::{
-    PreparedView, ViewCommitments,
+    PreparedView, ViewCommitments, ViewData,
     parts::PartBuilder,
     rows::{compact_groups, pad_groups},
     sorting::SortedRows,
-    store::encode_view,
+    store::{ShardOrigin, encode_view},
 };
 
 /// Limits the copies of vectors that are committed to together.
-const MAX_BATCH_BYTES: usize = 64 << 20;
+pub(super) const MAX_BATCH_BYTES: usize = 64 << 20;
 
 /// The inputs from which the shards of one merge are derived, on the current Rayon pool.
 pub struct ShardDerivation<'a> {
@@ -37,6 +38,30 @@ pub struct DerivedShard {
     pub commitments: ViewCommitments,
     /// The id and the content of its file.
     pub file: Option<(Digest, Vec<u8>)>,
+}
+
+impl DerivedShard {
+    pub(super) fn new(
+        view: &PreparedView,
+        merge_id: Digest,
+        index: u32,
+        first_separator: Separator,
+        data: ViewData,
+        origin: ShardOrigin,
+    ) -> Self {
+        let (root, commitments) = (
+            view.build_attestation(&data.tree).root,
+            data.list_commitments(),
+        );
+        let separators = data.tree.separators().to_vec();
+        let file_id = MergeFile::Shard(index).compute_file_id(merge_id, view);
+        let bytes = encode_view(file_id, data, Some(origin));
+        Self {
+            summary: ShardSummary::new(root, first_separator, &separators, &bytes),
+            commitments,
+            file: Some((file_id, bytes)),
+        }
+    }
 }
 
 impl ShardDerivation<'_> {
@@ -95,6 +120,7 @@ impl ShardDerivation<'_> {
             view,
             seed,
             pack_page: PackedVector::with_least_bits,
+            is_run_shard: false,
             max_batch_bytes: MAX_BATCH_BYTES,
         };
         let read_vector = |vector| Ok(vectors[view.find_position(vector)].clone());
@@ -102,17 +128,18 @@ impl ShardDerivation<'_> {
             |claims| builder.build_view(separators.clone(), &read_vector, None, claims);
         let data = build_view(claims).or_else(|_| build_view(None))?;
         drop(vectors);
-        let (root, commitments) = (
-            view.build_attestation(&data.tree).root,
-            data.list_commitments(),
-        );
-        let file_id = MergeFile::Shard(index).compute_file_id(self.merge_id, view);
-        let bytes = encode_view(file_id, data, Some(seed));
-        Ok(DerivedShard {
-            summary: ShardSummary::new(root, first_separator, &separators, &bytes),
-            commitments,
-            file: Some((file_id, bytes)),
-        })
+        let origin = ShardOrigin {
+            seed,
+            segments: Vec::new(),
+        };
+        Ok(DerivedShard::new(
+            view,
+            self.merge_id,
+            index,
+            first_separator,
+            data,
+            origin,
+        ))
     }
 
     fn sort_rows(&self, vectors: &[IntVector]) -> Result<SortedRows, StorageError> {

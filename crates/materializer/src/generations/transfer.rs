@@ -42,7 +42,7 @@ impl Rpc for OpenPages {
 }
 
 /// Returns a chunk of a file, which is shorter than the others if it is the last. Only the table's
-/// merge nodes and coordinators call it.
+/// coordinators and the generation's possible signers call it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct ReadMergeFile {
     pub table: TableId,
@@ -76,6 +76,25 @@ fn count_pages_per_call(view: &PreparedView) -> usize {
     (MAX_CALL_WEIGHT / view.row_weight).max(1)
 }
 
+/// Returns `view`, if it is one of `views` and `peer` is one of the `allowed_nodes`.
+fn authorize_peer(
+    views: Vec<Arc<PreparedView>>,
+    peer: Option<NodeId>,
+    allowed_nodes: &[NodeId],
+    (table, view): (TableId, ViewId),
+) -> Result<Arc<PreparedView>, RpcError> {
+    let is_allowed = peer.is_some_and(|peer| allowed_nodes.contains(&peer));
+    views
+        .into_iter()
+        .find(|x| is_allowed && x.id == view)
+        .ok_or_else(|| {
+            RpcError::denied(format!(
+                "the caller does not merge view {} of table {table}",
+                view.0
+            ))
+        })
+}
+
 impl RecordedGeneration {
     fn build_request(&self, file: MergeFile) -> ReadMergeFile {
         ReadMergeFile {
@@ -104,24 +123,6 @@ impl Materializer {
         views
     }
 
-    /// Returns a merged view, if `peer` is one of the `allowed_nodes`.
-    fn authorize_peer(
-        &self,
-        state: &State,
-        peer: Option<NodeId>,
-        allowed_nodes: &[NodeId],
-        (table, view): (TableId, ViewId),
-    ) -> Result<Arc<PreparedView>, RpcError> {
-        let is_allowed = peer.is_some_and(|peer| allowed_nodes.contains(&peer));
-        let mut views = self.list_merged_views(state, table).into_iter();
-        views.find(|x| is_allowed && x.id == view).ok_or_else(|| {
-            RpcError::denied(format!(
-                "the caller does not merge view {} of table {table}",
-                view.0
-            ))
-        })
-    }
-
     pub(super) async fn serve_pages(
         self: Arc<Self>,
         peer: Option<NodeId>,
@@ -133,8 +134,12 @@ impl Materializer {
         }: OpenPages,
     ) -> Result<OpenedPages, RpcError> {
         let state = self.context.chain.get_fresh()?.state.clone();
-        let view =
-            self.authorize_peer(&state, peer, &state.list_merge_nodes(table), (table, view))?;
+        let view = authorize_peer(
+            self.list_merged_views(&state, table),
+            peer,
+            &state.list_merge_nodes(table),
+            (table, view),
+        )?;
         let max_count = count_pages_per_call(&view);
         if pages.len() > max_count {
             let message =
@@ -170,23 +175,28 @@ impl Materializer {
             offset,
         } = request;
         let state = self.context.chain.get_fresh()?.state.clone();
-        let allowed_nodes = [
-            state.list_merge_nodes(table),
-            state.list_coordinators(table)?,
-        ]
-        .concat();
-        let view = self.authorize_peer(&state, peer, &allowed_nodes, (table, view))?;
         let pending = self
             .generations
             .pending_merges
             .lock()
             .get(&merge_id)
-            .map(|x| x.table);
-        let is_of_table = pending == Some(table)
-            || (state.list_generations(table, view.id).iter()).any(|x| x.merge_id == merge_id);
+            .cloned();
+        let pending = pending.filter(|x| x.table == table && x.view.id == view);
+        let generation = (state.list_generations(table, view).iter())
+            .chain(pending.as_ref().map(|merge| &merge.generation))
+            .find(|generation| generation.merge_id == merge_id)
+            .ok_or_else(|| RpcError::not_found(format!("table {table} has no merge {merge_id}")))?;
+        let mut allowed_nodes = state.list_generation_nodes(table, generation.id);
+        // The shards of a run reveal the order of its rows.
+        if file == MergeFile::Directory || !state.is_run_generation(table, generation.id) {
+            allowed_nodes.extend(state.list_coordinators(table)?);
+        }
+        let views = state
+            .get_table(table)
+            .map_or(Vec::new(), |x| self.list_views(&state, &x));
+        let view = authorize_peer(views, peer, &allowed_nodes, (table, view))?;
         let (files, file_id) = (self.files.clone(), file.compute_file_id(merge_id, &view));
         let read_chunk = move || {
-            is_of_table.then_some(())?;
             // A damaged shard is discarded here, since the caller would take it for a forgery.
             if offset == 0 && matches!(file, MergeFile::Shard(_)) {
                 files.check_view(file_id)?;
@@ -273,9 +283,6 @@ impl Materializer {
         recorded: RecordedGeneration,
     ) -> Result<(), RpcError> {
         let request = recorded.build_request(MergeFile::Directory);
-        let file_id = request
-            .file
-            .compute_file_id(request.merge_id, &recorded.view);
         let install_file = |bytes: Option<Vec<u8>>| {
             let (
                 service,
@@ -284,12 +291,14 @@ impl Materializer {
                 },
             ) = (self.clone(), recorded.clone());
             run_on_pool(&self.generations.transfer_threads, move || {
-                let bytes =
-                    bytes.or_else(|| service.files.read_bytes(file_id, 0, MAX_DIRECTORY_BYTES));
                 let geometry = service.context.genesis.geometry();
-                let directory =
-                    bytes.and_then(|x| Directory::decode_file(geometry, &view, &generation, &x));
-                directory.map(|x| service.insert_directory(x)).transpose()
+                let directory = match bytes {
+                    Some(bytes) => Directory::decode_file(geometry, &view, &generation, &bytes),
+                    None => service.read_directory(&view, &generation),
+                };
+                directory
+                    .map(|x| service.insert_directory(&view, x))
+                    .transpose()
             })
         };
         if install_file(None).await?.is_some() {
@@ -311,12 +320,37 @@ impl Materializer {
     }
 
     /// Blocks on the disk.
-    pub(super) fn insert_directory(&self, directory: Directory) -> Result<(), RpcError> {
+    pub(super) fn insert_directory(
+        &self,
+        view: &Arc<PreparedView>,
+        mut directory: Directory,
+    ) -> Result<(), RpcError> {
         self.files
             .write_bytes(directory.file_id, &directory.encode_file())
             .map_err(RpcError::internal)?;
-        self.generations.directories.insert_directory(directory)?;
-        Ok(())
+        let directories = &self.generations.directories;
+        if view.is_derived_by_run {
+            (directories.run_views.write()).insert(directory.generation.merge_id, view.clone());
+            return Ok(());
+        }
+        directory.coarsen_separators(self.context.genesis.geometry());
+        Ok(directories.insert_directory(directory)?)
+    }
+
+    /// Reads the directory of `generation` with all of its separators. Blocks on the disk.
+    pub(super) fn read_directory(
+        &self,
+        view: &PreparedView,
+        generation: &Generation,
+    ) -> Option<Directory> {
+        let file_id = MergeFile::Directory.compute_file_id(generation.merge_id, view);
+        let bytes = self.files.read_bytes(file_id, 0, MAX_DIRECTORY_BYTES)?;
+        let directory =
+            Directory::decode_file(self.context.genesis.geometry(), view, generation, &bytes);
+        if directory.is_none() {
+            self.files.remove_file(file_id);
+        }
+        directory
     }
 
     pub(super) async fn copy_shard(

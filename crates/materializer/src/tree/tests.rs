@@ -286,8 +286,65 @@ fn every_change_to_a_cover_is_rejected() {
             }
             Node::Pruned(_) => replace(&[Node::Pruned(LAYOUT)]),
             Node::SkippedBlock(_) => replace(&[Node::SkippedBlock(LAYOUT)]),
-            Node::Shard(_) => panic!("the view of a unit has a shard"),
+            Node::Shard(_) | Node::Segment(..) | Node::SkippedSegment(_) => {
+                panic!("the view of a unit has the node {node:?}")
+            }
         };
+    }
+}
+
+#[test]
+fn a_segment_part_stands_for_most_pages_and_cannot_be_forged() {
+    let separators = (1..16).map(|port| Separator {
+        values: vec![port, 0],
+        cut_bits: 0,
+    });
+    let ids = (0..16).map(PartId::from_page).chain([PartId::SEGMENT]);
+    let tree = PartTree::new(
+        GEOMETRY,
+        &[1; 32],
+        LAYOUT,
+        2,
+        separators.collect(),
+        ids.map(|id| (id, open_part(id))),
+    );
+    let narrow = build_filter([3, 4], [1, 9]);
+    let narrow = narrow.for_view(&KEYS, &NO_DAYS);
+    assert_eq!(
+        verify_parts(&tree, prove_parts(&tree, &narrow, 2), &narrow),
+        Ok(vec![3, 4])
+    );
+
+    let wide = build_filter([3, 15], [1, 9]);
+    let wide = wide.for_view(&KEYS, &NO_DAYS);
+    let honest = prove_parts(&tree, &wide, 2);
+    let [Node::Segment(vectors, blocks)] = &honest.nodes[..] else {
+        panic!("the cover is {honest:?}, expected one segment");
+    };
+    let verify_nodes = |nodes| {
+        verify_parts(
+            &tree,
+            TreeProof {
+                nodes,
+                ..honest.clone()
+            },
+            &wide,
+        )
+    };
+    assert_eq!(verify_nodes(honest.nodes.clone()), Ok(vec![0]));
+    let skipped = Node::SkippedSegment(vectors.compute_root().unwrap());
+    assert_eq!(
+        verify_nodes(vec![skipped, Node::Pruned(*blocks)]),
+        Err(CoverError::Incomplete)
+    );
+    for node in [
+        Node::Block(vectors.clone(), *blocks),
+        Node::Segment(open_part(PartId::from_page(1)), *blocks),
+    ] {
+        assert!(matches!(
+            verify_nodes(vec![node]),
+            Err(CoverError::WrongRoot { .. })
+        ));
     }
 }
 

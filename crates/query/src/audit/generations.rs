@@ -1,7 +1,7 @@
 //! The steps of an audit that concern a whole generation: its trees, and the sum of its fingerprints.
 //!
-//! One fingerprint could test a guess about the rows. So a prover opens it only to a merge node, which
-//! may read those rows, and which reveals only the blinder of the difference over all of them.
+//! One fingerprint could test a guess about the rows. So a prover opens it only to a possible signer
+//! of the generation, which may read those rows, and which reveals only the blinder of the difference over all of them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +10,9 @@ use futures::{StreamExt, stream};
 use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tallyhouse_commit::Commitment;
-use tallyhouse_ledger::{State, Table, TableId, UnitId, ViewId};
+use tallyhouse_ledger::{
+    GenerationId, LaneId, SegmentInterval, State, StateReader, Table, TableId, UnitId, ViewId,
+};
 use tallyhouse_materializer::{PreparedView, generations::Directory};
 use tallyhouse_plan::Expr;
 use tallyhouse_primitives::{Digest, NodeId, codec};
@@ -36,7 +38,7 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 5;
 /// The openings of the fingerprints that this node has proved.
 pub type Fingerprints = Cache<FingerprintId, FingerprintOpening>;
 
-/// As a call, it asks the prover for the opening. Only the table's merge nodes may.
+/// As a call, it asks the prover for the opening. Only the possible signers of the unit's generation may.
 #[derive(PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FingerprintId {
     pub table: TableId,
@@ -143,12 +145,32 @@ impl QueryService {
         peer: Option<NodeId>,
         id: FingerprintId,
     ) -> Result<Option<FingerprintOpening>, RpcError> {
-        let merge_nodes = self.chain.get_fresh()?.state.list_merge_nodes(id.table);
-        match peer.is_some_and(|peer| merge_nodes.contains(&peer)) {
+        let state = &self.chain.get_fresh()?.state;
+        let number = state
+            .get_unit(id.table, id.unit)
+            .and_then(|unit| unit.number);
+        let has_unit = |generation: &GenerationId| {
+            id.unit.lane == LaneId::Generation(*generation)
+                || number.is_some_and(|x| {
+                    generation
+                        .segments
+                        .contains(SegmentInterval::from_number(x))
+                })
+        };
+        let mut generations = state
+            .list_generations(id.table, id.view)
+            .iter()
+            .map(|x| x.id);
+        let readers =
+            (generations.find(has_unit)).map(|x| state.list_generation_nodes(id.table, x));
+        match peer
+            .zip(readers)
+            .is_some_and(|(peer, readers)| readers.contains(&peer))
+        {
             true => Ok(self.fingerprints.get(&id)),
             false => Err(RpcError::denied(format!(
-                "the caller is not a merge node of table {}",
-                id.table
+                "the caller may sign no generation of {:?}",
+                id.unit
             ))),
         }
     }
@@ -163,12 +185,12 @@ impl QueryService {
         }: CompareFingerprints,
     ) -> Result<FingerprintComparison, RpcError> {
         let ((state, table), message) = (self.admit_audit(&request).await?, request.message);
-        let (_, directory) = self.find_audited_generation(&state, &table, &message)?;
-        let mut readers = state.list_merge_nodes(table.id);
+        let (view, directory) = self.find_audited_generation(&state, &table, &message)?;
+        let mut readers = state.list_generation_nodes(table.id, directory.generation.id);
         if !readers.contains(&self.node) {
             return Err(RpcError::not_found(format!(
-                "node {} is not a merge node",
-                self.node
+                "node {} may not sign generation {}",
+                self.node, directory.generation.id
             )));
         }
         let interval = directory.generation.id.segments;
@@ -182,7 +204,9 @@ impl QueryService {
                 units.len()
             )));
         }
-        readers.extend(state.list_coordinators(table.id)?);
+        if !view.is_derived_by_run {
+            readers.extend(state.list_coordinators(table.id)?);
+        }
         let timeout = FIRST_TIMEOUT * (1 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));
         let request_opening = |(unit, (prover, commitment)): (UnitId, _)| {
             // A false opening lets its prover test a guess about the unit, so it must know those rows.

@@ -97,34 +97,47 @@ impl QueryService {
         let mut options = BTreeMap::<_, Vec<_>>::new();
         for (usable, generation) in query.iter_generations() {
             let segments = generation.id.segments;
-            let key = (Reverse(segments.count_segments()), segments);
+            // A merged generation needs fewer pieces than the runs within it.
+            let key = (
+                usable.view.is_derived_by_run,
+                Reverse(segments.count_segments()),
+                segments,
+            );
             options.entry(key).or_default().push((usable, generation));
         }
         let cost_factor =
             (query.compiled.find_time_extremes()).map_or(1, |_| SEGMENTS_PER_EXTREME_READ);
         let mut chosen = BTreeMap::<SegmentInterval, Candidate>::new();
-        for ((_, segments), options) in options {
+        let estimate_run_cost = |number: u32| {
+            let runs = query.block.state.list_index_runs(query.compiled.table().id);
+            let run = *runs
+                .get(runs.partition_point(|x| x.end <= number))
+                .filter(|x| x.start <= number)?;
+            let options = options.get(&(true, Reverse(run.count_segments()), run))?;
+            Some(
+                self.find_best_candidate(query, options, 0)?.cost as f64
+                    / f64::from(run.count_segments()),
+            )
+        };
+        for (&(is_run, _, segments), options) in &options {
             let mut selected = (query.block.state)
                 .iter_selected_segments(query.compiled.manifest_query(), segments);
-            if chosen.keys().any(|x| x.overlaps(segments)) || selected.next().is_none() {
+            let last_chosen = chosen
+                .range(..SegmentInterval::from_number(segments.end))
+                .next_back();
+            if last_chosen.is_some_and(|(x, _)| x.overlaps(segments)) || selected.next().is_none() {
                 continue;
             }
             // The remote shards of all generations tend to share one piece.
             let proof_cost =
                 PAGES_PER_PROOF as usize * usize::from(!chosen.values().any(|x| x.is_remote));
-            let mut best = None::<Candidate>;
-            for (usable, generation) in options {
-                let max_cost = best
-                    .as_ref()
-                    .map_or(usize::MAX, |x| x.cost.saturating_sub(1));
-                best = self
-                    .find_candidate(query, usable, generation, proof_cost, max_cost)
-                    .or(best);
-            }
+            let best = self.find_best_candidate(query, options, proof_cost);
             let best = best.filter(|best| {
                 // A shard has fewer holders than a segment, so it must save a fifth.
-                let margin = usize::from(best.is_remote) * best.cost / 4;
-                self.segments_exceed_cost(query, segments, (best.cost + margin) * cost_factor)
+                let cost = (best.cost + usize::from(best.is_remote) * best.cost / 4) * cost_factor;
+                self.segments_exceed_cost(query, segments, cost, |x| {
+                    (!is_run).then(|| estimate_run_cost(x))?
+                })
             });
             chosen.extend(best.map(|candidate| (segments, candidate)));
         }
@@ -153,6 +166,21 @@ impl QueryService {
             coverage.units.extend(shards);
         }
         Ok(coverage)
+    }
+
+    fn find_best_candidate<'a>(
+        &self,
+        query: &AdmittedQuery,
+        options: &[(&'a UsableView, &Generation)],
+        proof_cost: usize,
+    ) -> Option<Candidate<'a>> {
+        options.iter().fold(None, |best, (usable, generation)| {
+            let max_cost = best
+                .as_ref()
+                .map_or(usize::MAX, |x| x.cost.saturating_sub(1));
+            self.find_candidate(query, usable, generation, proof_cost, max_cost)
+                .or(best)
+        })
     }
 
     /// Returns `None` if the query cannot read `generation`, or only at more than `max_cost` pages.
@@ -205,15 +233,17 @@ impl QueryService {
     }
 
     /// Returns whether reading `segments` one by one costs more than `cost` pages. It stops there, and
-    /// estimates only a logarithmic number of them.
+    /// estimates only a logarithmic number of them. `estimate_run_cost` returns the share of a
+    /// numbered segment in the cost of its run.
     fn segments_exceed_cost(
         &self,
         query: &AdmittedQuery,
         segments: SegmentInterval,
         cost: usize,
+        estimate_run_cost: impl Fn(u32) -> Option<f64>,
     ) -> bool {
         let (geometry, state) = (query.get_geometry(), &query.block.state);
-        let run_length = f64::from(state.genesis().parameters().run_length);
+        let run_length = state.placement().count_run_segments(0) as f64;
         let (mut total_cost, mut segment_cost) = (0.0, 0.0);
         let units = state.iter_selected_segments(query.compiled.manifest_query(), segments);
         (1usize..).zip(units).any(|(count, unit)| {
@@ -223,8 +253,11 @@ impl QueryService {
                     .estimate_row_count(geometry, std::slice::from_ref(unit));
                 // Its entry in the manifest and its cover count as one more page, and the segments of
                 // one run that this node lacks as a proof.
-                segment_cost = row_count / f64::from(1 << geometry.page_bits)
-                    + 1.0
+                segment_cost = (row_count / f64::from(1 << geometry.page_bits)).min(
+                    unit.number
+                        .and_then(&estimate_run_cost)
+                        .unwrap_or(f64::INFINITY),
+                ) + 1.0
                     + f64::from(!self.can_read_unit(query, unit)) * PAGES_PER_PROOF as f64
                         / run_length;
             }

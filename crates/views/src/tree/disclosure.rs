@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger_types::CompressedPoint;
-use tallyhouse_primitives::{Digest, Geometry};
+use tallyhouse_primitives::{Digest, Geometry, codec::Extension};
 use tallyhouse_schema::VectorIndex;
 
 use super::TreeDigests;
@@ -12,11 +12,14 @@ use crate::{CoverError, KeyRange, OpenedVectors, Separator, ViewLayout, cover::h
 
 /// The trees of one view of one unit, up to some number of keys. Covers with that many keys can show
 /// all of it but commitments, which are hiding.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct TreeDisclosure {
+    /// Whether all pages are also committed as one segment.
+    #[serde(with = "Extension::<4>")]
+    pub has_segment: bool,
     /// The first page of each block, in increasing order.
     pub blocks: Vec<usize>,
-    /// Those of each vector, for each page and then for each block.
+    /// Those of each vector, for each page, then for each block, and then for the segment.
     pub commitments: Vec<Vec<CompressedPoint>>,
     pub separators: Vec<Separator>,
     pub content_digest: Digest,
@@ -38,7 +41,8 @@ impl TreeDisclosure {
         let page_count = self.separators.len() + 1;
         if self.salts.len() != key_count + 1
             || key_count + self.finer_roots.len() != layout.get_keys().len()
-            || self.commitments.len() != page_count + self.blocks.len()
+            || self.commitments.len()
+                != page_count + self.blocks.len() + usize::from(self.has_segment)
             || self.commitments.iter().any(|x| x.len() != vectors.len())
             || !self.blocks.is_sorted_by(|left, right| left < right)
         {
@@ -51,6 +55,7 @@ impl TreeDisclosure {
         });
         let pages = roots.by_ref().take(page_count).map(hash_page).collect();
         let mut tree = TreeDigests {
+            segment: self.has_segment.then(|| roots.next_back()).flatten(),
             pages,
             blocks: BTreeMap::from_iter(self.blocks.iter().copied().zip(roots)),
             block_page_count: geometry.fanout(),

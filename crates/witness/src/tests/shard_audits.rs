@@ -1,6 +1,6 @@
 //! Audits of the shards of a generation, by a prover whose witnesses do not follow from its rows.
 
-use tallyhouse_circuit::{AuditStatement, AuditedRows, Rollup};
+use tallyhouse_circuit::{AuditStatement, AuditedRows, Rollup, SegmentPart};
 use tallyhouse_field::{Field, Scalar};
 use tallyhouse_plan::Expr;
 use tallyhouse_primitives::{Digest, I256, IntVector, Level};
@@ -88,8 +88,42 @@ fn a_fingerprint_follows_from_the_rows_and_the_challenge() {
 }
 
 #[test]
+fn a_segment_part_equals_the_pages_and_has_their_fingerprint_by_itself() {
+    let [shard, segment] = [SegmentPart::AfterPages, SegmentPart::Alone].map(|part| {
+        let mut statement = build_statement();
+        statement.rows = statement.rows.with_segment_part(part);
+        (statement.keys, statement.page_bounds) = (Vec::new(), vec![[I256::ZERO; 2]; 4]);
+        fill_commitments(&mut statement);
+        statement
+    });
+    let expand_segment = |order: [usize; 4]| {
+        let fill_page = |value| vec![value; GEOMETRY.row_capacity(Level::Page)];
+        Vec::from_iter(
+            (0..3).map(|vector| IntVector::U8(order.map(|x| fill_page(PAGES[x][vector])).concat())),
+        )
+    };
+    let [equal, permuted] = [[0, 1, 0, 1], [0, 0, 1, 1]].map(|order| {
+        [
+            expand_pages(PAGES),
+            expand_pages(PAGES),
+            expand_segment(order),
+        ]
+        .concat()
+    });
+    assert!(Assignment::new(&shard, &equal, None).holds_for(&equal));
+    assert!(!Assignment::new(&shard, &permuted, None).holds_for(&permuted));
+
+    let expected = *Assignment::new(&shard, &equal, None).get_fingerprint();
+    let compute_fingerprint =
+        |order| *Assignment::new(&segment, &expand_segment(order), None).get_fingerprint();
+    assert_eq!(compute_fingerprint([0, 0, 1, 1]), expected);
+    assert_ne!(compute_fingerprint([0, 1, 1, 1]), expected);
+}
+
+#[test]
 fn a_statement_with_impossible_parts_or_keys_has_no_program() {
-    let changes: [fn(&mut AuditStatement); 4] = [
+    let changes: [fn(&mut AuditStatement); 5] = [
+        |x| x.rows = x.rows.clone().with_segment_part(SegmentPart::AfterPages),
         |x| x.page_bounds.clear(),
         |x| x.page_bounds = x.page_bounds.repeat(17),
         |x| x.blocks.push(1),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tallyhouse_primitives::{I256, Level};
+use tallyhouse_primitives::I256;
 use tallyhouse_schema::{Encoding, Layout, VectorIndex};
 
 use super::{AuditStatement, SourceRows};
@@ -24,8 +24,10 @@ impl AuditStatement {
         if rows.partial_keys.is_input {
             view_bytes += size_of::<I256>();
         }
-        let view_row_count = self.page_bounds.len() * geometry.row_capacity(Level::Page)
-            + self.blocks.len() * geometry.row_capacity(Level::Block);
+        let row_counts = self
+            .count_parts()
+            .map(|(level, count)| count * geometry.row_capacity(level));
+        let view_row_count: usize = row_counts.iter().sum();
         // The runs of a unit are read, and then joined.
         2 * count_row_bytes(&rows.unit_vectors) * geometry.row_capacity(self.unit_level)
             + view_bytes * view_row_count

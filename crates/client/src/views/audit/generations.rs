@@ -1,4 +1,4 @@
-//! The audit of one generation against the views of its segments.
+//! The audit of one generation against its segments, or their views.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -100,7 +100,7 @@ impl GenerationAudit {
 
 impl Auditor<'_> {
     /// Makes the next call of `audit`. It succeeds without progress only if `state` has expired.
-    /// A segment's proof is also the audit of its own view.
+    /// In a merged view, a segment's proof is also the audit of its own view.
     pub(super) async fn advance_generation_audit(
         &self,
         state: &Arc<AuditedState<'_>>,
@@ -122,15 +122,18 @@ impl Auditor<'_> {
             Some(index) => {
                 let (ShardRoot { index, root }, range) = shards.roots[index];
                 let geometry = self.client.session().genesis().geometry();
-                (id.get_shard_id(geometry, index), root, Some(range))
+                (id.get_shard_id(geometry, index), Some(root), Some(range))
             }
             None => {
                 let number = id.segments.start + index as u32;
                 let unit = state.units.iter().find(|x| x.number == Some(number));
-                unit.and_then(|unit| Some((unit.id, state.find_root(unit)?, None)))
-                    .ok_or_else(|| {
-                        ClientError::verification(format!("its segment {number} lacks the view"))
-                    })?
+                unit.and_then(|unit| match state.view.definition.is_derived_by_run() {
+                    true => Some((unit.id, None, None)),
+                    false => Some((unit.id, Some(state.find_root(unit)?), None)),
+                })
+                .ok_or_else(|| {
+                    ClientError::verification(format!("its segment {number} lacks the view"))
+                })?
             }
         };
         let build_audit = |state: &AuditedState| {
@@ -153,7 +156,7 @@ impl Auditor<'_> {
         {
             let commitment = fingerprint.expect("an audit with a challenge has a fingerprint");
             (audit.fingerprints.commitments).insert(index, (prover, commitment));
-            proved_units.insert((unit, root));
+            proved_units.extend(root.map(|root| (unit, root)));
         }
         Ok(())
     }

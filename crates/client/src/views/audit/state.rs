@@ -17,7 +17,7 @@ use crate::{
     listing::{Listing, to_integer, to_text},
     session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
     tables::UNKNOWN_TABLE_SQLSTATE,
-    views::format_keys,
+    views::{format_keys, list_run_segments},
 };
 
 /// The units and shards that have been audited, each with the root of its view.
@@ -44,7 +44,7 @@ impl AuditedState<'_> {
         Some(attestation.root).filter(|root| *root != self.empty_root)
     }
 
-    pub fn build_audit(&self, unit_level: Level, attested_root: Digest) -> UnitAudit {
+    pub fn build_audit(&self, unit_level: Level, attested_root: Option<Digest>) -> UnitAudit {
         UnitAudit {
             geometry: self.geometry,
             schema: self.snapshot.table.definition.schema.clone(),
@@ -60,9 +60,9 @@ impl AuditedState<'_> {
     }
 
     /// Returns the audit of the unit `id`, if it has the `attested_root` at this header.
-    pub fn build_unit_audit(&self, id: UnitId, attested_root: Digest) -> Option<UnitAudit> {
+    pub fn build_unit_audit(&self, id: UnitId, attested_root: Option<Digest>) -> Option<UnitAudit> {
         let unit = self.units.iter().find(|unit| unit.id == id)?;
-        (self.find_root(unit)? == attested_root).then(|| UnitAudit {
+        (attested_root.is_none() || self.find_root(unit) == attested_root).then(|| UnitAudit {
             unit_commitments: unit.commitments.clone(),
             ..self.build_audit(id.level, attested_root)
         })
@@ -74,8 +74,14 @@ impl AuditedState<'_> {
         audits: &[GenerationAudit],
     ) -> QueryResponse {
         let (view, table) = (self.view.id, &self.snapshot.table);
+        let is_proved =
+            |own: &&Generation| audits.iter().any(|x| x.is_proved && x.generation == **own);
+        let proved_segments =
+            list_run_segments(self.view, self.generations.iter().filter(is_proved));
         let proved = self.units.iter().filter(|unit| {
-            (unit.views.iter()).any(|x| x.view == view && proved_units.contains(&(unit.id, x.root)))
+            proved_segments.contains_unit(unit.number)
+                || (unit.views.iter())
+                    .any(|x| x.view == view && proved_units.contains(&(unit.id, x.root)))
         });
         let attestations = self.units.iter().flat_map(|unit| &unit.views);
         let inherited_count = attestations
@@ -93,8 +99,6 @@ impl AuditedState<'_> {
                 "the views that {inherited_count} segments inherit from their blocks"
             ));
         }
-        let is_proved =
-            |own: &&Generation| audits.iter().any(|x| x.is_proved && x.generation == **own);
         let unproved_count = self.generations.iter().filter(|x| !is_proved(x)).count();
         if unproved_count > 0 {
             gaps.push(format!(
@@ -167,7 +171,7 @@ impl Client {
         .map_err(ClientError::invalid)?;
         let max_age = Duration::from_millis(session.genesis().parameters().max_header_age_ms / 2);
         let views = [Arc::new(view.clone())];
-        let merged = (self.read_generations(table.id, &views, request.height)).await?;
+        let merged = (self.read_generations(table.id, &views, snapshot.header())).await?;
         Ok(AuditedState {
             generations: merged.into_iter().flat_map(|(_, all)| all).collect(),
             geometry: session.genesis().geometry(),

@@ -161,7 +161,7 @@ fn a_disclosure_has_exactly_the_parts_and_trees_of_its_root() {
         key_count: 2,
         unit_level: Level::Segment,
         unit_commitments: Vec::new(),
-        attested_root: root,
+        attested_root: Some(root),
         challenge: None,
         shard_range: Some(KeyRange::FULL),
     };
