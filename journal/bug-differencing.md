@@ -1,6 +1,6 @@
 # X7, J1, J2, J3: the difference of two aggregate answers is a row
 
-**Open.**
+**Fixed for measures under the default grant,** by [noise](noise.md). Open for exact grants, and for a row's presence. The rest of this entry describes exact grants.
 
 **Found by** developers (models), who [measured it](differencing.md). An independent tester of grants (a model) showed it on real nodes.
 
@@ -28,4 +28,4 @@ It also fails. The total of two large ports and a rare one, minus the totals of 
 
 Two narrower rules were landed: for [small, slowly written tables](bug-whole-rows-of-slow-tables.md), and for [the last second of a day](bug-exact-times-in-last-second.md).
 
-**Tests.** The first four of `tests/test_known_issues_privacy.py`, which are expected to fail.
+**Tests.** The first four of `tests/test_known_issues_privacy.py`. That of `all_options` is expected to fail.

@@ -1,6 +1,6 @@
 # J6: rows that add nothing count toward the minimum group size
 
-**Open.**
+**Fixed under the default grant,** by [noise](noise.md). Open for exact grants, which the rest of this entry describes.
 
 **Found by** developers (models), by reading. The tests below first showed it on real nodes.
 
@@ -23,4 +23,4 @@ An independent tester (a model) then [showed](bug-sign-column-withholds-large-gr
 
 [Differencing](bug-differencing.md) gives the same rows with two answers.
 
-**Tests.** `test_rows_with_a_zero_measure_do_not_disclose_another_row` and `test_corrections_do_not_disclose_a_group_of_one_row`, which are expected to fail.
+**Tests.** `test_rows_with_a_zero_measure_do_not_disclose_another_row` and `test_corrections_do_not_disclose_a_group_of_one_row`.

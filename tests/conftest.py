@@ -45,5 +45,5 @@ def buyer(network: Network) -> User:
         ) WITH (dimensions = 'port', measures = 'dwell_minutes, cost', time_column = 'arrived_at');
         INSERT INTO shipments VALUES {", ".join(rows)};
         GRANT AGGREGATE ON shipments TO '{network.buyer.get_identity()}'
-            WITH (min_group_size = 10, price = 5)""")
+            WITH (exact = true, min_group_size = 10, price = 5)""")
     return network.buyer

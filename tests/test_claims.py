@@ -24,7 +24,8 @@ def create_table(network: Network, table: str, grant_options: str, batch_count: 
             WITH (dimensions = 'port, firm', time_column = 'day');
         ALTER TABLE {table} SET (max_read_replicas = 0, replicated_segments = 0);
         {inserts}
-        GRANT AGGREGATE ON {table} TO '{network.buyer.get_identity()}' WITH ({grant_options});"""
+        GRANT AGGREGATE ON {table} TO '{network.buyer.get_identity()}'
+          WITH (exact = true, {grant_options});"""
     network.owner.run_command("sql", stdin=script)
 
 

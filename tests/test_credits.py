@@ -39,7 +39,8 @@ def test_only_the_treasury_issues_and_redeems(network: Network) -> None:
 
 def test_sale_reaches_the_audit_log_and_the_writer(network: Network) -> None:
     owner, writer, buyer = network.owner, network.writer, network.buyer
-    grant = f"GRANT AGGREGATE ON sold TO '{buyer.get_identity()}' WITH (min_group_size = 1, price"
+    grant = f"GRANT AGGREGATE ON sold TO '{buyer.get_identity()}' "
+    grant += "WITH (exact = true, min_group_size = 1, price"
     owner.run_sql(f"CREATE TABLE sold (a INT); GRANT INSERT ON sold TO '{writer.get_identity()}'")
     writer.run_sql("INSERT INTO sold VALUES (1), (2)")
     assert get_change(owner, "deposited", "deposit", "sold", 50) == 50
@@ -71,7 +72,7 @@ def test_revenue_and_escrows_outlive_their_table(network: Network, is_name_reuse
     owner.run_sql(f"""
         CREATE TABLE gone (a INT);
         GRANT INSERT ON gone TO '{writer.get_identity()}';
-        GRANT AGGREGATE ON gone TO '{buyer.get_identity()}' WITH (price = 10)""")
+        GRANT AGGREGATE ON gone TO '{buyer.get_identity()}' WITH (exact = true, price = 10)""")
     writer.run_sql("INSERT INTO gone VALUES (1), (2)")
     buyer.run_sql("SELECT count(*) FROM gone")
     wait_until(lambda: [row["credits"] for row in run_credits(owner, "audit", "gone")] == [10, 8])

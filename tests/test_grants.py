@@ -17,7 +17,8 @@ def test_choice_of_dimension_is_announced_and_its_denial_has_a_remedy(
         CREATE TABLE chosen (port VARCHAR, firm VARCHAR, day DATE)
           WITH (dimensions = 'port, firm', time_column = 'day');
         INSERT INTO chosen VALUES ('A', 'X', '2026-01-01'), ('A', 'X', '2026-01-01');
-        GRANT AGGREGATE ON chosen TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
+        GRANT AGGREGATE ON chosen TO '{buyer.get_identity()}'
+          WITH (exact = true, min_group_size = 2)""")
     by_port, by_firm = (f"SELECT count(*) FROM chosen GROUP BY {x}, day" for x in ("port", "firm"))
     assert "used up the grant's choice of a dimension" in buyer.run_sql(by_port).stderr
     _, statement = buyer.run_sql(by_firm, expected_code=3).stderr.split("can allow it with: ")
@@ -52,7 +53,8 @@ def test_remedy_of_a_denial_allows_every_plan(owner: User, buyer: User, sql: str
           WITH (dimensions = 'port, firm, ship', measures = 'weight');
         INSERT INTO {table}
           VALUES (1, 1, 1, 5, '2026-03-01 10:00:07'), (1, 1, 1, 6, '2026-03-01 11:00:07');
-        GRANT AGGREGATE ON {table} TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
+        GRANT AGGREGATE ON {table} TO '{buyer.get_identity()}'
+          WITH (exact = true, min_group_size = 2)""")
     _, statements = buyer.run_sql(sql, expected_code=3).stderr.split("can allow it with: ")
     owner.run_sql(statements)
     check_promise(is_query_allowed(buyer, sql, denial="does not allow"), "it is denied again")
@@ -70,7 +72,8 @@ def test_small_table_of_isolated_rows_allows_one_dimension(owner: User, buyer: U
         CREATE TABLE slow (port INT, firm INT, ship INT, weight INT)
           WITH (dimensions = 'port, firm, ship', measures = 'weight');
         INSERT INTO slow VALUES (1, 1, 1, 1), (1, 1, 1, 1);
-        GRANT AGGREGATE ON slow TO '{buyer.get_identity()}' WITH (min_group_size = 3)""")
+        GRANT AGGREGATE ON slow TO '{buyer.get_identity()}'
+          WITH (exact = true, min_group_size = 3)""")
     sql = "SELECT sum(weight) FROM slow GROUP BY"
     insert_rows(2)
     assert "used up" not in buyer.run_sql(f"{sql} ship").stderr
@@ -90,7 +93,7 @@ def test_small_table_of_isolated_rows_allows_breakdowns_of_row_counts(
         CREATE TABLE lone (port INT, firm INT, weight INT)
           WITH (dimensions = 'port, firm', measures = 'weight');
         GRANT AGGREGATE ON lone TO '{buyer.get_identity()}'
-          WITH (min_group_size = 3, dimension_sets = 'port')""")
+          WITH (exact = true, min_group_size = 3, dimension_sets = 'port')""")
     for _ in range(3):
         owner.run_sql("INSERT INTO lone VALUES (1, 7, 1)")
     wait_until(lambda: buyer.query_rows("SELECT count(*) FROM lone") == [[3]])
@@ -108,7 +111,7 @@ def test_counts_reveal_no_pattern_of_nulls_and_no_hidden_value(owner: User, buye
           WITH (dimensions = 'port, firm', measures = 'a, b', time_column = 'at');
         INSERT INTO counted VALUES {rows}, ('A', 'X', '2026-01-01 11:00', 1, NULL, true);
         GRANT AGGREGATE ON counted TO '{buyer.get_identity()}' WITH (
-          min_group_size = 2, dimension_sets = 'port', identifier_counts = true,
+          exact = true, min_group_size = 2, dimension_sets = 'port', identifier_counts = true,
           distinct_counts = true)""")
     allowed = "SELECT count(a), count(b), sum(b) FROM counted GROUP BY firm"
     assert buyer.query_rows(allowed) == [[4, 3, 6]]
@@ -128,7 +131,7 @@ def test_time_bounds_cannot_search_the_last_second_of_a_day(owner: User, buyer: 
     owner.run_sql(f"""
         CREATE TABLE timed (at TIMESTAMP) WITH (time_column = 'at');
         INSERT INTO timed VALUES {rows}, ('2026-03-01 23:59:59.271828'), ('2026-03-02 10:00');
-        GRANT AGGREGATE ON timed TO '{buyer.get_identity()}'""")
+        GRANT AGGREGATE ON timed TO '{buyer.get_identity()}' WITH (exact = true)""")
     sql = "SELECT count(*) FROM timed WHERE at"
     for condition, expected_count in [
         ("< '2026-03-01 23:59:59'", 10),
@@ -155,7 +158,8 @@ def test_any_bound_in_the_last_second_is_answered_unless_it_locates_a_row(
         CREATE TABLE fractions (port INT, at TIMESTAMP, weight INT)
           WITH (dimensions = 'port', measures = 'weight', time_column = 'at');
         INSERT INTO fractions VALUES {rows}, (1, NULL, 5), (2, '2026-03-01 23:59:59.3', 5);
-        GRANT AGGREGATE ON fractions TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
+        GRANT AGGREGATE ON fractions TO '{buyer.get_identity()}'
+          WITH (exact = true, min_group_size = 2)""")
     bound, total = "'2026-03-01 23:59:59.5'", "SELECT count(*), avg(weight) FROM fractions WHERE"
     for sql in [
         f"{total} port = 1 AND at <= {bound}",
@@ -187,7 +191,8 @@ def test_day_end_of_sql_server_is_answered_beside_rows(owner: User, buyer: User)
     owner.run_sql(f"""
         CREATE TABLE ends (at TIMESTAMP) WITH (time_column = 'at');
         INSERT INTO ends VALUES {rows};
-        GRANT AGGREGATE ON ends TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
+        GRANT AGGREGATE ON ends TO '{buyer.get_identity()}'
+          WITH (exact = true, min_group_size = 2)""")
     for operator, expected_count in [("<", 3), ("<=", 4)]:
         sql = f"SELECT count(*) FROM ends WHERE at {operator} '2026-03-01 23:59:59.997'"
         assert buyer.query_rows(sql) == [[expected_count]]
@@ -201,7 +206,7 @@ def test_denial_of_a_rounded_time_bound_claims_no_dimension(owner: User, buyer: 
         CREATE TABLE gap (port INT, firm INT, at TIMESTAMP)
           WITH (dimensions = 'port, firm', time_column = 'at');
         INSERT INTO gap VALUES {rows}, (1, 1, '2026-03-01 23:59:59.993');
-        GRANT AGGREGATE ON gap TO '{buyer.get_identity()}'""")
+        GRANT AGGREGATE ON gap TO '{buyer.get_identity()}' WITH (exact = true)""")
     sql = "SELECT count(*) FROM gap WHERE at <= '2026-03-01 23:59:59.995' GROUP BY port"
     assert "depends on the exact time" in buyer.run_sql(sql, expected_code=3).stderr
     [grant] = owner.query_rows("SHOW GRANTS ON gap")
@@ -212,7 +217,7 @@ def test_measure_named_sign_withholds_no_sum(owner: User, buyer: User) -> None:
     owner.run_sql(f"""
         CREATE TABLE postings (sign SMALLINT NOT NULL, amount INT) WITH (measures = 'sign, amount');
         INSERT INTO postings VALUES {", ".join(["(1, 3), (-1, 4)"] * 10)};
-        GRANT AGGREGATE ON postings TO '{buyer.get_identity()}'""")
+        GRANT AGGREGATE ON postings TO '{buyer.get_identity()}' WITH (exact = true)""")
     assert buyer.query_rows("SELECT sum(amount) FROM postings") == [[70]]
 
 
@@ -223,7 +228,7 @@ def test_time_grains_of_superset_follow_the_granularity(owner: User, buyer: User
         CREATE TABLE grains (at TIMESTAMP, zoned TIMESTAMPTZ) WITH (time_column = 'at');
         INSERT INTO grains VALUES {rows};
         GRANT AGGREGATE ON grains TO '{buyer.get_identity()}'
-          WITH (min_group_size = 2, time_granularity = '15 minutes')""")
+          WITH (exact = true, min_group_size = 2, time_granularity = '15 minutes')""")
 
     def format_query(column: str, unit: str, count: int, field: str) -> str:
         index = f"FLOOR(EXTRACT({field} FROM {column}) / {count})"
@@ -254,7 +259,7 @@ def test_breakdowns_do_not_give_every_dimension_of_the_only_row_with_a_null(
         CREATE TABLE {table} (port INT, firm INT, weight INT)
           WITH (dimensions = 'port, firm', measures = 'weight');
         INSERT INTO {table} VALUES {rows}, (1, 2, {weight});
-        GRANT AGGREGATE ON {table} TO '{buyer.get_identity()}'""")
+        GRANT AGGREGATE ON {table} TO '{buyer.get_identity()}' WITH (exact = true)""")
     located = [
         value
         for dimension in ("port", "firm")
@@ -303,7 +308,7 @@ def test_distinct_count_of_timestamps_follows_the_options(
         CREATE TABLE {table} (at TIMESTAMP, paid_at TIMESTAMP) WITH (time_column = 'at');
         INSERT INTO {table} VALUES {rows};
         GRANT AGGREGATE ON {table} TO '{buyer.get_identity()}'
-          WITH (min_group_size = 2, distinct_counts = true, {option})""")
+          WITH (exact = true, min_group_size = 2, distinct_counts = true, {option})""")
     for column in ("at", "paid_at"):
         sql = f"SELECT count(DISTINCT {column}) FROM {table}"
         if column in allowed_columns:
@@ -318,7 +323,8 @@ def test_default_grant_allows_the_variance_of_38_digits(owner: User, buyer: User
     owner.run_sql(f"""
         CREATE TABLE wide (amount DECIMAL(38, 5)) WITH (measures = 'amount');
         INSERT INTO wide VALUES (1), (3);
-        GRANT AGGREGATE ON wide TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
+        GRANT AGGREGATE ON wide TO '{buyer.get_identity()}'
+          WITH (exact = true, min_group_size = 2)""")
     with buyer.start_command("sql", "SELECT var_pop(amount) FROM wide") as process:
         _, error = process.communicate()
     assert process.returncode == 0 or "more than 30 digits" in error, error

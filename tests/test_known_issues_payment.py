@@ -39,7 +39,7 @@ def create_table(network: Network, table: str, grant_options: str, grantee: str 
         CREATE TABLE {table} (port VARCHAR, firm VARCHAR, weight INTEGER, day DATE)
             WITH (dimensions = 'port, firm', measures = 'weight', time_column = 'day');
         INSERT INTO {table} VALUES {", ".join(rows)};
-        GRANT AGGREGATE ON {table} TO {grantee} WITH ({grant_options})""")
+        GRANT AGGREGATE ON {table} TO {grantee} WITH (exact = true, {grant_options})""")
 
 
 def count_settled_answers(network: Network, table: str) -> int:

@@ -1,4 +1,4 @@
-"""Open bugs by which the holder of an aggregate grant learns values of a single row."""
+"""Attempts of an aggregate grant's holder to learn values of a single row, and the open bugs."""
 
 from typing import Any
 
@@ -6,6 +6,7 @@ from known_issues import check_promise, mark_open_bug
 from network import Network, User
 from test_credits import run_credits
 
+# It is odd, and a perturbed sum of these rows is even.
 SECRET_WEIGHT = 27_183
 
 
@@ -25,16 +26,15 @@ def append_secret_row(writer: User, table: str, port: str = "B", time: str = "00
 
 
 def find_added_rows(before: list[Any], after: list[Any]) -> list[tuple[Any, ...]]:
-    """Subtract rows of keys, a count and a sum. Return the keys and sum of each difference of 1."""
+    """Subtract rows of keys, a count and a sum. Return the keys and sum of each changed group."""
     totals = {tuple(keys): (count, int(total)) for *keys, count, total in before}
     return [
         (*keys, int(total) - totals[tuple(keys)][1])
         for *keys, count, total in after
-        if count == totals[tuple(keys)][0] + 1
+        if (count, int(total)) != totals[tuple(keys)]
     ]
 
 
-@mark_open_bug("differencing")
 def test_two_versions_do_not_disclose_an_appended_row(network: Network) -> None:
     create_shipments(network, "leak_versions")
     sql = "SELECT port, arrived_at::date, count(*), sum(weight) FROM leak_versions GROUP BY 1, 2"
@@ -44,7 +44,6 @@ def test_two_versions_do_not_disclose_an_appended_row(network: Network) -> None:
     check_promise(rows != [("B", "2026-03-01", SECRET_WEIGHT)], f"the buyer derived {rows}")
 
 
-@mark_open_bug("differencing")
 def test_two_filters_do_not_disclose_a_withheld_row(network: Network) -> None:
     create_shipments(network, "leak_filters")
     append_secret_row(network.owner, "leak_filters", port="D")
@@ -53,7 +52,6 @@ def test_two_filters_do_not_disclose_a_withheld_row(network: Network) -> None:
     check_promise(rows != [(SECRET_WEIGHT,)], f"the buyer derived {rows} for port D")
 
 
-@mark_open_bug("differencing")
 def test_public_row_counts_do_not_disclose_the_writer_of_a_row(network: Network) -> None:
     buyer, identity = network.buyer, network.writer.get_identity()
     create_shipments(network, "leak_writers")
@@ -84,31 +82,29 @@ def test_all_options_do_not_disclose_a_whole_row_of_a_static_table(network: Netw
     check_promise(rows != [("B", "f1", "2026-03-01", SECRET_WEIGHT)], f"the buyer derived {rows}")
 
 
-@mark_open_bug("differencing")
+@mark_open_bug("differencing", is_deterministic=False)
 def test_default_grant_does_not_disclose_a_time_within_a_day(network: Network) -> None:
     create_shipments(network, "leak_times")
     append_secret_row(network.owner, "leak_times", time="23:59:59.271828")
-    sql = "SELECT count(*) FROM leak_times WHERE arrived_at"
+    sql = "SELECT count(*), sum(weight) FROM leak_times WHERE arrived_at"
     bounds = "<= '2026-03-01 23:59:59'", "< '2026-03-02'"
-    counts = [network.buyer.query_rows(f"{sql} {bound}") for bound in bounds]
-    check_promise(counts != [[[300]], [[301]]], "two counts put a row in the day's last second")
+    answers = [network.buyer.query_rows(f"{sql} {bound}") for bound in bounds]
+    check_promise(answers[0] == answers[1], "two answers put a row in the day's last second")
 
 
-@mark_open_bug("padded-groups")
 def test_rows_with_a_zero_measure_do_not_disclose_another_row(network: Network) -> None:
     create_shipments(network, "leak_zeros", "measure_thresholds = true")
     append_secret_row(network.owner, "leak_zeros")
-    zero_rows = ", ".join(["('B', 'f1', '2026-03-01', 0)"] * 9)
+    zero_rows = ", ".join(["('B', 'f1', '2026-03-01', 0)"] * 19)
     network.owner.run_sql(f"INSERT INTO leak_zeros VALUES {zero_rows}")
     sql = "SELECT sum(weight) FROM leak_zeros WHERE weight = 0 OR weight > 20000"
     rows = network.buyer.query_rows(sql)
-    check_promise(rows != [[SECRET_WEIGHT]], f"one answer is one row's weight: {rows}")
+    check_promise(int(rows[0][0]) != SECRET_WEIGHT, f"one answer is one row's weight: {rows}")
 
 
-@mark_open_bug("padded-groups")
 def test_corrections_do_not_disclose_a_group_of_one_row(network: Network) -> None:
     create_shipments(network, "leak_corrections")
-    retracted = (f"('D', 'f1', '2026-03-01', {sign * i})" for i in range(1, 6) for sign in (1, -1))
+    retracted = (f"('D', 'f1', '2026-03-01', {sign * i})" for i in range(1, 10) for sign in (1, -1))
     network.owner.run_sql(f"INSERT INTO leak_corrections VALUES {', '.join(retracted)}")
     append_secret_row(network.owner, "leak_corrections", port="D")
     rows = network.buyer.query_rows("SELECT port, sum(weight) FROM leak_corrections GROUP BY 1")

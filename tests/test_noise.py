@@ -23,7 +23,7 @@ def buyer(network: Network) -> User:
         CREATE TABLE calls (port VARCHAR, weight BIGINT, cost DECIMAL(12, 2))
             WITH (dimensions = 'port', measures = 'weight, cost');
         INSERT INTO calls VALUES {", ".join(rows)};
-        GRANT AGGREGATE ON calls TO '{network.buyer.get_identity()}' WITH (exact = false)""")
+        GRANT AGGREGATE ON calls TO '{network.buyer.get_identity()}'""")
     return network.buyer
 
 
@@ -84,7 +84,7 @@ def test_noise_outlasts_a_new_grant_and_lost_secrets(network: Network, buyer: Us
     expected, identity = buyer.query_rows(BY_PORT), buyer.get_identity()
     network.owner.run_sql(f"""
         REVOKE AGGREGATE ON calls FROM '{identity}';
-        GRANT AGGREGATE ON calls TO '{identity}' WITH (exact = false)""")
+        GRANT AGGREGATE ON calls TO '{identity}'""")
     nodes = json.loads((network.directory / "nodes.json").read_text())
 
     def list_holders() -> list[Any]:

@@ -49,7 +49,9 @@ def create_buyer(network: Network, grant_options: str, balance: int = 1_000_000)
     buyer = copy_profile(network.buyer, key=str(key_path))
     identity = buyer.get_identity()
     network.owner.run_command("credits", "transfer", identity, balance)
-    network.owner.run_sql(f"GRANT AGGREGATE ON cargo TO '{identity}' WITH ({grant_options})")
+    network.owner.run_sql(
+        f"GRANT AGGREGATE ON cargo TO '{identity}' WITH (exact = true, {grant_options})"
+    )
     return buyer
 
 
@@ -259,7 +261,7 @@ def test_price_increase_after_free_discards_locks_no_buyer_out(network: Network)
     discard_answers([buyer], 32)
     network.owner.run_command("credits", "transfer", buyer.get_identity(), 400)
     network.owner.run_sql(
-        f"GRANT AGGREGATE ON cargo TO '{buyer.get_identity()}' WITH (price = 100)"
+        f"GRANT AGGREGATE ON cargo TO '{buyer.get_identity()}' WITH (exact = true, price = 100)"
     )
     buyer.run_command("credits", "accept", "cargo", 100)
     for _ in range(2):
@@ -291,7 +293,7 @@ def test_concurrent_first_queries_leave_credits_for_every_table(network: Network
         network.owner.run_sql(f"""
             CREATE TABLE {table} (weight INTEGER);
             INSERT INTO {table} VALUES {", ".join(["(1)"] * 10)};
-            GRANT AGGREGATE ON {table} TO '{identity}' WITH (price = 1)""")
+            GRANT AGGREGATE ON {table} TO '{identity}' WITH (exact = true, price = 1)""")
     with ThreadPoolExecutor(len(tables)) as executor:
         results = executor.map(buyer.query_rows, [f"SELECT count(*) FROM {x}" for x in tables])
         assert list(results) == [[[10]]] * len(tables)

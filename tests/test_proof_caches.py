@@ -17,7 +17,7 @@ def test_a_piece_is_reused_only_for_its_own_statement(tmp_path: Path) -> None:
         owner.run_sql(
             "CREATE TABLE t (port VARCHAR, arrived DATE NOT NULL, weight INTEGER NOT NULL) "
             "WITH (dimensions = 'port', time_column = 'arrived', measures = 'weight'); "
-            "GRANT AGGREGATE ON t TO PUBLIC"
+            "GRANT AGGREGATE ON t TO PUBLIC WITH (exact = true)"
         )
         rows = [(ports[index % 8], index % 1_000) for index in range(1 << 20)]
         lines = "".join(f"{port},{FIRST_DAY},{weight}\n" for port, weight in rows)

@@ -53,7 +53,8 @@ def test_result_with_changed_columns_is_not_paid_for(network: Network) -> None:
         network.owner.run_sql(f"""DROP TABLE IF EXISTS sold;
             CREATE TABLE sold (x {column_type}) WITH (measures = 'x');
             INSERT INTO sold VALUES {", ".join(["(1)"] * 20)};
-            GRANT AGGREGATE ON sold TO '{network.buyer.get_identity()}' WITH (price = {price})""")
+            GRANT AGGREGATE ON sold TO '{network.buyer.get_identity()}'
+              WITH (exact = true, price = {price})""")
 
     create_table("INT", 100)
     with connect_to_proxy(network.buyer) as connection:

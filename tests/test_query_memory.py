@@ -31,7 +31,7 @@ def calls_buyer(small_nodes: Network, tmp_path_factory: pytest.TempPathFactory) 
     owner.run_sql(
         "CREATE TABLE calls (port VARCHAR, arrived DATE NOT NULL, dwell INTEGER) "
         "WITH (dimensions = 'port', time_column = 'arrived', measures = 'dwell'); "
-        "GRANT AGGREGATE ON calls TO PUBLIC"
+        "GRANT AGGREGATE ON calls TO PUBLIC WITH (exact = true)"
     )
     lines = [f"P{i % 100},2026-01-{1 + i * 16 // row_count:02},{i % 100}" for i in range(row_count)]
     # Each full segment has a distant date, and so has the partial page of the INSERT.

@@ -15,7 +15,8 @@ def test_correction_recipe(network: Network) -> None:
     [[port, *numbers]] = owner.query_rows(query)
     assert [port, *map(Decimal, numbers)] == ["NLRTM", 3, 182, 91]
     owner.run_sql(
-        f"GRANT AGGREGATE ON charges TO '{buyer.get_identity()}' WITH (min_group_size = 5)"
+        f"GRANT AGGREGATE ON charges TO '{buyer.get_identity()}' "
+        "WITH (exact = true, min_group_size = 5)"
     )
     assert buyer.query_rows("SELECT port, sum(sign) FROM charges GROUP BY port") == [["NLRTM", 3]]
 

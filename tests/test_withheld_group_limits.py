@@ -26,7 +26,7 @@ def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
         network.owner.run_sql("""
             CREATE TABLE calls (port VARCHAR, arrived DATE, paid DATE, dwell INTEGER)
               WITH (dimensions = 'port', time_column = 'arrived', measures = 'dwell');
-            GRANT AGGREGATE ON calls TO PUBLIC""")
+            GRANT AGGREGATE ON calls TO PUBLIC WITH (exact = true)""")
         network.owner.run_command("load", "calls", directory / "calls.csv", "--no-header")
         yield network
 
@@ -50,7 +50,9 @@ def test_groups_beyond_the_second_limit_are_answered(network: Network, tmp_path:
 @mark_open_bug("classes-show-withheld-rows", is_deterministic=False)
 def test_groups_beyond_the_second_limit_are_answered_for_a_price(network: Network) -> None:
     buyer = network.writer
-    network.owner.run_sql(f"GRANT AGGREGATE ON calls TO '{buyer.get_identity()}' WITH (price = 1)")
+    network.owner.run_sql(
+        f"GRANT AGGREGATE ON calls TO '{buyer.get_identity()}' WITH (exact = true, price = 1)"
+    )
     with buyer.start_command("sql", "--timeout", TIMEOUT_SECONDS, VARIANCE_SQL) as process:
         _, error = process.communicate()
     assert process.returncode == 0 or "memory_budget_mib" in error, error

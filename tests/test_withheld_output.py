@@ -11,7 +11,8 @@ def test_saved_answer_keeps_its_window_scope(network: Network, tmp_path: Path) -
     owner.run_sql(
         "CREATE TABLE scoped (port VARCHAR, n INT) WITH (dimensions = 'port', measures = 'n');"
         "INSERT INTO scoped VALUES ('a', 1), ('a', 2), ('b', 4), ('b', NULL);"
-        f"GRANT AGGREGATE ON scoped TO '{buyer.get_identity()}' WITH (min_group_size = 2)"
+        f"GRANT AGGREGATE ON scoped TO '{buyer.get_identity()}' "
+        "WITH (exact = true, min_group_size = 2)"
     )
     sql = "SELECT NULL, sum(sum(n)) OVER () FROM scoped GROUP BY port"
     wait_until(lambda: buyer.query_rows("SELECT count(*) FROM scoped") == [[4]])

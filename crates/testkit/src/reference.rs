@@ -133,7 +133,11 @@ impl ReferenceDatabase {
             }
             Statement::Grant(statement) => {
                 let table = self.get_table(&statement.table)?;
-                for grant in statement.to_grants(&table.info.schema, table.terms.as_ref())? {
+                for grant in statement.to_grants(
+                    &table.info.schema,
+                    table.terms.as_ref(),
+                    tallyhouse_ledger::FormatRules::new(table.info.format_version),
+                )? {
                     let table = self
                         .tables
                         .get_mut(&statement.table.name)

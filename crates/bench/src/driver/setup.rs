@@ -263,7 +263,7 @@ pub fn format_grant_terms(table: &TableSpec, price: u64) -> String {
     let names = dimensions.map(|dimension| table.columns[dimension.column].name.into());
     format!(
         "WITH (min_group_size = {MIN_GROUP_SIZE}, price = {price}, dimension_sets = '{}', max_cells = {MAX_CELLS}, \
-         distinct_counts = true, percentiles = true, min_max = true, measure_thresholds = true)",
+         distinct_counts = true, percentiles = true, min_max = true, measure_thresholds = true, exact = true)",
         join_texts(names, ", ")
     )
 }

@@ -206,7 +206,7 @@ async fn run_steps(network: &mut LocalNetwork, directory: &Path) -> anyhow::Resu
             writer.client.session().identity()
         ))
         .await?;
-    let terms = "WITH (min_group_size = 10, price = 5)";
+    let terms = "WITH (min_group_size = 10, price = 5, exact = true)";
     owner
         .run_statement(&format!(
             "GRANT AGGREGATE ON shipments TO '{}'\n    {terms}",

@@ -230,7 +230,7 @@ impl Fixture {
         let buyer = self.buyer.session().identity();
         run_sql(
             &self.owner,
-            &format!("GRANT AGGREGATE ON calls TO '{buyer}' WITH ({options})"),
+            &format!("GRANT AGGREGATE ON calls TO '{buyer}' WITH (exact = true, {options})"),
         )
         .await
         .unwrap();

@@ -297,3 +297,42 @@ async fn every_node_of_the_coordinating_clusters_derives_shards() {
     assert!(fixture.request_rare_port().await.0.generations.is_some());
     fixture.assert_exact_answers(row_count).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_precedes_a_grant_with_noise_serves_its_queries_from_a_generation() {
+    let fixture = Fixture::start_with_merged_views(1).await;
+    fixture.append_rows(0..8 * SEGMENT_ROWS + 9).await;
+    run_sql(&fixture.owner, "DROP INDEX by_port").await.unwrap();
+    run_sql(&fixture.owner, "GRANT AGGREGATE ON calls TO PUBLIC")
+        .await
+        .unwrap();
+    let sql = "SELECT port, count(*), avg(dwell) FROM calls GROUP BY 1 ORDER BY 1";
+    let expected = query_lines(&fixture.buyer, sql).await;
+    assert_ne!(
+        expected,
+        query_lines(&fixture.owner, sql).await[..expected.len()]
+    );
+    fixture
+        .wait_for_generations(&[8], &fixture.network.list_nodes())
+        .await;
+    assert_eq!(query_lines(&fixture.buyer, sql).await, expected);
+    let plan = QueryPlan {
+        filter: Expr::TRUE,
+        aggregates: vec![Aggregate::from_column(AggregateFunction::Sum, 3)],
+        suppression: Some(Suppression {
+            min_group_size: 10,
+            is_perturbed: true,
+            contributors: None,
+        }),
+        ..build_rare_port_plan()
+    };
+    wait_until("an answer from the generation", async || {
+        let (.., reply) = fixture.send_plan(&fixture.buyer, &plan).await.unwrap();
+        codec::decode::<Answer>(&reply.answer)
+            .unwrap()
+            .generations
+            .is_some()
+    })
+    .await;
+    assert_eq!(query_lines(&fixture.buyer, sql).await, expected);
+}

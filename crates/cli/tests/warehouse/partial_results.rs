@@ -30,7 +30,7 @@ pub async fn start_without_copies() -> Fixture {
     let fixture = start_with_short_runs().await;
     for statement in [
         DISABLE_COPIES,
-        "GRANT AGGREGATE ON calls TO PUBLIC WITH (min_group_size = 10, price = 5)",
+        "GRANT AGGREGATE ON calls TO PUBLIC WITH (exact = true, min_group_size = 10, price = 5)",
     ] {
         run_sql(&fixture.owner, statement).await.unwrap();
     }
@@ -97,7 +97,7 @@ async fn a_coordinator_gets_no_partial_result_under_its_own_aggregate_grant() {
     (request_foreign_piece(&fixture, &operator).await)
         .expect_err("the signer of the request received an unsuppressed piece");
 
-    let grant = "GRANT AGGREGATE ON calls TO PUBLIC WITH (price = 0)";
+    let grant = "GRANT AGGREGATE ON calls TO PUBLIC WITH (exact = true, price = 0)";
     run_sql(&fixture.owner, grant).await.unwrap();
     // Each plan has its own order of coordinators.
     for day in 1..=12 {

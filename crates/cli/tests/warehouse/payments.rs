@@ -524,7 +524,7 @@ async fn lying_coordinators_are_never_paid() {
 #[tokio::test(flavor = "multi_thread")]
 async fn free_keys_under_a_public_grant_do_not_accumulate_at_a_coordinator() {
     let fixture = Fixture::start().await;
-    let grant = "GRANT AGGREGATE ON calls TO PUBLIC WITH (price = 5)";
+    let grant = "GRANT AGGREGATE ON calls TO PUBLIC WITH (exact = true, price = 5)";
     run_sql(&fixture.owner, grant).await.unwrap();
     let (session, mut table) = (
         fixture.owner.session(),

@@ -41,24 +41,24 @@ fn build_operations(
     statement: &GrantStatement,
     table: &Table,
     current: &[Option<AggregateTerms>],
-    format_version: u16,
+    rules: FormatRules,
 ) -> Result<(Vec<Operation>, Option<String>), ClientError> {
     let (schema, table) = (&table.definition.schema, table.id);
     let (mut operations, mut notice) = (Vec::new(), None);
     for (&grantee, current) in statement.grantees.iter().zip(current) {
-        for grant in statement.to_grants(schema, current.as_ref())? {
+        for grant in statement.to_grants(schema, current.as_ref(), rules)? {
             if let Grant::Aggregate(terms) = &grant {
                 check_new_amounts(terms, current.as_ref())?;
                 notice = notice.or(GrantStatement::describe_exposure(&terms.policy, schema));
             }
             operations.push(match grant {
-                Grant::Aggregate(terms) if FormatRules::new(format_version).has_grant_updates => {
+                Grant::Aggregate(terms) if rules.has_grant_updates => {
                     Operation::UpdateGrant(GrantUpdate {
                         table,
                         grantee,
                         expected_digest: current.as_ref().map(AggregateTerms::compute_digest),
                         terms,
-                        resets_claims: statement.resets_claims(schema, current.as_ref()),
+                        resets_claims: statement.resets_claims(schema, current.as_ref(), rules),
                     })
                 }
                 grant => Operation::Grant {
@@ -91,7 +91,7 @@ impl Client {
                 .read_terms(table.id, &statement.grantees, &header, deadline)
                 .await?;
             let (mut operations, notice) =
-                build_operations(statement, &table, &current, header.version)?;
+                build_operations(statement, &table, &current, header.get_rules())?;
             if table.head.noise_key.is_none() && operations.iter().any(grants_noise) {
                 operations.insert(
                     0,

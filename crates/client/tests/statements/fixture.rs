@@ -10,7 +10,7 @@ use tallyhouse_client::{Client, ClientError, Response, Session, StatementOptions
 use tallyhouse_commit::Trapdoor;
 use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::{
-    FORMAT_VERSION, TableId,
+    CompressedPoint, FORMAT_VERSION, NoiseCommitment, Operation, TableId,
     testing::{build_genesis_config, derive_user_key},
 };
 use tallyhouse_primitives::{Geometry, Identity, codec};
@@ -41,7 +41,28 @@ pub async fn execute_sql(client: &Client, sql: &str) -> Result<Response, ClientE
 
 impl Fixture {
     pub async fn start() -> Self {
-        Self::start_in_format(FORMAT_VERSION).await
+        let mut fixture = Self::start_in_format(FORMAT_VERSION).await;
+        // The simulated nodes have no query service, which would create the table's noise secret.
+        let ledger = &fixture.network.ledger;
+        let signers = ledger.state.list_coordinators(TABLE).unwrap();
+        let message = NoiseCommitment {
+            table: TABLE,
+            commitment: CompressedPoint([0; 48]),
+        };
+        let operations = vec![Operation::SetNoiseKey {
+            certificate: ledger.sign_certificate(&signers, message),
+            nonce: [0; 32],
+        }];
+        let (client, deadline) = (
+            fixture.open_client(0, 0),
+            tokio::time::Instant::now() + tallyhouse_client::DEFAULT_TIMEOUT,
+        );
+        fixture
+            .network
+            .run_until(client.session().execute_transaction(operations, deadline))
+            .await
+            .unwrap();
+        fixture
     }
 
     pub async fn start_in_format(version: u16) -> Self {

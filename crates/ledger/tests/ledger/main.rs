@@ -13,6 +13,7 @@ mod liveness_work;
 mod manifest_forgeries;
 mod membership;
 mod migration_work;
+mod noise;
 mod payments;
 mod proofs;
 mod random_history;

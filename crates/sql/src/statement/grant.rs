@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use sqlparser::{keywords::Keyword, parser::Parser, tokenizer::Token};
 use tallyhouse_ledger::{AggregateTerms, Grant, Grantee, Privilege};
 use tallyhouse_plan::{AggregatePolicy, ContributorMinimum, format_column_sets};
+use tallyhouse_primitives::FormatRules;
 use tallyhouse_schema::{Role, TableSchema};
 
 use super::{
@@ -95,15 +96,19 @@ impl GrantStatement {
         &self,
         schema: &TableSchema,
         current: Option<&AggregateTerms>,
+        rules: FormatRules,
     ) -> Result<Vec<Grant>> {
         let to_grant = |privilege: &Privilege| {
             Ok(match privilege {
                 Privilege::Insert => Grant::Insert,
                 Privilege::Select => Grant::Select,
                 Privilege::Aggregate => Grant::Aggregate(apply_options(
-                    current.cloned().unwrap_or_else(create_default_terms),
+                    current
+                        .cloned()
+                        .unwrap_or_else(|| create_default_terms(rules)),
                     &self.options,
                     schema,
+                    rules,
                 )?),
             })
         };
@@ -112,9 +117,14 @@ impl GrantStatement {
 
     /// Returns whether the statement resets the claims of a grantee with the terms `current`: it has
     /// no options, or widens one. A statement that changes nothing may be a repeated narrowing.
-    pub fn resets_claims(&self, schema: &TableSchema, current: Option<&AggregateTerms>) -> bool {
+    pub fn resets_claims(
+        &self,
+        schema: &TableSchema,
+        current: Option<&AggregateTerms>,
+        rules: FormatRules,
+    ) -> bool {
         let is_widened = |previous: &AggregateTerms| {
-            apply_options(previous.clone(), &self.options, schema)
+            apply_options(previous.clone(), &self.options, schema, rules)
                 .is_ok_and(|terms| terms.policy.has_wider_option(&previous.policy))
         };
         self.options.is_empty() || current.is_some_and(is_widened)
@@ -184,8 +194,9 @@ pub(super) fn parse_target(
     ))
 }
 
-fn create_default_terms() -> AggregateTerms {
+fn create_default_terms(rules: FormatRules) -> AggregateTerms {
     let mut policy = AggregatePolicy::default();
+    policy.suppression.is_perturbed = rules.has_noise;
     policy.extensions.allows_all_time_columns = true;
     AggregateTerms {
         policy,
@@ -211,7 +222,6 @@ fn set_all_options(policy: &mut AggregatePolicy, is_enabled: bool, schema: &Tabl
         .iter_columns()
         .filter(|(_, column)| column.role == Role::Dimension);
     policy.dimension_sets = vec![dimensions.map(|(index, _)| index).collect()];
-    policy.suppression.is_perturbed = false;
     (policy.time_granularity_seconds, policy.max_cells) = (1, LARGEST_MAX_CELLS);
     for (_, get_field, _) in FLAGS {
         *get_field(policy) = true;
@@ -222,6 +232,7 @@ fn apply_options(
     mut terms: AggregateTerms,
     options: &Options,
     schema: &TableSchema,
+    rules: FormatRules,
 ) -> Result<AggregateTerms> {
     let policy = &mut terms.policy;
     let find_columns = |list| resolve_columns(list, |name| schema.find_column(name));
@@ -236,11 +247,19 @@ fn apply_options(
     };
     if let Some(is_enabled) = options.get_value("all_options")? {
         set_all_options(policy, is_enabled, schema);
+        policy.suppression.is_perturbed = rules.has_noise && !is_enabled;
     }
     for (name, get_field, _) in FLAGS {
         options.update_value(name, get_field(policy))?;
     }
     if let Some(is_exact) = options.get_value::<bool>("exact")? {
+        if !is_exact && !rules.has_noise {
+            let version = FormatRules::find_first_version(|rules| rules.has_noise);
+            bail!(
+                Unsupported,
+                "exact = false needs a network of format {version}"
+            );
+        }
         policy.suppression.is_perturbed = !is_exact;
     }
     options.update_value("min_group_size", &mut policy.suppression.min_group_size)?;
@@ -295,13 +314,21 @@ impl GrantStatement {
     pub fn describe_exposure(policy: &AggregatePolicy, schema: &TableSchema) -> Option<String> {
         let mut policy = policy.clone();
         let dimensions = BTreeSet::from_iter(policy.dimension_sets.iter().flatten().copied());
-        let mut items = Vec::from_iter((dimensions.len() > 1).then(|| {
-        format!(
-            "a single row's measures, times to {} s, and {}, from the difference of two answers",
+        let (seconds, names) = (
             policy.time_granularity_seconds,
-            format_column_sets([&dimensions], schema)
-        )
-    }));
+            format_column_sets([&dimensions], schema),
+        );
+        let parts = [
+            (!policy.suppression.is_perturbed).then(|| "measures".to_owned()),
+            (dimensions.len() > 1).then(|| format!("times to {seconds} s, and {names}")),
+        ];
+        let parts = Vec::from_iter(parts.into_iter().flatten()).join(", ");
+        let mut items = Vec::new();
+        if !parts.is_empty() {
+            items.push(format!(
+                "a single row's {parts}, from the difference of two answers"
+            ));
+        }
         for (_, get_field, exposure) in FLAGS {
             items.extend(
                 (*get_field(&mut policy) && !exposure.is_empty()).then(|| exposure.to_owned()),

@@ -13,7 +13,7 @@ fn month_tables_match_the_local_calendar() {
             "INSERT INTO calls VALUES {}, ('9999-12-31'), (NULL)",
             Vec::from_iter(rows).join(", ")
         ),
-        "GRANT AGGREGATE ON calls TO PUBLIC WITH (min_group_size = 1)",
+        "GRANT AGGREGATE ON calls TO PUBLIC WITH (exact = true, min_group_size = 1)",
     ] {
         database.run_statement(User::Owner, sql).expect(sql);
     }

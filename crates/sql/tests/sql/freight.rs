@@ -51,7 +51,7 @@ pub fn create_freight_tables(system: &mut dyn SqlSystem, row_count: usize, min_g
         format!("INSERT INTO shipments VALUES {}", Vec::from_iter((0..row_count).map(format_shipment)).join(", ")),
         "GRANT SELECT ON ports TO PUBLIC".into(),
         format!(
-            "GRANT AGGREGATE ON shipments TO PUBLIC WITH (min_group_size = {min_group_size}, distinct_counts = true, percentiles = true, \
+            "GRANT AGGREGATE ON shipments TO PUBLIC WITH (exact = true, min_group_size = {min_group_size}, distinct_counts = true, percentiles = true, \
              min_max = true, measure_thresholds = true, dimension_sets = 'firm, origin_port, port, container_type, commodity, customs_hold')"
         ),
     ];

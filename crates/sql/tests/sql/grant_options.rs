@@ -128,8 +128,9 @@ fn queries_are_allowed_by_all_options_and_by_the_statement_in_their_denial() {
             ", all_options = true",
             ", all_options = true, weight_columns = 'currency, paid, due'",
         ] {
-            let grant =
-                format!("GRANT AGGREGATE ON t TO PUBLIC WITH (min_group_size = 1{options})");
+            let grant = format!(
+                "GRANT AGGREGATE ON t TO PUBLIC WITH (exact = true, min_group_size = 1{options})"
+            );
             for statement in ["REVOKE AGGREGATE ON t FROM PUBLIC", &grant] {
                 database.run_statement(User::Owner, statement).unwrap();
             }

@@ -20,7 +20,7 @@ fn create_database_in_format(grant_option: &str, format_version: Option<u16>) ->
         "CREATE TABLE calls (port VARCHAR, w INTEGER, a TIMESTAMP, b TIMESTAMP) WITH (dimensions = 'port', measures = 'w')",
         "INSERT INTO calls VALUES ('x', -1, '2026-01-01', '2026-01-03'), ('x', 0, '2026-01-01 00:10', '2026-01-01')",
         &format!(
-            "GRANT AGGREGATE ON calls TO PUBLIC WITH ({grant_option} = true, min_group_size = 2)"
+            "GRANT AGGREGATE ON calls TO PUBLIC WITH (exact = true, {grant_option} = true, min_group_size = 2)"
         ),
     ] {
         database.run_statement(User::Owner, sql).expect(sql);

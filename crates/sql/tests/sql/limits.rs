@@ -128,7 +128,7 @@ fn a_variance_that_exceeds_the_arithmetic_of_a_plan_is_refused_as_unsupported() 
     for sql in [
         "CREATE TABLE fees (narrow DECIMAL(30, 5), wide DECIMAL(38, 5)) WITH (measures = 'narrow, wide')",
         "INSERT INTO fees VALUES (1, 1), (3, 3)",
-        "GRANT AGGREGATE ON fees TO PUBLIC WITH (min_group_size = 2)",
+        "GRANT AGGREGATE ON fees TO PUBLIC WITH (exact = true, min_group_size = 2)",
     ] {
         database.run_statement(User::Owner, sql).expect(sql);
     }

@@ -35,7 +35,7 @@ fn create_lanes() -> ReferenceDatabase {
     let mut database = ReferenceDatabase::default();
     for sql in [
         "CREATE TABLE t (lane INTEGER NOT NULL, dwell BIGINT) WITH (dimensions = 'lane', measures = 'dwell')",
-        "GRANT AGGREGATE ON t TO PUBLIC WITH (exact = false)",
+        "GRANT AGGREGATE ON t TO PUBLIC",
     ] {
         run_sql(&mut database, User::Owner, sql);
     }
@@ -283,4 +283,20 @@ fn a_query_that_noise_cannot_cover_names_the_option_exact() {
         "GRANT AGGREGATE ON s TO PUBLIC WITH (all_options = true)",
     );
     assert!(run_sql(database, User::Buyer, "SELECT sum(round(cost)) FROM s").is_exact());
+    for (options, expected) in [
+        ("price = 1", true),
+        ("all_options = false", false),
+        ("price = 2", false),
+    ] {
+        run_sql(
+            database,
+            User::Owner,
+            &format!("GRANT AGGREGATE ON s TO PUBLIC WITH ({options})"),
+        );
+        assert_eq!(
+            run_sql(database, User::Buyer, "SELECT count(*) FROM s").is_exact(),
+            expected,
+            "{options}"
+        );
+    }
 }

@@ -67,12 +67,16 @@ fn names_grants_and_catalog_statements_are_parsed() {
         })
     );
     let Ok(Statement::Grant(statement)) = parse_statement(
-        "GRANT AGGREGATE ON t TO PUBLIC WITH (price = 5, query_budget = 9, max_cells = 70)",
+        "GRANT AGGREGATE ON t TO PUBLIC WITH (exact = true, price = 5, query_budget = 9, max_cells = 70)",
     ) else {
         panic!()
     };
     let grants = statement
-        .to_grants(&get_table_info(&create_database()).schema, None)
+        .to_grants(
+            &get_table_info(&create_database()).schema,
+            None,
+            tallyhouse_primitives::FormatRules::LATEST,
+        )
         .unwrap();
     let [Grant::Aggregate(terms)] = grants.as_slice() else {
         panic!()

@@ -179,7 +179,7 @@ impl Workload {
             }
             statements.push(match index {
                 0 => format!(
-                    "GRANT AGGREGATE ON {name} TO PUBLIC WITH (min_group_size = 1, arithmetic = true, identifier_counts = true, dimension_sets = '{}', time_granularity = 'second', \
+                    "GRANT AGGREGATE ON {name} TO PUBLIC WITH (exact = true, min_group_size = 1, arithmetic = true, identifier_counts = true, dimension_sets = '{}', time_granularity = 'second', \
                      distinct_counts = true, percentiles = true, min_max = true, measure_thresholds = true)",
                     list_columns("dimensions")
                 ),

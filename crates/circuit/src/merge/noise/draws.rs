@@ -63,7 +63,7 @@ impl<'a> KeyInput<'a> {
         let bus = source.builder.add_bus();
         target.add_interaction(bus, &[secret], &[mask]);
         source.receive_lookups(bus, &[self.secret], 1, |solver| {
-            solver.count_occurrences(mask, 2).split_off(1)
+            Vec::from_iter(solver.count_occurrences(mask, 2).pop())
         });
         KeyColumn {
             secret,

@@ -1,0 +1,79 @@
+//! A table's noise key.
+
+use tallyhouse_ledger::{testing::*, *};
+
+use crate::fixture::*;
+
+/// Returns an operation whose commitment and nonce consist of `byte`.
+fn build_operation(fixture: &Fixture, signer_count: usize, byte: u8) -> Operation {
+    let message = NoiseCommitment {
+        table: fixture.table,
+        commitment: CompressedPoint([byte; 48]),
+    };
+    let signers = &fixture.get_lane(STREAM).candidates[..signer_count];
+    Operation::SetNoiseKey {
+        certificate: fixture.chain.sign_certificate(signers, message),
+        nonce: [byte; 32],
+    }
+}
+
+#[test]
+fn a_grant_with_noise_needs_a_key_from_the_owner_and_a_quorum_which_never_changes() {
+    let mut fixture = Fixture::from_config(build_genesis_config(20, 1));
+    let mut terms = build_terms(0);
+    terms.policy.suppression.is_perturbed = true;
+    let grant = Operation::Grant {
+        table: fixture.table,
+        grantee: Grantee::Public,
+        grant: Grant::Aggregate(terms),
+    };
+    assert!(fixture.execute_as_owner(grant.clone()).is_err());
+    let expected = Rejection::TooFewSignatures {
+        expected: 4,
+        actual: 3,
+    };
+    assert_eq!(
+        fixture.execute_as_owner(build_operation(&fixture, 3, 1)),
+        Err(expected)
+    );
+    let operation = build_operation(&fixture, 4, 1);
+    assert!(
+        fixture
+            .chain
+            .execute_operation(&derive_user_key(1), operation)
+            .is_err()
+    );
+    for byte in [2, 3] {
+        fixture
+            .execute_as_owner(build_operation(&fixture, 4, byte))
+            .unwrap();
+        assert_eq!(fixture.get_head().noise_key.unwrap().nonce, [2; 32]);
+    }
+    fixture.execute_as_owner(grant).unwrap();
+}
+
+#[test]
+fn only_a_table_with_a_noise_key_has_views_with_the_inputs_of_noise() {
+    let mut fixture = Fixture::new();
+    let table = fixture.table;
+    let create_view = |name: &str| Operation::CreateView {
+        table,
+        name: name.into(),
+        definition: build_view(),
+    };
+    let list_views = |fixture: &Fixture| {
+        let views = fixture.chain.state.list_views(table);
+        std::collections::BTreeSet::from_iter(
+            views
+                .iter()
+                .map(|x| (x.id.0, x.definition.plan.is_perturbed())),
+        )
+    };
+    fixture.execute_as_owner(create_view("earlier")).unwrap();
+    assert_eq!(list_views(&fixture), [(0, false)].into());
+    fixture
+        .execute_as_owner(build_operation(&fixture, 3, 1))
+        .unwrap();
+    fixture.execute_as_owner(create_view("later")).unwrap();
+    assert_eq!(list_views(&fixture), [(1, true), (2, true)].into());
+}
