@@ -20,6 +20,7 @@ use crate::{
     pending_requests::PendingRequests,
     plan_changes::FirstPlans,
     remote::{PurchaseQueue, ReceivedPieces},
+    rewrites::PlanHistory,
     session::membership::Coordinators,
 };
 
@@ -31,6 +32,7 @@ const MAX_CACHED_STATEMENTS: u64 = 4_096;
 const MAX_CACHED_TABLES: u64 = 1_024;
 const RELEASE_TABLE_TIMEOUT: Duration = Duration::from_secs(3_600);
 const MAX_KNOWN_PIECE_BYTES: u64 = 16 << 20;
+const MAX_PLAN_HISTORY_BYTES: u64 = 64 << 20;
 const MAX_CACHED_ANSWER_BYTES: u64 = 8 << 20;
 
 /// One plan of a statement, with what its replies are verified against.
@@ -61,6 +63,8 @@ pub(crate) struct QueryCaches {
     pub release_tables: Cache<TableName, ()>,
     /// By statement and table.
     pub first_plans: Cache<(Digest, TableId), Arc<Mutex<FirstPlans>>>,
+    /// By statement, table and the shape of the plan.
+    pub plan_histories: Cache<Digest, Arc<Mutex<PlanHistory>>>,
     pub pending_requests: PendingRequests,
     pub purchase_queues: Mutex<HashMap<NodeId, Arc<PurchaseQueue>>>,
 }
@@ -80,6 +84,11 @@ impl QueryCaches {
         Self {
             verifier_key,
             first_plans: build_lru_cache(MAX_CACHED_STATEMENTS).build(),
+            plan_histories: build_lru_cache(MAX_PLAN_HISTORY_BYTES)
+                .weigher(|_, x: &Arc<Mutex<PlanHistory>>| {
+                    x.lock().count_bytes().try_into().unwrap_or(u32::MAX)
+                })
+                .build(),
             purchase_queues: Mutex::default(),
             pieces: build_lru_cache(MAX_CACHED_PIECES).build(),
             final_steps: build_lru_cache(MAX_CACHED_PIECES).build(),

@@ -21,8 +21,8 @@ use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, TableInfo};
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
 use crate::{
-    ClientError, TableSnapshot, charge::Charge, tables::UNKNOWN_TABLE_SQLSTATE,
-    work_queue::WorkQueue,
+    ClientError, ErrorKind, TableSnapshot, charge::Charge, plan_changes::list_dictionary_lengths,
+    rewrites::PlanRewrite, tables::UNKNOWN_TABLE_SQLSTATE, work_queue::WorkQueue,
 };
 
 /// A verified answer to one plan.
@@ -61,6 +61,12 @@ pub(crate) trait AnswerSource: Sync {
         true
     }
 
+    /// Returns the rewrite of a valid `plan` whose stable form the source answers in its place.
+    fn find_rewrite(&self, table: &TableSnapshot, plan: &QueryPlan) -> Option<PlanRewrite>;
+
+    /// Called when that stable form is refused. The query then requests `plan` itself.
+    fn record_refused_rewrite(&self, _table: &TableSnapshot, _plan: &QueryPlan) {}
+
     /// Called when the query does without a total, because the source cannot answer its plan.
     fn record_missing_total(&self) {}
 
@@ -87,6 +93,8 @@ pub(crate) struct QueryRecord {
     pub views: BTreeMap<TableName, (ViewDefinition, StateProof)>,
     /// By [`compute_plan_id`].
     pub answers: BTreeMap<Digest, PlanAnswer>,
+    /// By the id of a plan, in whose place `answers` has a stable form.
+    pub rewrites: BTreeMap<Digest, PlanRewrite>,
     pub notice: Option<String>,
 }
 
@@ -224,6 +232,37 @@ impl<S: AnswerSource> RecordingCatalog<S> {
             .clone())
     }
 
+    /// Returns the output of `plan`, from that of its stable form if the source has one.
+    async fn answer_stable_form(
+        &self,
+        table: &TableSnapshot,
+        plan: &QueryPlan,
+    ) -> Result<Arc<PlanOutput>, ClientError> {
+        if let Some(rewrite) = self.source.find_rewrite(table, plan)
+            && let Some((stable, conversion)) =
+                rewrite.rewrite_plan(plan, &list_dictionary_lengths(&table.table, plan))
+        {
+            match self.answer_parts(table, &stable).await {
+                Ok(output) => {
+                    self.record
+                        .lock()
+                        .rewrites
+                        .insert(compute_plan_id(table, plan), rewrite);
+                    let convert = move || PlanOutput {
+                        result: conversion.convert_result(&output.result),
+                        long_texts: output.long_texts.clone(),
+                    };
+                    return self.run_blocking(convert).await.map(Arc::new);
+                }
+                Err(error) if matches!(error.kind, ErrorKind::Invalid | ErrorKind::Denied) => {
+                    self.source.record_refused_rewrite(table, plan)
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        self.answer_parts(table, plan).await
+    }
+
     /// Returns the output of `plan`, which is requested from the source only once.
     async fn record_answer(
         &self,
@@ -339,10 +378,10 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         let (table, _) = self.open_table(name).await?;
         match self.round_time_bounds(&table, plan) {
             Some(rounded) => {
-                let output = self.answer_parts(&table, &rounded).await?;
+                let output = self.answer_stable_form(&table, &rounded).await?;
                 time_bounds::convert_rounded_output(&table, plan, &output)
             }
-            None => self.answer_parts(&table, plan).await,
+            None => self.answer_stable_form(&table, plan).await,
         }
     }
 }

@@ -18,6 +18,7 @@ mod lying_nodes;
 mod query;
 mod remote;
 mod response;
+mod rewrites;
 mod routing;
 mod saved;
 mod session;

@@ -180,6 +180,7 @@ impl Client {
                 (None, None) => continue,
                 (None, Some((output, stale_record))) => {
                     record.answers = stale_record.answers;
+                    record.rewrites = stale_record.rewrites;
                     output
                 }
             };

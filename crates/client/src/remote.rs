@@ -3,6 +3,7 @@
 mod claim;
 mod pending_plan;
 mod purchase;
+mod rewrites;
 mod stream;
 
 use std::{
@@ -47,6 +48,7 @@ use crate::{
     plan_changes::list_dictionary_lengths,
     price_limit::PriceLimit,
     query::Attempt,
+    rewrites::PlanRewrite,
     routing::{SlowDownloads, rank_coordinators},
     verification::ReplyVerifier,
     views::find_view,
@@ -101,6 +103,8 @@ pub(crate) struct RemoteSource<'a> {
     pending_replies: RwLock<()>,
     /// The plans that the statement has requested.
     plans: parking_lot::Mutex<Vec<(TableId, QueryPlan)>>,
+    /// By table and shape, the order of the ids of the plans that the statement has executed.
+    plan_shapes: parking_lot::Mutex<BTreeMap<(TableId, Digest), BTreeMap<Digest, usize>>>,
     /// The key's access to each table, after the claims of those plans.
     claimed_access: parking_lot::Mutex<BTreeMap<TableId, Access>>,
     /// The height of the block that recorded the last of those claims.
@@ -158,6 +162,7 @@ impl<'a> RemoteSource<'a> {
             header: Mutex::default(),
             pending_replies: RwLock::default(),
             plans: Default::default(),
+            plan_shapes: Default::default(),
             claimed_access: Default::default(),
             claim_height: AtomicU64::new(0),
         }
@@ -547,6 +552,14 @@ impl AnswerSource for RemoteSource<'_> {
 
     fn can_answer_plan(&self, plan_id: &Digest) -> bool {
         !self.oversized_plans.lock().contains(plan_id)
+    }
+
+    fn find_rewrite(&self, table: &TableSnapshot, plan: &QueryPlan) -> Option<PlanRewrite> {
+        self.choose_rewrite(table, plan)
+    }
+
+    fn record_refused_rewrite(&self, table: &TableSnapshot, plan: &QueryPlan) {
+        self.find_history(table, plan).lock().is_refused = true;
     }
 
     async fn read_claimed_access(&self, table: &TableSnapshot) -> Option<Access> {

@@ -25,6 +25,7 @@ use crate::{
     catalog::{
         AnswerSource, PlanAnswer, QueryRecord, RecordingCatalog, compile_query, compute_plan_id,
     },
+    rewrites::PlanRewrite,
     tables::{read_table_access, report_unknown_table},
     views::find_view,
 };
@@ -55,6 +56,9 @@ pub struct SavedAnswer {
     certified: Option<CertifiedHeader>,
     tables: BTreeMap<TableName, (StateProof, Dictionaries)>,
     views: BTreeMap<TableName, StateProof>,
+    /// By the id of a plan, in whose place `answers` has a stable form.
+    #[serde(with = "codec::Extension::<4>")]
+    rewrites: BTreeMap<Digest, PlanRewrite>,
     answers: BTreeMap<Digest, Bytes>,
 }
 
@@ -111,6 +115,7 @@ impl SavedAnswer {
             views: (record.views.iter())
                 .map(|(name, (_, proof))| (name.clone(), proof.clone()))
                 .collect(),
+            rewrites: record.rewrites,
             answers: record
                 .answers
                 .iter()
@@ -295,7 +300,14 @@ impl AnswerSource for SavedSource<'_> {
     }
 
     fn can_answer_plan(&self, plan_id: &Digest) -> bool {
-        self.saved.answers.contains_key(plan_id)
+        self.saved.answers.contains_key(plan_id) || self.saved.rewrites.contains_key(plan_id)
+    }
+
+    fn find_rewrite(&self, table: &TableSnapshot, plan: &QueryPlan) -> Option<PlanRewrite> {
+        let rewrite = self.saved.rewrites.get(&compute_plan_id(table, plan))?;
+        compile_query(self.genesis, table, plan)
+            .is_ok()
+            .then(|| rewrite.clone())
     }
 
     fn record_missing_total(&self) {

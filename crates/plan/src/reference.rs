@@ -82,7 +82,7 @@ pub fn execute_with_noise(
 }
 
 /// Executes `plan` without its outer aggregation.
-fn group_rows<R: Copy>(
+pub fn group_rows<R: Copy>(
     plan: &QueryPlan,
     rows: impl Iterator<Item = R>,
     read_column: impl Fn(R, ColumnIndex) -> Option<I256>,
@@ -119,7 +119,8 @@ fn group_rows<R: Copy>(
             let contributing = included
                 .into_iter()
                 .filter(|row| evaluate(&aggregate.is_valid, *row) == 1);
-            let values = Vec::from_iter(contributing.map(|row| evaluate(&aggregate.argument, row)));
+            let values =
+                Vec::from_iter(contributing.map(|row| (evaluate(&aggregate.argument, row), 1)));
             match &plan.suppression {
                 Some(rule) if !rule.shows_value(values.len() as u64, excluded.len() as u64) => {
                     Cell::Withheld
@@ -135,32 +136,43 @@ fn group_rows<R: Copy>(
     result
 }
 
-fn aggregate_values(function: AggregateFunction, mut values: Vec<I256>) -> Option<I256> {
+/// Aggregates each of `values` as many times as its positive count. Returns `None` for NULL.
+pub fn aggregate_values(function: AggregateFunction, mut values: Vec<(I256, u64)>) -> Option<I256> {
     values.sort_unstable();
-    let count = values.len() as u64;
+    let count: u64 = values.iter().map(|(_, count)| count).sum();
+    let terms = values
+        .iter()
+        .map(|(value, count)| *value * I256::from(*count));
+    let find_value = |index: u64| {
+        let mut end_index = 0;
+        let found = values.iter().find(|(_, count)| {
+            end_index += count;
+            index < end_index
+        });
+        found.map(|(value, _)| *value)
+    };
     match function {
         AggregateFunction::Count => Some(count.into()),
-        AggregateFunction::Sum => values.into_iter().reduce(|sum, value| sum + value),
+        AggregateFunction::Sum => terms.reduce(|sum, term| sum + term),
         AggregateFunction::Average => {
-            let (sum, count) = (values.into_iter().sum::<I256>(), I256::from(count));
+            let (sum, count) = (terms.sum::<I256>(), I256::from(count));
             (2 * AVERAGE_FACTOR * sum + count).checked_div_euclid(2 * count)
         }
-        AggregateFunction::Min => values.first().copied(),
-        AggregateFunction::Max => values.last().copied(),
+        AggregateFunction::Min => Some(values.first()?.0),
+        AggregateFunction::Max => Some(values.last()?.0),
         AggregateFunction::CountDistinct => {
-            values.dedup();
-            Some((values.len() as u64).into())
+            Some((values.chunk_by(|left, right| left.0 == right.0).count() as u64).into())
         }
         AggregateFunction::PercentileDiscrete(fraction) => {
             let rank =
                 (count * u64::from(fraction.numerator)).div_ceil(fraction.denominator.into());
-            values.get(rank.max(1) as usize - 1).copied()
+            find_value(rank.max(1) - 1)
         }
         AggregateFunction::PercentileContinuous(fraction) => {
             let denominator = u64::from(fraction.denominator);
             let scaled_index = count.checked_sub(1)? * u64::from(fraction.numerator);
-            let low = *values.get((scaled_index / denominator) as usize)?;
-            let high = *values.get(scaled_index.div_ceil(denominator) as usize)?;
+            let low = find_value(scaled_index / denominator)?;
+            let high = find_value(scaled_index.div_ceil(denominator))?;
             Some(
                 low * I256::from(denominator)
                     + (high - low) * I256::from(scaled_index % denominator),

@@ -172,5 +172,7 @@ define_format_rules! {
         has_zero_tests,
         /// Tables can have a noise key, plans can be perturbed, and new aggregate grants are.
         has_noise,
+        /// A saved answer can have the proof of a stable form of a plan that a stream changes.
+        has_plan_rewrites,
     }
 }

@@ -1,13 +1,25 @@
-//! Repeated queries whose plans change as a dictionary grows.
+//! Repeated queries whose plans change as rows are added.
 
-use tallyhouse_primitives::codec;
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tallyhouse_client::{Client, SavedAnswer, Session};
+use tallyhouse_plan::{AggregateFunction, QueryPlan};
+use tallyhouse_primitives::{NodeId, codec};
+use tallyhouse_rpc::{Pool, Rpc, RpcError, Transport, messages::query::AnswerQuery};
 use tallyhouse_verifier::Answer;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{fixture::*, proof_trees::read_counter};
 
 /// Runs `sql` after each of some new ports, and checks that at most half of the repetitions prove the
 /// table again. The first forms of a plan do, and so may each coordinator that a failover reaches.
-pub async fn assert_pieces_are_reused(sql: &str) {
+async fn assert_pieces_are_reused(sql: &str) {
     let fixture = Fixture::start_with_rows().await;
     let mut row_counts = Vec::new();
     for index in 0..12 {
@@ -29,6 +41,168 @@ pub async fn assert_pieces_are_reused(sql: &str) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_query_reuses_its_pieces_after_a_new_dimension_value() {
     assert_pieces_are_reused("SELECT sum(dwell * id) FROM calls WHERE port NOT LIKE '%1'").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_query_reuses_its_pieces_after_a_new_group_label() {
+    assert_pieces_are_reused("SELECT lower(port), sum(dwell * id) FROM calls GROUP BY 1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_query_reuses_its_pieces_after_a_new_subquery_result() {
+    let sql = "SELECT sum(dwell * id) FROM calls WHERE id < (SELECT count(*) FROM calls WHERE port LIKE '%-%') + 4000";
+    assert_pieces_are_reused(sql).await;
+}
+
+/// Stands for a table so large that the first answer to each plan with a sum outlasts its header.
+struct SlowScans {
+    pool: Pool,
+    duration: Duration,
+    end_times: Mutex<HashMap<QueryPlan, Instant>>,
+}
+
+impl Transport for SlowScans {
+    fn send_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        let mut end_time = Instant::now();
+        if method == AnswerQuery::METHOD {
+            let plan = codec::decode::<AnswerQuery>(&body)
+                .unwrap()
+                .request
+                .message
+                .plan;
+            if plan
+                .aggregates
+                .iter()
+                .any(|x| x.function == AggregateFunction::Sum)
+            {
+                end_time = *self
+                    .end_times
+                    .lock()
+                    .unwrap()
+                    .entry(plan)
+                    .or_insert(end_time + self.duration);
+            }
+        }
+        let exchange = (self.pool.transport()).send_request(node, method, body, max_response_bytes);
+        Box::pin(async move { tokio::join!(exchange, sleep_until(end_time)).0 })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_query_finishes_while_its_subquery_and_its_joined_table_change() {
+    let fixture = Fixture::start_with_rows().await;
+    run_sql(
+        &fixture.owner,
+        "CREATE TABLE fees (id BIGINT NOT NULL, fee INTEGER NOT NULL)",
+    )
+    .await
+    .unwrap();
+    let (owner, directory) = (fixture.owner.session(), tempfile::tempdir().unwrap());
+    let transport = SlowScans {
+        pool: owner.pool().clone(),
+        duration: Duration::from_millis(owner.genesis().parameters().max_header_age_ms),
+        end_times: Mutex::default(),
+    };
+    let pool = Pool::from_transport(Arc::new(transport));
+    let session = Session::new(
+        owner.genesis().clone(),
+        pool,
+        owner.key().clone(),
+        directory.path(),
+    );
+    let client = Client::new(session.into(), fixture.owner.namespace()).unwrap();
+    let insert_fee = async |id| {
+        run_sql(
+            &fixture.owner,
+            &format!("INSERT INTO fees VALUES ({id}, {id} + 2)"),
+        )
+        .await
+        .unwrap();
+    };
+    for id in 0..3 {
+        insert_fee(id).await;
+    }
+    let insert_fees = async {
+        for id in 3.. {
+            insert_fee(id).await;
+        }
+    };
+    let check_query = async |sql, get_factor: fn(i64, i64) -> i64| {
+        let response = run_sql(&client, sql).await.unwrap();
+        let fees = response.commitments.iter().find(|x| x.table.name == "fees");
+        let fee_count = fees.unwrap().row_count as i64;
+        let terms =
+            (0..ROW_COUNT).filter_map(|id| Some(get_dwell(id)? * get_factor(id, fee_count)));
+        assert_eq!(format_rows(&response), [terms.sum::<i64>().to_string()]);
+        let saved_answer =
+            SavedAnswer::from_bytes(&response.saved_answer.unwrap().to_bytes()).unwrap();
+        assert_eq!(
+            saved_answer
+                .verify(owner.genesis())
+                .await
+                .unwrap()
+                .output
+                .rows,
+            response.output.rows
+        );
+    };
+    let queries = futures::future::join3(
+        check_query(
+            "SELECT sum(dwell) FROM calls WHERE id >= 7 * (SELECT count(*) FROM fees)",
+            |id, count| (id >= 7 * count).into(),
+        ),
+        check_query(
+            "SELECT sum(dwell) FROM calls WHERE id IN (SELECT id FROM fees)",
+            |id, count| (id < count).into(),
+        ),
+        check_query(
+            "SELECT sum(dwell) FROM calls JOIN fees USING (id) WHERE fee % 2 = 0",
+            |id, count| (id < count && id % 2 == 0).into(),
+        ),
+    );
+    tokio::select! {
+        _ = queries => {}
+        () = insert_fees => unreachable!(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relabeled_groups_are_exact_under_an_aggregate_grant() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture
+        .grant_aggregate("min_group_size = 2, exact = true")
+        .await;
+    let mut expected = Vec::from(["aaa,1634", "bbb,1633", "ccc,1632"].map(String::from));
+    for index in (0..4).rev() {
+        let insert = format!(
+            "INSERT INTO calls (id, port) VALUES (0, 'B{index}'), (0, 'b{index}'), (0, 'A{index}')"
+        );
+        run_sql(&fixture.owner, &insert).await.unwrap();
+        expected.insert(1, format!("b{index},2"));
+        let sql = "SELECT lower(port), count(*) FROM calls GROUP BY 1 ORDER BY 1";
+        let response = run_sql(&fixture.buyer, sql).await.unwrap();
+        assert_eq!(format_rows(&response), expected);
+        let mut saved_answer = response.saved_answer.unwrap();
+        assert_eq!(
+            format_rows(
+                &saved_answer
+                    .verify(fixture.network.genesis())
+                    .await
+                    .unwrap()
+            ),
+            expected
+        );
+        // The second relabeled plan differs from the first only on new codes.
+        let answer: Answer =
+            codec::decode(saved_answer.iter_encoded_answers_mut().next().unwrap()).unwrap();
+        assert!(index > 0 || !answer.pieces[0].code_limits.is_empty());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
