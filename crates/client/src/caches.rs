@@ -1,6 +1,11 @@
 //! What a client keeps from earlier answers.
 
-use std::{collections::HashMap, hash::Hash, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    hash::Hash,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use moka::{
@@ -24,9 +29,10 @@ use crate::{
     session::membership::Coordinators,
 };
 
-/// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
+/// Repair replaces a coordinator after 30 s of failed audits, so a list in use misses at most one
 /// round of replacements.
-const COORDINATOR_LIST_LIFETIME: Duration = Duration::from_secs(30);
+const COORDINATOR_READ_INTERVAL: Duration = Duration::from_secs(30);
+const COORDINATOR_LIST_LIFETIME: Duration = Duration::from_secs(300);
 const MAX_CACHED_PIECES: u64 = 1_024;
 const MAX_CACHED_STATEMENTS: u64 = 4_096;
 const MAX_CACHED_TABLES: u64 = 1_024;
@@ -59,6 +65,10 @@ pub(crate) struct QueryCaches {
     pub answers: Cache<(Digest, Digest), (Arc<PlanOutput>, Bytes)>,
     /// The candidates of each table's first stream lane and its replication, from a verified state.
     pub coordinators: Cache<TableId, Arc<Coordinators>>,
+    /// The tables whose coordinators were read recently.
+    pub coordinator_reads: Cache<TableId, ()>,
+    /// The coordinators to which a connection was opened in advance.
+    pub dialed_nodes: Mutex<HashSet<NodeId>>,
     /// The tables that have begun a query under an aggregate grant, which needs a release point.
     pub release_tables: Cache<TableName, ()>,
     /// By statement and table.
@@ -104,6 +114,10 @@ impl QueryCaches {
             coordinators: build_lru_cache(MAX_CACHED_TABLES)
                 .time_to_live(COORDINATOR_LIST_LIFETIME)
                 .build(),
+            coordinator_reads: Cache::builder()
+                .time_to_live(COORDINATOR_READ_INTERVAL)
+                .build(),
+            dialed_nodes: Mutex::default(),
             release_tables: Cache::builder().time_to_idle(RELEASE_TABLE_TIMEOUT).build(),
         }
     }

@@ -6,6 +6,8 @@
 //! older ones. A statement that was overtaken once holds back all newer versions, so that it cannot
 //! starve, and so does one that fetches a priced answer.
 
+mod prefetch;
+
 use std::{
     collections::BTreeMap,
     sync::{
@@ -24,6 +26,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use self::prefetch::Prefetcher;
 use crate::{
     Advance, ClientError, Session, TableSnapshot,
     holds::{Hold, HoldStrength},
@@ -46,6 +49,7 @@ struct TableSlot {
     /// Held while the table is read from the network.
     read_lock: tokio::sync::Mutex<()>,
     newest: Mutex<Weak<SharedSnapshot>>,
+    prefetcher: Prefetcher,
 }
 
 struct SharedSnapshot {
@@ -70,6 +74,32 @@ pub(crate) struct Delivery {
 impl Default for DeliveryGate {
     fn default() -> Self {
         Self(Cache::builder().time_to_idle(TABLE_IDLE_TIMEOUT).build())
+    }
+}
+
+impl TableSlot {
+    async fn read_table(
+        &self,
+        session: &Session,
+        name: &TableName,
+        choice: HeaderChoice,
+    ) -> Result<TableSnapshot, ClientError> {
+        // The latest header is usually newer than the latest release point.
+        if let HeaderChoice::Latest {
+            is_release_point: false,
+            ..
+        } = choice
+        {
+            return session.read_table(name, choice).await;
+        }
+        let table = match self.prefetcher.read_table(session, name, choice).await {
+            Some(table) => table,
+            None => session.read_table(name, choice).await?,
+        };
+        if table.header().is_release_point() {
+            self.prefetcher.record_use(session, name, table.header());
+        }
+        Ok(table)
     }
 }
 
@@ -133,7 +163,7 @@ impl Delivery {
         let shared = match find_shared() {
             Some(shared) => shared,
             None => Arc::new(SharedSnapshot {
-                snapshot: self.session.read_table(name, choice).await?,
+                snapshot: Box::pin(slot.read_table(&self.session, name, choice)).await?,
                 is_held: AtomicBool::new(false),
             }),
         };

@@ -16,6 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::join;
 pub(crate) use purchase::{PurchaseQueue, Purchases};
 pub(crate) use stream::{PendingStream, ReceivedPieces, StatementStreams};
 use tallyhouse_ledger::{Access, StateProof, StateQuery, Table, TableId, TableName};
@@ -49,7 +50,7 @@ use crate::{
     price_limit::PriceLimit,
     query::Attempt,
     rewrites::PlanRewrite,
-    routing::{SlowDownloads, rank_coordinators},
+    routing::{SlowDownloads, find_coordinators, rank_coordinators},
     verification::ReplyVerifier,
     views::find_view,
     wallet::Wallet,
@@ -183,13 +184,24 @@ impl<'a> RemoteSource<'a> {
 
     /// Reads the first table of a query, at a header from which the query can be answered.
     async fn read_first_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
-        let mut min_height = self.minimum.height;
+        let (mut min_height, mut early_table) = (self.minimum.height, None);
         loop {
             let is_release_point = self.caches.release_tables.contains_key(name);
             let choice = self.choose_header(is_release_point, min_height);
-            let table = self.delivery.read_table(name, choice).await?;
-            if table.lacks_release_point() {
+            // A cold client needs the coordinators next, and reads them in the same round trip.
+            let coordinators = async {
+                find_coordinators(self.session, self.caches, &early_table.take()?)
+                    .await
+                    .ok()
+            };
+            let table = join(self.delivery.read_table(name, choice), coordinators)
+                .await
+                .0?;
+            if table.get_aggregate_terms().is_some() {
                 self.caches.release_tables.insert(name.clone(), ());
+            }
+            if table.lacks_release_point() {
+                early_table = Some(table);
             } else if let Some(height) = self.delivery.hold_table(&table).await? {
                 min_height = height;
             } else {
@@ -364,7 +376,7 @@ impl<'a> RemoteSource<'a> {
                 (Some(ticket), Some(charge)) => {
                     pending.wait_for_other_replies().await;
                     self.purchase_answer(
-                        ticket,
+                        (ticket, reply.answer),
                         charge,
                         table,
                         compute_plan_id(table, plan),
@@ -511,7 +523,7 @@ impl AnswerSource for RemoteSource<'_> {
     async fn read_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
         let mut header = self.header.lock().await;
         let Some((first_name, height)) = &*header else {
-            let table = self.read_first_table(name).await?;
+            let table = Box::pin(self.read_first_table(name)).await?;
             *header = Some((name.clone(), table.header().height));
             return Ok(table);
         };

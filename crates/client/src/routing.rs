@@ -3,11 +3,19 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use tallyhouse_ledger::TableHead;
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::messages::state::HeaderChoice;
+use tallyhouse_rpc::messages::{chain::GetStatus, state::HeaderChoice};
+use tokio::time::sleep;
 
-use crate::{ClientError, Session, TableSnapshot, caches::QueryCaches};
+use crate::{
+    ClientError, Session, TableSnapshot,
+    caches::QueryCaches,
+    session::{CALL_TIMEOUT, membership::Coordinators},
+};
 
+const FIRST_DIAL_DELAY: Duration = Duration::from_secs(1);
+const DIAL_INTERVAL: Duration = Duration::from_millis(20);
 /// A third of the age at which an answer is stale.
 const SLOW_DOWNLOAD_TIME: Duration = Duration::from_millis(3_300);
 
@@ -34,24 +42,75 @@ impl SlowDownloads {
     }
 }
 
+async fn read_coordinators(
+    session: &Session,
+    caches: &QueryCaches,
+    head: &TableHead,
+    height: u64,
+) -> Result<Arc<Coordinators>, ClientError> {
+    let read = Arc::new(
+        session
+            .read_coordinators(head, HeaderChoice::AtHeight(height))
+            .await?,
+    );
+    caches.coordinators.insert(head.table, read.clone());
+    Ok(read)
+}
+
+/// Returns the coordinators of `table`. An old list is used once more while it is read again.
+pub(crate) async fn find_coordinators(
+    session: &Arc<Session>,
+    caches: &Arc<QueryCaches>,
+    table: &TableSnapshot,
+) -> Result<Arc<Coordinators>, ClientError> {
+    let (head, height) = (&table.table.head, table.header().height);
+    let is_due = caches
+        .coordinator_reads
+        .entry(head.table)
+        .or_default()
+        .is_fresh();
+    let Some(cached) = caches.coordinators.get(&head.table) else {
+        return read_coordinators(session, caches, head, height).await;
+    };
+    if is_due {
+        let (session, caches, head) = (session.clone(), caches.clone(), head.clone());
+        tokio::spawn(async move { read_coordinators(&session, &caches, &head, height).await });
+    }
+    Ok(cached)
+}
+
+/// Connects a distant client to `coordinators`, since a connection takes two round trips and each
+/// plan has another coordinator. A process that runs one statement opens only the first.
+fn open_connections(session: &Arc<Session>, caches: &QueryCaches, coordinators: &[NodeId]) {
+    if session.find_distant_node().is_none() {
+        return;
+    }
+    let mut dialed = caches.dialed_nodes.lock();
+    for (index, &node) in coordinators
+        .iter()
+        .enumerate()
+        .filter(|(_, x)| dialed.insert(**x))
+    {
+        let session = Arc::downgrade(session);
+        tokio::spawn(async move {
+            if index > 0 {
+                sleep(FIRST_DIAL_DELAY + DIAL_INTERVAL * index as u32).await;
+            }
+            let pool = session.upgrade()?.pool().clone();
+            pool.call(node, &GetStatus, CALL_TIMEOUT).await.ok()
+        });
+    }
+}
+
 /// Returns the coordinators of `table` in an order that depends only on `plan_id`, so that equal
 /// plans meet one cache, and the plans about one busy key do not meet on one node.
 pub(crate) async fn rank_coordinators(
-    session: &Session,
-    caches: &QueryCaches,
+    session: &Arc<Session>,
+    caches: &Arc<QueryCaches>,
     table: &TableSnapshot,
     plan_id: Digest,
 ) -> Result<Vec<NodeId>, ClientError> {
-    let id = table.table.id;
-    let coordinators = match caches.coordinators.get(&id) {
-        Some(cached) => cached,
-        None => {
-            let choice = HeaderChoice::AtHeight(table.header().height);
-            let read = Arc::new(session.read_coordinators(&table.table.head, choice).await?);
-            caches.coordinators.insert(id, read.clone());
-            read
-        }
-    };
+    let coordinators = find_coordinators(session, caches, table).await?;
     let replicas = match table.get_aggregate_terms() {
         Some(terms) if terms.query_budget.is_some() => Vec::new(),
         _ => coordinators
@@ -69,5 +128,6 @@ pub(crate) async fn rank_coordinators(
             Digest::hash_value("tallyhouse/coordinator-order/v1", &(plan_id, node)),
         )
     });
+    open_connections(session, caches, &nodes);
     Ok(nodes)
 }

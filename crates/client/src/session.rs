@@ -40,6 +40,7 @@ use crate::{
 /// The timeout of one call that needs no proving.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const READ_HEDGE_DELAY: Duration = Duration::from_millis(250);
+const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(10);
 const STATE_WAIT_MS: u32 = 2_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
@@ -226,16 +227,36 @@ impl Session {
         read: impl Fn(&ProvenState<'_>) -> T,
     ) -> Result<StateRead<T>, ClientError> {
         let evidence = self.pool.call(node, request, CALL_TIMEOUT).await?;
-        let header = &evidence.certified.header;
-        self.verify_header(&evidence.certified)?;
-        if !request.header.accepts_header(header) {
+        let read = self.verify_state(evidence, read)?;
+        if !request.header.accepts_header(read.header()) {
             return Err(ClientError::unavailable(format!(
                 "node {node} answered from the header at height {}, expected {:?}",
-                header.height, request.header
+                read.header().height,
+                request.header
             )));
         }
-        let value = evidence.proof.verify(header, read)?;
+        Ok(read)
+    }
+
+    /// Runs `read` on the state that `evidence` proves.
+    pub(crate) fn verify_state<T>(
+        &self,
+        evidence: StateEvidence,
+        read: impl Fn(&ProvenState<'_>) -> T,
+    ) -> Result<StateRead<T>, ClientError> {
+        self.verify_header(&evidence.certified)?;
+        let value = evidence.proof.verify(&evidence.certified.header, read)?;
         Ok(StateRead { value, evidence })
+    }
+
+    /// Returns the node that reads go to first, if a round trip to it is worth background calls.
+    pub(crate) fn find_distant_node(&self) -> Option<NodeId> {
+        let node = *self
+            .read_nodes
+            .lock()
+            .iter()
+            .find(|x| !self.failover.is_penalized(**x))?;
+        (self.pool.get_round_trip(node)? >= MIN_DISTANT_ROUND_TRIP).then_some(node)
     }
 
     /// Returns the verified state of a lane, with its current candidates and sequencer.

@@ -18,7 +18,7 @@ use tallyhouse_schema::{ColumnIndex, Dictionaries, Dictionary};
 
 use crate::{
     ClientError, Session,
-    session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
+    session::{CALL_TIMEOUT, READ_HEDGE_DELAY, StateRead},
 };
 
 pub const UNKNOWN_TABLE_SQLSTATE: &str = "42P01";
@@ -89,16 +89,25 @@ impl Session {
         name: &TableName,
         header: HeaderChoice,
     ) -> Result<TableSnapshot, ClientError> {
-        let requester = self.identity();
-        let query = StateQuery::TableAccess {
+        let read = self.read_state(header, vec![self.build_table_query(name)], |state| {
+            read_table_access(state, name, self.identity())
+        });
+        self.complete_table(name, read.await?).await
+    }
+
+    pub(crate) fn build_table_query(&self, name: &TableName) -> StateQuery {
+        StateQuery::TableAccess {
             name: name.clone(),
-            requester,
-        };
-        let read = self
-            .read_state(header, vec![query], |state| {
-                read_table_access(state, name, requester)
-            })
-            .await?;
+            requester: self.identity(),
+        }
+    }
+
+    /// Adds the dictionaries to the result of [`read_table_access`].
+    pub(crate) async fn complete_table(
+        &self,
+        name: &TableName,
+        read: StateRead<Option<(Table, Access)>>,
+    ) -> Result<TableSnapshot, ClientError> {
         let height = read.header().height;
         let (table, access) = read.value.ok_or_else(|| report_unknown_table(name))?;
         let columns = table.head.dictionaries.keys();

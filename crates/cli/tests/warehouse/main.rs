@@ -29,6 +29,7 @@ mod queries;
 mod retention;
 #[cfg(feature = "byzantine")]
 mod revocation;
+mod round_trips;
 mod run_indexes;
 mod scheduling;
 mod sharing;

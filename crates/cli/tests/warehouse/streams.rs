@@ -70,7 +70,7 @@ async fn run_scan(client: &Client) -> usize {
     response.streamed_piece_count
 }
 
-async fn repeat_until(mut is_observed: impl AsyncFnMut() -> bool) {
+pub async fn repeat_until(mut is_observed: impl AsyncFnMut() -> bool) {
     for _ in 0..MAX_ATTEMPTS {
         if is_observed().await {
             return;
@@ -349,7 +349,7 @@ async fn a_piece_that_fails_its_deferred_check_is_replaced_and_not_cached() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stream_takes_a_slot_of_the_credit_window_and_none_starts_under_a_budget() {
+async fn streams_and_early_answers_take_slots_of_the_credit_window_and_none_of_a_budget() {
     let fixture = Fixture::start_with_runs().await;
     let buyer = &fixture.buyer;
     let options = "all_options = true, min_group_size = 1, price = 5";
@@ -372,6 +372,21 @@ async fn a_stream_takes_a_slot_of_the_credit_window_and_none_starts_under_a_budg
 
     fixture.revoke_aggregate().await;
     fixture.grant_aggregate(options).await;
+    // Answers come with their tickets only while under an eighth of the window is unpaid.
+    let (plan, mut early_count) = (create_plan(), 0);
+    repeat_until(async || {
+        let (_, _, reply) = request_stream(&fixture, buyer, &plan).await;
+        early_count += usize::from(!reply.answer.is_empty());
+        early_count == 4
+    })
+    .await;
+    assert!(
+        request_stream(&fixture, buyer, &plan)
+            .await
+            .2
+            .answer
+            .is_empty()
+    );
     let mut tickets = Vec::new();
     repeat_until(async || {
         let (_, pieces, reply) = request_stream(&fixture, buyer, &create_plan()).await;
@@ -391,7 +406,7 @@ async fn a_stream_takes_a_slot_of_the_credit_window_and_none_starts_under_a_budg
     let fetch_answer = async |ticket| pool.call(coordinator, &FetchAnswer(ticket), TIMEOUT).await;
     // This delivery takes over the slot of its stream.
     fetch_answer(tickets[3]).await.unwrap();
-    let replies = futures::future::join_all((0..29).map(|_| fixture.send_plan(buyer, &plan))).await;
+    let replies = futures::future::join_all((0..25).map(|_| fixture.send_plan(buyer, &plan))).await;
     let mut errors = Vec::new();
     for (_, _, reply) in replies.into_iter().map(Result::unwrap) {
         errors.extend(

@@ -79,10 +79,7 @@ async fn fetch_answer(
             .call(charge.coordinator, &request, timeout)
             .await
         {
-            Ok(answer) => {
-                charge.record_fetch();
-                return Ok(answer);
-            }
+            Ok(answer) => return Ok(answer),
             Err(error) => error,
         };
         match error.kind {
@@ -160,11 +157,12 @@ impl RemoteSource<'_> {
             .map_err(ClientError::unavailable)
     }
 
-    /// Fetches and verifies the answer of `ticket`, and keeps this client's other statements from
-    /// overtaking it. The outer error ends the attempt, and the inner one is the coordinator's.
+    /// Fetches the answer of `ticket` unless the reply has `delivered` it, verifies it, and keeps this
+    /// client's other statements from overtaking it. The outer error ends the attempt, and the inner one
+    /// is the coordinator's.
     pub(super) async fn purchase_answer(
         &self,
-        ticket: AnswerTicket,
+        (ticket, delivered): (AnswerTicket, Bytes),
         charge: Charge,
         table: &TableSnapshot,
         plan_id: Digest,
@@ -208,7 +206,11 @@ impl RemoteSource<'_> {
         let coordinator = charge.coordinator;
         let run_purchase = async move {
             let (_permit, start) = (permit, Instant::now());
-            let encoded = fetch_answer(&session, &charge, ticket, &progress).await?;
+            let encoded = match delivered.is_empty() {
+                true => fetch_answer(&session, &charge, ticket, &progress).await?,
+                false => delivered,
+            };
+            charge.record_fetch();
             _ = progress.send(Ok(()));
             if check_freshness(
                 session.genesis().parameters(),

@@ -10,7 +10,7 @@
 mod account_locks;
 mod budget;
 mod discards;
-mod streams;
+mod early;
 mod subtotals;
 
 use std::{
@@ -81,7 +81,7 @@ struct BuyerState {
     /// The latest deliveries, whose replies may have been lost while any answer is unpaid.
     #[serde(skip)]
     delivered_tickets: VecDeque<AnswerTicket>,
-    /// The day of each [stream](streams) whose answer was not delivered, by the id of its plan.
+    /// The day of each [stream](early) whose answer was not delivered, by the id of its plan.
     #[serde(skip)]
     open_streams: HashMap<Digest, u64>,
 }
@@ -445,6 +445,15 @@ impl Billing {
         _peer: Option<NodeId>,
         FetchAnswer(ticket): FetchAnswer,
     ) -> Result<Bytes, RpcError> {
+        self.deliver_ticket(ticket, |_, _| Ok(()))
+    }
+
+    /// `check_buyer` is a further condition for counting the delivery.
+    fn deliver_ticket(
+        &self,
+        ticket: AnswerTicket,
+        check_buyer: impl FnOnce(&Sale, &BuyerState) -> Result<(), RpcError>,
+    ) -> Result<Bytes, RpcError> {
         let answer = (self.tickets.get(&ticket))
             .ok_or_else(|| RpcError::not_found("the answer's ticket is unknown or has expired"))?;
         let Sale {
@@ -467,6 +476,7 @@ impl Billing {
         if !*is_delivered {
             self.update_buyer(id, |buyer| {
                 self.check_credit(&answer.sale, buyer)?;
+                check_buyer(&answer.sale, buyer)?;
                 let mut updated = buyer.clone();
                 updated.open_streams.remove(&plan_id);
                 (updated.account).record_delivery(

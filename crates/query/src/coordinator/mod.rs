@@ -16,7 +16,10 @@ mod stream;
 mod tail;
 mod tree;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::{Digest, NodeId};
@@ -64,7 +67,7 @@ impl QueryService {
         call: AnswerQuery,
         ticket: &Arc<Ticket>,
     ) -> Result<QueryReply, RpcError> {
-        let coordinator = call.request.message.coordinator;
+        let (start, coordinator) = (Instant::now(), call.request.message.coordinator);
         if coordinator != self.node {
             return Err(RpcError::denied(format!(
                 "the request is for node {coordinator}, not {}",
@@ -108,7 +111,10 @@ impl QueryService {
         if !answer.as_ref().is_err_and(RpcError::is_retryable) {
             query.check_delivery(&self.chain)?;
         }
-        let reply = self.billing.build_reply(sale, answer?)?;
+        let mut reply = self.billing.build_reply(sale, answer?)?;
+        if registration.is_some() {
+            self.billing.deliver_early(&mut reply, start.elapsed());
+        }
         ticket.end_stage("reply");
         Ok(reply)
     }

@@ -51,7 +51,8 @@ pub struct AnswerQuery {
     pub request: Signed<QueryRequest>,
     /// The buyer's latest voucher for the coordinator's cluster, in case it was not delivered.
     pub voucher: Option<Signed<Voucher>>,
-    /// Set if the client fetches the pieces of a [stream](super::stream) that the coordinator offers.
+    /// Set if the client fetches the pieces of a [stream](super::stream) that the coordinator offers,
+    /// and accepts an answer together with its ticket.
     #[serde(with = "Extension::<4>")]
     pub stream: Option<StreamId>,
     /// For a hedge, how long the client has waited for other coordinators, and otherwise 0. The
@@ -67,7 +68,7 @@ pub struct AnswerQuery {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct QueryReply {
-    /// An encoded answer, which only the verifier decodes. Empty if there is a `ticket`.
+    /// An encoded answer, which only the verifier decodes. Empty if its `ticket` must be fetched.
     pub answer: Bytes,
     /// Set under a price or a query budget, where even the answer's length must wait for the delivery.
     pub ticket: Option<AnswerTicket>,

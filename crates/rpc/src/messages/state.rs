@@ -78,6 +78,15 @@ impl Rpc for ReadState {
     }
 }
 
+/// A [`ReadState`] of one table at a header that does not exist yet, and so measures no round trip.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AwaitState(pub ReadState);
+
+impl Rpc for AwaitState {
+    const METHOD: &'static str = ReadState::METHOD;
+    type Response = StateEvidence;
+}
+
 /// Returns the next values of a dictionary after its first `prefix_length`, as of `min_height` or
 /// later. The caller checks them against the digest in the table's head.
 #[derive(Debug, Clone, Serialize, Deserialize)]
