@@ -18,8 +18,9 @@ use tokio::time::{Instant, sleep_until};
 use crate::{fixture::*, proof_trees::read_counter};
 
 /// Runs `sql` after each of some new ports, and checks that at most half of the repetitions prove the
-/// table again. The first forms of a plan do, and so may each coordinator that a failover reaches.
-async fn assert_pieces_are_reused(sql: &str) {
+/// table again. The first forms of a plan do, and so may each coordinator that a failover reaches. Each of
+/// the `plan_count` plans scans the newest rows in any case.
+async fn assert_pieces_are_reused(sql: &str, plan_count: u64) {
     let fixture = Fixture::start_with_rows().await;
     let mut row_counts = Vec::new();
     for index in 0..12 {
@@ -31,7 +32,9 @@ async fn assert_pieces_are_reused(sql: &str) {
         query_lines(&fixture.owner, sql).await;
         row_counts.push(read_counter(&fixture, "proved_rows") - row_counts.iter().sum::<u64>());
     }
-    let full_scans = row_counts.iter().filter(|x| **x > ROW_COUNT as u64 / 2);
+    let full_scans = row_counts
+        .iter()
+        .filter(|x| **x > plan_count * ROW_COUNT as u64 / 2);
     assert!(
         full_scans.count() <= row_counts.len() / 2,
         "the repetitions proved the table again: {row_counts:?} rows"
@@ -40,18 +43,26 @@ async fn assert_pieces_are_reused(sql: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_query_reuses_its_pieces_after_a_new_dimension_value() {
-    assert_pieces_are_reused("SELECT sum(dwell * id) FROM calls WHERE port NOT LIKE '%1'").await;
+    assert_pieces_are_reused(
+        "SELECT sum(dwell * id) FROM calls WHERE port NOT LIKE '%1'",
+        1,
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_query_reuses_its_pieces_after_a_new_group_label() {
-    assert_pieces_are_reused("SELECT lower(port), sum(dwell * id) FROM calls GROUP BY 1").await;
+    assert_pieces_are_reused(
+        "SELECT lower(port), sum(dwell * id) FROM calls GROUP BY 1",
+        1,
+    )
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_query_reuses_its_pieces_after_a_new_subquery_result() {
     let sql = "SELECT sum(dwell * id) FROM calls WHERE id < (SELECT count(*) FROM calls WHERE port LIKE '%-%') + 4000";
-    assert_pieces_are_reused(sql).await;
+    assert_pieces_are_reused(sql, 2).await;
 }
 
 /// Stands for a table so large that the first answer to each plan with a sum outlasts its header.

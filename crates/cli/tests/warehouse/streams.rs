@@ -1,7 +1,7 @@
 //! Answers whose pieces reach the client while the rest is being proved.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     sync::{
         Arc, Mutex,
         atomic::{AtomicI64, Ordering},
@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tallyhouse_client::{Client, Session, TableSnapshot, retry_until};
+use tallyhouse_client::{Client, ClientError, Session, TableSnapshot, retry_until};
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan};
 use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_rpc::{
@@ -79,38 +79,55 @@ pub async fn repeat_until(mut is_observed: impl AsyncFnMut() -> bool) {
     panic!("none of {MAX_ATTEMPTS} queries showed the expected behavior");
 }
 
-/// Sends `plan` unchecked, and fetches the frames of its stream, but no ticket.
-async fn request_stream(
+/// Sends `plan` unchecked and with a stream id. It fetches frames into `pieces` if set, and no ticket.
+async fn try_stream(
     fixture: &Fixture,
     client: &Client,
     plan: &QueryPlan,
-) -> (Arc<TableSnapshot>, Vec<EncodedPiece>, QueryReply) {
-    let attempt = || async {
-        let (table, id) = (fixture.read_table(client).await, rand::random());
-        let call = AnswerQuery {
-            stream: Some(id),
-            ..fixture.sign_request(client, &table, plan)
-        };
-        let (pool, node) = (client.session().pool(), call.request.message.coordinator);
-        let (has_reply, mut pieces) = (Cell::new(false), Vec::new());
-        let request = async {
-            let reply = pool.call(node, &call, TIMEOUT).await;
-            has_reply.set(true);
-            reply
-        };
-        // It also asks for frames that were not offered.
-        let fetch_frames = async {
-            while !has_reply.get() {
-                _ = pool.call(node, &AwaitStream(id), TIMEOUT).await;
-                pieces.extend(pool.call(node, &FetchFrame(id), TIMEOUT).await.unwrap());
-            }
-        };
-        let (reply, ()) = tokio::join!(request, fetch_frames);
-        Ok((table, pieces, reply?))
+    pieces: Option<&RefCell<Vec<EncodedPiece>>>,
+) -> Result<(Arc<TableSnapshot>, QueryReply), ClientError> {
+    let (table, id) = (fixture.read_table(client).await, rand::random());
+    let call = AnswerQuery {
+        stream: Some(id),
+        ..fixture.sign_request(client, &table, plan)
     };
-    retry_until(Instant::now() + TIMEOUT, attempt)
+    let (pool, node) = (client.session().pool(), call.request.message.coordinator);
+    let has_reply = Cell::new(false);
+    let request = async {
+        let reply = pool.call(node, &call, TIMEOUT).await;
+        has_reply.set(true);
+        reply
+    };
+    // It also asks for frames that were not offered.
+    let fetch_frames = async {
+        while let Some(pieces) = pieces.filter(|_| !has_reply.get()) {
+            _ = pool.call(node, &AwaitStream(id), TIMEOUT).await;
+            let frame = pool.call(node, &FetchFrame(id), TIMEOUT).await.unwrap();
+            pieces.borrow_mut().extend(frame);
+        }
+    };
+    Ok((table, tokio::join!(request, fetch_frames).0?))
+}
+
+/// Repeats [`try_stream`] as the buyer. Returns whether any attempt received a piece, and the reply.
+async fn request_stream(
+    fixture: &Fixture,
+    plan: &QueryPlan,
+    fetches_frames: bool,
+) -> (bool, QueryReply) {
+    let pieces = RefCell::default();
+    let attempt = || {
+        try_stream(
+            fixture,
+            &fixture.buyer,
+            plan,
+            fetches_frames.then_some(&pieces),
+        )
+    };
+    let (_, reply) = retry_until(Instant::now() + TIMEOUT, attempt)
         .await
-        .unwrap()
+        .unwrap();
+    (!pieces.take().is_empty(), reply)
 }
 
 /// Makes a piece fail only its curve equations.
@@ -224,13 +241,17 @@ impl PieceCache for CountingCache {
 #[tokio::test(flavor = "multi_thread")]
 async fn early_verdicts_count_only_in_an_answer_that_covers_the_table() {
     let fixture = Fixture::start_with_runs().await;
-    let (genesis, plan, mut stream) = (fixture.network.genesis(), create_plan(), None);
+    let (genesis, mut stream) = (fixture.network.genesis(), None);
     repeat_until(async || {
-        let (_, pieces, _) = stream.insert(request_stream(&fixture, &fixture.owner, &plan).await);
-        pieces.len() >= 4
+        let (plan, pieces) = (create_plan(), RefCell::default());
+        let outcome = try_stream(&fixture, &fixture.owner, &plan, Some(&pieces)).await;
+        stream = outcome.ok().map(|outcome| (outcome, pieces.take(), plan));
+        stream
+            .as_ref()
+            .is_some_and(|(_, pieces, _)| pieces.len() >= 4)
     })
     .await;
-    let (table, mut encoded, reply) = stream.unwrap();
+    let ((table, reply), mut encoded, plan) = stream.unwrap();
     let key = decode_verifier_key(genesis).unwrap();
     let query = CompiledQuery::new(genesis, &table.table, &plan).unwrap();
     let decode_piece = |x: &EncodedPiece| {
@@ -367,40 +388,37 @@ async fn streams_and_early_answers_take_slots_of_the_credit_window_and_none_of_a
         suppression: Some(table.get_aggregate_terms().unwrap().policy.suppression),
         ..create_plan()
     };
-    let (_, pieces, reply) = request_stream(&fixture, buyer, &create_plan()).await;
-    assert!(pieces.is_empty() && reply.answer.is_empty());
+    let (is_streamed, reply) = request_stream(&fixture, &create_plan(), true).await;
+    assert!(!is_streamed && reply.answer.is_empty());
 
     fixture.revoke_aggregate().await;
     fixture.grant_aggregate(options).await;
     // Answers come with their tickets only while under an eighth of the window is unpaid.
-    let (plan, mut early_count) = (create_plan(), 0);
-    repeat_until(async || {
-        let (_, _, reply) = request_stream(&fixture, buyer, &plan).await;
-        early_count += usize::from(!reply.answer.is_empty());
-        early_count == 4
-    })
-    .await;
-    assert!(
-        request_stream(&fixture, buyer, &plan)
+    let plan = QueryPlan {
+        filter: Expr::FALSE,
+        ..create_plan()
+    };
+    let is_early = async || {
+        !request_stream(&fixture, &plan, false)
             .await
-            .2
+            .1
             .answer
             .is_empty()
-    );
+    };
+    for _ in 0..4 {
+        repeat_until(is_early).await;
+    }
+    assert!(!is_early().await);
     let mut tickets = Vec::new();
     repeat_until(async || {
-        let (_, pieces, reply) = request_stream(&fixture, buyer, &create_plan()).await;
+        let (is_streamed, reply) = request_stream(&fixture, &create_plan(), true).await;
         assert!(reply.answer.is_empty());
-        tickets.extend(reply.ticket.filter(|_| !pieces.is_empty()));
+        tickets.extend(reply.ticket.filter(|_| is_streamed));
         tickets.len() == 4
     })
     .await;
-    let plan = create_plan();
-    let (table, pieces, _) = request_stream(&fixture, buyer, &plan).await;
-    assert!(
-        pieces.is_empty(),
-        "streams hold over an eighth of the window"
-    );
+    let (is_streamed, _) = request_stream(&fixture, &create_plan(), true).await;
+    assert!(!is_streamed, "streams hold over an eighth of the window");
 
     let (pool, coordinator) = (buyer.session().pool(), fixture.list_coordinators(&table)[0]);
     let fetch_answer = async |ticket| pool.call(coordinator, &FetchAnswer(ticket), TIMEOUT).await;
