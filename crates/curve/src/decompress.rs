@@ -73,7 +73,7 @@ impl CurveBackend {
 
 /// Returns x if the flags denote a compressed finite point and x is below `p`.
 #[expect(clippy::indexing_slicing, reason = "48 bytes are six words")]
-fn parse_x(point: &CompressedPoint) -> Option<Words> {
+pub(crate) fn parse_x(point: &CompressedPoint) -> Option<Words> {
     let chunks = point.0.as_chunks().0;
     let mut x: Words = array::from_fn(|word| u64::from_be_bytes(chunks[5 - word]));
     x[5] &= u64::MAX >> 3;

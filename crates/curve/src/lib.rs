@@ -23,6 +23,7 @@ mod packed;
 mod pairing;
 mod point_cache;
 mod points;
+mod root_hints;
 #[cfg(test)]
 mod tests;
 
@@ -36,3 +37,4 @@ pub use msm::{
 pub use pairing::{PreparedPairings, is_pairing_product_one};
 pub use point_cache::PointCache;
 pub use points::{are_torsion_free, clear_cofactors, normalize_points};
+pub use root_hints::{HintedGroup, POINTS_PER_HINT, RootHint, recover_points};

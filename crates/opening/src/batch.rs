@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use tallyhouse_curve::{
-    CompressedPoint, CurveAffine, G1Affine, InvalidPoint, Msm, clear_cofactors, compute_msms,
+    CompressedPoint, CurveAffine, G1Affine, HintedGroup, InvalidPoint, Msm, POINTS_PER_HINT,
+    RootHint, clear_cofactors, compute_msms, recover_points,
 };
 use tallyhouse_field::{Field, PrimeField, Scalar};
 use tallyhouse_primitives::{CheckedSlice, InvariantError, Level};
@@ -28,6 +29,8 @@ pub enum VerifyError {
     PointTooShort { expected: usize, actual: usize },
     #[error("{actual} public values exceed the limit of {MAX_PUBLIC_VALUE_COUNT}")]
     TooManyValues { actual: usize },
+    #[error("there are {actual} root hints, expected {expected}")]
+    WrongHintCount { expected: usize, actual: usize },
     #[error(transparent)]
     InvalidPoint(#[from] InvalidPoint),
     #[error(transparent)]
@@ -62,6 +65,7 @@ struct Equation {
 pub struct BatchVerifier {
     key: VerifierKey,
     equations: Vec<Equation>,
+    hinted_groups: Vec<HintedGroup>,
 }
 
 impl BatchVerifier {
@@ -69,6 +73,7 @@ impl BatchVerifier {
         Self {
             key: key.clone(),
             equations: Vec::new(),
+            hinted_groups: Vec::new(),
         }
     }
 
@@ -83,6 +88,62 @@ impl BatchVerifier {
     /// Takes over the equations of `other`, to be checked under the key of `self`.
     pub fn merge(&mut self, other: Self) {
         self.equations.extend(other.equations);
+        self.hinted_groups.extend(other.hinted_groups);
+    }
+
+    /// Returns the hints with which a verifier of the same equations needs almost no square roots.
+    pub fn compute_hints(&self) -> Result<Vec<RootHint>, VerifyError> {
+        let points = (self.key.point_cache).decompress_points(&self.list_finite_points())?;
+        Ok(points.as_chunks().0.iter().map(RootHint::new).collect())
+    }
+
+    /// Takes no hints, or those for the current equations. A wrong one only costs time.
+    pub fn add_hints(&mut self, hints: &[RootHint]) -> Result<(), VerifyError> {
+        if hints.is_empty() {
+            return Ok(());
+        }
+        let points = self.list_finite_points();
+        let (expected, actual) = (points.len() / POINTS_PER_HINT, hints.len());
+        if actual != expected {
+            return Err(VerifyError::WrongHintCount { expected, actual });
+        }
+        let groups = points.as_chunks().0.iter().copied();
+        self.hinted_groups.extend(groups.zip(hints.iter().copied()));
+        Ok(())
+    }
+
+    fn list_finite_points(&self) -> Vec<CompressedPoint> {
+        let mut set = PointSet::default();
+        for Equation { terms, step } in &self.equations {
+            let step_points = step
+                .iter()
+                .flat_map(|(_, x)| x.parts.iter().chain([&x.correction]));
+            (terms.iter().map(|(_, point)| point).chain(step_points))
+                .for_each(|x| _ = set.intern(x));
+        }
+        set.points
+            .retain(|point| *point != CompressedPoint::IDENTITY);
+        set.points
+    }
+
+    fn decompress_points(&self, set: &PointSet) -> Result<Vec<G1Affine>, InvalidPoint> {
+        let mut points = vec![None; set.points.len()];
+        for (encoding, point) in recover_points(&self.hinted_groups) {
+            if let Some(slot) = set.indexes.get(&encoding).and_then(|x| points.get_mut(*x)) {
+                *slot = Some(point);
+            }
+        }
+        let missing = set.points.iter().zip(&points).filter(|(_, x)| x.is_none());
+        let missing = Vec::from_iter(missing.map(|(encoding, _)| *encoding));
+        let mut others = self
+            .key
+            .point_cache
+            .decompress_points(&missing)?
+            .into_iter();
+        Ok(points
+            .into_iter()
+            .filter_map(|x| x.or_else(|| others.next()))
+            .collect())
     }
 
     /// Defers the check that `terms` sum to `value` when a unit of level `L` is evaluated at
@@ -153,7 +214,7 @@ impl BatchVerifier {
             }
         }
         sums.push(generator_terms);
-        let points = self.key.point_cache.decompress_points(&points.points)?;
+        let points = self.decompress_points(&points)?;
         let sums: Vec<_> = sums
             .into_iter()
             .map(|terms| merge_terms(terms, &points))
@@ -286,6 +347,35 @@ mod tests {
     use tallyhouse_primitives::{Digest, Geometry};
 
     use super::*;
+
+    #[test]
+    fn hints_of_merged_batches_give_the_points_of_decompression() {
+        let generator = G1Affine::generator();
+        let key = VerifierKey::new(Geometry::SMALLEST, Digest([0; 32]), generator, &[], &[]);
+        let build_batch = |factors: std::ops::Range<u64>| {
+            let to_term = |x| (Scalar::ONE, (generator * Scalar::from(x)).into());
+            let mut batch = BatchVerifier::new(&key);
+            (batch.add_equality(&Vec::from_iter(factors.map(to_term)), &[], Scalar::ZERO)).unwrap();
+            let hints = batch.compute_hints().unwrap();
+            assert!(batch.add_hints(&hints[1..]).is_err());
+            batch.add_hints(&hints).unwrap();
+            batch
+        };
+        let mut batch = build_batch(0..11);
+        batch.merge(build_batch(8..22));
+        assert_eq!(recover_points(&batch.hinted_groups).len(), 20);
+        batch.hinted_groups[1].1.0[0] ^= 1;
+        let mut set = PointSet::default();
+        set.intern(&CompressedPoint::IDENTITY);
+        batch
+            .list_finite_points()
+            .iter()
+            .for_each(|x| _ = set.intern(x));
+        assert_eq!(
+            batch.decompress_points(&set),
+            tallyhouse_curve::decompress_points(&set.points)
+        );
+    }
 
     /// A prover that knew the weights in advance could make two false equations cancel.
     #[test]

@@ -23,6 +23,7 @@ pub use batch::{BatchVerifier, OpeningTerm, VerifyError, find_top_level, list_st
 pub use proof::{OpeningProof, OpeningStep, build_fold_weights};
 pub use secrets::{HIDING_INDEX, count_secrets, get_secret_range};
 pub use tallyhouse_curve::CompressedPoint;
+pub use tallyhouse_curve::RootHint;
 use tallyhouse_primitives::Level;
 pub use verifier_key::{MAX_PUBLIC_VALUE_COUNT, VerifierKey};
 

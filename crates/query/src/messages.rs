@@ -8,6 +8,7 @@ use tallyhouse_ledger::{TableId, UnitId};
 use tallyhouse_plan::{CodeLimits, QueryResult};
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::messages::query::MAX_REPLY_BYTES;
+use tallyhouse_verifier::RootHint;
 use tallyhouse_views::Cover;
 use tallyhouse_witness::{MergeSecret, NoiseSecret, PieceSecret};
 
@@ -24,6 +25,9 @@ pub struct PieceId(pub Vec<UnitId>);
 /// The proof of a piece or a merge, with its hidden partial result.
 #[derive(Serialize, Deserialize)]
 pub struct ProvedPiece {
+    /// For the curve equations of a piece.
+    #[serde(with = "codec::Extension::<4>")]
+    pub root_hints: Vec<RootHint>,
     #[serde(with = "codec::Extension::<3>")]
     pub code_limits: CodeLimits,
     /// One for each unit of the piece.
@@ -34,7 +38,8 @@ pub struct ProvedPiece {
 
 impl ProvedPiece {
     pub fn count_bytes(&self) -> usize {
-        codec::encode(&(&self.covers, &self.proof)).len() + self.secret.count_bytes()
+        codec::encode(&(&self.root_hints, &self.covers, &self.proof)).len()
+            + self.secret.count_bytes()
     }
 }
 

@@ -52,6 +52,7 @@ pub use query::CompiledQuery;
 pub use sources::{BoundView, Source};
 pub use stream::{EarlyVerdicts, PieceDecoder, PieceInputs, StreamedPiece};
 pub use tallyhouse_circuit::VerifiedPiece;
+pub use tallyhouse_opening::RootHint;
 pub use verify::{
     NoCache, PieceCache, VerifiedAnswer, reduce_answer, verify_answer, verify_decoded_answer,
 };

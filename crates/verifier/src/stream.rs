@@ -13,7 +13,7 @@ use std::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_circuit::{VerifiedPiece, verify_piece};
 use tallyhouse_ledger_types::{Header, ManifestUnit, ViewId};
-use tallyhouse_opening::{BatchVerifier, VerifierKey};
+use tallyhouse_opening::{BatchVerifier, RootHint, VerifierKey};
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::ViewLayout;
@@ -39,6 +39,7 @@ pub struct StreamedPiece {
     /// Without `unit_indexes`.
     pub piece: Arc<Piece>,
     pub inputs: PieceInputs,
+    pub root_hints: Vec<RootHint>,
 }
 
 /// Decodes the pieces of one stream, within the memory that the proofs of one answer may take.
@@ -66,17 +67,19 @@ impl Default for PieceDecoder {
 }
 
 impl PieceDecoder {
-    /// Decodes a [`PieceInputs`] and a [`Piece`], and verifies nothing.
+    /// Decodes the fields of a [`StreamedPiece`], and verifies nothing.
     pub fn decode_piece(
         &mut self,
         inputs: &[u8],
         piece: &[u8],
+        root_hints: &[u8],
     ) -> Result<StreamedPiece, AnswerError> {
         let piece: Piece = self.decode_value(piece)?;
         Ok(StreamedPiece {
             digest: compute_piece_digest(&piece.code_limits, &piece.covers, &piece.proof),
             piece: piece.into(),
             inputs: self.decode_value(inputs)?,
+            root_hints: self.decode_value(root_hints)?,
         })
     }
 
@@ -89,17 +92,21 @@ impl PieceDecoder {
 }
 
 impl EarlyVerdicts {
-    /// Verifies those of `pieces` that `cache` lacks as one batch. If any fails, none gets a verdict.
-    /// `query` has the answer's source plan.
+    /// Verifies those of `pieces` that `cache` lacks as one batch. `query` has the answer's source plan.
     pub fn verify_pieces(
-        &mut self,
         key: &VerifierKey,
         query: &CompiledQuery,
         pieces: Vec<StreamedPiece>,
         cache: &impl PieceCache,
-    ) -> Result<(), AnswerError> {
-        let (mut batch, mut verdicts) = (BatchVerifier::new(key), Vec::new());
-        for StreamedPiece { piece, inputs, .. } in pieces {
+    ) -> Result<Self, AnswerError> {
+        let (mut batch, mut verdicts) = (BatchVerifier::new(key), HashMap::new());
+        for StreamedPiece {
+            piece,
+            inputs,
+            root_hints,
+            ..
+        } in pieces
+        {
             let (statement, _) = query.build_covered_statement(
                 &Vec::from_iter(&inputs.units),
                 &inputs.vectors,
@@ -109,22 +116,28 @@ impl EarlyVerdicts {
             )?;
             let cache_key = compute_verdict_key(&statement, &piece.proof);
             if cache.get_piece(&cache_key).is_none() {
-                verdicts.push((
+                let mut equations = BatchVerifier::new(key);
+                verdicts.insert(
                     cache_key,
-                    verify_piece(&statement, &piece.proof, &mut batch)?,
-                ));
+                    verify_piece(&statement, &piece.proof, &mut equations)?,
+                );
+                equations.add_hints(&root_hints)?;
+                batch.merge(equations);
             }
         }
         batch.verify()?;
-        self.0.extend(verdicts);
-        Ok(())
+        Ok(Self(verdicts))
+    }
+
+    pub fn add_verdicts(&mut self, other: Self) {
+        self.0.extend(other.0);
     }
 
     /// As [`reduce_answer`], without verifying again the pieces that have a verdict.
     ///
     /// # Soundness
     ///
-    /// `key` is that of [`Self::verify_pieces`].
+    /// `key` is that of every call of [`Self::verify_pieces`] whose verdicts it has.
     pub fn reduce_answer(
         &self,
         key: &VerifierKey,

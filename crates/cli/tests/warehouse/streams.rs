@@ -102,7 +102,17 @@ async fn try_stream(
     let fetch_frames = async {
         while let Some(pieces) = pieces.filter(|_| !has_reply.get()) {
             _ = pool.call(node, &AwaitStream(id), TIMEOUT).await;
-            let frame = pool.call(node, &FetchFrame(id), TIMEOUT).await.unwrap();
+            let frame = pool
+                .call(
+                    node,
+                    &FetchFrame {
+                        stream: id,
+                        includes_root_hints: true,
+                    },
+                    TIMEOUT,
+                )
+                .await
+                .unwrap();
             pieces.borrow_mut().extend(frame);
         }
     };
@@ -256,7 +266,7 @@ async fn early_verdicts_count_only_in_an_answer_that_covers_the_table() {
     let query = CompiledQuery::new(genesis, &table.table, &plan).unwrap();
     let decode_piece = |x: &EncodedPiece| {
         PieceDecoder::default()
-            .decode_piece(&x.inputs, &x.piece)
+            .decode_piece(&x.inputs, &x.piece, &x.root_hints)
             .unwrap()
     };
     encoded.sort_by_cached_key(|x| decode_piece(x).digest);
@@ -269,16 +279,17 @@ async fn early_verdicts_count_only_in_an_answer_that_covers_the_table() {
     let delta = decompress_answer(&reply.answer, &inputs).unwrap();
     let honest = known.restore_answer(&query, &delta).unwrap();
 
-    let (cache, mut verdicts) = (CountingCache::default(), EarlyVerdicts::default());
+    let cache = CountingCache::default();
     let mut forged_pieces = decode_pieces();
     forged_pieces
         .iter_mut()
         .for_each(|x| falsify_opening(Arc::make_mut(&mut x.piece)));
-    let outcome = verdicts.verify_pieces(&key, &query, forged_pieces, &cache);
+    let outcome = EarlyVerdicts::verify_pieces(&key, &query, forged_pieces, &cache);
     assert!(matches!(outcome, Err(AnswerError::Opening(_))));
-    verdicts
-        .verify_pieces(&key, &query, decode_pieces(), &cache)
-        .unwrap();
+    // A wrong hint changes no verdict.
+    let mut pieces = decode_pieces();
+    pieces[0].root_hints.swap(0, 1);
+    let verdicts = EarlyVerdicts::verify_pieces(&key, &query, pieces, &cache).unwrap();
     let reduce =
         |answer: &Answer| verdicts.reduce_answer(&key, table.header(), &query, answer, &cache);
     let changes: [fn(&mut Answer); 5] = [

@@ -13,11 +13,12 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     channel::mpsc,
     future::{RemoteHandle, Shared, pending, try_join, try_join_all},
 };
 use parking_lot::Mutex;
+use tallyhouse_field::Backend;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
     ErrorKind as RpcErrorKind, Pool,
@@ -29,7 +30,9 @@ use tallyhouse_rpc::{
         },
     },
 };
-use tallyhouse_verifier::{Answer, AnswerError, EarlyVerdicts, KnownPieces, Piece, PieceDecoder};
+use tallyhouse_verifier::{
+    Answer, AnswerError, EarlyVerdicts, KnownPieces, Piece, PieceDecoder, StreamedPiece,
+};
 use tokio::time::sleep;
 
 use super::RemoteSource;
@@ -44,6 +47,8 @@ use crate::{
 const FIRST_AWAIT_DELAY: Duration = Duration::from_millis(2);
 /// The fixed cost of a batch is under a twentieth of that of so many pieces.
 const MAX_BATCH_PIECES: usize = 16;
+/// The work queue gives them threads of their own only if they are long.
+const MAX_CONCURRENT_BATCHES: usize = 3;
 
 /// The pieces of a stream, once it has ended. Their verification stops when its last clone is dropped.
 pub(crate) type PendingStream = Shared<RemoteHandle<Result<Arc<ReceivedPieces>, ClientError>>>;
@@ -63,34 +68,19 @@ pub(crate) struct ReceivedPieces {
 }
 
 impl ReceivedPieces {
-    fn add_batch(
-        &mut self,
-        caches: &QueryCaches,
-        request: &PlanRequest,
-        encoded_pieces: Vec<EncodedPiece>,
-    ) -> Result<(), ClientError> {
-        let (start, mut batch) = (Instant::now(), Vec::new());
-        for encoded in encoded_pieces {
-            self.byte_count += encoded.count_bytes();
-            let decoded = self.decoder.decode_piece(&encoded.inputs, &encoded.piece);
-            let decoded = decoded.map_err(ClientError::verification)?;
-            let previous =
-                (self.pieces).insert(decoded.digest, (decoded.piece.clone(), encoded.inputs));
-            if previous.is_some() || self.pieces.len() > MAX_STREAMED_PIECES {
-                return Err(ClientError::verification(format!(
-                    "the stream repeats a piece, or has more than {MAX_STREAMED_PIECES}"
-                )));
-            }
-            batch.push(decoded);
+    fn add_piece(&mut self, encoded: EncodedPiece) -> Result<StreamedPiece, ClientError> {
+        self.byte_count += encoded.count_bytes();
+        let decoded =
+            (self.decoder).decode_piece(&encoded.inputs, &encoded.piece, &encoded.root_hints);
+        let decoded = decoded.map_err(ClientError::verification)?;
+        let previous =
+            (self.pieces).insert(decoded.digest, (decoded.piece.clone(), encoded.inputs));
+        if previous.is_some() || self.pieces.len() > MAX_STREAMED_PIECES {
+            return Err(ClientError::verification(format!(
+                "the stream repeats a piece, or has more than {MAX_STREAMED_PIECES}"
+            )));
         }
-        match (self.verdicts).verify_pieces(&caches.verifier_key, &request.query, batch, caches) {
-            // An honest coordinator forwards a piece before it checks the curve equations, and replaces
-            // it later. The other pieces of this batch are verified with the answer.
-            Ok(()) | Err(AnswerError::Opening(_)) => {}
-            Err(error) => return Err(ClientError::verification(error)),
-        }
-        self.verify_time += start.elapsed();
-        Ok(())
+        Ok(decoded)
     }
 
     /// Returns `known` and these pieces, for a later request.
@@ -122,28 +112,45 @@ impl ReceivedPieces {
     }
 }
 
-/// Each batch has the pieces that arrived during the previous one.
+fn verify_batch(
+    received: &Mutex<ReceivedPieces>,
+    caches: &QueryCaches,
+    request: &PlanRequest,
+    batch: Vec<EncodedPiece>,
+) -> Result<(), ClientError> {
+    let start = Instant::now();
+    let pieces = batch.into_iter().map(|x| received.lock().add_piece(x));
+    let pieces = pieces.collect::<Result<_, _>>()?;
+    match EarlyVerdicts::verify_pieces(&caches.verifier_key, &request.query, pieces, caches) {
+        Ok(verdicts) => received.lock().verdicts.add_verdicts(verdicts),
+        // An honest coordinator forwards a piece before it checks the curve equations, and replaces it
+        // later. The other pieces of this batch are verified with the answer.
+        Err(AnswerError::Opening(_)) => {}
+        Err(error) => return Err(ClientError::verification(error)),
+    }
+    received.lock().verify_time += start.elapsed();
+    Ok(())
+}
+
+/// Each batch has the pieces that arrived during the previous ones.
 async fn verify_arrivals(
     caches: Arc<QueryCaches>,
     work_queue: WorkQueue,
     request: Arc<PlanRequest>,
     arrivals: mpsc::UnboundedReceiver<EncodedPiece>,
 ) -> Result<Arc<ReceivedPieces>, ClientError> {
-    let (mut received, mut batches) = (
-        ReceivedPieces::default(),
-        arrivals.ready_chunks(MAX_BATCH_PIECES),
-    );
-    while let Some(batch) = batches.next().await {
+    let received = Arc::new(Mutex::new(ReceivedPieces::default()));
+    let run_batch = |batch: Vec<EncodedPiece>| {
         let estimate = estimate_verify_time(batch.iter().map(EncodedPiece::count_bytes).sum());
-        let (caches, request) = (caches.clone(), request.clone());
-        let verify = move || {
-            received
-                .add_batch(&caches, &request, batch)
-                .map(|()| received)
-        };
-        received = (work_queue.run_job(estimate, verify).await).map_err(report_panic)??;
-    }
-    Ok(received.into())
+        let (received, caches, request) = (received.clone(), caches.clone(), request.clone());
+        let job = work_queue.run_job(estimate, move || {
+            verify_batch(&received, &caches, &request, batch)
+        });
+        job.map(|outcome| outcome.map_err(report_panic)?)
+    };
+    let batches = arrivals.ready_chunks(MAX_BATCH_PIECES).map(Ok);
+    (batches.try_for_each_concurrent(MAX_CONCURRENT_BATCHES, run_batch)).await?;
+    Ok(std::mem::take(&mut *received.lock()).into())
 }
 
 /// Returns only if `coordinator` offers the stream.
@@ -159,6 +166,17 @@ async fn wait_for_offer(pool: &Pool, coordinator: NodeId, id: StreamId, timeout:
     }
 }
 
+/// With IFMA, a square root takes little longer than a hint's transfer and use.
+fn needs_root_hints() -> bool {
+    Backend::get_selected().is_ok_and(|backend| match backend {
+        Backend::Portable => true,
+        #[cfg(target_arch = "x86_64")]
+        Backend::Avx2(_) => true,
+        #[cfg(target_arch = "x86_64")]
+        Backend::Ifma(_) => false,
+    })
+}
+
 /// Sends the pieces of a stream to `arrivals` until it ends. A lost frame makes the reply useless.
 async fn fetch_frames(
     pool: &Pool,
@@ -168,9 +186,13 @@ async fn fetch_frames(
     arrivals: mpsc::UnboundedSender<EncodedPiece>,
 ) -> Result<(), ClientError> {
     let total_bytes = AtomicUsize::new(0);
+    let call = FetchFrame {
+        stream: id,
+        includes_root_hints: needs_root_hints(),
+    };
     let fetch_until_end = async |_| {
         loop {
-            let frame = pool.call(coordinator, &FetchFrame(id), timeout).await?;
+            let frame = pool.call(coordinator, &call, timeout).await?;
             if frame.is_empty() {
                 return Ok(());
             }

@@ -194,18 +194,18 @@ impl QueryService {
     pub(crate) async fn fetch_frame(
         self: Arc<Self>,
         _peer: Option<NodeId>,
-        FetchFrame(id): FetchFrame,
+        call: FetchFrame,
     ) -> Result<Vec<EncodedPiece>, RpcError> {
         let mut frame = Vec::new();
         let is_ready = |x: &StreamState| x.phase != Phase::Offered || !x.queue.is_empty();
         while frame.is_empty()
-            && let Some(stream) = self.streams.find_stream(&id)
+            && let Some(stream) = self.streams.find_stream(&call.stream)
             && let Some(source) = stream.source.get()
             && stream.wait_for_phase(is_ready).await == Phase::Offered
         {
             let delivery = source.query.check_delivery(&self.chain);
             stream.state.send_modify(|state| {
-                if let Err(error) = delivery.and_then(|()| source.fill_frame(state, &mut frame)) {
+                if let Err(error) = delivery.and_then(|()| source.fill_frame(&call, state, &mut frame)) {
                     tracing::debug!(statement = source.query.ticket.log_id, %error, "closed a stream");
                     state.close_stream();
                 }
@@ -219,6 +219,7 @@ impl StreamSource {
     /// Moves queued pieces to `frame`.
     fn fill_frame(
         &self,
+        call: &FetchFrame,
         state: &mut StreamState,
         frame: &mut Vec<EncodedPiece>,
     ) -> Result<(), RpcError> {
@@ -226,7 +227,7 @@ impl StreamSource {
         while state.sent_bytes < end_bytes
             && let Some(leaf) = state.queue.pop_front()
         {
-            let encoded = self.query.encode_piece(&leaf);
+            let encoded = self.query.encode_piece(&leaf, call.includes_root_hints);
             state.sent_bytes += encoded.count_bytes();
             if state.sent.len() >= MAX_STREAMED_PIECES || state.sent_bytes > MAX_REPLY_BYTES {
                 return Err(RpcError::invalid("the stream has reached its size limit"));
@@ -250,7 +251,11 @@ impl AdmittedQuery {
     }
 
     /// Encodes `leaf` with the cells of the manifest that its statement reads.
-    fn encode_piece(&self, Subtree { checked, piece, .. }: &Subtree) -> EncodedPiece {
+    fn encode_piece(
+        &self,
+        Subtree { checked, piece, .. }: &Subtree,
+        includes_root_hints: bool,
+    ) -> EncodedPiece {
         let (proved, vectors) = (&checked.proved, checked.unit_vectors.clone());
         let manifest_query = self.compiled.build_manifest_query(vectors, true);
         let (mut units, mut views) = (Vec::new(), BTreeMap::new());
@@ -280,6 +285,12 @@ impl AdmittedQuery {
         EncodedPiece {
             inputs: codec::encode(&inputs).into(),
             piece: codec::encode(&piece).into(),
+            root_hints: codec::encode(if includes_root_hints {
+                &proved.root_hints[..]
+            } else {
+                &[]
+            })
+            .into(),
         }
     }
 }

@@ -90,6 +90,7 @@ impl Step for ProvedPiece {
         let (proof, secret) =
             (input.statement).prove_outputs(&service.prover_key, circuit, &input.secret, limit)?;
         Ok(Self {
+            root_hints: Vec::new(),
             code_limits: Default::default(),
             covers: Vec::new(),
             proof,

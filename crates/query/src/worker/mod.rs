@@ -89,9 +89,10 @@ impl QueryService {
         worker: NodeId,
         proved: Arc<ProvedPiece>,
         verified: VerifiedPiece,
-        batch: BatchVerifier,
+        mut batch: BatchVerifier,
         deferral_key: Option<Digest>,
     ) -> Result<CheckedPiece, CheckError> {
+        batch.add_hints(&proved.root_hints)?;
         let deferred = match deferral_key {
             // This node has checked the equations of its own pieces, and its merges read no file.
             _ if worker == self.node => None,

@@ -184,9 +184,15 @@ impl PieceTask {
         // Rows are read in place, so they can be damaged after they were hashed.
         let mut batch = BatchVerifier::new(service.prover_key.verifier_key());
         verify_piece(&sources.statement, &proof, &mut batch).map_err(RpcError::unavailable)?;
-        batch.verify().map_err(RpcError::unavailable)?;
+        let root_hints = match self.query.block.header().get_rules().has_streamed_answers {
+            true => batch.compute_hints().map_err(RpcError::unavailable)?,
+            false => Vec::new(),
+        };
+        (batch.add_hints(&root_hints).and_then(|()| batch.verify()))
+            .map_err(RpcError::unavailable)?;
         let views = BTreeSet::from_iter(covers.iter().map(|x| Some(x.as_ref()?.view.0)));
         let mut proved = ProvedPiece {
+            root_hints,
             code_limits: self.query.list_code_limits(),
             covers,
             proof,

@@ -40,7 +40,11 @@ impl Rpc for AwaitStream {
 /// Waits for pieces that no other call has returned. An empty frame ends the stream. Under a price,
 /// the first frame takes a slot of the credit window.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct FetchFrame(pub StreamId);
+pub struct FetchFrame {
+    pub stream: StreamId,
+    /// They add 12 bytes to each point, and spare its square root.
+    pub includes_root_hints: bool,
+}
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct EncodedPiece {
@@ -48,11 +52,13 @@ pub struct EncodedPiece {
     pub inputs: Bytes,
     /// The verifier's `Piece`.
     pub piece: Bytes,
+    /// A list of the verifier's `RootHint`.
+    pub root_hints: Bytes,
 }
 
 impl EncodedPiece {
     pub fn count_bytes(&self) -> usize {
-        self.inputs.len() + self.piece.len()
+        self.inputs.len() + self.piece.len() + self.root_hints.len()
     }
 }
 
