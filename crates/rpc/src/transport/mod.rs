@@ -40,6 +40,12 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     socket2::SockRef::from(stream)
         .set_tcp_notsent_lowat(8 * MAX_FRAME_BYTES)
         .unwrap_or_else(|error| tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT"));
+    // Other algorithms repeat the slow start after each idle period, which adds two round trips to a
+    // reply of 50 KB.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream)
+        .set_tcp_congestion(b"bbr")
+        .unwrap_or_else(|error| tracing::debug!(%error, "cannot set TCP_CONGESTION"));
     stream.set_nodelay(true)
 }
 
