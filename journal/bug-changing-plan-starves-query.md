@@ -19,8 +19,18 @@ A client asks for such pieces only when a statement's plan differs from its earl
 | Restrict the plan before lowering it | A condition on two columns can fold to one on a single column, which a unit's bounds would then wrongly decide |
 | Group by the dimension, and finish on the client | An aggregate grant denies finer groups than the query's |
 
-**What remains open.** A plan that changes for old rows has no valid old piece. That is a comparison with a subquery whose result the stream changes, a join to a changing small table, and a group key or extreme such as `lower(vessel)`, whose labels are numbered in sorted order. Numbering labels by first use would fix the group keys, but changes the plans of format 3, and was not built.
+**Plans that change for old rows** have no valid old piece: a comparison with a subquery whose result the stream changes, a join to a changing table, and a group key such as `lower(vessel)`, whose labels are numbered in sorted order. From format 4, the client compares each plan with the statement's first one of the same shape, and asks for a *stable form*. A saved answer names the rewrite.
 
-**Tests.** `a_repeated_query_reuses_its_pieces_after_a_new_dimension_value` failed without the fix. It summed the proved rows, which a hedged job pushed over its limit once, so it now counts the repetitions that prove the table: 3 of 12. `witness/src/tests/code_limits.rs` has provers that understate a limit, also with a filter that folds to a constant, with forged limbs and over a rollup. `pieces_with_code_limits_give_exact_answers_and_bind_their_limits` changes the limits of a saved answer. Two tests in `warehouse/known_issues.rs` show what remains.
+| Change | Stable form | For |
+|---|---|---|
+| Only the labels of group keys | The labels are numbered by their first code, and code limits do the rest | Any grant |
+| Constants and look-up tables | Nodes group by the operands of the changed nodes, and the client evaluates those and merges the groups | `SELECT` |
+| A threshold on a measure or an identifier | Only the values within a *band* get groups. It extends by 16 times the change so far, so 4,000 equal steps need 3 forms | `SELECT` |
+
+Finer groups can cost far more, and a dropped condition no longer prunes. So a statement is refined in its first 5 s only if that keeps every condition, and multiplies its groups by at most 1,024. If nodes refuse the stable form, the plan itself is sent. The property test found that the first version also accepted a column as a changed node, with which a saved answer could have shown another column.
+
+**What remains open.** Under an aggregate grant, a changed threshold or a changed grouping of old codes: finer groups would be suppressed, so the final step would have to regroup them. Also plans with hidden inner groups, and stable forms that exceed the limit on groups.
+
+**Tests.** `a_repeated_query_reuses_its_pieces_after_a_new_dimension_value` failed without the fix. It summed the proved rows, which a hedged job pushed over its limit once, so it now counts the repetitions that prove the table: 3 of 12. `witness/src/tests/code_limits.rs` has provers that understate a limit, also with a filter that folds to a constant, with forged limbs and over a rollup. `pieces_with_code_limits_give_exact_answers_and_bind_their_limits` changes the limits of a saved answer. Two former expected failures now pass in `warehouse/changing_plans.rs`. That with a subquery has two plans, whose tails alone took 2,390 rows of its limit of 2,450, so the limit is now for each plan. A repetition that proves the table takes over 8,000.
 
 **Cost.** The table is proved twice, since the first attempt has no limits, and once more if the plan changes its form, as when the first value fails a filter. On 7 million rows beside a new value every 2 s, a query whose pieces take 12 s finished in 30 s. Such pieces have one more range check a row for each dimension, and only requests with the same first lengths share them.
