@@ -108,6 +108,7 @@ fn every_rewrite_preserves_the_result() {
         let suppression = Suppression {
             min_group_size: 5,
             contributors: None,
+            is_perturbed: false,
         };
         let refinement = PlanRewrite::Refine(changes);
         for (rewrite, suppression) in [
