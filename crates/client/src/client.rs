@@ -193,6 +193,9 @@ impl Client {
                     .consent_to_retention(&table, retention_days, deadline)
                     .await;
             }
+            Statement::AlterColumns { table, changes } => {
+                return self.change_columns(&table, &changes, deadline).await;
+            }
             Statement::Grant(grant) => return self.grant_privileges(&grant, deadline).await,
             Statement::Revoke {
                 table,

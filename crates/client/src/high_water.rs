@@ -176,6 +176,7 @@ mod tests {
         [TableHead {
             isolated_row_count: 0,
             retention: None,
+            schema_digest: None,
             table: TableId(3),
             format_version: None,
             column_days: Default::default(),

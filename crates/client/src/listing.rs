@@ -189,7 +189,7 @@ fn describe_column(column: &Column) -> Vec<Datum> {
 /// Returns the unlimited dimensions, and the recorded breakdowns by the others.
 fn describe_allowance(allowance: Option<DimensionAllowance>, schema: &TableSchema) -> [Datum; 2] {
     let (mut unlimited, mut breakdowns) = (Vec::new(), Vec::new());
-    for (index, Column { name, role, .. }) in schema.iter_columns() {
+    for (index, Column { name, role, .. }) in schema.iter_visible_columns() {
         match &allowance {
             _ if *role != Role::Dimension => {}
             Some(allowance) if !allowance.unlimited.contains(&index) => {
@@ -290,9 +290,8 @@ impl Client {
             table
                 .definition
                 .schema
-                .columns()
-                .iter()
-                .map(describe_column),
+                .iter_visible_columns()
+                .map(|(_, column)| describe_column(column)),
         ))
     }
 

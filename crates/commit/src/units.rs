@@ -105,6 +105,20 @@ impl UnitHint {
         }
     }
 
+    /// Returns the hint of zeros without a blinder, whose commitment is the identity.
+    pub fn for_identity(level: Level, fanout: usize) -> Self {
+        let build_parts = |count| vec![UnblindedCommitment::default(); count];
+        match level {
+            Level::Page => Self::for_page(Scalar::ZERO),
+            Level::Block => Self::for_block(Scalar::ZERO, build_parts(fanout)),
+            Level::Segment => Self::for_segment(
+                Scalar::ZERO,
+                build_parts(fanout),
+                build_parts(fanout * fanout),
+            ),
+        }
+    }
+
     pub fn level(&self) -> Level {
         self.level
     }

@@ -4,13 +4,17 @@ use tallyhouse_ledger::{
     BatchInfo, LaneId, MAX_CHUNK_BATCHES, Rejection, Retention, SessionId, State, StateReader,
     TableId,
 };
-use tallyhouse_primitives::{FormatRules, I256, Identity};
+use tallyhouse_primitives::{FormatRules, Geometry, I256, Identity};
 use tallyhouse_rpc::{
     RpcError,
     messages::ingest::{Batch, build_session_id},
 };
-use tallyhouse_schema::{Dictionaries, EncodedRows, Encoding, Layout, TableSchema, Value};
-use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows, unpack_rows};
+use tallyhouse_schema::{
+    Dictionaries, EncodedRows, Encoding, Layout, MAX_BATCH_ROWS, TableSchema, Value,
+};
+use tallyhouse_storage::{
+    MAX_BATCH_BYTES, clear_dropped_columns, get_max_packed_rows, unpack_rows,
+};
 
 /// The memory that a buffered batch takes besides its rows.
 const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
@@ -55,7 +59,10 @@ fn check_reservation(
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct ChunkCapacity {
     batch_count: usize,
-    row_count: usize,
+    /// In rows of `MAX_BATCH_ROWS`. A row counts more if its batch may have fewer.
+    row_weight: usize,
+    geometry: Geometry,
+    initial_vector_count: usize,
     byte_count: usize,
 }
 
@@ -67,21 +74,26 @@ impl ChunkCapacity {
             .definition;
         Ok(Self {
             batch_count: MAX_CHUNK_BATCHES,
-            row_count: get_max_batch_rows(
-                state.genesis().geometry(),
-                &Layout::new(&definition.schema),
-            ),
+            row_weight: MAX_BATCH_ROWS,
+            geometry: state.genesis().geometry(),
+            initial_vector_count: Layout::new(&definition.schema).initial_vector_count(),
             byte_count: MAX_BATCH_BYTES,
         })
     }
 
+    fn get_max_rows(&self, batch: &Batch) -> usize {
+        get_max_packed_rows(self.geometry, self.initial_vector_count, &batch.rows)
+    }
+
     /// Subtracts `batch` and returns true if it fits.
     pub fn try_add(&mut self, batch: &Batch) -> bool {
+        let weight = batch.info.row_count as usize * (MAX_BATCH_ROWS / self.get_max_rows(batch));
         let subtract = || {
             Some(Self {
                 batch_count: self.batch_count.checked_sub(1)?,
-                row_count: self.row_count.checked_sub(batch.info.row_count as usize)?,
+                row_weight: self.row_weight.checked_sub(weight)?,
                 byte_count: self.byte_count.checked_sub(batch.rows.len())?,
+                ..*self
             })
         };
         subtract().map(|remaining| *self = remaining).is_some()
@@ -97,7 +109,11 @@ impl ChunkCapacity {
             "the request has {} batches, expected 1 to {} with at most {} rows and {} bytes in total",
             batches.len(),
             self.batch_count,
-            self.row_count,
+            batches
+                .iter()
+                .map(|x| self.get_max_rows(x))
+                .min()
+                .unwrap_or(0),
             self.byte_count
         )))
     }
@@ -133,7 +149,8 @@ pub(crate) fn verify_batch(
     unpack_rows(&batch.rows, info.row_count as usize, schema, dictionaries)
         .map_err(|reason| reason.to_string())
         .and_then(|rows| check_writer(rows, info.writer, schema, dictionaries))
-        .and_then(|rows| {
+        .and_then(|mut rows| {
+            clear_dropped_columns(&mut rows, schema);
             if table.head.retention.is_some() {
                 let days = rows.compute_day_range(&Layout::new(schema), 0..rows.row_count);
                 Retention::check_new_day(days.last, state.header().timestamp_ms)?;

@@ -38,32 +38,40 @@ pub(crate) fn find_field_column(schema: &TableSchema, index: usize, name: &str) 
 }
 
 /// Finds the column that is called `name`, or else the only one that differs from it in case,
-/// spacing and punctuation alone.
+/// spacing and punctuation alone. An input of an earlier schema may name a dropped column.
 pub(crate) fn find_column(schema: &TableSchema, name: &str) -> Option<usize> {
-    let exact = schema.find_column(name);
-    let normalized = || {
-        let name = normalize_name(name);
-        find_only_column(schema, |other| {
-            !name.is_empty() && normalize_name(other) == name
-        })
-    };
-    exact.map(usize::from).or_else(normalized).or_else(|| {
-        let key = build_name_key(name);
-        find_only_column(schema, |other| {
-            !key.is_empty() && build_name_key(other) == key
-        })
-    })
+    find_column_among(schema, name, false).or_else(|| find_column_among(schema, name, true))
 }
 
-fn find_only_column(schema: &TableSchema, is_match: impl Fn(&str) -> bool) -> Option<usize> {
-    let columns = schema.columns().iter().enumerate();
-    let mut matches = columns.filter(|(_, column)| is_match(&column.name));
-    let (index, _) = matches.next()?;
-    matches.next().is_none().then_some(index)
+fn find_column_among(schema: &TableSchema, name: &str, is_dropped: bool) -> Option<usize> {
+    let columns =
+        (schema.columns().iter().enumerate()).filter(|(_, x)| x.history.is_dropped == is_dropped);
+    let find_only_column = |is_match: &dyn Fn(&str) -> bool| {
+        let mut matches = columns.clone().filter(|(_, column)| is_match(&column.name));
+        let (index, _) = matches.next()?;
+        matches.next().is_none().then_some(index)
+    };
+    let exact = columns.clone().rfind(|(_, column)| column.name == name);
+    let normalized = || {
+        let name = normalize_name(name);
+        find_only_column(&|other| !name.is_empty() && normalize_name(other) == name)
+    };
+    exact
+        .map(|(index, _)| index)
+        .or_else(normalized)
+        .or_else(|| {
+            let key = build_name_key(name);
+            find_only_column(&|other| !key.is_empty() && build_name_key(other) == key)
+        })
 }
 
 pub(crate) fn list_column_names(schema: &TableSchema) -> String {
-    Vec::from_iter(schema.columns().iter().map(|column| column.name.as_str())).join(", ")
+    Vec::from_iter(
+        schema
+            .iter_visible_columns()
+            .map(|(_, column)| column.name.as_str()),
+    )
+    .join(", ")
 }
 
 pub(crate) fn report_extra_column(schema: &TableSchema, name: &str) -> InputError {
@@ -97,6 +105,7 @@ pub(crate) fn map_columns<'a>(
     }
     for (index, column) in schema.columns().iter().enumerate() {
         let is_optional = parsers[index].partition.is_some()
+            || column.is_optional_input()
             || column.is_nullable && (options.allows_missing_columns || column.holds_writer);
         if !is_optional && !targets.contains(&Some(index)) {
             let fix = if column.is_nullable {

@@ -68,7 +68,7 @@ impl CsvParser {
             options: options.clone(),
             pass,
         };
-        let columns = 0..parsers.len();
+        let columns = (0..parsers.len()).filter(|x| !parsers[*x].column.history.is_dropped);
         let unpartitioned = Vec::from_iter(
             columns
                 .clone()
@@ -78,16 +78,26 @@ impl CsvParser {
             let Some(first_row) = peek_first_row(reader, unpartitioned.len(), options)? else {
                 return Ok(None);
             };
-            let targets = match first_row.fields.len() < parsers.len() && !unpartitioned.is_empty()
-            {
-                true => unpartitioned.into_iter().map(Some).collect(),
-                false => columns.map(Some).collect(),
-            };
+            let mut targets: Vec<_> =
+                match first_row.fields.len() < parsers.len() && !unpartitioned.is_empty() {
+                    true => unpartitioned.into_iter().map(Some).collect(),
+                    false => columns.map(Some).collect(),
+                };
+            // An input of an earlier schema lacks the last columns. After a drop, that is ambiguous.
+            if schema.iter_visible_columns().count() == parsers.len() {
+                let is_added =
+                    |x: &mut Option<usize>| x.is_some_and(|x| parsers[x].column.history.is_added);
+                while targets.len() > first_row.fields.len() && targets.pop_if(is_added).is_some() {
+                }
+            }
             return build_headerless(first_row.delimiter, targets)
                 .measure_first_rows(reader)
                 .map(Some);
         }
-        let is_required = |column: &&usize| !parsers[**column].column.holds_writer;
+        let is_required = |column: &&usize| {
+            let column = &parsers[**column].column;
+            !column.holds_writer && !column.is_optional_input()
+        };
         let required_count = unpartitioned.iter().filter(is_required).count();
         let Some((header, titles)) =
             read_header(reader, schema, required_count, options, skipped_lines)?

@@ -65,10 +65,17 @@ pub struct CheckedFile {
 }
 
 /// Returns an injective encoding of `rows`, row by row.
-fn serialize_rows(rows: &RowBatch) -> Vec<u8> {
+fn serialize_rows(rows: &RowBatch, initial_column_count: usize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(rows.row_count() * rows.columns.len() * 6);
     for row in 0..rows.row_count() {
-        for values in &rows.columns {
+        for (index, values) in rows.columns.iter().enumerate() {
+            // `ADD COLUMN` must not change the id of a load, or a repeated one would add its rows again.
+            if index >= initial_column_count {
+                if values[row] == Value::Null {
+                    continue;
+                }
+                bytes.extend([u8::MAX - 2, index as u8]);
+            }
             match &values[row] {
                 Value::Null => bytes.push(u8::MAX),
                 Value::Integer(integer) => {
@@ -90,6 +97,10 @@ fn serialize_rows(rows: &RowBatch) -> Vec<u8> {
     bytes
 }
 
+fn count_initial_columns(schema: &TableSchema) -> usize {
+    schema.select_stable_prefix(0).columns().len()
+}
+
 impl CheckedFile {
     /// Reads all of `source`, and reports the fraction that is read to `report_progress`.
     pub async fn check(
@@ -100,9 +111,10 @@ impl CheckedFile {
     ) -> Result<Self, InputError> {
         source.partition_keys.retain(|key| key.applies_to(schema));
         let task_schema = schema.clone();
+        let initial_column_count = count_initial_columns(schema);
         let mut batches = source.read_batches(schema, options, move |rows| {
             let values = DimensionValues::from_rows(&task_schema, &rows);
-            let bytes = serialize_rows(&rows);
+            let bytes = serialize_rows(&rows, initial_column_count);
             (
                 blake3::hash(&bytes),
                 bytes,
@@ -249,15 +261,21 @@ async fn send_rows(
     load: &mut Load,
     report_progress: impl Fn(u64),
 ) -> Result<(), ClientError> {
-    if load.table().definition.schema != file.schema {
+    let schema = &load.table().definition.schema;
+    let column_count = schema.columns().len();
+    if !schema.is_successor_of(&file.schema) {
         return Err(ClientError::invalid(
-            "the table was replaced during the load",
+            "the table was replaced, or a column renamed, during the load",
         ));
     }
+    let initial_column_count = count_initial_columns(&file.schema);
     let mut batches = file
         .source
-        .read_batches(&file.schema, &file.options, |rows| {
-            (blake3::hash(&serialize_rows(&rows)), rows)
+        .read_batches(&file.schema, &file.options, move |rows| {
+            (
+                blake3::hash(&serialize_rows(&rows, initial_column_count)),
+                rows,
+            )
         });
     let mut expected_hashes = file.batch_hashes.iter();
     loop {
@@ -266,7 +284,9 @@ async fn send_rows(
             expected_hashes.next(),
         ) {
             (None, None) => return load.flush_batches().await,
-            (Some((hash, rows)), Some(expected)) if hash == *expected => {
+            (Some((hash, mut rows)), Some(expected)) if hash == *expected => {
+                let row_count = rows.row_count();
+                (rows.columns).resize_with(column_count, || vec![Value::Null; row_count]);
                 load.write_rows(rows).await.map_err(|error| error.cause)?
             }
             _ => return Err(ClientError::invalid("the file changed during the load")),

@@ -36,7 +36,7 @@ pub use outer::OuterAggregation;
 pub use policy::{AggregatePolicy, PolicyExtensions, PolicyViolation, format_column_sets};
 pub use query::{
     AVERAGE_DIGITS, AVERAGE_FACTOR, Aggregate, AggregateFunction, ContributorMinimum, Fraction,
-    PlanError, QueryPlan, Suppression, ViewDefinition, ViewKind,
+    MAX_AGGREGATES, PlanError, QueryPlan, Suppression, ViewDefinition, ViewKind,
 };
 pub use result::{Cell, QueryResult, ResultRow};
 pub use sample::{MAX_SAMPLE_ROWS, round_sample_size};

@@ -11,7 +11,7 @@ use crate::{
 
 /// A raw `SELECT *` groups by the value and the validity of every column.
 const MAX_GROUP_KEYS: usize = 2 * MAX_COLUMNS;
-const MAX_AGGREGATES: usize = 128;
+pub const MAX_AGGREGATES: usize = 128;
 const MAX_NODES: usize = 8192;
 const MAX_STEPS: usize = 1 << 19;
 

@@ -165,7 +165,9 @@ impl QueryService {
                 layout: view.layout.clone(),
                 key_count: message.key_count.into(),
                 unit_level: unit.id.level,
-                unit_commitments: unit.commitments.to_vec(),
+                unit_commitments: Vec::from_iter(
+                    (0..table.head.vector_count).map(|x| unit.get_commitment(x)),
+                ),
                 attested_root: match is_run_segment {
                     true => None,
                     false => Some(unit.find_attestation(view.id)?.root),

@@ -266,7 +266,7 @@ impl QueryService {
         code_limits: &CodeLimits,
     ) -> Result<PieceSources, RpcError> {
         let usable = &query.views;
-        let first_sum = usable.query.table().head.vector_count;
+        let first_sum = usable.query.circuit().layout.initial_vector_count() as VectorIndex;
         let is_read = |_, x| x >= first_sum || usable.query.manifest_query().vectors.contains(&x);
         let manifest_units = piece.project_units(query);
         let build_sources = |views: Vec<Option<ChosenView>>| {

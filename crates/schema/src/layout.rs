@@ -51,6 +51,8 @@ pub struct Layout {
     columns: Vec<ColumnLayout>,
     vector_count: VectorIndex,
     time_column: Option<ColumnIndex>,
+    /// The vectors of the columns that the table was created with.
+    initial_vector_count: VectorIndex,
 }
 
 impl Layout {
@@ -60,6 +62,7 @@ impl Layout {
             columns: Vec::new(),
             vector_count: 0,
             time_column,
+            initial_vector_count: 0,
         };
         for column in schema.columns() {
             let encoding = if column.has_dictionary() {
@@ -73,6 +76,9 @@ impl Layout {
             let has_validity = column.is_nullable && !column.has_dictionary();
             let validity = has_validity.then(|| layout.allocate_vector());
             layout.columns.push(ColumnLayout { encoding, validity });
+            if !column.history.is_added {
+                layout.initial_vector_count = layout.vector_count;
+            }
         }
         layout
     }
@@ -87,6 +93,17 @@ impl Layout {
 
     pub fn vector_count(&self) -> usize {
         self.vector_count.into()
+    }
+
+    pub fn initial_vector_count(&self) -> usize {
+        self.initial_vector_count.into()
+    }
+
+    /// Returns the vectors of [`TableSchema::select_stable_prefix`] up to the column of `last_used`.
+    pub fn count_stable_vectors(&self, last_used: VectorIndex) -> VectorIndex {
+        let mut ends = (self.columns.iter()).filter_map(|x| Some(x.list_vectors().last()? + 1));
+        (ends.find(|end| *end > last_used && *end >= self.initial_vector_count))
+            .unwrap_or(self.vector_count)
     }
 
     /// Returns the day vector of the time column, and that column's validity vector.

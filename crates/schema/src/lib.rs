@@ -12,6 +12,7 @@
 )]
 
 mod batch;
+mod change;
 mod day_bounds;
 mod dictionary;
 mod layout;
@@ -21,10 +22,13 @@ mod unit;
 mod value;
 
 pub use batch::{BatchError, EncodedRows, MAX_BATCH_ROWS, RowBatch};
+pub use change::ColumnChange;
 pub use day_bounds::{CohortId, ColumnDays, DayBounder};
 pub use dictionary::{Dictionaries, Dictionary, MAX_DICTIONARY_TEXT_BYTES};
 pub use layout::{ColumnLayout, Digit, Encoding, Layout, VectorIndex};
-pub use table::{Column, ColumnIndex, MAX_COLUMNS, Role, SchemaError, TableSchema, validate_name};
+pub use table::{
+    Column, ColumnHistory, ColumnIndex, MAX_COLUMNS, Role, SchemaError, TableSchema, validate_name,
+};
 pub use text::{MAX_ENCODED_TEXT, decode_short_text, encode_text};
 pub use unit::{DayRange, UnitInfo};
 pub use value::{DataType, MAX_TEXT_BYTES, MICROSECONDS_PER_DAY, Value};

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::codec::Extension;
 
 use crate::{DataType, MAX_DICTIONARY_TEXT_BYTES, MAX_TEXT_BYTES, Value};
 
@@ -35,8 +36,19 @@ pub struct Column {
     pub role: Role,
     /// The bounds of a `CHECK` constraint on a numeric column. Narrow bounds need fewer digits.
     pub check_range: Option<RangeInclusive<i128>>,
+    #[serde(with = "Extension::<4>")]
+    pub history: ColumnHistory,
     /// Whether every row holds the identity of its writer here. Replicas enforce it.
     pub holds_writer: bool,
+}
+
+/// What `ALTER TABLE` has done to a column.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ColumnHistory {
+    /// Earlier units, and batches of writers with an earlier schema, lack its vectors.
+    pub is_added: bool,
+    /// It keeps its index and its vectors, which are 0 in later rows. SQL cannot name it.
+    pub is_dropped: bool,
 }
 
 /// A validated list of columns.
@@ -52,6 +64,10 @@ pub enum SchemaError {
     ColumnCount(usize),
     #[error("name {0:?} must have 1 to {MAX_NAME_BYTES} bytes and no control characters")]
     InvalidName(String),
+    #[error("column {0:?} does not exist")]
+    UnknownColumn(String),
+    #[error("column {0:?} already exists")]
+    ColumnExists(String),
     #[error("column {name:?} {reason}")]
     InvalidColumn { name: String, reason: &'static str },
 }
@@ -75,6 +91,7 @@ impl Column {
             is_nullable: true,
             role,
             check_range: None,
+            history: ColumnHistory::default(),
             holds_writer: false,
         }
     }
@@ -91,10 +108,15 @@ impl Column {
         self.role == Role::Dimension && self.data_type != DataType::Boolean
     }
 
+    /// Returns whether the table has had a schema without this column, so that an input may lack it.
+    pub fn is_optional_input(&self) -> bool {
+        self.history != ColumnHistory::default()
+    }
+
     /// Checks `value` against the type and constraints, and returns the reason if it does not fit.
     pub fn validate_value(&self, value: &Value) -> Result<(), String> {
         match (value, self.data_type, self.integer_range()) {
-            (Value::Null, ..) if self.is_nullable => Ok(()),
+            (Value::Null, ..) if self.is_nullable || self.history.is_dropped => Ok(()),
             (Value::Null, ..) => Err("NULL violates the NOT NULL constraint".into()),
             (Value::Integer(integer), _, Some(range)) if range.contains(integer) => Ok(()),
             (Value::Integer(_), _, Some(_)) if self.check_range.is_some() => {
@@ -132,10 +154,9 @@ impl Column {
     }
 
     fn find_definition_error(&self, earlier_columns: &[Column]) -> Option<&'static str> {
-        if earlier_columns
-            .iter()
-            .any(|column| column.name == self.name)
-        {
+        if earlier_columns.iter().any(|column| {
+            column.name == self.name && !column.history.is_dropped && !self.history.is_dropped
+        }) {
             return Some("is defined twice");
         }
         if let DataType::Decimal { precision, scale } = self.data_type
@@ -154,6 +175,15 @@ impl Column {
             if range.is_empty() || !limits.is_some_and(is_within) {
                 return Some("needs a numeric type and a non-empty CHECK range within that type");
             }
+        }
+        let is_permanent = self.holds_writer || self.role == Role::Time;
+        if self.history.is_added && (is_permanent || !self.is_nullable) {
+            return Some(
+                "cannot be added as NOT NULL, the time_column or the writer_column, because it is NULL in earlier rows",
+            );
+        }
+        if self.history.is_dropped && is_permanent {
+            return Some("cannot be dropped because it is the time_column or the writer_column");
         }
         let is_unbounded_text = self.data_type == DataType::Varchar { max_length: None };
         match self.role {
@@ -211,8 +241,23 @@ impl TableSchema {
         (0..).zip(&self.columns)
     }
 
+    /// As [`Self::iter_columns`], without the dropped ones.
+    pub fn iter_visible_columns(&self) -> impl Iterator<Item = (ColumnIndex, &Column)> {
+        self.iter_columns().filter(|(_, x)| !x.history.is_dropped)
+    }
+
+    /// Returns the columns that the table was created with, and the added ones up to `last_used`.
+    /// No later `ADD COLUMN` changes that prefix.
+    pub fn select_stable_prefix(&self, last_used: ColumnIndex) -> Self {
+        let columns = (self.iter_columns())
+            .take_while(|(index, x)| *index <= last_used || !x.history.is_added);
+        Self {
+            columns: columns.map(|(_, column)| column.clone()).collect(),
+        }
+    }
+
     pub fn find_column(&self, name: &str) -> Option<ColumnIndex> {
-        self.iter_columns()
+        self.iter_visible_columns()
             .find(|(_, column)| column.name == name)
             .map(|(index, _)| index)
     }

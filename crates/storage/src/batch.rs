@@ -1,10 +1,16 @@
 //! The encoding of a batch's rows between writers and replicas, and its validation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Cursor,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Geometry, I256, IntSlice, Level, codec};
+use tallyhouse_primitives::{
+    Geometry, I256, IntSlice, IntVector, Level,
+    codec::{self, StreamDecoder},
+};
 use tallyhouse_schema::{
     Column, ColumnLayout, Dictionaries, Dictionary, EncodedRows, Encoding, Layout, MAX_BATCH_ROWS,
     TableSchema, Value, decode_short_text, encode_text,
@@ -30,7 +36,21 @@ enum PackedRows {
 
 /// Returns the limit on the rows of a batch or chunk of a table with `layout`: a power of two.
 pub fn get_max_batch_rows(geometry: Geometry, layout: &Layout) -> usize {
-    let row_count = MAX_BATCH_VALUES / layout.vector_count().next_power_of_two();
+    compute_max_rows(geometry, layout.vector_count())
+}
+
+/// As [`get_max_batch_rows`], for the vectors that the packed `rows` have. A writer with an earlier
+/// schema has fewer than the table.
+pub fn get_max_packed_rows(geometry: Geometry, initial_vector_count: usize, rows: &[u8]) -> usize {
+    // They start with the variant of `PackedRows` and the length of its `vectors`.
+    let prefix =
+        StreamDecoder::new(Cursor::new(&rows[..rows.len().min(8)])).decode_value::<(u32, u16)>();
+    let vector_count = prefix.map_or(0, |(_, count)| usize::from(count));
+    compute_max_rows(geometry, vector_count.max(initial_vector_count))
+}
+
+fn compute_max_rows(geometry: Geometry, vector_count: usize) -> usize {
+    let row_count = MAX_BATCH_VALUES / vector_count.next_power_of_two();
     row_count
         .min(MAX_BATCH_ROWS)
         .min(geometry.row_capacity(Level::Segment))
@@ -52,12 +72,13 @@ pub fn pack_rows(rows: &EncodedRows) -> Bytes {
 }
 
 /// Decodes untrusted `bytes`, and checks that they are the encoding of `row_count` valid rows of
-/// `schema`. The error never contains a value.
+/// `schema`. Omitted vectors of added columns are 0. The error never contains a value.
 ///
 /// # Soundness
 ///
 /// Proofs assume every bound that is checked here: digit ranges, zero under NULL, and registered
-/// dictionary codes. The caller limits `row_count` with [`get_max_batch_rows`].
+/// dictionary codes. The caller limits `row_count` with [`get_max_packed_rows`], and calls
+/// [`clear_dropped_columns`] before it stores the rows.
 pub fn unpack_rows(
     bytes: &[u8],
     row_count: usize,
@@ -70,7 +91,7 @@ pub fn unpack_rows(
     } = codec::decode(bytes).map_err(|error| error.to_string())?;
     let layout = Layout::new(schema);
     let (expected, actual) = (layout.vector_count(), vectors.len());
-    if actual != expected {
+    if !(layout.initial_vector_count()..=expected).contains(&actual) {
         return Err(format!(
             "the batch has {actual} vectors, expected {expected}"
         ));
@@ -81,7 +102,7 @@ pub fn unpack_rows(
             .map(|vector| vector.into_vector());
         vector.ok_or_else(|| format!("vector {index} does not have {row_count} values"))
     };
-    let rows = EncodedRows {
+    let mut rows = EncodedRows {
         row_count,
         vectors: vectors
             .into_iter()
@@ -90,14 +111,37 @@ pub fn unpack_rows(
             .collect::<Result<_, _>>()?,
         long_texts,
     };
+    (rows.vectors).resize_with(expected, || IntVector::U8(vec![0; row_count]));
     let long_texts =
         BTreeMap::from_iter(rows.long_texts.iter().map(|text| (encode_text(text), text)));
-    for ((index, column), column_layout) in schema.iter_columns().zip(layout.columns()) {
+    for ((index, column), column_layout) in schema
+        .iter_visible_columns()
+        .map(|x| (x, &layout.columns()[usize::from(x.0)]))
+    {
         let max_code = dictionaries.get(&index).map_or(0, Dictionary::len);
         check_column(&rows, column, column_layout, max_code, &long_texts)
             .map_err(|reason| format!("column {:?}: {reason}", column.name))?;
     }
     Ok(rows)
+}
+
+/// Discards the values that a writer with an earlier schema has sent for dropped columns.
+pub fn clear_dropped_columns(rows: &mut EncodedRows, schema: &TableSchema) {
+    for (index, _) in schema.iter_columns().filter(|(_, x)| x.history.is_dropped) {
+        for vector in Layout::new(schema).columns()[usize::from(index)].list_vectors() {
+            rows.vectors[usize::from(vector)] = IntVector::U8(vec![0; rows.row_count]);
+        }
+    }
+}
+
+/// As [`pack_rows`], without the trailing vectors of added columns that are 0. A load that is resumed
+/// after `ADD COLUMN` therefore signs the same batches.
+pub fn pack_table_rows(mut rows: EncodedRows, schema: &TableSchema) -> Bytes {
+    let min_count = Layout::new(schema).initial_vector_count();
+    let is_zero =
+        |vector: &mut IntVector| find_bounds(vector.as_slice()) == (I256::ZERO, I256::ZERO);
+    while rows.vectors.len() > min_count && rows.vectors.pop_if(is_zero).is_some() {}
+    pack_rows(&rows)
 }
 
 fn check_bounds(name: &str, values: IntSlice<'_>, min: i128, max: i128) -> Result<(), String> {

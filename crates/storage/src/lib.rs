@@ -27,7 +27,10 @@ mod store;
 mod tests;
 
 pub use append::{Append, BuiltUnits, build_units, compute_block_commitments};
-pub use batch::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows, unpack_rows};
+pub use batch::{
+    MAX_BATCH_BYTES, clear_dropped_columns, get_max_batch_rows, get_max_packed_rows, pack_rows,
+    pack_table_rows, unpack_rows,
+};
 pub use block_prefix::BlockPrefix;
 pub use disk::{Disk, Durability, FileContent, LocalDisk};
 pub use error::{StorageError, is_resource_error};

@@ -8,6 +8,8 @@
 //! | `2v + 1` | Its [`VectorHints`] |
 //! | `2n` | The [`WriterRun`]s |
 //! | `2n + 1` | The long texts that are not in a child object |
+//!
+//! A later vector belongs to a column that was added since. It is 0, as is its blinder.
 
 pub(crate) mod gather;
 
@@ -120,12 +122,17 @@ impl UnitReader<'_> {
         self.info
     }
 
+    fn has_vector(&self, vector: VectorIndex) -> bool {
+        let count_vectors = |part: &Arc<Object>| Some(part.get_rows().ok()?.1.len());
+        (self.parts.first().and_then(count_vectors)).is_none_or(|count| usize::from(vector) < count)
+    }
+
     /// Returns the values of `vector`, in place if they are stored as an array.
     pub fn read_vector(&self, vector: VectorIndex) -> Result<UnitVector, StorageError> {
         let mut parts = Vec::with_capacity(self.parts.len());
         let mut first_row = 0;
         for part in &self.parts {
-            if !part.get_packing(vector)?.is_zero() {
+            if self.has_vector(vector) && !part.get_packing(vector)?.is_zero() {
                 parts.push((
                     first_row,
                     self.store.record_corruption(part.read_values(vector))?,
@@ -138,6 +145,9 @@ impl UnitReader<'_> {
 
     /// Returns all values of `vector` as one array.
     pub fn read_dense_vector(&self, vector: VectorIndex) -> Result<IntVector, StorageError> {
+        if !self.has_vector(vector) {
+            return Ok(IntVector::U8(vec![0; self.info.row_count as usize]));
+        }
         let parts = self.parts.iter().map(|part| part.read_values(vector));
         let parts: Vec<_> = self.store.record_corruption(parts.collect())?;
         let parts = Vec::from_iter(parts.iter().map(StoredVector::as_slice));
@@ -162,6 +172,14 @@ impl UnitReader<'_> {
 
     /// Returns what opens the unit's commitment to `vector`.
     pub fn read_hint(&self, vector: VectorIndex) -> Result<UnitHint, StorageError> {
+        if !self.has_vector(vector) {
+            let page_count = self
+                .store
+                .record_corruption(self.parts[0].read_hints(0))?
+                .pages
+                .len();
+            return Ok(UnitHint::for_identity(self.info.level, page_count));
+        }
         let blinder = derive_blinder(&self.root.metadata.seed, &vector);
         if self.info.level == Level::Page {
             return Ok(UnitHint::for_page(blinder));

@@ -104,7 +104,7 @@ impl ViewLayout {
         match &self.rows {
             ViewRows::Permuted(vectors) => vectors.clone(),
             ViewRows::Grouped(rollup) => {
-                let sums = (table.vector_count() as VectorIndex..).take(rollup.summands.len());
+                let sums = (rollup.find_first_sum_vector(table)..).take(rollup.summands.len());
                 (rollup.list_table_vectors(table).into_iter())
                     .chain(sums)
                     .collect()
@@ -223,6 +223,8 @@ fn list_index_vectors(
         let vectors = (keys.iter().copied().filter_map(list_key_vectors)).chain(others);
         return vectors.flatten().filter(|x| seen.insert(*x)).collect();
     }
+    // `ADD COLUMN` must not change the layout of an index.
+    let schema = &schema.select_stable_prefix(keys.iter().map(|x| x.column).max().unwrap_or(0));
     let columns = || schema.iter_columns().zip(layout.columns());
     let coarsest_keys =
         (schema.iter_columns()).filter_map(|x| list_possible_keys(x).first().copied());

@@ -183,7 +183,7 @@ impl AuditedRows {
         view_vectors: Vec<VectorIndex>,
         rollup: Option<&Rollup>,
     ) -> Self {
-        let value_bytes = list_value_bytes(&Layout::new(schema));
+        let mut value_bytes = list_value_bytes(&Layout::new(schema));
         let Some(rollup) = rollup else {
             return Self {
                 value_bytes,
@@ -206,7 +206,7 @@ impl AuditedRows {
         let groups = GroupTerms {
             key_vectors: rollup.key_vectors.clone(),
             copied_vectors: rollup.list_table_vectors(&layout),
-            first_sum_vector: layout.vector_count() as VectorIndex,
+            first_sum_vector: rollup.find_first_sum_vector(&layout),
             summands: rollup.summands.iter().map(lower).collect(),
             extremes: Vec::from_iter(
                 rollup
@@ -215,6 +215,7 @@ impl AuditedRows {
                     .map(|x| lower(&Expr::Value(*x))),
             ),
         };
+        value_bytes.retain(|vector, _| *vector < groups.first_sum_vector);
         let variables = groups.summands.iter().flat_map(|term| term.variables());
         let mut unit_vectors = BTreeSet::from_iter(variables.map(|x| x.vector));
         unit_vectors.extend(&groups.copied_vectors);

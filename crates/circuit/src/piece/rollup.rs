@@ -26,11 +26,24 @@ pub struct Rollup {
     /// key vectors together have the least and the greatest value of each.
     #[serde(with = "Extension::<2>")]
     pub extreme_columns: Vec<ColumnIndex>,
-    /// The sum of `summands[i]` over the set is in vector `i` after the table's last vector.
+    /// The sum of `summands[i]` over the set is in vector `i` from [`Self::find_first_sum_vector`].
     pub summands: Vec<Expr>,
 }
 
 impl Rollup {
+    /// Returns the vector of the first sum. It follows the table's initial columns and those that the
+    /// rollup reads, so `ADD COLUMN` does not change it. Later columns have vectors with the same indexes,
+    /// but no term over the rollup reads those.
+    pub fn find_first_sum_vector(&self, layout: &Layout) -> VectorIndex {
+        if layout.initial_vector_count() == layout.vector_count() {
+            return layout.vector_count() as VectorIndex;
+        }
+        let summed = (self.summands.iter().flat_map(Expr::list_columns))
+            .filter_map(|column| layout.get_column(column)?.list_vectors().pop());
+        let last_used = summed.chain(self.list_table_vectors(layout)).max();
+        layout.count_stable_vectors(last_used.unwrap_or(0))
+    }
+
     /// Returns the key vectors, and then the other vectors of the extreme columns.
     pub fn list_table_vectors(&self, layout: &Layout) -> Vec<VectorIndex> {
         let columns = self
@@ -147,7 +160,7 @@ impl QueryCircuit {
             self.geometry.row_capacity(Level::Segment) as u64,
         );
         let stored = Vec::from_iter(
-            (self.layout.vector_count()..)
+            (usize::from(rollup.find_first_sum_vector(&self.layout))..)
                 .zip(&rollup.summands)
                 .filter_map(|(vector, summand)| {
                     let summand = filtered.lower_expression(summand);

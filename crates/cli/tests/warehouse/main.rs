@@ -8,6 +8,7 @@ mod bad_pieces;
 mod bench;
 mod chain_faults;
 mod changing_plans;
+mod column_changes;
 mod decoders;
 mod differencing;
 mod differential;

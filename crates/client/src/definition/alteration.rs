@@ -1,7 +1,7 @@
 //! `ALTER TABLE`.
 
 use tallyhouse_ledger::{Header, Operation, Rejection, Table};
-use tallyhouse_sql::{ReplicationOptions, TableName};
+use tallyhouse_sql::{ColumnChanges, ReplicationOptions, TableName};
 use tokio::time::Instant;
 
 use super::report_missing_upgrade;
@@ -84,6 +84,30 @@ impl Client {
             row_count: None,
             notice: retention_days.and_then(|days| describe_earlier_rows(&table, days)),
         })
+    }
+
+    pub(crate) async fn change_columns(
+        &self,
+        name: &TableName,
+        changes: &ColumnChanges,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let (
+            header,
+            Table {
+                id: table,
+                definition,
+                ..
+            },
+        ) = self.find_own_table(name, deadline).await?;
+        if !header.get_rules().has_column_changes {
+            return Err(report_missing_upgrade("changing a column", header.version));
+        }
+        let changes = changes.resolve_changes(&definition.schema)?;
+        let operations = vec![Operation::ChangeColumns { table, changes }];
+        (self.execute_operations(header, StatementScope::Table(table), operations, deadline))
+            .await?;
+        Ok(Response::from_tag("ALTER TABLE"))
     }
 
     pub(crate) async fn consent_to_retention(

@@ -11,7 +11,7 @@ use tallyhouse_schema::{
     BatchError, ColumnIndex, Dictionaries, Dictionary, EncodedRows, Encoding, Layout, RowBatch,
     TableSchema,
 };
-use tallyhouse_storage::{pack_rows, unpack_rows};
+use tallyhouse_storage::{pack_table_rows, unpack_rows};
 
 use super::{DimensionValues, encoder::PackedBatch};
 use crate::{ClientError, TableSnapshot};
@@ -54,8 +54,8 @@ impl DraftBatch {
             rows.encode(schema, &dictionaries)
         })?;
         let packed = PackedBatch {
-            rows: pack_rows(&encoded),
             row_count: encoded.row_count as u32,
+            rows: pack_table_rows(encoded, schema),
             min_height: snapshot.header().height,
         };
         Ok(Self {
@@ -115,11 +115,12 @@ impl DraftBatch {
             let slice_vector = |x: &IntVector| x.as_slice().slice(range.clone()).to_vector();
             let mut part = self.clone();
             part.packed.row_count = range.len() as u32;
-            part.packed.rows = pack_rows(&EncodedRows {
+            let rows = EncodedRows {
                 row_count: range.len(),
                 vectors: all_rows.vectors.iter().map(slice_vector).collect(),
                 long_texts: all_rows.long_texts.clone(),
-            });
+            };
+            part.packed.rows = pack_table_rows(rows, schema);
             part
         };
         Ok([0..row_count, row_count..self.row_count()].map(select_rows))
@@ -191,7 +192,7 @@ impl DraftBatch {
             *codes = IntVector::collect_in_range(final_codes, I256::ZERO, registered.len().into());
         }
         Ok(PackedBatch {
-            rows: pack_rows(&rows),
+            rows: pack_table_rows(rows, schema),
             row_count: self.packed.row_count,
             min_height: snapshot.header().height,
         })

@@ -93,6 +93,9 @@ impl WriterCache {
             writers.pop_first();
         }
         let snapshot = writer.encoder.get_snapshot();
+        writers.retain(|_, x| {
+            x.table().id != snapshot.table.id || x.table().definition == snapshot.table.definition
+        });
         let cached = (writers.entry((writer.table().id, seconds))).or_insert(Arc::new(writer));
         // Its height makes lagging nodes wait for a grant that is newer than the cached writer.
         cached.encoder.advance_snapshot(snapshot);

@@ -10,4 +10,5 @@ mod outages;
 mod overload;
 mod recovery;
 mod registrations;
+mod retention;
 mod writes;

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{AggregatePolicy, DimensionUse, ViewDefinition};
 use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed, codec::Extension};
-use tallyhouse_schema::{DayRange, TableSchema, Value};
+use tallyhouse_schema::{ColumnChange, DayRange, TableSchema, Value};
 
 use crate::{
     Certificate, DictionaryUsage, FingerprintPage, NoiseCommitment, Replication,
@@ -194,6 +194,12 @@ pub enum Operation {
         #[serde(serialize_with = "Extension::<4>::serialize_variant")]
         certificate: Certificate<NoiseCommitment>,
         nonce: [u8; 32],
+    },
+    /// Applies `changes` in order. Owner only.
+    ChangeColumns {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        table: TableId,
+        changes: Vec<ColumnChange>,
     },
 }
 

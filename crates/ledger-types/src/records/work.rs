@@ -34,7 +34,7 @@ impl Operation {
             Self::CreateTable { .. } | Self::CreateIndexedTable { .. } | Self::DropTable { .. } => {
                 TABLE_WORK
             }
-            Self::SetRetention { .. } => ALTERATION_WORK,
+            Self::SetRetention { .. } | Self::ChangeColumns { .. } => ALTERATION_WORK,
             Self::ConsentToRetention { .. } => TABLE_WORK,
             Self::FundEscrows { clusters, .. } => clusters.len() * ESCROW_WORK,
             Self::CloseEscrows { .. } | Self::WithdrawEscrows { .. } => {

@@ -125,7 +125,7 @@ impl Quota {
             ));
         }
         for (index, column) in
-            (table.definition.schema.iter_columns()).filter(|(_, x)| x.has_dictionary())
+            (table.definition.schema.iter_visible_columns()).filter(|(_, x)| x.has_dictionary())
         {
             let (subject, length) = (
                 format!("{name}.{}", column.name),

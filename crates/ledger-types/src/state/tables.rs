@@ -12,7 +12,7 @@ use crate::{ProofError, Retention, TableId, TableName, ViewId};
 /// The capacity of one column's dictionary.
 pub const MAX_DICTIONARY_VALUES: u32 = (1 << 18) - 1;
 
-/// The immutable part of a table.
+/// The part of a table that only `ALTER TABLE` changes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableDefinition {
     pub name: TableName,
@@ -31,6 +31,9 @@ pub struct TableHead {
     pub version: u64,
     /// The digest of the previous version; at version 0, the digest of the definition.
     pub previous: Digest,
+    /// The digest of the schema, if it has changed since version 0.
+    #[serde(with = "Extension::<4>")]
+    pub schema_digest: Option<Digest>,
     /// The rows of versions that added fewer than the `min_group_size` of both the default and a
     /// current grant. It is 0 from [`tallyhouse_plan::SMALL_TABLE_ROW_LIMIT`] rows on.
     #[serde(with = "Extension::<3>")]

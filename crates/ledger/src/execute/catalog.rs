@@ -17,7 +17,7 @@ use crate::{
     state::{content::TableContent, entry::*},
 };
 
-fn reject_input(reason: impl ToString) -> Rejection {
+pub(super) fn reject_input(reason: impl ToString) -> Rejection {
     Rejection::InvalidInput(reason.to_string())
 }
 
@@ -85,6 +85,11 @@ impl Executor {
         schema: &TableSchema,
     ) -> Result<(), Rejection> {
         self.check_new_name(owner, name)?;
+        if schema.columns().iter().any(|x| x.is_optional_input()) {
+            return Err(reject_input(
+                "a new table cannot have added or dropped columns",
+            ));
+        }
         let parameters = self.genesis.parameters();
         let deposit = parameters.table_deposit;
         let table_count = u64::from(self.state.get_account(owner).table_count) + 1;

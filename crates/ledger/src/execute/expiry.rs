@@ -32,7 +32,7 @@ impl State {
             let content = state.tables.get(&table)?;
             let retention = content.retention.as_ref();
             let expiry = retention.map(|x| (x.list_first_days(), x.removed_row_count));
-            Some((content.vector_count, expiry))
+            Some((content.schema_digest, expiry))
         };
         describe_table(earlier).is_some_and(|old| Some(old) != describe_table(self))
     }

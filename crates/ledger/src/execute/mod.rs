@@ -3,6 +3,7 @@
 mod append;
 mod catalog;
 mod closing;
+mod columns;
 mod expiry;
 mod finished_loads;
 mod generations;

@@ -458,6 +458,7 @@ impl Executor {
                 ..
             }) => (table, self.is_exempt_grant_change(table, grantee, terms)),
             Operation::CreateView { table, .. }
+            | Operation::ChangeColumns { table, .. }
             | Operation::Grant { table, .. }
             | Operation::PublishFingerprints { table, .. }
             | Operation::RegisterValues { table, .. } => (table, false),

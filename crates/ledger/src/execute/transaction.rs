@@ -40,6 +40,18 @@ impl Executor {
                     MAX_TRANSACTION_VALUES,
                 )?;
             }
+            // Each visits all lanes and all writers or grants of its table.
+            let alterations = operations.iter().filter(|x| {
+                matches!(
+                    x,
+                    Operation::SetRetention { .. } | Operation::ChangeColumns { .. }
+                )
+            });
+            check_limit(
+                "the transaction's alterations of tables",
+                alterations.count(),
+                2,
+            )?;
             executor.apply_within_memory_limit(signed.signer, operations)
         });
         self.state.put::<Outcomes>(
@@ -213,6 +225,9 @@ impl Executor {
                 table,
                 retention_days,
             } => self.record_consent(signer, table, retention_days),
+            Operation::ChangeColumns { table, ref changes } => {
+                self.change_columns(signer, table, changes)
+            }
             Operation::ClaimRevenue { table } => self.claim_revenue(signer, table),
             Operation::ClaimDimension { table, requested } => {
                 self.claim_dimension(signer, table, requested)

@@ -27,6 +27,7 @@ pub(crate) struct TableContent {
     /// The stored rows, expired ones included.
     pub row_count: u64,
     pub retention: Option<Retention>,
+    pub schema_digest: Option<Digest>,
     /// The full segments, by their [`Unit::number`].
     pub numbered_segments: imbl::OrdMap<u32, UnitId>,
     /// As [`TableHead::next_segment_number`].
@@ -119,6 +120,7 @@ impl TableContent {
             isolated_row_count: 0,
             row_count: self.count_live_rows(),
             retention: self.retention.clone(),
+            schema_digest: self.schema_digest,
             column_days: summary
                 .map(|x| x.bounds.column_days.clone())
                 .unwrap_or_default(),

@@ -253,6 +253,7 @@ fn read_table(
         vector_count: head.vector_count,
         next_segment_number: head.next_segment_number,
         retention: head.retention.clone(),
+        schema_digest: head.schema_digest,
         dictionaries: Arc::new(dictionaries),
         noise_key: head.noise_key,
         ..TableContent::default()

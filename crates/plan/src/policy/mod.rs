@@ -314,9 +314,10 @@ pub fn format_column_sets<'a>(
     sets: impl IntoIterator<Item = &'a BTreeSet<ColumnIndex>>,
     schema: &TableSchema,
 ) -> String {
-    let get_name =
-        |index: &ColumnIndex| schema.get_column(*index).map_or("?", |column| &column.name);
-    let format_set = |set: &BTreeSet<_>| Vec::from_iter(set.iter().map(get_name)).join(", ");
+    let format_set = |set: &BTreeSet<_>| {
+        let columns = (schema.iter_visible_columns()).filter(|(index, _)| set.contains(index));
+        Vec::from_iter(columns.map(|(_, column)| column.name.as_str())).join(", ")
+    };
     Vec::from_iter(sets.into_iter().map(format_set))
         .join("; ")
         .replace('\'', "''")

@@ -54,7 +54,13 @@ impl TableDescription {
         Self {
             oid: FIRST_TABLE_OID + table.id.0 as i64,
             row_count: table.head.row_count,
-            columns: table.definition.schema.columns().to_vec(),
+            columns: Vec::from_iter(
+                table
+                    .definition
+                    .schema
+                    .iter_visible_columns()
+                    .map(|(_, x)| x.clone()),
+            ),
             access_list: owner.map_or(Null, |owner| {
                 format_array([owner].into_iter().chain(privileges).map(format_item))
             }),

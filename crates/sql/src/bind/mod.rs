@@ -257,7 +257,10 @@ impl<'a> Binder<'a> {
                 ),
             )
         };
-        schema.columns().iter().map(define).unzip()
+        let (ids, columns): (Vec<_>, Vec<_>) = schema.columns().iter().map(define).unzip();
+        let visible =
+            (columns.into_iter().zip(schema.columns())).filter(|(_, x)| !x.history.is_dropped);
+        (ids, visible.map(|(column, _)| column).collect())
     }
 
     fn get_scope(&mut self) -> &mut Scope<'a> {

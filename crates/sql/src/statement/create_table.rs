@@ -44,12 +44,29 @@ pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, Options)> {
         ]
         .concat(),
     )?;
+    let schema = TableSchema::new(convert_columns(&definitions, &constraints, &options)?)
+        .map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))?;
+    Ok((schema, options))
+}
+
+/// Parses `name type [constraints] [WITH (role = 'name')]`.
+pub fn parse_added_column(parser: &mut Parser) -> Result<Column> {
+    let definition = parser.parse_column_def()?;
+    let options = Options::parse(parser, &ROLE_OPTIONS.map(|(name, _)| name))?;
+    Ok(convert_columns(&[definition], &[], &options)?.remove(0))
+}
+
+fn convert_columns(
+    definitions: &[ColumnDef],
+    constraints: &[TableConstraint],
+    options: &Options,
+) -> Result<Vec<Column>> {
     let mut checks = Vec::new();
     let mut columns = definitions
         .iter()
         .map(|definition| convert_column(definition, &mut checks))
         .collect::<Result<Vec<_>>>()?;
-    for constraint in &constraints {
+    for constraint in constraints {
         match constraint {
             TableConstraint::Check(check) if check.enforced != Some(false) => {
                 checks.push(&check.expr)
@@ -79,9 +96,7 @@ pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, Options)> {
             }
         }
     }
-    let schema = TableSchema::new(columns)
-        .map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))?;
-    Ok((schema, options))
+    Ok(columns)
 }
 
 /// `sqlparser` consumes these options of other dialects at the end of a column, and returns nothing.

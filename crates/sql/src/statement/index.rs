@@ -8,8 +8,8 @@ use sqlparser::{
     parser::{IsOptional, Parser},
     tokenizer::Token,
 };
-use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, ViewDefinition};
-use tallyhouse_schema::{ColumnIndex, DataType, MICROSECONDS_PER_DAY, TableSchema};
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, MAX_AGGREGATES, ViewDefinition};
+use tallyhouse_schema::{ColumnIndex, DataType, MICROSECONDS_PER_DAY, Role, TableSchema};
 
 use super::{Statement, normalize_identifier, options::Options, parser::parse_name};
 use crate::{
@@ -75,6 +75,22 @@ impl IndexDefinition {
             let count =
                 Aggregate::from_column(AggregateFunction::Count, find_column(schema, name)?);
             definition.plan.aggregates.push(count);
+        }
+        // An index without a list of columns holds only those that the table was created with.
+        if self.included_columns.is_empty()
+            && schema
+                .iter_visible_columns()
+                .any(|(_, x)| x.history.is_added)
+        {
+            let columns = (schema.iter_visible_columns()).filter(|(_, x)| {
+                x.role != Role::Identifier && (x.has_dictionary() || x.integer_range().is_some())
+            });
+            let counts =
+                columns.map(|(index, _)| Aggregate::from_column(AggregateFunction::Count, index));
+            definition
+                .plan
+                .aggregates
+                .extend(counts.take(MAX_AGGREGATES));
         }
         Ok(definition)
     }

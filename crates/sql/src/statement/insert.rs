@@ -151,11 +151,9 @@ impl Insert {
 
     fn resolve_targets(&self, schema: &TableSchema) -> Result<Vec<usize>> {
         if self.columns.is_empty() {
-            return Ok((0..self
-                .rows
-                .first()
-                .map_or(0, Vec::len)
-                .min(schema.columns().len()))
+            let indexes = schema.iter_visible_columns().map(|(index, _)| index.into());
+            return Ok(indexes
+                .take(self.rows.first().map_or(0, Vec::len))
                 .collect());
         }
         let mut targets = Vec::new();

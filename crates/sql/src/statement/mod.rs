@@ -1,5 +1,6 @@
 //! Parsing of statements.
 
+mod alter_columns;
 mod create_table;
 mod dialect;
 mod grant;
@@ -15,6 +16,7 @@ use tallyhouse_ledger::{Grantee, Privilege};
 use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::TableSchema;
 
+pub use alter_columns::ColumnChanges;
 pub use grant::{GrantStatement, describe_options};
 pub use index::IndexDefinition;
 pub use insert::Insert;
@@ -52,6 +54,10 @@ pub enum Statement {
     ConsentToRetention {
         table: TableName,
         retention_days: u16,
+    },
+    AlterColumns {
+        table: TableName,
+        changes: ColumnChanges,
     },
     Insert(Insert),
     Grant(GrantStatement),

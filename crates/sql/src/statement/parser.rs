@@ -10,7 +10,7 @@ use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::validate_name;
 
 use super::{
-    Insert, Query, ReplicationOptions, Statement, ViewOptions, create_table,
+    ColumnChanges, Insert, Query, ReplicationOptions, Statement, ViewOptions, create_table,
     dialect::{StrictDialect, correct_tokens},
     grant,
     options::Options,
@@ -339,10 +339,8 @@ fn parse_alter_table(parser: &mut Parser) -> Result<Statement> {
         return parse_consent(parser, table);
     }
     if !parser.peek_keyword(Keyword::SET) {
-        bail!(
-            Unsupported,
-            "ALTER TABLE supports only SET (option = value, ...)"
-        );
+        let changes = ColumnChanges::parse(parser)?;
+        return Ok(Statement::AlterColumns { table, changes });
     }
     let names = [&ReplicationOptions::NAMES[..], &[RETENTION_OPTION]].concat();
     let options = Options::parse_after(parser, Keyword::SET, &names)?;

@@ -47,6 +47,13 @@ impl UnitReader<'_> {
         vector: VectorIndex,
         selections: &[&RowSelection],
     ) -> Result<Vec<IntVector>, StorageError> {
+        if !self.has_vector(vector) {
+            return Ok(Vec::from_iter(
+                selections
+                    .iter()
+                    .map(|x| IntVector::U8(vec![0; x.offsets.len()])),
+            ));
+        }
         let (mut min, mut max) = (I256::ZERO, I256::ZERO);
         let mut sections = Vec::with_capacity(self.parts.len());
         for part in &self.parts {

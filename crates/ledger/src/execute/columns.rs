@@ -1,0 +1,145 @@
+//! Adding, renaming and dropping columns. No stored unit changes.
+
+use std::sync::Arc;
+
+use tallyhouse_plan::{AggregatePolicy, Expr, ViewKind};
+use tallyhouse_primitives::{Digest, Identity};
+use tallyhouse_schema::{ColumnChange, ColumnIndex, Layout, Role, TableSchema};
+
+use super::{Executor, catalog::reject_input};
+use crate::{
+    Grant, Grantee, Rejection, StateReader, TableDefinition, TableId, View,
+    internal::check_limit,
+    state::entry::{Allowances, Collection, Grants, TableDefinitions},
+};
+
+/// Each change validates the whole schema.
+const MAX_COLUMN_CHANGES: usize = 64;
+
+/// A materialized view that is read by name runs its text, which may name a column that its plan omits.
+fn is_used_by_view(view: &View, index: ColumnIndex, name: &str) -> bool {
+    let definition = &view.definition;
+    let (sql, name) = (definition.sql.to_lowercase(), name.to_lowercase());
+    let is_name_character = |x: char| x.is_alphanumeric() || x == '_' || x == '\'';
+    let is_identifier = |(start, _)| {
+        let (before, after) = (&sql[..start], &sql[start + name.len()..]);
+        !before.ends_with(is_name_character)
+            && !after.starts_with(|x| is_name_character(x) || x == '(')
+    };
+    (definition.plan.iter_expressions()).any(|x| x.list_columns().contains(&index))
+        || definition.kind == ViewKind::Materialized && sql.match_indices(&name).any(is_identifier)
+}
+
+fn list_policy_columns(policy: &AggregatePolicy) -> impl Iterator<Item = ColumnIndex> {
+    (policy.expressions.iter().flat_map(Expr::list_columns))
+        .chain(policy.suppression.contributors.map(|x| x.column))
+        .chain(policy.extensions.weight_columns.iter().copied())
+}
+
+impl Executor {
+    pub(super) fn change_columns(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        changes: &[ColumnChange],
+    ) -> Result<(), Rejection> {
+        check_limit(
+            "the number of column changes",
+            changes.len(),
+            MAX_COLUMN_CHANGES,
+        )?;
+        let definition = self.check_owner(signer, table)?;
+        let old = &definition.schema;
+        let schema = (changes.iter())
+            .try_fold(old.clone(), |schema, x| schema.apply_change(x))
+            .map_err(reject_input)?;
+        self.check_grant_columns(table, &schema)?;
+        self.release_view_columns(signer, table, old, &schema)?;
+        self.keep_unlimited_dimension(table, old, &schema);
+        // All blocks of a segment have the same vectors, and all signers of a chunk clear the same ones.
+        let list_histories =
+            |x: &TableSchema| Vec::from_iter(x.columns().iter().map(|x| x.history));
+        if list_histories(old) != list_histories(&schema) {
+            self.close_open_segments(table, |_| true);
+        }
+        let content = self.edit_content(table)?;
+        content.vector_count = Layout::new(&schema).vector_count() as u16;
+        content.schema_digest = Some(Digest::hash_value("tallyhouse/table-schema/v4", &schema));
+        let definition = TableDefinition {
+            schema,
+            ..TableDefinition::clone(&definition)
+        };
+        (self.state).put::<TableDefinitions>((), table, Arc::new(definition));
+        Ok(())
+    }
+
+    fn iter_policies(&self, table: TableId) -> impl Iterator<Item = (Grantee, &AggregatePolicy)> {
+        let leaves = self
+            .state
+            .entries
+            .list_items(&Grants::compute_prefix(&table));
+        leaves.filter_map(|leaf| match Grants::match_entry(&leaf.entry)? {
+            ((grantee, _), Grant::Aggregate(terms)) => Some((*grantee, &terms.policy)),
+            (_, Grant::Insert | Grant::Select) => None,
+        })
+    }
+
+    fn check_grant_columns(&self, table: TableId, schema: &TableSchema) -> Result<(), Rejection> {
+        for (grantee, policy) in self.iter_policies(table) {
+            let mut columns = list_policy_columns(policy).filter_map(|x| schema.get_column(x));
+            if let Some(column) = columns.find(|column| column.history.is_dropped) {
+                return Err(reject_input(format!(
+                    "the AGGREGATE grant to {grantee} uses column {:?}; change or revoke it first",
+                    column.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops the views that use a dropped column. Fails if a materialized view uses a dropped or renamed one.
+    fn release_view_columns(
+        &mut self,
+        owner: Identity,
+        table: TableId,
+        old: &TableSchema,
+        new: &TableSchema,
+    ) -> Result<(), Rejection> {
+        for ((index, old), new) in old
+            .iter_columns()
+            .zip(new.columns())
+            .filter(|((_, x), y)| x != y)
+        {
+            let mut views = self.state.list_views(table);
+            views.retain(|view| is_used_by_view(view, index, &old.name));
+            for view in views {
+                if view.definition.kind == ViewKind::Materialized {
+                    return Err(reject_input(format!(
+                        "the materialized view {:?} uses column {:?}; drop that view first",
+                        view.name, old.name
+                    )));
+                } else if new.history.is_dropped {
+                    self.drop_view(owner, table, &view.name)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A buyer has had unlimited use of a table's only dimension, so it must not choose a second one.
+    fn keep_unlimited_dimension(&mut self, table: TableId, old: &TableSchema, new: &TableSchema) {
+        let allowances = self.iter_policies(table).filter_map(|(grantee, policy)| {
+            let mut allowance = policy.create_allowance(new)?;
+            let dimensions = old
+                .iter_columns()
+                .filter(|(_, x)| x.role == Role::Dimension);
+            allowance
+                .unlimited
+                .extend(dimensions.map(|(index, _)| index));
+            (policy.create_allowance(old).is_none()).then_some((grantee, allowance))
+        });
+        for (grantee, allowance) in Vec::from_iter(allowances) {
+            self.state.put::<Allowances>(table, grantee, allowance);
+        }
+    }
+}

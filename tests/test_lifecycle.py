@@ -1,0 +1,151 @@
+"""Retention, quotas and changes of columns, through the command, the proxy and Python."""
+
+import json
+import re
+import shutil
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import psycopg
+import pytest
+import tallyhouse
+
+from format_corpus import extract_archive
+from format_fixture import ROW_COUNT, SUM_BY_PORT, format_rows
+from network import Network, User, wait_until
+from test_formats import compute_sums, run_stored_network
+from test_operations import read_status
+
+
+def format_day(age_days: int) -> str:
+    return (datetime.now(UTC) - timedelta(days=age_days)).date().isoformat()
+
+
+def test_retention_covers_earlier_rows_only_with_consent(network: Network) -> None:
+    owner, writer = network.owner, network.writer
+    insert = f"INSERT INTO visits VALUES ('{format_day(0)}'), ('{format_day(50)}')"
+    count_rows = "SELECT count(*) FROM visits"
+    owner.run_sql(f"""
+        CREATE TABLE visits (day DATE NOT NULL) WITH (time_column = 'day', retention_days = 90);
+        GRANT INSERT ON visits TO '{writer.get_identity()}'""")
+    writer.run_sql(insert)
+    assert "CONSENT TO" in owner.run_sql("ALTER TABLE visits SET (retention_days = 30)").stderr
+    assert "1 of the rows are older" in writer.run_sql(insert).stderr
+    assert owner.query_rows(count_rows) == [[3]]
+    with owner.run_proxy() as uri, psycopg.connect(uri) as connection:
+        cohorts = connection.execute("SHOW RETENTION ON visits").fetchall()
+    assert [(row[1], *row[3:]) for row in cohorts] == [
+        (90, 2, 2, writer.get_identity()),
+        (30, 2, 1, ""),
+    ]
+
+    writer.run_sql("ALTER TABLE visits SET (retention_days = 1)", expected_code=3)
+    writer.run_sql("ALTER TABLE visits CONSENT TO (retention_days = 30)")
+    wait_until(lambda: owner.query_rows(count_rows) == [[2]])
+    error = writer.run_sql(f"INSERT INTO visits VALUES ('{format_day(-3)}')", expected_code=2)
+    assert "after tomorrow" in error.stderr
+
+
+@pytest.mark.parametrize(
+    ("definition", "message"),
+    [
+        ("(day DATE) WITH (time_column = 'day', retention_days = 9)", "NOT NULL"),
+        ("(day DATE NOT NULL) WITH (retention_days = 9)", "time_column"),
+        ("(day DATE NOT NULL) WITH (time_column = 'day', retention_days = 0)", "1 to 36500"),
+    ],
+)
+def test_invalid_retention_creates_no_table(owner: User, definition: str, message: str) -> None:
+    assert message in owner.run_sql(f"CREATE TABLE invalid {definition}", expected_code=2).stderr
+    owner.run_sql("DESCRIBE invalid", expected_code=2)
+
+
+def test_quotas_show_their_use_and_remedy(network: Network) -> None:
+    owner = network.owner
+    owner.run_sql("CREATE TABLE counted (id INTEGER); INSERT INTO counted VALUES (1), (2)")
+    owner.run_command("credits", "deposit", "counted", 1_000)
+    [rows, *_] = owner.query_rows("SHOW QUOTAS ON counted")
+    assert rows[:4] == ["rows", "counted", 2, 50_000_000_000]
+    status = read_status(network).stdout
+    assert re.search(r"quota rows \(\w+\): \d+ of \d+ used.*credits deposit", status)
+    assert re.search(r"quota table_memory_bytes .*memory_budget_mib", status)
+
+
+def test_files_of_earlier_schemas_load_once(owner: User, tmp_path: Path) -> None:
+    def load_file(text: str) -> None:
+        (tmp_path / "rows.csv").write_text(text)
+        owner.run_command("load", "boxes", tmp_path / "rows.csv")
+
+    owner.run_sql("CREATE TABLE boxes (id INT, kind VARCHAR NOT NULL) WITH (dimensions = 'kind')")
+    first_file = "id,kind\n1,dry\n"
+    load_file(first_file)
+    for change, text in [
+        ("ADD COLUMN teu INTEGER", "id,kind,teu\n2,dry,20\n"),
+        ("ADD COLUMN left_at TIMESTAMP", "id,kind,left_at\n3,wet,2026-02-03 04:05\n"),
+        ("DROP COLUMN kind", "id,teu\n4,40\n"),
+        ("RENAME COLUMN teu TO size", "id,kind,size\n5,new,50\n"),
+    ]:
+        owner.run_sql(f"ALTER TABLE boxes {change}")
+        load_file(first_file)
+        load_file(text)
+    answer = owner.query_json("SELECT * FROM boxes ORDER BY id")
+    assert answer["columns"] == ["id", "size", "left_at"]
+    assert [row[:2] for row in answer["rows"]] == [[1, None], [2, 20], [3, None], [4, 40], [5, 50]]
+    by_month = "SELECT date_trunc('month', left_at)::date, count(*) FROM boxes GROUP BY 1"
+    assert owner.query_rows(f"{by_month} ORDER BY 1") == [["2026-02-01", 1], [None, 4]]
+
+
+def test_open_connections_follow_column_changes(owner: User) -> None:
+    with (
+        owner.run_proxy() as uri,
+        psycopg.connect(uri, autocommit=True) as connection,
+        tallyhouse.connect(owner.profile) as package,
+    ):
+        connection.execute("CREATE TABLE items (a INT NOT NULL, b INT) WITH (measures = 'a, b')")
+        connection.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(b) FROM items")
+        connection.execute("INSERT INTO items VALUES (1, 2)")
+        package.execute("ALTER TABLE items DROP a, DROP IF EXISTS z, ADD IF NOT EXISTS c TEXT")
+        connection.execute("INSERT INTO items VALUES (3, 'x')")
+        rows = connection.execute("SELECT * FROM items ORDER BY 1").fetchall()
+        assert rows == [(2, None), (3, "x")]
+        names = "SELECT column_name FROM information_schema.columns WHERE table_name = 'items'"
+        assert connection.execute(names).fetchall() == [("b",), ("c",)]
+        for change, message in [
+            ("ADD c INT", "already exists"),
+            ("ADD d INT NOT NULL", "NULL in earlier rows"),
+            ("ADD d INT DEFAULT 1", "not supported"),
+            ("RENAME a TO d", "does not exist"),
+            ("RENAME b TO d", "drop that view first"),
+            ("ADD d INT, DROP b", "drop that view first"),
+        ]:
+            with pytest.raises(psycopg.Error, match=message):
+                connection.execute(f"ALTER TABLE items {change}".encode())
+        assert connection.execute("SELECT * FROM total").fetchall() == [(5,)]
+
+
+def test_an_added_dimension_is_no_second_unlimited_one(owner: User, buyer: User) -> None:
+    owner.run_sql("""
+        ALTER TABLE shipments ADD firm VARCHAR WITH (dimensions = 'firm');
+        INSERT INTO shipments (id, firm) VALUES (100, 'a'), (101, 'b')""")
+    wait_until(lambda: "firm" in buyer.run_sql("DESCRIBE shipments").stdout)
+    sql = "SELECT {}, count(*) FROM shipments WHERE arrived_at >= '2026-01-02' GROUP BY 1"
+    buyer.run_sql(sql.format("firm"), expected_code=3)
+    buyer.run_sql(sql.format("port"))
+
+
+def test_table_of_format_3_changes_columns_and_is_repaired(tmp_path: Path) -> None:
+    extract_archive("format-3", tmp_path)
+    with run_stored_network(tmp_path) as network:
+        owner = network.owner
+        wait_until(lambda: re.search(r"runs format (?!3)\d+$", read_status(network).stdout, re.M))
+        owner.run_sql("ALTER TABLE shipments ADD COLUMN teu INTEGER")
+        owner.run_command("load", "shipments", tmp_path / "rows.csv")
+        new_rows = format_rows(range(ROW_COUNT, ROW_COUNT + 300))
+        network.writer.run_command("load", "shipments", "-", stdin=new_rows)
+        network.kill_clusters([0])
+        shutil.rmtree(json.loads((network.directory / "nodes.json").read_text())[0]["data_dir"])
+        network.start_nodes()
+        wait_until(lambda: "need repair" not in read_status(network).stdout)
+        network.kill_clusters([1])
+        assert network.buyer.query_rows(SUM_BY_PORT) == compute_sums(ROW_COUNT + 300)
+        counts = owner.query_rows("SELECT count(*), count(teu) FROM shipments")
+        assert counts == [[ROW_COUNT + 300, 0]]
