@@ -103,7 +103,7 @@ def test_open_connections_follow_column_changes(owner: User) -> None:
         connection.execute("CREATE TABLE items (a INT NOT NULL, b INT) WITH (measures = 'a, b')")
         connection.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(b) FROM items")
         connection.execute("INSERT INTO items VALUES (1, 2)")
-        package.execute("ALTER TABLE items DROP a, DROP IF EXISTS z, ADD IF NOT EXISTS c TEXT")
+        package.query("ALTER TABLE items DROP a, DROP IF EXISTS z, ADD IF NOT EXISTS c TEXT")
         connection.execute("INSERT INTO items VALUES (3, 'x')")
         rows = connection.execute("SELECT * FROM items ORDER BY 1").fetchall()
         assert rows == [(2, None), (3, "x")]

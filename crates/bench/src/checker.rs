@@ -1,5 +1,7 @@
 //! Checks a history against the promises to writers and buyers.
 
+mod expiry;
+
 use std::collections::{BTreeMap, HashMap};
 
 use rand::seq::SliceRandom;
@@ -7,6 +9,7 @@ use serde::Serialize;
 use tallyhouse_client::ErrorKind;
 use tallyhouse_plan::Suppression;
 
+use self::expiry::Expiry;
 use crate::{
     history::{Answer, History, NamedState, Outcome, QueryEvent, Receipt, WriteEvent},
     oracle::{OracleRequest, StreamedRows, evaluate_requests},
@@ -18,7 +21,7 @@ pub const MAX_STATE_AGE_MS: f64 = 10_000.0;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ViolationKind {
-    /// A state does not have exactly the rows that were saved up to its version.
+    /// A state does not have exactly the rows that were saved up to its version, less the expired ones.
     LostOrDuplicatedRows,
     /// An answer differs from the oracle's at the state that it names.
     WrongAnswer,
@@ -112,11 +115,13 @@ impl<'a> SavedRows<'a> {
         }
     }
 
+    fn count_receipts(&self, version: u64) -> usize {
+        (self.receipts).partition_point(|(_, receipt)| receipt.state.version <= version)
+    }
+
     /// Returns the least and the greatest number of streamed rows that `version` can have.
     fn bound_row_count(&self, version: u64) -> (u64, u64) {
-        let certain = self.prefix_counts[self
-            .receipts
-            .partition_point(|(_, receipt)| receipt.state.version <= version)];
+        let certain = self.prefix_counts[self.count_receipts(version)];
         let uncertain = self
             .uncertain_rows
             .iter()
@@ -132,6 +137,7 @@ impl<'a> SavedRows<'a> {
 pub fn check_history(history: &History, sample_size: usize) -> Verdict {
     let mut verdict = Verdict::default();
     let generator = history.run.dataset.map(Generator::new);
+    let mut main_expiry = Expiry::default();
     for (table, states) in collect_states(history) {
         check_versions(&states, &mut verdict);
         let base_row_count =
@@ -141,12 +147,15 @@ pub fn check_history(history: &History, sample_size: usize) -> Verdict {
                     true => generator.dataset().row_count,
                     false => generator.table().lookup.rows.row_count() as u64,
                 });
-        check_row_counts(
-            &states,
-            &SavedRows::new(history, table),
-            base_row_count,
-            &mut verdict,
-        );
+        let (saved, mut expiry) = (SavedRows::new(history, table), &Expiry::default());
+        if let Some((generator, retention_days)) =
+            generator.as_ref().zip(history.run.retention_days)
+            && table == generator.table().name
+        {
+            main_expiry = Expiry::new(generator, retention_days, &saved, &states);
+            expiry = &main_expiry;
+        }
+        check_row_counts(&states, &saved, expiry, base_row_count, &mut verdict);
     }
     check_receipts(history, &mut verdict);
     check_client_order(history, &mut verdict);
@@ -166,7 +175,7 @@ pub fn check_history(history: &History, sample_size: usize) -> Verdict {
         }
     }
     if let Some(generator) = &generator {
-        compare_answers(history, generator, sample_size, &mut verdict);
+        compare_answers(history, generator, &main_expiry, sample_size, &mut verdict);
     }
     verdict
 }
@@ -212,6 +221,7 @@ fn check_versions(states: &[&NamedState], verdict: &mut Verdict) {
 fn check_row_counts(
     states: &[&NamedState],
     saved: &SavedRows,
+    expiry: &Expiry,
     base_row_count: Option<u64>,
     verdict: &mut Verdict,
 ) {
@@ -228,16 +238,12 @@ fn check_row_counts(
     let mut reported_excess = 0;
     for state in states {
         let (min, max) = saved.bound_row_count(state.version);
-        let expected = state.row_count.clamp(base_min + min, base_max + max);
+        let row_count = expiry.count_saved_rows(saved, state);
+        let expected = row_count.clamp(base_min + min, base_max + max);
         // One lost batch is one violation, however many later states lack it.
-        let excess = i128::from(state.row_count) - i128::from(expected);
+        let excess = i128::from(row_count) - i128::from(expected);
         if excess != 0 && excess != reported_excess {
-            let NamedState {
-                table,
-                version,
-                row_count,
-                ..
-            } = state;
+            let NamedState { table, version, .. } = state;
             let message = format!(
                 "version {version} of {table} has {row_count} rows, expected {expected} from the recorded writes"
             );
@@ -391,6 +397,7 @@ fn check_payments(history: &History, verdict: &mut Verdict) {
 fn compare_answers(
     history: &History,
     generator: &Generator,
+    expiry: &Expiry,
     sample_size: usize,
     verdict: &mut Verdict,
 ) {
@@ -403,7 +410,7 @@ fn compare_answers(
         .into_iter()
         .enumerate()
         .filter(|(index, (event, _))| *index < sample_size || event.class == QueryClass::Idle);
-    let (mut requests, mut compared) = (Vec::new(), Vec::<(&QueryEvent, &Answer)>::new());
+    let (mut queries, mut compared) = (Vec::new(), Vec::<(&QueryEvent, &Answer)>::new());
     for (_, (event, answer)) in sample {
         let (Some(query), Some(state)) = (
             &event.query,
@@ -415,17 +422,19 @@ fn compare_answers(
             );
             continue;
         };
-        if state.row_count == generator.dataset().row_count + saved.bound_row_count(state.version).0
-        {
-            requests.push(OracleRequest {
-                query,
-                row_count: state.row_count,
-            });
+        let row_count = expiry.count_saved_rows(&saved, state);
+        if row_count == generator.dataset().row_count + saved.bound_row_count(state.version).0 {
+            queries.push((expiry.restrict_query(query, state), row_count));
             compared.push((event, answer));
         } else {
             verdict.undetermined_count += 1;
         }
     }
+    let requests = Vec::from_iter(
+        queries
+            .iter()
+            .map(|&(ref query, row_count)| OracleRequest { query, row_count }),
+    );
     let stream = Vec::from_iter(saved.receipts.iter().filter_map(|(write, receipt)| {
         let batch = write.batch?;
         let is_valid = receipt

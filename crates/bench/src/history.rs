@@ -37,6 +37,8 @@ pub struct RunInfo {
     pub start_ms: u64,
     /// Absent in a replay.
     pub dataset: Option<Dataset>,
+    #[serde(default)]
+    pub retention_days: Option<u16>,
     pub min_group_size: u32,
     pub description: String,
 }

@@ -109,10 +109,10 @@ impl UnitHint {
     pub fn for_identity(level: Level, fanout: usize) -> Self {
         let build_parts = |count| vec![UnblindedCommitment::default(); count];
         match level {
-            Level::Page => Self::for_page(Scalar::ZERO),
-            Level::Block => Self::for_block(Scalar::ZERO, build_parts(fanout)),
+            Level::Page => Self::for_page(Scalar::default()),
+            Level::Block => Self::for_block(Scalar::default(), build_parts(fanout)),
             Level::Segment => Self::for_segment(
-                Scalar::ZERO,
+                Scalar::default(),
                 build_parts(fanout),
                 build_parts(fanout * fanout),
             ),

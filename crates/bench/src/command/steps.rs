@@ -74,8 +74,10 @@ impl Bench<'_> {
             MAX_HISTORY_DAYS => String::new(),
             day_count => format!(" --history-days {day_count}"),
         };
+        let retention_flag = (options.setup.retention_days)
+            .map_or(String::new(), |days| format!(" --retention-days {days}"));
         let flags = format!(
-            "--workload {:?} --rows {} --seed {}{history_flag}\n",
+            "--workload {:?} --rows {} --seed {}{history_flag}{retention_flag}\n",
             options.workload, options.rows, options.seed
         )
         .to_lowercase();
@@ -116,7 +118,7 @@ impl Bench<'_> {
             history_days: options.history_days,
         }));
         // Rows are streamed only into a complete table, so the row count shows whether it is one.
-        if options.includes_step(Step::Load) && table.head.row_count < options.rows {
+        if options.includes_step(Step::Load) && table.head.count_changes() < options.rows {
             let started = Instant::now();
             let row_count =
                 driver::load_table(&self.participants, &generator, options.shard).await?;
@@ -197,6 +199,7 @@ impl Bench<'_> {
     ) -> anyhow::Result<PathBuf> {
         let path = history_directory.join(format!("{start_ms}-{}.jsonl", self.options.shard));
         let run = RunInfo {
+            retention_days: self.options.setup.retention_days,
             format_version: FORMAT_VERSION,
             start_ms,
             dataset,
@@ -299,7 +302,7 @@ impl Bench<'_> {
         let Table {
             id: table_id, head, ..
         } = self.wait_for_views(table.name).await?;
-        let (actual, expected) = (head.row_count, options.rows);
+        let (actual, expected) = (head.count_changes(), options.rows);
         ensure!(
             actual >= expected,
             "{} has {actual} rows, expected {expected}; run the step `load` first",

@@ -39,6 +39,9 @@ pub struct SetupOptions {
     /// Declare no materialized views or indexes, and drop those that exist, default indexes too
     #[arg(long, conflicts_with = "views")]
     pub no_views: bool,
+    /// Let the table's rows expire after this many days
+    #[arg(long, value_name = "DAYS")]
+    pub retention_days: Option<u16>,
 }
 
 async fn execute_statement(owner: &Client, sql: &str) -> anyhow::Result<()> {
@@ -129,6 +132,13 @@ pub async fn set_up_tables(
         ),
     )
     .await?;
+    if let Some(days) = options.retention_days {
+        execute_statement(
+            &owner,
+            &format!("ALTER TABLE {name} SET (retention_days = {days})"),
+        )
+        .await?;
+    }
     let script = match &options.views {
         Some(path) => {
             fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?

@@ -99,6 +99,7 @@ fn build_query(version: u64, timing: Timing, delivery_sequence: u64) -> QueryEve
 /// Returns a history with one write and one later answer for each version.
 fn build_history() -> History {
     let run = RunInfo {
+        retention_days: None,
         format_version: FORMAT_VERSION,
         start_ms: START_MS,
         dataset: Some(DATASET),
@@ -330,4 +331,50 @@ fn report_counts_latency_from_the_due_time_and_errors_as_misses() {
         Vec::from_iter(missed),
         ["all queries, p99 ms", "ad hoc, p99 ms", "missed queries, %"]
     );
+}
+
+/// Gives the history a retention of 30 days, and the states and answers of one of `applied_days`.
+fn apply_retention(history: &mut History, applied_days: i64) {
+    let generator = Generator::new(DATASET);
+    let first_time = (START_MS as i64 / 86_400_000 - applied_days) * 86_400_000_000;
+    let list_live_weights = |rows: tallyhouse_bench::workload::Rows| {
+        let pairs =
+            (rows.columns[generator.table().time_column].iter()).zip(&rows.columns[WEIGHT_KG]);
+        Vec::from_iter(
+            pairs
+                .filter(|(time, _)| **time >= first_time)
+                .map(|(_, x)| *x),
+        )
+    };
+    let bulk = (0..DATASET.count_bulk_batches()).map(|index| generator.generate_bulk_batch(index));
+    let mut weights = Vec::from_iter(bulk.flat_map(list_live_weights));
+    history.run.retention_days = Some(30);
+    for (write, query) in history.writes.iter_mut().zip(&mut history.queries) {
+        weights.extend(list_live_weights(
+            generator.generate_stream_batch(write.batch.unwrap()),
+        ));
+        write.receipts[0].state.row_count = weights.len() as u64;
+        if let Outcome::Answer(answer) = &mut query.outcome {
+            answer.states[0].row_count = weights.len() as u64;
+            let cells = [weights.iter().sum(), weights.len() as i64].map(|x| x.to_string());
+            answer.rows = to_raw_value(&[cells]).unwrap();
+        }
+    }
+}
+
+#[test]
+fn rows_that_expire_a_day_early_or_late_are_found() {
+    let verdict = check_changed_history(|history| apply_retention(history, 30));
+    assert_eq!((verdict.violations.len(), verdict.compared_count), (0, 3));
+    for applied_days in [29, 31] {
+        assert_violation(ViolationKind::LostOrDuplicatedRows, |x| {
+            apply_retention(x, applied_days)
+        });
+        assert_violation(ViolationKind::WrongAnswer, |history| {
+            apply_retention(history, applied_days);
+            let rows = get_last_answer(history).rows.clone();
+            apply_retention(history, 30);
+            get_last_answer(history).rows = rows;
+        });
+    }
 }

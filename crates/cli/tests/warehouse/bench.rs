@@ -255,3 +255,16 @@ async fn nodes_stay_within_a_small_memory_budget_and_answer_every_query() {
     assert!(peak_mib < BUDGET_MIB, "{peak_mib} MiB");
     assert!(report["verdict"]["compared_count"].as_u64().unwrap() > 20);
 }
+
+#[test]
+fn a_run_with_a_retention_is_checked_against_its_live_rows() {
+    let directory = tempfile::tempdir().unwrap();
+    let flags = format!(
+        "--dir state --clusters 4 --nodes-per-cluster 1 {SMALL_LOAD} --history-days 40 --retention-days 20 --fault hot=rollback"
+    );
+    let report = expect_clean_report(run_bench(directory.path(), &flags));
+    assert!(
+        report["verdict"]["compared_count"].as_u64() > Some(5),
+        "{report}"
+    );
+}

@@ -73,6 +73,10 @@ impl<'a> PlanChecker<'a> {
             is_nullable: true,
             role: Role::Identifier,
             check_range: None,
+            history: tallyhouse_schema::ColumnHistory {
+                is_added: false,
+                is_dropped: false,
+            },
             holds_writer: false,
         };
         self.schema.get_column(index).unwrap_or(&UNKNOWN_COLUMN)
