@@ -44,7 +44,7 @@ impl Expiry {
         let policy = Policy {
             retention_days,
             time_column,
-            ticks_per_day: table.columns[time_column].get_ticks_per_day(),
+            ticks_per_day: table.columns[time_column].kind.get_ticks_per_day(),
         };
         let count_expired_rows = |first_time: i64| {
             let batches = (0..generator.dataset().count_bulk_batches()).into_par_iter();

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tallyhouse_client::{Load, LoadOptions, LoadReport, TableWriter};
-use tallyhouse_ledger::{MILLISECONDS_PER_DAY, StateReader, TableName, get_utc_day};
+use tallyhouse_ledger::{
+    MILLISECONDS_PER_DAY, StateReader, TableName, get_utc_day, internal::entry::Entry,
+};
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_schema::{RowBatch, Value};
 
@@ -83,9 +85,15 @@ async fn disks_and_state_stay_flat_over_ten_retention_periods() {
             0
         );
         let disk_bytes = network.nodes.values().map(|node| node.store.stored_bytes());
+        // A table keeps each of its `bulk_lane_count` lanes from its first use on.
+        let lanes = state
+            .list_lanes(table.id)
+            .into_iter()
+            .map(|x| Entry::Lanes(x.table, x.id, x));
+        let lane_bytes = codec::encode(&Vec::from_iter(lanes)).len();
         sizes.push([
             disk_bytes.sum(),
-            codec::encode(&state.to_snapshot()).len() as u64,
+            (codec::encode(&state.to_snapshot()).len() - lane_bytes) as u64,
         ]);
     }
     for index in 0..2 {

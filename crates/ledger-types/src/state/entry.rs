@@ -150,7 +150,7 @@ define_collections! {
     CohortWriters: TableId, (CohortId, Identity) => WriterRows;
     /// The tables in which the next blocks look for expired rows.
     PendingExpiries: (), TableId => ();
-    /// Keyed by writer and page index.
+    /// Keyed by writer and page index, and sorted by last day.
     FinishedLoads: TableId, (Identity, u16) => Vec<FinishedLoad>;
     /// The runs that have indexes of their own, in ascending order. From format 4 on.
     IndexRuns: (), TableId => Vec<SegmentInterval>;

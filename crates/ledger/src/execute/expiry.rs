@@ -16,6 +16,7 @@ use crate::{
 
 /// The limits on one table's updates in one block.
 const MAX_UPDATED_WRITERS: usize = 1_024;
+const MAX_UPDATED_PAGES: usize = 64;
 const MAX_REMOVED_UNITS: usize = 128;
 /// A block starts no further table after this many updates.
 const MAX_BLOCK_UPDATES: usize = 256;
@@ -77,7 +78,7 @@ impl Executor {
         }
     }
 
-    /// Returns the number of updated writers and removed units.
+    /// Returns the number of updated entries and removed units.
     fn expire_rows(&mut self, table: TableId) -> Result<usize, Rejection> {
         let Some(previous) = self.state.get_content(table)?.retention.clone() else {
             return Ok(0);
@@ -104,7 +105,11 @@ impl Executor {
         if writer_count > 0 || retention.cohorts.get(&0) != previous.cohorts.get(&0) {
             retention.change_count += 1;
         }
-        if writer_count == MAX_UPDATED_WRITERS || units.len() == MAX_REMOVED_UNITS {
+        let page_count = self.delete_expired_loads(table, &retention, MAX_UPDATED_PAGES);
+        if writer_count == MAX_UPDATED_WRITERS
+            || page_count == MAX_UPDATED_PAGES
+            || units.len() == MAX_REMOVED_UNITS
+        {
             self.schedule_expiry(table);
         } else {
             let current = retention.get_current_cohort().map(|(id, _)| id);
@@ -113,7 +118,7 @@ impl Executor {
         if retention != previous {
             self.edit_content(table)?.retention = Some(retention);
         }
-        Ok(writer_count + units.len())
+        Ok(writer_count + page_count + units.len())
     }
 
     /// Shortens the retention of each cohort as far as the owner and all of its writers allow.

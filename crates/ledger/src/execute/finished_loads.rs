@@ -5,7 +5,7 @@ use tallyhouse_primitives::Identity;
 use super::Executor;
 use crate::{
     CompletionCheck, FinishedLoad, Grantee, LoadFingerprint, MAX_DAYS_AHEAD, MILLISECONDS_PER_DAY,
-    Reservation, SessionId, StateReader, TableId, build_session_id, get_utc_day,
+    Reservation, Retention, SessionId, StateReader, TableId, build_session_id, get_utc_day,
     state::entry::{
         Collection, Contributions, FinishedLoads, ReservationCounts, Reservations, Sessions,
         TableUsages,
@@ -87,6 +87,39 @@ impl Executor {
         }
     }
 
+    /// Deletes the fingerprints of loads whose rows have all expired from up to `max_page_count` pages, and
+    /// returns the number of those pages.
+    ///
+    /// Repeating such a load duplicates no row. Its batches cannot be replayed either, because in a table
+    /// with a retention replicas require the reservation.
+    pub(super) fn delete_expired_loads(
+        &mut self,
+        table: TableId,
+        retention: &Retention,
+        max_page_count: usize,
+    ) -> usize {
+        let first_day = retention.cohorts.range(1..).map(|(_, x)| x.first_day).min();
+        let is_expired = |load: &FinishedLoad| Some(load.last_day) < first_day;
+        let state = &mut self.state;
+        let pages = (state
+            .entries
+            .list_items(&FinishedLoads::compute_prefix(&table)))
+        .filter_map(|leaf| FinishedLoads::match_entry(&leaf.entry))
+        .filter(|(_, page)| page.first().is_some_and(is_expired));
+        let pages = Vec::from_iter(pages.take(max_page_count).map(|(key, x)| (*key, x.clone())));
+        for (key, page) in &pages {
+            let (expired, live) = page.split_at(page.partition_point(is_expired));
+            state.update::<TableUsages>((), table, |x| {
+                x.finished_load_count -= expired.len() as u64
+            });
+            match live {
+                [] => state.remove::<FinishedLoads>(&table, key),
+                _ => state.put::<FinishedLoads>(table, *key, live.to_vec()),
+            }
+        }
+        pages.len()
+    }
+
     fn is_load_complete(
         &self,
         table: TableId,
@@ -108,15 +141,6 @@ impl Executor {
         let (state, fingerprint) = (&mut self.state, LoadFingerprint::new(id));
         let page_key = (writer, fingerprint.get_page_index());
         let mut page = (state.get::<FinishedLoads>(&table, &page_key).cloned()).unwrap_or_default();
-        let old_length = page.len() as u64;
-        // Repeating a load whose rows have all expired duplicates no row. Its batches cannot be replayed
-        // either, because in a table with a retention replicas require the reservation.
-        let cohorts = state
-            .get_retention(table)
-            .into_iter()
-            .flat_map(|x| x.cohorts.range(1..));
-        let first_day = cohorts.map(|(_, cohort)| cohort.first_day).min();
-        page.retain(|load| Some(load.last_day) >= first_day);
         if page.len() >= MAX_PAGE_LOADS {
             return false;
         }
@@ -131,9 +155,10 @@ impl Executor {
                 false => i32::MAX,
             },
         });
+        page.sort_by_key(|load| load.last_day);
         page.shrink_to_fit();
         state.update::<TableUsages>((), table, |usage| {
-            usage.finished_load_count = usage.finished_load_count + page.len() as u64 - old_length;
+            usage.finished_load_count += 1;
         });
         state.put::<FinishedLoads>(table, page_key, page);
         for session in list_session_ids(id, reservation) {
