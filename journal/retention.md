@@ -47,4 +47,14 @@ Deleting a fingerprint after its rows expire looked harmless, since replayed row
 
 ## Measured
 
-MEASURED
+Bytes, so independent of the processor. Four nodes with the real storage and repair code got a load and a streamed batch each simulated day, with `retention_days = 2`.
+
+| Day | 4 | 10 | 19 |
+|---|---|---|---|
+| Rows on all disks | 91,764 | 91,764 | 91,764 |
+| State, first version | 6,028 | 7,102 | 8,711 |
+| State without lanes, final version | 5,650 | 5,650 | 5,652 |
+
+The first version deleted a page's old fingerprints only when it added one, so a writer with few loads kept 1,024 pages. The daily pass now deletes them. The remaining growth is one entry for each bulk lane that loads have used, which ends at `bulk_lane_count`. Deleting a lane would reuse unit ids.
+
+With 150 segments a day and `retention_days = 3`, the snapshot stays within 2% of its size on day 4 for 30 days. The nodes' resident memory and the queries' latency over ten periods were not measured.

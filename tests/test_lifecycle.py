@@ -1,4 +1,4 @@
-"""Retention, quotas and changes of columns, through the command, the proxy and Python."""
+"""Retention, quotas and changes of columns, through the command and the proxy."""
 
 import json
 import re
@@ -8,7 +8,6 @@ from pathlib import Path
 
 import psycopg
 import pytest
-import tallyhouse
 
 from format_corpus import extract_archive
 from format_fixture import ROW_COUNT, SUM_BY_PORT, format_rows
@@ -95,15 +94,11 @@ def test_files_of_earlier_schemas_load_once(owner: User, tmp_path: Path) -> None
 
 
 def test_open_connections_follow_column_changes(owner: User) -> None:
-    with (
-        owner.run_proxy() as uri,
-        psycopg.connect(uri, autocommit=True) as connection,
-        tallyhouse.connect(owner.profile) as package,
-    ):
+    with owner.run_proxy() as uri, psycopg.connect(uri, autocommit=True) as connection:
         connection.execute("CREATE TABLE items (a INT NOT NULL, b INT) WITH (measures = 'a, b')")
         connection.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(b) FROM items")
         connection.execute("INSERT INTO items VALUES (1, 2)")
-        package.query("ALTER TABLE items DROP a, DROP IF EXISTS z, ADD IF NOT EXISTS c TEXT")
+        owner.run_sql("ALTER TABLE items DROP a, DROP IF EXISTS z, ADD IF NOT EXISTS c TEXT")
         connection.execute("INSERT INTO items VALUES (3, 'x')")
         rows = connection.execute("SELECT * FROM items ORDER BY 1").fetchall()
         assert rows == [(2, None), (3, "x")]

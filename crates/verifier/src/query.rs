@@ -7,9 +7,7 @@ use std::{
 
 use serde::Serialize;
 use tallyhouse_circuit::{CircuitError, QueryCircuit};
-use tallyhouse_ledger_types::{
-    Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Retention, Table, TableHead,
-};
+use tallyhouse_ledger_types::{Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Retention, Table};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult, noise::NoiseKey, round_sample_size};
 use tallyhouse_primitives::{Digest, FormatRules, Geometry, I256};
 use tallyhouse_schema::{
@@ -80,10 +78,10 @@ fn list_read_vectors(Table { head, .. }: &Table, circuit: &QueryCircuit) -> BTre
         .collect()
 }
 
-fn compute_context(genesis: &Genesis, head: &TableHead, plan: &QueryPlan) -> Digest {
+fn compute_context(genesis: &Genesis, Table { id, head, .. }: &Table, plan: &QueryPlan) -> Digest {
     let content = (
         genesis.network_id(),
-        head.table,
+        id,
         plan,
         &head.dictionaries,
         head.days,
@@ -118,7 +116,7 @@ impl CompiledQuery {
                 ..ManifestQuery::new(table.id)
             },
             head_digest: head.compute_digest(),
-            context: compute_context(genesis, head, plan),
+            context: compute_context(genesis, table, plan),
             text_key_indexes: keys
                 .filter(|(_, key)| is_text(key))
                 .map(|(index, _)| index)

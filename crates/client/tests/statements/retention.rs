@@ -9,7 +9,7 @@ use tallyhouse_ledger::{
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_schema::{RowBatch, Value};
 
-use crate::fixture::{Fixture, get_identity};
+use crate::fixture::{Fixture, execute_sql, get_identity};
 
 fn get_table_name() -> TableName {
     TableName {
@@ -49,6 +49,59 @@ impl Fixture {
             writer.write_rows(build_rows(day, 200)).await
         };
         self.network.run_until(write_rows).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_continues_and_is_recognized_across_alterations() {
+    for delay_ms in (0..1_200).step_by(200) {
+        let mut fixture = Fixture::start().await;
+        let statement =
+            "CREATE TABLE events (id INT, day DATE NOT NULL) WITH (time_column = 'day')";
+        fixture.run_as_owner(statement).await;
+        let (owner, day) = (
+            fixture.open_client(0, 0),
+            get_utc_day(fixture.network.clock.now_ms()),
+        );
+        let writer = fixture.open_client(0, 0);
+        let (name, options) = (
+            get_table_name(),
+            LoadOptions {
+                id: Some(Digest::default()),
+                ..LoadOptions::default()
+            },
+        );
+        let load_twice = async {
+            let mut load = Load::start(writer.session(), &name, options.clone()).await?;
+            let alter_table = async {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                for change in ["ADD teu INT", "SET (retention_days = 9)", "DROP id"] {
+                    execute_sql(&owner, &format!("ALTER TABLE events {change}"))
+                        .await
+                        .unwrap();
+                }
+            };
+            let write_rows = async {
+                for _ in 0..3 {
+                    load.write_rows(build_rows(day, 1_100)).await?;
+                    tokio::time::sleep(Duration::from_millis(300)).await;
+                }
+                load.finish().await
+            };
+            tokio::join!(write_rows, alter_table).0?;
+            let mut load = Load::start(writer.session(), &name, options).await?;
+            for _ in 0..3 {
+                let mut rows = build_rows(day, 1_100);
+                rows.columns.push(vec![Value::Null; 1_100]);
+                load.write_rows(rows).await?;
+            }
+            load.finish().await
+        };
+        let report = fixture.network.run_until(load_twice).await.unwrap();
+        assert_eq!(
+            [report.skipped_row_count, report.state.unwrap().1.row_count],
+            [3_300; 2]
+        );
     }
 }
 
