@@ -8,6 +8,7 @@ Adding a column made every writer reload. NULL is 0 in every vector, so an old u
 |---|---|---|
 | A rollup's sums followed the table's last vector | The verifier reads the wrong sums | The first sum follows the initial columns and those that the rollup uses. A stored index was the plan, but views of 0.3.0 have none, so this rule was needed anyway |
 | An index held all columns | Its layout digest changes, and no cover verifies | The same prefix rule. `CREATE INDEX` on a changed table lists its columns |
+| A view is stored only if it has fewer values than its unit | A restarted signer derives another root | The same prefix rule |
 | A segment's commitments are sums over its blocks | Blocks of different widths, with different blinders for absent vectors, in one hash chain | `ADD` closes the open segments |
 | A load's id is a digest of all columns | A repeated file adds its rows again | NULLs of added columns are left out of the digest |
 | A batch's bytes | A resumed load differs from its saved part | Trailing zero vectors of added columns are not packed |

@@ -114,3 +114,13 @@ def test_other_threads_run_during_a_statement(owner: User) -> None:
             tick_count += 1
         assert statement.result().rows == []
     assert tick_count > 10
+
+
+def test_appends_follow_retention_and_column_changes(owner: User) -> None:
+    with tallyhouse.connect(owner.profile) as connection:
+        connection.query("""
+            CREATE TABLE aging (day DATE NOT NULL, code INT NOT NULL)
+                WITH (time_column = 'day', retention_days = 20000)""")
+        connection.query("ALTER TABLE aging ADD size INT, DROP code")
+        connection.append("aging", pa.table({"day": ["1900-01-01", "2026-01-01"], "size": [1, 2]}))
+    assert owner.query_rows("SELECT * FROM aging") == [["2026-01-01", 2]]

@@ -97,6 +97,15 @@ impl PreparedView {
             || policy.needs_own_indexes(unit)
     }
 
+    /// Returns the number of the table's vectors that precede the view's sums. All signers of a
+    /// materialized view get the same, whichever added columns they have seen.
+    pub(crate) fn count_table_vectors(&self) -> usize {
+        let table = &self.table_layout;
+        (self.layout.get_rollup()).map_or(table.vector_count(), |x| {
+            x.find_first_sum_vector(table).into()
+        })
+    }
+
     /// Returns the index of `vector` among the view's vectors.
     ///
     /// # Panics

@@ -54,8 +54,7 @@ impl Derivation<'_> {
 
     /// Returns the most rows with which the view's pages have no more values than the unit.
     fn count_max_rows(&self) -> usize {
-        let value_count =
-            self.unit.info().row_count as usize * self.view.table_layout.vector_count();
+        let value_count = self.unit.info().row_count as usize * self.view.count_table_vectors();
         let page_rows = self.key.geometry().row_capacity(Level::Page);
         value_count / self.view.vectors.len() / page_rows * page_rows
     }

@@ -83,9 +83,7 @@ pub(crate) fn pad_groups(
         .len()
         .next_multiple_of(geometry.row_capacity(Level::Page));
     let mut rows = rows.to_vec();
-    if (view.layout.get_rollup())
-        .is_none_or(|x| vector < x.find_first_sum_vector(&view.table_layout))
-    {
+    if usize::from(vector) < view.count_table_vectors() {
         rows.resize(length, rows[rows.len() - 1]);
     }
     select_rows(values, &rows, length)
