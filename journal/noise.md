@@ -83,6 +83,32 @@ Three shortcuts are off for perturbed plans. Omitting units for extremes of time
 
 Each perturbed column gets a second column with its margin, and a pass over the local operators extends projections, aggregates, windows and unions. Expressions use interval arithmetic in doubles, so a margin is valid for any correlation of draws, and loose for variances. A perturbed variant of `Datum` would have reached every match on values.
 
+## Measurements
+
+`experiments/measure_noise.py` on `freight`: 3 million rows, 5,000 more a second, its materialized views, four nodes of three threads, and the proxy. One AMD EPYC (Zen 5, default backend) with a load average of 130 to 200 on 32 cores, so single ratios are rough. The two grants alternate, 15 times each. Both name four dimensions, one at a time.
+
+| Chart | Exact; perturbed median, ms | Ratio | Their maximums | Answer, kB |
+|---|---|---|---|---|
+| Row count | 38; 59 | 1.52 | 96; 89 | 19; 25 |
+| Total | 52; 87 | 1.66 | 130; 152 | 26; 40 |
+| Daily trend | 72; 103 | 1.43 | 100; 146 | 27; 38 |
+| Average by port | 92; 182 | 1.97 | 165; 295 | 42; 54 |
+| Top ten by count | 76; 71 | 0.94 | 124; 148 | 23; 30 |
+| Top ten by sum | 73; 155 | 2.13 | 130; 238 | 40; 56 |
+| Counts by type | 70; 95 | 1.36 | 191; 193 | 22; 30 |
+| An average without a view | 78; 145 | 1.87 | 177; 212 | 30; 46 |
+| Filter values | 74; 76 | 1.02 | 140; 148 | 22; 29 |
+
+All nine were served, but **seven miss the target of 20%**. The time was not profiled. The candidates are the scan of the newest rows, whose fourth powers exceed a machine word, and about 35 range-checked columns for each draw. A magnitude that fits a word, such as a look-up of the top digits, is the next thing to try.
+
+Against the owner's results, none of 32,448 values exceeded its margin. Median / p99 errors, in percent:
+
+| Rows | Groups | `count(*)` | `avg(dwell_minutes)` | `avg(weight_kg)` |
+|---|---|---|---|---|
+| 100 to 124 | 569 | 0.95 / 3.6 | 6.1 / 23 | 3.1 / 10 |
+| 1,000 to 1,249 | 184 | 0.09 / 0.30 | 0.73 / 3.1 | 0.34 / 1.1 |
+| 10,000 to 12,499 | 11 | 0.01 / 0.03 | 0.14 / 0.31 | 0.04 / 0.12 |
+
 ## Tests
 
 `witness::tests::noise` has provers that omit or bias the noise, change a margin, hide or show a value, use another key or nonce, or add the modulus to a draw. `sql/tests/sql/noise.rs` checks margins, equivalent queries and 5,000 targets against `plan::reference`. `tests/test_noise.py` covers the clients, and the loss of the secret on three of four coordinators.
