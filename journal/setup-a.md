@@ -48,3 +48,8 @@ final steps took 3 to 6 s, and several then exceeded the state's age and were re
 
 A circuit that takes the extremes of dense tables cell by cell was rejected on paper: it would not serve
 sparse pieces. The three changes were not timed separately.
+
+## Second run: the question
+
+Streamed answers, indexes over runs, merges on all nodes and the new order of a stream's views have run only with `f` of 1 or 2
+on one machine. Do they work with `f = 6` and 40 ms round trips, and do queries now survive 150,000 rows/s?
