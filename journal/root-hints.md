@@ -35,4 +35,6 @@ Replies without a stream have none.
 
 ## Gain
 
-@HINTS@
+For the streamed answer of [0.6 MB](streamed-answers.md#measurements) with `avx2`, the client's CPU time fell from 144 to
+176 ms to 115 to 140, in four runs each that did not alternate. The hints were 59 KB, or 11%. Their effect on
+the coordinator's checks was not timed.

@@ -47,7 +47,18 @@ at once, or it could win the race for each replacement. So each liar costs one r
 
 ## Measurements
 
-@STREAM@
+On [a network with 40 ms round trips](round-trips.md#method), at a load average of 100, a new client asked for an answer
+of 0.6 MB. Its pieces were cached, and its final step took 50 to 150 ms. The clients alternated, four runs each.
+
+| | Latency, ms | Bytes | Client's CPU ms |
+|---|---|---|---|
+| Without a stream | 645, 607, 644, 553 | 602 to 627 KB | About 130, of which 45 on other cores |
+| With one | 447, 554, 558, 566 | 548 to 575 KB | 144 to 176 |
+
+So the mean fell by 80 ms, of which 20 are a piece that only the third run without a stream had to prove.
+Compression saves the bytes. Small batches cost a fifth more CPU time, which [root hints](root-hints.md) win back.
+The batched checks were not timed, nor were new scans: at a load average of 150 to 590 those took 2 to 18 s
+with either client.
 
 ## Not built
 

@@ -186,9 +186,7 @@ async fn a_long_query_finishes_while_its_subquery_and_its_joined_table_change() 
 #[tokio::test(flavor = "multi_thread")]
 async fn relabeled_groups_are_exact_under_an_aggregate_grant() {
     let fixture = Fixture::start_with_rows().await;
-    fixture
-        .grant_aggregate("min_group_size = 2, exact = true")
-        .await;
+    fixture.grant_aggregate("min_group_size = 2").await;
     let mut expected = Vec::from(["aaa,1634", "bbb,1633", "ccc,1632"].map(String::from));
     for index in (0..4).rev() {
         let insert = format!(

@@ -73,7 +73,7 @@ impl Transport for DistantLink {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_warm_priced_query_needs_one_call_and_rejects_a_forged_prefetch() {
     let fixture = Fixture::start_with_rows().await;
-    fixture.grant_aggregate("exact = true, price = 5").await;
+    fixture.grant_aggregate("price = 5").await;
     let buyer = fixture.buyer.session();
     let link = Arc::new(DistantLink {
         pool: buyer.pool().clone(),
