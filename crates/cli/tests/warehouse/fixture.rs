@@ -226,11 +226,16 @@ impl Fixture {
         run_sql(&self.owner, &statement).await.unwrap();
     }
 
+    /// The grant is exact unless `options` say otherwise.
     pub async fn grant_aggregate(&self, options: &str) {
+        let prefix = match options.contains("exact") {
+            true => "",
+            false => "exact = true, ",
+        };
         let buyer = self.buyer.session().identity();
         run_sql(
             &self.owner,
-            &format!("GRANT AGGREGATE ON calls TO '{buyer}' WITH (exact = true, {options})"),
+            &format!("GRANT AGGREGATE ON calls TO '{buyer}' WITH ({prefix}{options})"),
         )
         .await
         .unwrap();
