@@ -13,7 +13,7 @@ Three quarters of the views' profile are point arithmetic, whose [kernel](msm.md
 
 ## Loads
 
-A load of 9 million rows had used 10 of 32 idle cores. The guess was a serial worker. But those rows are about one run, and its three holders had three threads each. With eight holders a segment takes about 160 core-seconds to load and derive, by the figures above, so 2 billion rows need 4.5 minutes of 1,200 such cores. That is an estimate. Sixty machines of four cores loaded and derived 150 million rows in 108 s, before any change below and without generations.
+A load of 9 million rows had used 10 of 32 idle cores. The guess was a serial worker. But those rows are about one run, and its three holders had three threads each. With eight holders a segment takes about 160 core-seconds to load and derive, by the figures above, so 2 billion rows need 4.5 minutes of 1,200 such cores. That is an estimate. Sixty machines of four cores loaded and derived 150 million rows in 108 s, before any change below and without generations. With indexes over runs they took about 280 s and 40,000 core-seconds, which is 7.4 minutes at that scale if all cores are busy.
 
 ## Streams
 

@@ -12,7 +12,16 @@ Writes took up to 2.7 s beside a paused cluster, and 3.9 s on sixty machines. Th
 | Probing when proposals stop, and at once in a new epoch | 1.6 s | 2.6 s |
 | **Also a probe timeout of three blocks, not four** | 1.4 s | 2.2 s |
 
-The simulation has no round trips and no paused validator, so a real network adds to these. The probe's lower bound is now 450 ms plus three measured round trips, in place of 700 ms. Two blocks were not tried: that is close to the stalls of a busy virtual machine. A sequencer that pauses after 10 s without rows is still found only by the resend.
+Real processes gain less, and **still exceed 1.5 s**. These are release builds, run alternately at a load average of 100 to 300, with 5,000 rows/s for 16 s and the sequencer's cluster paused for 8 s. No row was lost.
+
+| Slowest write | Before | After |
+|---|---|---|
+| 4 clusters | 3.6, 3.3, 3.5 s | 2.5, 2.5, 2.3 s |
+| 10 clusters | 2.5, 3.5, 3.1 s | 2.5, 2.1, 2.3 s |
+
+In one log the complaints came 1.4 s after the pause. Probes count blocks, which the paused validator also delays whenever it leads. The new epoch and the next chunk then each wait for a block.
+
+The probe's lower bound is now 450 ms plus three measured round trips, in place of 700 ms. Two blocks were not tried: that is close to the stalls of a busy virtual machine. A sequencer that pauses after 10 s without rows is still found only by the resend.
 
 ## The chunk that completes a block
 
