@@ -122,5 +122,7 @@ def test_appends_follow_retention_and_column_changes(owner: User) -> None:
             CREATE TABLE aging (day DATE NOT NULL, code INT NOT NULL)
                 WITH (time_column = 'day', retention_days = 20000)""")
         connection.query("ALTER TABLE aging ADD size INT, DROP code")
-        connection.append("aging", pa.table({"day": ["1900-01-01", "2026-01-01"], "size": [1, 2]}))
+        connection.append(
+            "aging", pd.DataFrame({"day": ["1900-01-01", "2026-01-01"], "size": [1, 2]})
+        )
     assert owner.query_rows("SELECT * FROM aging") == [["2026-01-01", 2]]
