@@ -51,3 +51,16 @@ In a second run, a replica took 37 to 56 ms for such a chunk when it computed th
 Nice values act across processes of one session and cgroup, which is how `control.sh` and `localnet` start the nodes of a machine. A node that is started separately gets an equal share whatever its threads do.
 
 The waiting time of ingest threads overstates the delay of chunks: one node's serial threads ran for 3.8 s and waited for 88 s in a stream of 30 s. The likely cause is that idle Rayon and `crossbeam` threads yield in a loop, which counts as waiting. The serial threads now block on a standard channel. That gain was not measured.
+
+## Sixty machines
+
+Four Zen 5 cores each, `avx2`, 40 ms round trips, six faulty candidates, 50,000 rows/s and 2,000 queries a minute for 150 s. There is one run of each version. The second also has the [changes to views](view-derivation.md) and to queries, and only the first had a paused sequencer.
+
+| | Before | After |
+|---|---|---|
+| Writes: p50, p90, p99 and maximum | 0.63, 0.95, 2.60, 3.97 s | 0.58, 0.76, 1.50, 2.69 s |
+| Ingest threads: running; waiting | 638; 495 s | 399; 177 s |
+| Threads of views: running | 2,459 s | 1,176 s |
+| Views in the backlog; incomplete segments, at the end | 1,585; 153 | 81; 0 |
+
+All writes over 1.5 s were in the 10 s in which the faults began. The killed sequencers drew complaints within about a second, and the rest of that delay has not been explained.
