@@ -53,3 +53,28 @@ sparse pieces. The three changes were not timed separately.
 
 Streamed answers, indexes over runs, merges on all nodes and the new order of a stream's views have run only with `f` of 1 or 2
 on one machine. Do they work with `f = 6` and 40 ms round trips, and do queries now survive 150,000 rows/s?
+
+## Second run
+
+The build had streamed answers, one round trip for warm queries, indexes over runs without key ranges, the new ingest
+path and the changes for many groups. It lacked measured speeds and automatic views. The machines were again Zen 5,
+with `avx2`. The run with faults has the first one's seed, but started from 150 million rows and not 156, with cold caches.
+
+| 150 s, six faulty candidates | c94c5b8 | Now |
+|---|---|---|
+| All queries, p50 / p99 s | 0.34 / 2.24 | 0.22 / 1.98 |
+| Published, p50 / p99 s; KB | 0.29 / 0.90; 91 | 0.19 / 0.92; 66 |
+| Ad hoc, p99 s | 6.4 | 5.2 |
+| Writes, p50 / p99 s | 0.63 / 2.60 | 0.58 / 1.50 |
+| Core-seconds of views; ingest; checks; merges | 2,459; 638; 258; 160 | 1,176; 399; 118; 89 |
+| Retries of jobs | 454 | **4,163** |
+| Verification of the idle scan, ms | 120 | **428** |
+| Load; then until all views and generations are complete, s | 53; 165 | 43; **about 420** |
+
+- The same query timed out in both: a whole-table MAX by port and firm, of 140 core-seconds. Its hedges at two further coordinators cut it into other pieces (40 to 76), so they shared little work.
+- The slow writes were now all in the 10 s after the faults, at up to 2.7 s.
+- Derivation used over 180 cores for 110 s, and then ever fewer, until only the holders of one run worked.
+
+At 150,000 rows/s, writes took 0.62 s at p50 and 1.0 to 1.7 s at p99, except for 3.4 s between 10 and 15 s, when writers
+moved to the second set of candidates. Those are the table's read replicas. Queries degraded less than before, but still
+badly: published ones took 1.1 to 2.2 s at p50 from 30 s on, with 39,358 retries of jobs.
