@@ -38,9 +38,7 @@ async fn views_audits_and_earlier_writers_outlive_column_changes() {
     fixture
         .run_statements(&[&format!("CREATE MATERIALIZED VIEW totals AS {totals}")])
         .await;
-    fixture
-        .grant_aggregate("min_group_size = 10, exact = true")
-        .await;
+    fixture.grant_aggregate("min_group_size = 10").await;
     let old_writer = TableWriter::open(owner.session(), &name, TIMEOUT)
         .await
         .unwrap();

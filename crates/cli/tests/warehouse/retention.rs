@@ -116,9 +116,7 @@ async fn answers_views_and_thresholds_count_only_live_rows() {
         base_day - FIRST_DAY
     );
     run_sql(&fixture.owner, &statement).await.unwrap();
-    fixture
-        .grant_aggregate("min_group_size = 50, exact = true")
-        .await;
+    fixture.grant_aggregate("min_group_size = 50").await;
     fixture.append_rows(0..17_000).await;
     fixture.wait_for_generation_at(0).await;
     fixture.check_answers(Some(0..17_000)).await;
@@ -152,9 +150,7 @@ async fn answers_views_and_thresholds_count_only_live_rows() {
 #[tokio::test(flavor = "multi_thread")]
 async fn each_cohort_has_its_own_first_day_and_no_prover_can_shift_it() {
     let (fixture, base_day) = Fixture::start_with_dated_table().await;
-    fixture
-        .grant_aggregate("min_group_size = 50, exact = true")
-        .await;
+    fixture.grant_aggregate("min_group_size = 50").await;
     fixture.append_rows(0..1_500).await;
     let option = format!("(retention_days = {})", base_day - FIRST_DAY - 7);
     run_sql(&fixture.owner, &format!("ALTER TABLE calls SET {option}"))
