@@ -38,7 +38,7 @@ pub use merge::{
     Cut, FinalProof, FinalStatement, MAX_RANGE_COUNT, MergeStatement, Reduction, verify_final,
 };
 pub use piece::{
-    AuditProof, AuditStatement, AuditedRows, InputId, KeyRanks, PieceProof, PieceStatement, Rollup,
-    SegmentPart, VerifiedPiece, verify_piece,
+    AuditProof, AuditStatement, AuditedRows, ComputedVectors, InputId, KeyRanks, PieceProof,
+    PieceStatement, Rollup, SegmentPart, VerifiedPiece, verify_piece,
 };
 pub use query::QueryCircuit;

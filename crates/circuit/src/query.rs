@@ -458,7 +458,7 @@ fn count_contributors(schema: &TableSchema, column: ColumnIndex) -> Aggregate {
 }
 
 /// Replaces the validity of `NOT NULL` columns with 1, so that equal counts are shared.
-fn fold_validity(expression: &Expr, schema: &TableSchema) -> Expr {
+pub fn fold_validity(expression: &Expr, schema: &TableSchema) -> Expr {
     match expression {
         Expr::IsValid(column) if schema.get_column(*column).is_some_and(|x| !x.is_nullable) => {
             Expr::TRUE

@@ -48,6 +48,7 @@ pub(crate) fn get_kind_name(kind: ViewKind) -> &'static str {
     match kind {
         ViewKind::Materialized => "materialized view",
         ViewKind::Index => "index",
+        ViewKind::Automatic => "automatic view",
     }
 }
 
@@ -207,6 +208,9 @@ impl Client {
     ) -> Result<Response, ClientError> {
         let defaults = Replication::default();
         let replication = Replication {
+            automatic_views_percent: options
+                .automatic_views_percent
+                .unwrap_or(defaults.automatic_views_percent),
             max_read_replicas: (options.max_read_replicas).unwrap_or(defaults.max_read_replicas),
             replicated_segments: (options.replicated_segments)
                 .unwrap_or(defaults.replicated_segments),
@@ -448,7 +452,7 @@ impl Client {
         let try_drop = || self.try_drop_view(kind, view, deadline);
         (self.drop_relation(view, if_exists, deadline, try_drop)).await?;
         Ok(Response::from_tag(match kind {
-            ViewKind::Materialized => "DROP MATERIALIZED VIEW",
+            ViewKind::Materialized | ViewKind::Automatic => "DROP MATERIALIZED VIEW",
             ViewKind::Index => "DROP INDEX",
         }))
     }

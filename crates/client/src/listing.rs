@@ -85,6 +85,7 @@ impl Listing {
             Self::Replication => &[
                 ("max_read_replicas", BigInt),
                 ("replicated_segments", BigInt),
+                ("automatic_views_percent", BigInt),
             ],
             Self::Retention => &[
                 ("cohort", BigInt),
@@ -304,9 +305,10 @@ impl Client {
         let queries = vec![StateQuery::Replication(table)];
         let read = self.read_current_state(queries, deadline, |state| state.get_replication(table));
         let replication = read.await?;
-        let limits: [u64; 2] = [
+        let limits: [u64; 3] = [
             replication.max_read_replicas.into(),
             replication.replicated_segments.into(),
+            replication.automatic_views_percent.into(),
         ];
         Ok(Listing::Replication.build_response([limits.map(to_integer).to_vec()]))
     }

@@ -29,7 +29,7 @@ use crate::{
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ViewProgress {
     pub name: String,
-    /// The table's full blocks and segments.
+    /// The table's full blocks and segments. For an automatic view, only the segments in runs.
     pub unit_count: usize,
     pub attested_unit_count: usize,
     /// Without those that a larger one replaces.
@@ -75,6 +75,16 @@ fn list_page_counts<'a>(
 ) -> Vec<u32> {
     let run_segments = list_run_segments(view, generations);
     let count_pages = |unit: &ManifestUnit| match run_segments.contains_unit(unit.number) {
+        // A segment has an equal part of its generation.
+        true if view.definition.kind == ViewKind::Automatic => {
+            let number = unit.number?;
+            let Generation { id, page_count, .. } =
+                generations.iter().find(|x| number < x.id.segments.end)?;
+            Some(
+                page_count.saturating_add(number - id.segments.start)
+                    / id.segments.count_segments(),
+            )
+        }
         true => Some(unit.info.row_count >> geometry.page_bits),
         false => Some(unit.views.iter().find(|x| x.view == view.id)?.page_count),
     };
@@ -93,7 +103,60 @@ fn format_keys(schema: &TableSchema, keys: &[SortKey]) -> String {
     Vec::from_iter(keys.iter().map(format_key)).join(", ")
 }
 
+/// Lists the sort keys, and then the buckets.
+fn format_view_keys(schema: &TableSchema, layout: &ViewLayout) -> String {
+    let buckets = layout
+        .get_rollup()
+        .into_iter()
+        .flat_map(|rollup| &rollup.computed.buckets);
+    let buckets = buckets.map(|bucket| {
+        let names = bucket
+            .list_columns()
+            .into_iter()
+            .map(|x| schema.columns()[usize::from(x)].name.as_str());
+        format!("bucket({})", Vec::from_iter(names).join(", "))
+    });
+    let keys = layout
+        .get_keys()
+        .chunks(1)
+        .map(|key| format_keys(schema, key));
+    Vec::from_iter(keys.chain(buckets)).join(", ")
+}
+
+/// Returns how many of `units` get `view`.
+fn count_units(view: &View, units: &[ManifestUnit], run_segment_count: usize) -> usize {
+    match view.definition.kind {
+        ViewKind::Automatic => run_segment_count,
+        ViewKind::Materialized | ViewKind::Index => {
+            units.iter().filter(|x| is_attestable(x.id.level)).count()
+        }
+    }
+}
+
 impl Client {
+    /// Returns 0 unless one of `views` is automatic.
+    async fn count_run_segments(
+        &self,
+        table: TableId,
+        views: &[MergedView],
+        deadline: Instant,
+    ) -> Result<usize, ClientError> {
+        if views
+            .iter()
+            .all(|(view, _)| view.definition.kind != ViewKind::Automatic)
+        {
+            return Ok(0);
+        }
+        self.read_current_state(vec![StateQuery::IndexRuns(table)], deadline, |state| {
+            state
+                .list_index_runs(table)
+                .iter()
+                .map(|run| run.count_segments() as usize)
+                .sum()
+        })
+        .await
+    }
+
     /// Returns the views of a table, and the units that `selection` selects with their attestations.
     async fn read_views(
         &self,
@@ -170,13 +233,11 @@ impl Client {
         })
         .await?;
         let geometry = self.session().genesis().geometry();
+        let run_segment_count = self.count_run_segments(table, &views, deadline).await?;
         let to_progress = |merged @ (view, generations): &MergedView| ViewProgress {
             generations: generations.clone(),
             name: view.name.clone(),
-            unit_count: units
-                .iter()
-                .filter(|unit| is_attestable(unit.id.level))
-                .count(),
+            unit_count: count_units(view, &units, run_segment_count),
             attested_unit_count: list_page_counts(geometry, merged, &units).len(),
         };
         Ok(views.iter().map(to_progress).collect())
@@ -200,7 +261,7 @@ impl Client {
             self.session().genesis().geometry(),
             &table.definition.schema,
         );
-        let unit_count = units.iter().filter(|x| is_attestable(x.id.level)).count();
+        let run_segment_count = self.count_run_segments(table.id, &views, deadline).await?;
         let describe_view = |merged @ (view, generations): &MergedView| {
             let layout = ViewLayout::new(geometry, schema, &view.definition);
             let page_counts = list_page_counts(geometry, merged, &units);
@@ -208,12 +269,9 @@ impl Client {
             vec![
                 to_text(&view.name),
                 to_text(get_kind_name(view.definition.kind)),
-                to_text(format_keys(
-                    schema,
-                    layout.as_ref().map_or(&[], |x| x.get_keys()),
-                )),
+                to_text(layout.map_or(String::new(), |x| format_view_keys(schema, &x))),
                 to_integer(page_counts.len() as u64),
-                to_integer(unit_count as u64),
+                to_integer(count_units(view, &units, run_segment_count) as u64),
                 to_integer(page_count << geometry.page_bits),
                 to_integer(generations.len() as u64),
                 to_integer(u64::from(count_merged_segments(generations))),

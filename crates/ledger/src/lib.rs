@@ -7,6 +7,7 @@
 //! - Nodes read a [`State`] through [`StateReader`], and prove reads with [`State::prove`] and
 //!   [`State::prove_manifest`].
 
+mod automatic_views;
 mod execute;
 mod prove;
 mod run_indexes;

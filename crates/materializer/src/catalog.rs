@@ -1,19 +1,28 @@
 //! The layouts of a table's views.
 
-use std::{cell::LazyCell, sync::Arc};
+use std::{
+    cell::LazyCell,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
 
 use moka::sync::Cache;
 use parking_lot::Mutex;
+use tallyhouse_advisor::MergePolicy;
 use tallyhouse_circuit::Rollup;
 use tallyhouse_ledger::{
     IndexPolicy, State, StateReader, Table, TableId, Unit, ViewAttestation, ViewId,
 };
+use tallyhouse_plan::ViewKind;
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::{Encoding, Layout, TableSchema, VectorIndex};
+use tallyhouse_schema::{ColumnIndex, Encoding, Layout, TableSchema, VectorIndex};
 use tallyhouse_views::{ViewLayout, is_comparable_number};
 
 use crate::PartTree;
 
+const MIN_QUERIES_FOR_UNUSED_INDEX: u64 = 1_024;
 const MAX_CACHED_VIEWS: u64 = 16_384;
 /// A text that is not a dimension has 32 bytes, and a digit has 2.
 const TEXT_WEIGHT: usize = 16;
@@ -44,7 +53,10 @@ pub struct PreparedView {
     pub(crate) has_range_key: bool,
     /// Whether the holders of a run derive one generation of it from their own rows.
     pub is_derived_by_run: bool,
+    /// Set for an automatic view, which has only generations.
+    pub(crate) merge_policy: Option<MergePolicy>,
     demand: Mutex<Demand>,
+    table_query_count: AtomicU64,
     sample: Mutex<Option<Arc<Unit>>>,
 }
 
@@ -75,9 +87,38 @@ impl PreparedView {
             layout,
             table_layout,
             is_derived_by_run: false,
+            merge_policy: None,
             demand: Mutex::default(),
+            table_query_count: AtomicU64::new(0),
             sample: Mutex::default(),
         }
+    }
+
+    pub fn is_automatic(&self) -> bool {
+        self.merge_policy.is_some()
+    }
+
+    /// Returns the rollup, if it stores extremes as vectors.
+    pub(crate) fn find_rollup_with_extremes(&self) -> Option<&Rollup> {
+        (self.layout.get_rollup()).filter(|rollup| !rollup.computed.extremes.is_empty())
+    }
+
+    /// Returns whether the keys of its rollup read each of `columns`.
+    pub(crate) fn has_key_columns(&self, columns: &[ColumnIndex]) -> bool {
+        let is_key = |rollup: &Rollup, column: &ColumnIndex| {
+            let mut vectors = self
+                .table_layout
+                .get_column(*column)
+                .into_iter()
+                .flat_map(|x| x.list_vectors());
+            vectors.any(|vector| rollup.key_vectors.contains(&vector))
+                || rollup
+                    .computed
+                    .buckets
+                    .iter()
+                    .any(|x| x.list_columns().contains(column))
+        };
+        (self.layout.get_rollup()).is_some_and(|rollup| columns.iter().all(|x| is_key(rollup, x)))
     }
 
     pub fn build_attestation(&self, tree: &PartTree) -> ViewAttestation {
@@ -94,7 +135,7 @@ impl PreparedView {
         !self.is_derived_by_run
             || is_attested(self.id)
             || is_attested(self.id.to_inherited())
-            || policy.needs_own_indexes(unit)
+            || !self.is_automatic() && policy.needs_own_indexes(unit)
     }
 
     /// Returns the number of the table's vectors that precede the view's sums. All signers of a
@@ -127,7 +168,22 @@ impl PreparedView {
     }
 
     pub fn get_demand(&self) -> Demand {
-        *self.demand.lock()
+        match self.is_automatic() {
+            true => Demand::Read,
+            false => *self.demand.lock(),
+        }
+    }
+
+    /// Counts a query of the table, whether or not it can use this view.
+    pub fn record_table_query(&self) {
+        self.table_query_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns whether it is a default index that none of many queries could use.
+    pub(crate) fn is_unused_default(&self) -> bool {
+        self.id.is_default_index()
+            && self.get_demand() == Demand::None
+            && self.table_query_count.load(Ordering::Relaxed) >= MIN_QUERIES_FOR_UNUSED_INDEX
     }
 
     /// Returns one of the largest units of which this node has recently had the view.
@@ -165,6 +221,8 @@ impl Catalog {
                     .inspect_err(|error| tracing::warn!(view.name, %error, "ignoring a view"));
                 Some(Arc::new(PreparedView {
                     is_derived_by_run: view.definition.is_derived_by_run(),
+                    merge_policy: (view.definition.kind == ViewKind::Automatic)
+                        .then(|| MergePolicy::new(&view.definition.plan, schema)),
                     ..PreparedView::with_table_layout(
                         view.id,
                         layout.ok()?,

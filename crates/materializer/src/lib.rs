@@ -7,6 +7,7 @@
 //! `commitments`). The views of many segments are merged into [`generations`]. All of it can be
 //! recomputed, so no write or answer waits for it.
 
+mod advice;
 mod attestation;
 mod audit;
 mod catalog;
@@ -22,6 +23,7 @@ mod queue;
 mod reading;
 mod row_list;
 mod rows;
+mod run_groups;
 mod selection;
 mod separators;
 mod service;

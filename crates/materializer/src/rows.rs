@@ -14,12 +14,11 @@ use tallyhouse_storage::{StorageError, UnitReader, find_bounds};
 
 use crate::{
     PreparedView,
-    evaluation::{ColumnValues, evaluate_rows, list_step_factors},
+    evaluation::{BATCH_ROW_COUNT, ColumnValues, evaluate_rows, list_step_factors},
     memory::MemoryLimit,
+    run_groups::Extreme,
 };
 
-/// The intermediate values of this many rows stay in the processor's cache.
-const BATCH_ROW_COUNT: usize = 512;
 /// A vector of groups is held unsorted, sorted and packed.
 const GROUP_COPY_COUNT: usize = 3;
 /// The widest range of values that is sorted by counting.
@@ -136,7 +135,7 @@ pub(crate) fn group_rows(
             )
         };
         let columns = BTreeMap::from_iter(expression.list_columns().into_iter().map(read_column));
-        evaluate_rows(expression, &columns, rows.len())
+        evaluate_rows::<I256>(expression, &columns, rows.len())
     };
     // Sums often share a condition that few batches pass, such as a time of exactly midnight.
     let mut passing_batches = HashMap::<&Expr, Vec<bool>>::new();
@@ -181,16 +180,43 @@ pub(crate) fn compact_groups(
         vectors[0].len(),
     );
     let (copied, sums) = slices.split_at(slices.len() - rollup.summands.len());
+    let stored_extremes = &rollup.computed.extremes;
+    let copied = &copied[..copied.len() - 2 * stored_extremes.len()];
+    let keys = [
+        &copied[..rollup.key_vectors.len()],
+        &copied[copied.len() - rollup.computed.buckets.len()..],
+    ]
+    .concat();
     let read_extreme = |column: &ColumnIndex| {
         let column = &view.table_layout.columns()[usize::from(*column)];
         ColumnValues::new(column, |x| copied[view.find_position(x)], 0..row_count).values
     };
     let extremes = rollup.extreme_columns.iter().map(read_extreme);
-    let mut groups = Groups::new(row_count, &copied[..rollup.key_vectors.len()], extremes);
+    let mut groups = Groups::new(row_count, &keys, extremes);
     // The first sum counts the rows that the others add up.
     groups.limit_counts(sums[0], max_count);
     let copies = copied.par_iter().map(|values| groups.copy_rows(*values));
-    (copies.chain(sums.par_iter().map(|x| groups.sum_rows(x.iter())))).collect()
+    let merge_extreme = |(index, (direction, _)): (usize, &(_, ColumnIndex))| {
+        let mut extremes = vec![Extreme::default(); groups.sample_rows.len()];
+        for (set, stored) in groups
+            .set_indexes
+            .iter()
+            .zip(Extreme::iter_stored(vectors, rollup, index))
+        {
+            extremes[*set as usize].merge_with(*direction, stored);
+        }
+        Extreme::build_vectors(&extremes)
+    };
+    let (extremes, tie_counts): (Vec<_>, Vec<_>) = stored_extremes
+        .iter()
+        .enumerate()
+        .map(merge_extreme)
+        .unzip();
+    (copies
+        .chain(extremes)
+        .chain(tie_counts)
+        .chain(sums.par_iter().map(|x| groups.sum_rows(x.iter()))))
+    .collect()
 }
 
 /// A partition of rows into sets that agree on some keys.

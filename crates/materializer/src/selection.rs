@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use tallyhouse_ledger::{Access, Unit, ViewAttestation};
-use tallyhouse_plan::{DimensionUse, RowFacts, Suppression};
+use tallyhouse_plan::{DimensionUse, Expr, RowFacts, Suppression};
 use tallyhouse_schema::ColumnIndex;
 use tallyhouse_verifier::{CompiledQuery, allows_separators};
 use tallyhouse_views::{Cover, SortKey, build_count_plan};
@@ -69,6 +69,22 @@ impl UsableView {
         &self.view.layout.get_keys()[..self.key_count]
     }
 
+    /// Returns whether it is a materialized view that the owner has declared, and that serves all units.
+    pub fn is_complete_rollup(&self) -> bool {
+        !self.is_index() && !self.view.is_automatic() && self.decided_columns.is_empty()
+    }
+
+    /// Returns whether its rows have the codes of `column`, which a proof of a code limit reads.
+    pub fn has_codes(&self, column: ColumnIndex) -> bool {
+        let layout = self.view.table_layout.get_column(column);
+        layout.is_some_and(|layout| {
+            layout
+                .list_vectors()
+                .iter()
+                .all(|x| self.view.vectors.contains(x))
+        })
+    }
+
     pub fn is_index(&self) -> bool {
         self.view.layout.get_rollup().is_none()
     }
@@ -121,7 +137,15 @@ pub fn list_usable_views_with(
             view,
         })
     };
-    let mut usable = Vec::from_iter(views.into_iter().filter_map(check_view));
+    let (automatic, declared): (Vec<_>, Vec<_>) = views.into_iter().partition(|x| x.is_automatic());
+    let mut usable = Vec::from_iter(declared.into_iter().filter_map(check_view));
+    if !automatic.is_empty() && !usable.iter().any(UsableView::is_complete_rollup) {
+        let columns = list_key_columns(query);
+        let candidates = automatic
+            .into_iter()
+            .filter(|view| view.has_key_columns(&columns));
+        usable.extend(candidates.filter_map(check_view));
+    }
     let indexes = usable.iter().filter(|view| view.is_index());
     let first_keys = Vec::from_iter(indexes.map(|view| view.get_keys()[0]));
     // An index that the filter restricts only by one later key reads more than one that begins with it.
@@ -136,6 +160,25 @@ pub fn list_usable_views_with(
         (view.is_index(), Reverse(prefix_length))
     });
     usable
+}
+
+/// Returns columns that the keys of any automatic view for `query` read. Testing them first saves most
+/// checks of layouts.
+fn list_key_columns(query: &CompiledQuery) -> Vec<ColumnIndex> {
+    let (plan, schema) = (query.circuit().plan(), &query.table().definition.schema);
+    let mut columns = Vec::new();
+    for expression in plan.group_keys.iter().chain([&plan.filter]) {
+        expression.visit_nodes(&mut |node| {
+            if let Expr::Value(column) = node
+                && schema
+                    .get_column(*column)
+                    .is_some_and(|x| x.data_type.ticks_per_day().is_none())
+            {
+                columns.push(*column);
+            }
+        });
+    }
+    columns
 }
 
 /// Separators tell roughly how many rows each range of keys has, so a requester may see them only if

@@ -16,6 +16,7 @@ use tallyhouse_storage::Store;
 
 use crate::{
     PreparedView, ViewStore,
+    advice::TrafficLogs,
     attestation::UnattestedBatches,
     catalog::Catalog,
     generations::Generations,
@@ -43,6 +44,7 @@ pub struct Materializer {
     pub(crate) stream_rates: StreamRates,
     pub(crate) unattested: UnattestedBatches,
     pub(crate) usage: UsageLog,
+    pub(crate) traffic: TrafficLogs,
     pub(crate) generations: Generations,
     pub(crate) derive_seconds: Counter<f64, AtomicU64>,
 }
@@ -62,6 +64,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
         stream_rates: StreamRates::default(),
         unattested: UnattestedBatches::default(),
         usage: UsageLog::new(),
+        traffic: TrafficLogs::new()?,
         derive_seconds: Counter::default(),
     });
     {
@@ -100,6 +103,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
     tokio::spawn(Tracker::new(service.clone()).follow_state());
     tokio::spawn(service.clone().attest_views());
     service.start_compaction();
+    service.start_view_selection();
     Ok(service)
 }
 

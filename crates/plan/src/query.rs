@@ -94,6 +94,9 @@ pub enum ViewKind {
     Materialized,
     /// The table's own rows, sorted by the plan's group keys.
     Index,
+    /// A materialized view that the nodes have chosen. It has generations, and no data for single units.
+    #[serde(serialize_with = "Extension::<4>::serialize_unit_variant")]
+    Automatic,
 }
 
 /// Data that holders derive from each full unit of a table.
@@ -130,9 +133,22 @@ pub enum PlanError {
 }
 
 impl ViewDefinition {
+    pub fn for_automatic_view(plan: QueryPlan) -> Self {
+        Self {
+            kind: ViewKind::Automatic,
+            is_merged: true,
+            plan,
+            ..Self::for_index(String::new(), Vec::new())
+        }
+    }
+
     /// Returns whether the holders of a run derive one generation of this view from their own rows.
     pub fn is_derived_by_run(&self) -> bool {
-        self.kind == ViewKind::Index && !self.is_merged
+        match self.kind {
+            ViewKind::Materialized => false,
+            ViewKind::Index => !self.is_merged,
+            ViewKind::Automatic => true,
+        }
     }
 
     /// Returns the definition of an index. Each key is a column, divided by a constant or not.

@@ -155,6 +155,8 @@ define_format_rules! {
         has_finished_loads,
         /// Columns can be added, renamed and dropped.
         has_column_changes,
+        /// With the consent of its owner, a table's coordinators choose materialized views.
+        has_automatic_views,
 
         // Plans, circuits and answers.
 

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyhouse_circuit::AuditStatement;
 use tallyhouse_ledger::{Rejection, State, StateReader, Table, Unit};
-use tallyhouse_materializer::{PreparedView, ViewData, ViewReader, compute_file_id};
+use tallyhouse_materializer::{PreparedView, ViewData, compute_file_id};
 use tallyhouse_primitives::{Digest, FormatRules, IntVector, NodeId, Signed, codec};
 use tallyhouse_rpc::{
     Misbehavior, RpcError,
@@ -37,6 +37,7 @@ const PLANNING_COST: JobCost = JobCost {
 /// An audit that its requester may ask for. It holds no rows while it waits in the queue.
 struct AuditTask {
     service: Arc<QueryService>,
+    state: Arc<State>,
     table: Table,
     unit: Arc<Unit>,
     view: Arc<PreparedView>,
@@ -67,7 +68,12 @@ impl QueryService {
         };
         let (further_count, storage, cost) =
             (scheduler.run_task(&ticket, TaskKind::Plan, planning_cost, estimate)).await??;
-        let prove = move || storage.run_scope(|| proved.prove_view(further_count));
+        let shards =
+            (self
+                .materializer
+                .fetch_audited_shards(&task.state, table, &task.view, &task.unit))
+            .await?;
+        let prove = move || storage.run_scope(|| proved.prove_view(further_count, &shards));
         let evidence = (scheduler.run_task(&ticket, TaskKind::Piece, cost, prove)).await??;
         // Proving can outlast a revocation.
         self.check_audit_grant(&request, &task.table)?;
@@ -148,7 +154,7 @@ impl QueryService {
         (state, table): (Arc<State>, Table),
         message: &ViewAuditRequest,
     ) -> Result<AuditTask, RpcError> {
-        let (genesis, state) = (self.chain.genesis(), &*state);
+        let (genesis, state) = (self.chain.genesis(), &state);
         let shard_range = (message.unit.is_shard())
             .then(|| self.find_shard_range(state, &table, message))
             .transpose()?;
@@ -177,6 +183,7 @@ impl QueryService {
             };
             Some(AuditTask {
                 service: self.clone(),
+                state: state.clone(),
                 table,
                 unit,
                 view,
@@ -254,8 +261,19 @@ impl AuditTask {
         }
     }
 
-    fn prove_view(&self, further_count: usize) -> Result<AuditEvidence, RpcError> {
-        let (data, trees, statement) = self.load_view()?;
+    /// `shards` are those of the generation, if the view stores extremes as vectors.
+    fn prove_view(
+        &self,
+        further_count: usize,
+        shards: &[Arc<Unit>],
+    ) -> Result<AuditEvidence, RpcError> {
+        let (data, trees, mut statement) = self.load_view()?;
+        let witnesses = (self
+            .service
+            .get_view_reader()
+            .compute_extreme_witnesses(&self.unit, &self.view, shards))
+        .ok_or_else(|| RpcError::not_found("the node cannot read the unit or its generation"))?;
+        statement.rows.set_extreme_witnesses(witnesses);
         let mut prover = AuditProver::new(match further_count {
             0 => Vec::new(),
             _ => data.list_source_rows(),
@@ -284,11 +302,7 @@ impl AuditTask {
         statement: &AuditStatement,
     ) -> Result<(), RpcError> {
         let (service, vectors) = (&self.service, statement.rows.view_vectors());
-        let reader = ViewReader {
-            key: &service.prover_key,
-            units: &service.store,
-            files: &service.materializer.files,
-        };
+        let reader = service.get_view_reader();
         let has_view = self.audit.attested_root.is_some();
         let unit_vectors = if has_view {
             statement.rows.unit_vectors()

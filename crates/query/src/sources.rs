@@ -70,10 +70,15 @@ impl UsableViews {
             service.layout_checks.bind_query(query),
         );
         let views = materializer.list_views(state, query.table());
+        views.iter().for_each(|view| view.record_table_query());
         let views = list_usable_views_with(views, query, access.as_ref(), check_layout);
+        let best_unit_view = views
+            .iter()
+            .find(|x| !x.view.is_automatic())
+            .map(|x| x.view.id);
         let mut bound = BTreeMap::new();
         for UsableView { view, .. } in &views {
-            view.record_demand(match bound.is_empty() {
+            view.record_demand(match Some(view.id) == best_unit_view {
                 true => Demand::Read,
                 false => Demand::Usable,
             });
@@ -250,7 +255,7 @@ impl UsableViews {
 }
 
 impl QueryService {
-    fn get_view_reader(&self) -> ViewReader<'_> {
+    pub(crate) fn get_view_reader(&self) -> ViewReader<'_> {
         ViewReader {
             key: &self.prover_key,
             units: &self.store,

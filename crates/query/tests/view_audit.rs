@@ -127,6 +127,7 @@ impl TestView {
             rows: match self.is_index {
                 true => ViewRows::Permuted((0..first_sum).collect()),
                 false => ViewRows::Grouped(Rollup {
+                    computed: Default::default(),
                     key_vectors: [0].into_iter().chain(validity).collect(),
                     extreme_columns: vec![1],
                     summands: vec![Expr::TRUE, Expr::Value(1)],

@@ -158,24 +158,27 @@ impl UnitAudit {
         })
     }
 
-    /// Returns the statement that fingerprints the `vectors` of an index in the segment itself.
+    /// Returns the statement that fingerprints a view with these `vectors` in the segment itself.
     fn build_segment_statement(
         &self,
         trees: &TreeDisclosure,
         vectors: Vec<VectorIndex>,
     ) -> Result<AuditStatement, AnswerError> {
-        if *trees != TreeDisclosure::default()
-            || self.unit_level != Level::Segment
-            || self.layout.get_rollup().is_some()
-        {
+        if *trees != TreeDisclosure::default() || self.unit_level != Level::Segment {
             return Err(CoverError::Malformed.into());
         }
-        let commitments = self.select_commitments(&vectors)?;
-        let rows = AuditedRows::new(&self.schema, &self.dictionaries, vectors, None);
+        let rows = AuditedRows::new(
+            &self.schema,
+            &self.dictionaries,
+            vectors,
+            self.layout.get_rollup(),
+        )
+        .for_segment();
+        let commitments = self.select_commitments(rows.view_vectors())?;
         Ok(AuditStatement {
             geometry: self.geometry,
             unit_level: self.unit_level,
-            rows: rows.for_shard().with_segment_part(SegmentPart::Alone),
+            rows,
             keys: Vec::new(),
             page_bounds: vec![Default::default(); self.geometry.fanout() * self.geometry.fanout()],
             blocks: Vec::new(),

@@ -7,7 +7,9 @@ use std::{
 
 use serde::Serialize;
 use tallyhouse_circuit::{CircuitError, QueryCircuit};
-use tallyhouse_ledger_types::{Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Retention, Table};
+use tallyhouse_ledger_types::{
+    Genesis, MAX_AUTOMATIC_VIEWS, MAX_DEFAULT_INDEXES, ManifestQuery, Retention, Table,
+};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult, noise::NoiseKey, round_sample_size};
 use tallyhouse_primitives::{Digest, FormatRules, Geometry, I256};
 use tallyhouse_schema::{
@@ -108,7 +110,9 @@ impl CompiledQuery {
         let filter = RowFilter::new(table, &Dictionaries::new(), &plan.filter);
         Ok(Self {
             table: table.clone(),
-            max_view_count: genesis.parameters().max_views_per_table as usize + MAX_DEFAULT_INDEXES,
+            max_view_count: genesis.parameters().max_views_per_table as usize
+                + MAX_DEFAULT_INDEXES
+                + MAX_AUTOMATIC_VIEWS * usize::from(head.get_rules().has_automatic_views),
             manifest_query: ManifestQuery {
                 days: plan.compute_day_range(schema),
                 column_days: filter.compute_necessary_days(),

@@ -65,11 +65,14 @@ impl ViewLayout {
         schema: &TableSchema,
         definition: &ViewDefinition,
     ) -> Result<Self, LayoutError> {
-        let (keys, rows) = if definition.kind == ViewKind::Materialized {
+        let (keys, rows) = if definition.kind != ViewKind::Index {
             let get_max_code = |_| MAX_DICTIONARY_VALUES;
             let circuit =
                 QueryCircuit::new(geometry, &definition.plan, schema, get_max_code, None)?;
-            let rollup = circuit.derive_rollup();
+            let rollup = match definition.kind == ViewKind::Automatic {
+                true => circuit.derive_computed_rollup(),
+                false => circuit.derive_rollup(),
+            };
             (list_rollup_keys(schema, &rollup), ViewRows::Grouped(rollup))
         } else {
             let keys = list_index_keys(schema, &definition.plan.group_keys)?;
@@ -104,10 +107,15 @@ impl ViewLayout {
         match &self.rows {
             ViewRows::Permuted(vectors) => vectors.clone(),
             ViewRows::Grouped(rollup) => {
-                let sums = (rollup.find_first_sum_vector(table)..).take(rollup.summands.len());
-                (rollup.list_table_vectors(table).into_iter())
-                    .chain(sums)
-                    .collect()
+                let [sums, buckets, extremes, tie_counts] = rollup.list_own_vectors(table);
+                [
+                    rollup.list_table_vectors(table),
+                    buckets,
+                    extremes,
+                    tie_counts,
+                    sums,
+                ]
+                .concat()
             }
         }
     }

@@ -14,7 +14,7 @@ use tallyhouse_sql::{
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
 pub struct Database {
-    reference: ReferenceDatabase,
+    pub reference: ReferenceDatabase,
     proved_table: TableName,
     plans: Mutex<Vec<QueryPlan>>,
 }

@@ -42,6 +42,10 @@ pub struct SetupOptions {
     /// Let the table's rows expire after this many days
     #[arg(long, value_name = "DAYS")]
     pub retention_days: Option<u16>,
+    /// Let the nodes choose views of this size, in percent of the table's. They learn from earlier runs,
+    /// so warm them up with another --run-seed
+    #[arg(long, value_name = "PERCENT", conflicts_with = "no_views")]
+    pub automatic_views_percent: Option<u16>,
 }
 
 async fn execute_statement(owner: &Client, sql: &str) -> anyhow::Result<()> {
@@ -148,6 +152,10 @@ pub async fn set_up_tables(
     };
     let existing = find_table(participants, name).await?;
     replace_views(&owner, existing, &script, options.no_views).await?;
+    if let Some(percent) = options.automatic_views_percent {
+        let sql = format!("ALTER TABLE {name} SET (automatic_views_percent = {percent})");
+        execute_statement(&owner, &sql).await?;
+    }
 
     let derive_identities = |count, format_name: fn(usize) -> String| {
         Vec::from_iter((0..count).map(|index| participants.derive_identity(&format_name(index))))
@@ -228,6 +236,7 @@ async fn replace_views(
                         match view.definition.kind {
                             tallyhouse_plan::ViewKind::Materialized => "MATERIALIZED VIEW",
                             tallyhouse_plan::ViewKind::Index => "INDEX",
+                            tallyhouse_plan::ViewKind::Automatic => continue,
                         },
                         view.name.replace('"', "\"\"")
                     ),

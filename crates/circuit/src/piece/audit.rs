@@ -1,5 +1,6 @@
 //! Audits: proofs that the parts of a view hold exactly the rows, or the groups, of one unit.
 
+mod computed;
 mod division;
 mod fingerprint;
 mod groups;
@@ -19,7 +20,9 @@ use tallyhouse_primitives::{
 use tallyhouse_proof::{Column, ProgramError, UnitShape, check_length};
 use tallyhouse_schema::{Dictionaries, Digit, Layout, TableSchema, VectorIndex};
 
+pub use self::computed::ExtremeWitness;
 use self::{
+    computed::ComputedTerms,
     division::{PartialKeys, SourceRows},
     groups::GroupTerms,
     input_sizes::list_value_bytes,
@@ -205,6 +208,7 @@ impl AuditedRows {
         let lower = |expression: &Expr| lowering.lower_expression(expression);
         let groups = GroupTerms {
             key_vectors: rollup.key_vectors.clone(),
+            computed: ComputedTerms::new(rollup, &layout, &lowering),
             copied_vectors: rollup.list_table_vectors(&layout),
             first_sum_vector: rollup.find_first_sum_vector(&layout),
             summands: rollup.summands.iter().map(lower).collect(),
@@ -216,7 +220,11 @@ impl AuditedRows {
             ),
         };
         value_bytes.retain(|vector, _| *vector < groups.first_sum_vector);
-        let variables = groups.summands.iter().flat_map(|term| term.variables());
+        let variables = groups
+            .summands
+            .iter()
+            .chain(groups.computed.iter_terms())
+            .flat_map(|term| term.variables());
         let mut unit_vectors = BTreeSet::from_iter(variables.map(|x| x.vector));
         unit_vectors.extend(&groups.copied_vectors);
         let unit_vectors = Vec::from_iter(unit_vectors);
@@ -238,6 +246,24 @@ impl AuditedRows {
             unit_vectors: Vec::new(),
             is_shard: true,
             ..self
+        }
+    }
+
+    /// Returns the same view for a segment that has no data of it. Its own rows are fingerprinted.
+    pub fn for_segment(self) -> Self {
+        let view_vectors = self.unit_vectors.clone();
+        Self {
+            view_vectors,
+            ..self
+        }
+        .for_shard()
+        .with_segment_part(SegmentPart::Alone)
+    }
+
+    /// Only a prover calls it.
+    pub fn set_extreme_witnesses(&mut self, witnesses: Vec<ExtremeWitness>) {
+        if let Some(groups) = &mut self.groups {
+            groups.computed.witnesses = witnesses.into();
         }
     }
 
@@ -414,7 +440,7 @@ impl AuditStatement {
                 key.extend(row);
                 side.table.add_interaction(bus, &key, &[weight]);
             }
-        } else {
+        } else if self.rows.segment_part != SegmentPart::Alone {
             self.rows.assert_counts(geometry, &view);
         }
         if let Some(challenge) = self.challenge {

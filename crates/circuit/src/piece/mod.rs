@@ -4,6 +4,7 @@ pub mod audit;
 pub mod coarsening;
 mod code_check;
 mod comparisons;
+pub(crate) mod computed;
 pub mod deferral;
 pub mod emitter;
 mod narrowing;
@@ -29,6 +30,7 @@ use crate::{
 };
 
 pub use audit::{AuditProof, AuditStatement, AuditedRows, KeyRanks, SegmentPart};
+pub use computed::ComputedVectors;
 pub use rollup::Rollup;
 pub use statement::{InputId, PieceStatement};
 

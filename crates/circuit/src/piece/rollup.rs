@@ -1,11 +1,13 @@
 //! The rewrite of a scan onto pre-aggregated rows.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{Expr, Interval, RowFacts};
 use tallyhouse_primitives::{I256, Level, codec::Extension};
 use tallyhouse_schema::{ColumnIndex, DayRange, Layout, VectorIndex};
 
-use super::scan::RowTerms;
+use super::{ComputedVectors, scan::RowTerms};
 use crate::{
     QueryCircuit,
     interval::IntervalExt,
@@ -20,6 +22,8 @@ const MAX_SUM_BITS: u32 = 160;
 /// `key_vectors`, and these sets partition the unit. A set may be empty.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rollup {
+    #[serde(with = "Extension::<4>")]
+    pub computed: ComputedVectors,
     /// Vectors of the table, in the order of the plan's keys and most significant digit first.
     pub key_vectors: Vec<VectorIndex>,
     /// A pre-aggregated row has the values of these columns of one row of its set. Those with equal
@@ -38,8 +42,13 @@ impl Rollup {
         if layout.initial_vector_count() == layout.vector_count() {
             return layout.vector_count() as VectorIndex;
         }
-        let summed = (self.summands.iter().flat_map(Expr::list_columns))
-            .filter_map(|column| layout.get_column(column)?.list_vectors().pop());
+        let summed = (self
+            .summands
+            .iter()
+            .chain(&self.computed.buckets)
+            .flat_map(Expr::list_columns))
+        .chain(self.computed.extremes.iter().map(|(_, column)| *column))
+        .filter_map(|column| layout.get_column(column)?.list_vectors().pop());
         let last_used = summed.chain(self.list_table_vectors(layout)).max();
         layout.count_stable_vectors(last_used.unwrap_or(0))
     }
@@ -110,10 +119,11 @@ impl QueryCircuit {
                 key_vectors.extend(column.validity);
             }
         }
-        let mut seen = std::collections::BTreeSet::new();
+        let mut seen = BTreeSet::new();
         key_vectors.retain(|vector| seen.insert(*vector));
         let apply_filter = |sum: &Expr| self.plan.filter.clone() * sum.clone();
         Rollup {
+            computed: ComputedVectors::default(),
             key_vectors,
             extreme_columns,
             summands: self.sums.iter().map(apply_filter).collect(),
@@ -136,8 +146,20 @@ impl QueryCircuit {
         rollup: &Rollup,
         filtered: &Lowering,
     ) -> Option<RowTerms> {
-        let is_key =
-            |term: &Term| (term.variables().iter()).all(|x| rollup.key_vectors.contains(&x.vector));
+        let [_, bucket_vectors, extreme_vectors, _] = rollup.list_own_vectors(&self.layout);
+        // The vector of a column that was added later must not pass for the bucket with the same index.
+        if !bucket_vectors.is_empty()
+            && self
+                .list_vectors()
+                .iter()
+                .any(|x| bucket_vectors.contains(x))
+        {
+            return None;
+        }
+        let is_key = |term: &Term| {
+            let mut vectors = term.variables().iter().map(|x| &x.vector);
+            vectors.all(|x| rollup.key_vectors.contains(x) || bucket_vectors.contains(x))
+        };
         let filter_factors = terms.filter.list_factors();
         if !filter_factors.iter().all(|x| x.bounds().is_boolean()) {
             return None;
@@ -150,11 +172,32 @@ impl QueryCircuit {
                 self.find_extreme_column(index, |count| terms.sums.get(count).is_some_and(is_key));
             row_filters.is_empty() && column.is_some_and(|x| rollup.extreme_columns.contains(&x))
         };
-        if !(terms.keys.iter().enumerate())
-            .all(|(index, key)| is_key(key) || is_stored_extreme(index))
-        {
-            return None;
-        }
+        // One term serves both MIN and MAX of a column, so a computed extreme cannot.
+        let find_computed_extreme = |index: usize| {
+            let column = self.find_extreme_column(index, |_| row_filters.is_empty())?;
+            let validity = filtered.lower_expression(&Expr::IsValid(column));
+            let mut directions = BTreeSet::new();
+            for (direction, sample) in &self.partials.extremes {
+                if sample.argument == index {
+                    let factors = terms.sums.get(sample.count)?.list_factors();
+                    (factors.iter().all(|x| is_key(x) || *x == validity)).then_some(())?;
+                    // A NULL must not count as the value 0.
+                    (validity.list_factors().iter().all(|x| factors.contains(x))).then_some(())?;
+                    directions.insert(*direction);
+                }
+            }
+            let direction = directions.pop_first().filter(|_| directions.is_empty())?;
+            let mut stored = rollup.computed.extremes.iter().zip(&extreme_vectors);
+            let (_, vector) = stored.find(|(x, _)| **x == (direction, column))?;
+            let bounds = terms.keys.get(index)?.bounds();
+            Some(Term::from_vector(*vector, bounds.include_zero()))
+        };
+        let rewrite_key =
+            |(index, key): (usize, &Term)| match is_key(key) || is_stored_extreme(index) {
+                true => Some(key.clone()),
+                false => find_computed_extreme(index),
+            };
+        let keys = (terms.keys.iter().enumerate().map(rewrite_key)).collect::<Option<_>>()?;
         let row_counts = Interval::new(
             I256::ZERO,
             self.geometry.row_capacity(Level::Segment) as u64,
@@ -194,7 +237,7 @@ impl QueryCircuit {
         Some(RowTerms {
             sums: terms.sums.iter().map(rewrite_sum).collect::<Option<_>>()?,
             filter: Term::from_product(key_filters),
-            keys: terms.keys.clone(),
+            keys,
         })
     }
 }

@@ -238,6 +238,7 @@ impl QueryCircuit {
         rollup: Option<&Rollup>,
         lowering: &Lowering,
     ) -> ScanTerms {
+        let lowering = &lowering.read_buckets(rollup);
         let (mut facts, codes) = (facts.clone(), self.list_required_codes());
         // A condition on a key's codes bounds the number of groups.
         for column in self.keys.iter().flat_map(Expr::list_columns) {

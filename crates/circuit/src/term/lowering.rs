@@ -12,7 +12,9 @@ use tallyhouse_schema::{
 };
 
 use super::{Term, VariableSet};
-use crate::{interval::IntervalExt, query::round_code_limit};
+use crate::{
+    Rollup, interval::IntervalExt, piece::computed::convert_to_buckets, query::round_code_limit,
+};
 
 /// Each further part lets a proof reveal one more step of its column's magnitude.
 const MAX_DROPPED_DIGITS: usize = 2;
@@ -57,6 +59,8 @@ pub(crate) struct Lowering<'a> {
     /// The dimensions that are assumed to have one code.
     codes: BTreeMap<ColumnIndex, I256>,
     code_limits: CodeLimits,
+    /// The bucket keys of a rollup, with their vectors.
+    buckets: Vec<(Expr, VectorIndex)>,
     /// The predicate that selects the live rows, if some are expired.
     live_filter: Option<Expr>,
 }
@@ -82,6 +86,7 @@ impl<'a> Lowering<'a> {
             codes: BTreeMap::new(),
             code_limits: CodeLimits::new(),
             live_filter: build_live_filter(schema, days),
+            buckets: Vec::new(),
         };
         for (index, column) in schema.iter_columns().filter(|(_, x)| !x.has_dictionary()) {
             let Some((days, ticks)) = days.get(&index).zip(column.data_type.ticks_per_day()) else {
@@ -136,7 +141,35 @@ impl<'a> Lowering<'a> {
         }
     }
 
+    /// Returns a lowering that reads a bucket of `rollup` in place of each comparison that it decides.
+    pub fn read_buckets(&self, rollup: Option<&Rollup>) -> Self {
+        let mut lowering = self.clone();
+        if let Some(rollup) = rollup {
+            let [_, vectors, ..] = rollup.list_own_vectors(self.layout);
+            lowering.buckets = Vec::from_iter(rollup.computed.buckets.iter().cloned().zip(vectors));
+        }
+        lowering
+    }
+
+    fn lower_to_bucket(&self, expression: &Expr) -> Option<Term> {
+        self.buckets
+            .iter()
+            .find_map(|(key, vector)| match (expression, key) {
+                (Expr::Step(input, function), Expr::Step(other, bucket)) if input == other => {
+                    let bounds = Interval::new(0, bucket.iter_values().max()?);
+                    Some(
+                        Term::from_vector(*vector, bounds)
+                            .apply_step(&convert_to_buckets(function, bucket)?),
+                    )
+                }
+                _ => None,
+            })
+    }
+
     pub fn lower_expression(&self, expression: &Expr) -> Term {
+        if let Some(term) = self.lower_to_bucket(expression) {
+            return term;
+        }
         for (column, (_, validity)) in &self.times {
             if *validity == TimeValidity::Unknown
                 && reads_only_column(expression, *column)

@@ -40,7 +40,7 @@ const SECRET_ID: i64 = 7_777_777_777_123;
 const SECRET_DWELL: i64 = 1_987_654_321;
 const SECRET_NOTES: [&str; 2] = ["short secret", "longer than thirty bytes"];
 
-const NODE_METHODS: [&str; 18] = [
+const NODE_METHODS: [&str; 20] = [
     ProvePiece::METHOD,
     ReadTexts::METHOD,
     FetchObject::METHOD,
@@ -59,6 +59,8 @@ const NODE_METHODS: [&str; 18] = [
     "/tallyhouse.v1.Views/ReadMergeFile",
     "/tallyhouse.v1.Views/ListShardSignatures",
     "/tallyhouse.v1.Views/SignGenerationChange",
+    "/tallyhouse.v1.Views/ReportTraffic",
+    "/tallyhouse.v1.Views/SignViewSelection",
 ];
 
 /// Returns the piece of one of the smallest units of `table`, which every stream candidate holds.
@@ -171,6 +173,8 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
         assert_denied(user, node, &EmptyCall::<15>).await;
         assert_denied(user, node, &EmptyCall::<16>).await;
         assert_denied(user, node, &EmptyCall::<17>).await;
+        assert_denied(user, node, &EmptyCall::<18>).await;
+        assert_denied(user, node, &EmptyCall::<19>).await;
         assert_denied(user, node, &GetWorkerLoad(Vec::new())).await;
         if node.index == 0 {
             assert_denied(user, node, &EmptyCall::<6>).await;

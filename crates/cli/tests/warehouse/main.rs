@@ -3,6 +3,7 @@
 // The futures of the fixture nest deeper than the default limit of 128.
 #![recursion_limit = "256"]
 
+mod automatic_views;
 #[cfg(feature = "byzantine")]
 mod bad_pieces;
 mod bench;

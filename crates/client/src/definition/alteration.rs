@@ -64,6 +64,7 @@ impl Client {
         let (header, table) = self.find_own_table(name, deadline).await?;
         let mut operations = vec![Operation::SetReplication {
             table: table.id,
+            automatic_views_percent: replication.automatic_views_percent,
             max_read_replicas: replication.max_read_replicas,
             replicated_segments: replication.replicated_segments,
         }];

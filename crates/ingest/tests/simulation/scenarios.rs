@@ -21,6 +21,7 @@ const STREAM: LaneId = LaneId::Stream(0);
 impl Fixture {
     async fn disable_copies_for_queries(&mut self) {
         let operation = Operation::SetReplication {
+            automatic_views_percent: None,
             table: self.table,
             max_read_replicas: Some(0),
             replicated_segments: Some(0),

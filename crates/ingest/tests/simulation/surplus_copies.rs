@@ -7,6 +7,7 @@ use crate::fixture::*;
 
 fn disable_read_copies(fixture: &mut Fixture) {
     let operation = Operation::SetReplication {
+        automatic_views_percent: None,
         table: fixture.table,
         max_read_replicas: Some(0),
         replicated_segments: Some(0),

@@ -85,6 +85,8 @@ pub enum StateQuery {
     Cohorts(TableId),
     /// [`Quota::list_for_table`]. From format 4 on.
     Quotas(TableId),
+    /// `list_index_runs`. From format 4 on.
+    IndexRuns(TableId),
 }
 
 impl StateQuery {
@@ -155,6 +157,7 @@ impl StateQuery {
             }
             Self::DroppedTables(namespace) => _ = state.list_dropped_tables(namespace),
             Self::Generations { table, view } => _ = state.list_generations(table, view),
+            Self::IndexRuns(table) => _ = state.list_index_runs(table),
             Self::Membership => _ = state.find_membership(),
             Self::TablePlacement(table) => _ = state.get::<TablePlacements>(&(), &table),
             Self::Escrow(id) => _ = state.get_escrow(id),

@@ -6,6 +6,7 @@ mod noise;
 mod repair;
 mod transaction;
 mod version;
+mod view_selection;
 mod voucher;
 mod work;
 
@@ -25,6 +26,7 @@ pub use transaction::{
     StatementOrder, Transaction, TransactionId,
 };
 pub use version::VersionReport;
+pub use view_selection::{MAX_AUTOMATIC_PLAN_BYTES, MAX_AUTOMATIC_VIEWS, ViewSelection};
 pub use voucher::{EscrowId, Voucher};
 pub use work::{MAX_BLOCK_WORK, MAX_TRANSACTION_VALUES};
 
@@ -52,6 +54,10 @@ pub enum Record {
     GenerationChange(
         #[serde(serialize_with = "codec::Extension::<4>::serialize_variant")]
         Certificate<GenerationChange>,
+    ),
+    ViewSelection(
+        #[serde(serialize_with = "codec::Extension::<4>::serialize_variant")]
+        Certificate<ViewSelection>,
     ),
 }
 
@@ -93,6 +99,9 @@ impl Record {
             Self::GenerationChange(Certificate { message, .. }) => {
                 RecordSource::Generations(message.table)
             }
+            Self::ViewSelection(Certificate { message, .. }) => {
+                RecordSource::Generations(message.table)
+            }
             Self::Complaint(NodeSigned { node, .. })
             | Self::HolderAttestation(NodeSigned { node, .. })
             | Self::LossReport(NodeSigned { node, .. })
@@ -119,6 +128,7 @@ impl Record {
             Self::Append(certificate) => certificate.verify(genesis, membership),
             Self::ViewBackfill(certificate) => certificate.verify(genesis, membership),
             Self::GenerationChange(certificate) => certificate.verify(genesis, membership),
+            Self::ViewSelection(certificate) => certificate.verify(genesis, membership),
             Self::Complaint(signed) => signed.verify(genesis, membership),
             Self::HolderAttestation(signed) => signed.verify(genesis, membership),
             Self::LossReport(signed) => signed.verify(genesis, membership),

@@ -147,6 +147,8 @@ pub enum Operation {
     SetReplication {
         #[serde(serialize_with = "Extension::<2>::serialize_variant")]
         table: TableId,
+        #[serde(with = "Extension::<4>")]
+        automatic_views_percent: Option<u16>,
         max_read_replicas: Option<u16>,
         replicated_segments: Option<u8>,
     },

@@ -1,6 +1,8 @@
 //! The work of executing a record, in units of one new dictionary value: about 2 µs.
 
-use crate::{GenerationAction, MAX_RUN_SEGMENTS, Membership, Operation, Record};
+use crate::{
+    GenerationAction, MAX_AUTOMATIC_VIEWS, MAX_RUN_SEGMENTS, Membership, Operation, Record,
+};
 
 /// The limit on the work of one block. It leaves most of a proposal's timeout to a busy machine.
 pub const MAX_BLOCK_WORK: usize = 49_152;
@@ -75,6 +77,7 @@ impl Record {
                 }
                 GenerationAction::Remove(_) => OPERATION_WORK,
             },
+            Self::ViewSelection(_) => 2 * MAX_AUTOMATIC_VIEWS * OPERATION_WORK,
             // The number of records bounds these. The numbering after a backfill has its own limit.
             Self::Complaint(_)
             | Self::HolderAttestation(_)

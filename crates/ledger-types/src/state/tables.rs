@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_plan::{ViewDefinition, noise::NoiseKey};
+use tallyhouse_plan::{ViewDefinition, ViewKind, noise::NoiseKey};
 use tallyhouse_primitives::{Digest, FormatRules, codec::Extension};
 use tallyhouse_schema::{ColumnDays, ColumnIndex, DayRange, Dictionary, TableSchema, Value};
 
@@ -82,6 +82,9 @@ pub struct TableUsage {
 /// An owner's limits on the copies that serve queries. Each copy shows rows to one more operator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replication {
+    /// The size of the views that the coordinators may choose, in percent of the table's.
+    #[serde(with = "Extension::<4>")]
+    pub automatic_views_percent: u16,
     pub max_read_replicas: u16,
     /// The number of newest segments that coordinators copy, besides the open stream segments.
     pub replicated_segments: u8,
@@ -90,6 +93,7 @@ pub struct Replication {
 impl Default for Replication {
     fn default() -> Self {
         Self {
+            automatic_views_percent: 0,
             max_read_replicas: u16::MAX,
             replicated_segments: 32,
         }
@@ -116,6 +120,13 @@ pub struct Table {
     pub id: TableId,
     pub definition: Arc<TableDefinition>,
     pub head: TableHead,
+}
+
+impl View {
+    /// Returns whether the owner has created it, so that it counts toward the table's quotas.
+    pub fn is_declared(&self) -> bool {
+        !self.id.is_default_index() && self.definition.kind != ViewKind::Automatic
+    }
 }
 
 impl DictionaryHead {

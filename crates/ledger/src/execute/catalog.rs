@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyhouse_plan::{DimensionUse, TableBounds, ViewDefinition};
+use tallyhouse_plan::{DimensionUse, TableBounds, ViewDefinition, ViewKind};
 use tallyhouse_primitives::{Digest, Identity};
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema, Value, validate_name};
 
@@ -195,15 +195,32 @@ impl Executor {
         name: &String,
         definition: &ViewDefinition,
     ) -> Result<(), Rejection> {
-        let schema = &self.check_owner(signer, table)?.schema;
+        self.check_owner(signer, table)?;
         self.check_new_name(signer, name)?;
+        if definition.kind == ViewKind::Automatic {
+            return Err(reject_input(
+                "only a table's coordinators create automatic views",
+            ));
+        }
         let views = self.state.list_views(table);
-        let view_count = views.iter().filter(|x| !x.id.is_default_index()).count() + 1;
+        let view_count = views.iter().filter(|x| x.is_declared()).count() + 1;
         check_limit(
             "the table's view count",
             view_count,
             self.genesis.parameters().max_views_per_table,
         )?;
+        self.insert_view(signer, table, name, definition)
+    }
+
+    pub(super) fn insert_view(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        name: &String,
+        definition: &ViewDefinition,
+    ) -> Result<(), Rejection> {
+        let schema = &self.check_owner(signer, table)?.schema;
+        self.check_new_name(signer, name)?;
         // A view outlives the current dictionaries and day bounds, so it must be valid for any.
         let bounds = TableBounds::new(schema, |_| MAX_DICTIONARY_VALUES, None);
         definition.plan.validate(&bounds).map_err(reject_input)?;

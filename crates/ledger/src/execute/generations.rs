@@ -123,6 +123,7 @@ impl Executor {
         let bounds = (generation.days, generation.column_days.clone());
         let is_merged = |view: &Arc<View>| view.id == id.view && view.definition.is_merged;
         let has_valid_id = self.state.is_run_generation(table, id)
+            || self.state.is_automatic_generation(table, id)
             || id.segments.is_aligned() && self.state.list_views(table).iter().any(is_merged);
         let expected = if !has_valid_id {
             "a run of an index, or an aligned interval of a merged view"

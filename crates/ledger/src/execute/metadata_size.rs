@@ -93,7 +93,7 @@ pub(super) fn count_view_bytes(view: &View, format_version: u16) -> u64 {
     let encoded_bytes = codec::encode(view).len() as u64;
     let expressions = view.definition.plan.iter_expressions();
     match FormatRules::new(format_version).has_memory_limits {
-        _ if view.id.is_default_index() => 0,
+        _ if !view.is_declared() => 0,
         false => encoded_bytes,
         true => encoded_bytes + expressions.map(estimate_expression_bytes).sum::<usize>() as u64,
     }

@@ -1,6 +1,7 @@
 //! The state transition function.
 
 mod append;
+mod automatic_views;
 mod catalog;
 mod closing;
 mod columns;
@@ -274,6 +275,7 @@ impl Executor {
             }
             Record::LossReport(signed) => executor.apply_loss_report(signed.node, &signed.message),
             Record::ViewBackfill(certificate) => executor.apply_view_backfill(certificate),
+            Record::ViewSelection(certificate) => executor.apply_view_selection(certificate),
             Record::GenerationChange(certificate) => executor.apply_generation_change(certificate),
             Record::Settlement(signed) => executor.settle_voucher(signed.signer, &signed.message),
             Record::VersionReport(signed) => {

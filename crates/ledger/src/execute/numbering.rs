@@ -42,7 +42,7 @@ fn get_last_day(unit: &Unit) -> i32 {
 }
 
 impl Executor {
-    /// Schedules the numbering of a table's full segments, if it has views. `is_loading` postpones it.
+    /// Schedules the numbering of a table's full segments, if it has or may get views. `is_loading` postpones it.
     pub(super) fn schedule_numbering(
         &mut self,
         table: TableId,
@@ -59,6 +59,7 @@ impl Executor {
                 .list_entries(&Views::compute_prefix(&table))
                 .next()
                 .is_none()
+                && self.state.get_replication(table).automatic_views_percent == 0
         {
             return Ok(());
         }

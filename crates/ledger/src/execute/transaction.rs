@@ -200,12 +200,15 @@ impl Executor {
             Operation::ReserveRows(request) => self.reserve_rows(signer, request),
             Operation::SetReplication {
                 table,
+                automatic_views_percent,
                 max_read_replicas,
                 replicated_segments,
             } => {
                 self.check_owner(signer, table)?;
                 let current = self.state.get_replication(table);
                 let replication = Replication {
+                    automatic_views_percent: automatic_views_percent
+                        .unwrap_or(current.automatic_views_percent),
                     max_read_replicas: max_read_replicas.unwrap_or(current.max_read_replicas),
                     replicated_segments: replicated_segments.unwrap_or(current.replicated_segments),
                 };
@@ -215,7 +218,10 @@ impl Executor {
                 if self.state.list_merge_nodes(table) != merge_nodes {
                     self.remove_merged_generations(table);
                 }
-                Ok(())
+                match self.state.list_view_selectors(table).is_empty() {
+                    true => self.drop_automatic_views(table, |_| true),
+                    false => self.schedule_numbering(table, false),
+                }
             }
             Operation::SetRetention {
                 ref name,

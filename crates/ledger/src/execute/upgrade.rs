@@ -131,6 +131,7 @@ impl Executor {
                 let replication = Replication {
                     max_read_replicas: 0,
                     replicated_segments: 0,
+                    automatic_views_percent: 0,
                 };
                 self.state.put::<Replications>((), table, replication);
             }

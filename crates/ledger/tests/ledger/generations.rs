@@ -209,6 +209,7 @@ fn only_valid_generations_are_added_and_a_removed_one_cannot_be_replayed() {
         fixture.chain.state.list_merge_nodes(fixture.table),
     );
     let operation = Operation::SetReplication {
+        automatic_views_percent: None,
         table,
         max_read_replicas: Some(0),
         replicated_segments: None,
@@ -327,6 +328,7 @@ fn a_generation_needs_a_quorum_a_merged_view_and_the_bounds_of_every_column() {
     let record = Record::GenerationChange(fixture.chain.sign_certificate(&signers[..2], change));
     assert!(fixture.chain.commit_record(record).is_err());
     let operation = Operation::SetReplication {
+        automatic_views_percent: None,
         table,
         max_read_replicas: None,
         replicated_segments: Some(0),
@@ -379,6 +381,7 @@ fn format_3_refuses_every_record_that_its_release_cannot_decode() {
     let replication = Replication {
         max_read_replicas: 0,
         replicated_segments: 0,
+        automatic_views_percent: 0,
     };
     let tables = [(true, Replication::default()), (false, replication)].map(
         |(indexes_measures, replication)| Operation::CreateIndexedTable {

@@ -1,6 +1,7 @@
 //! Tests of the ledger through its public API.
 
 mod allowances;
+mod automatic_views;
 mod chain;
 mod column_bounds;
 mod finished_loads;

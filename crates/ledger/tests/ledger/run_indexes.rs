@@ -40,6 +40,7 @@ impl Fixture {
 
     fn set_replicated_segments(&mut self, count: u8) {
         let operation = Operation::SetReplication {
+            automatic_views_percent: None,
             table: self.table,
             max_read_replicas: None,
             replicated_segments: Some(count),

@@ -8,10 +8,12 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tallyhouse_circuit::Rollup;
 use tallyhouse_ledger::{Generation, Rejection, State, TableId};
 use tallyhouse_primitives::{Digest, Level, NodeId, codec};
 use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_schema::Dictionaries;
+use tallyhouse_storage::StorageError;
 
 use super::{
     CheckedRuns, DerivedShard, MergePlan, OpenedPages, PageRun, RowBuckets, RunDerivation,
@@ -38,6 +40,8 @@ const BYTES_PER_RUN_ROW: usize = 224;
 enum ShardRows {
     Pages(CheckedRuns),
     Run(RowBuckets),
+    /// All rows of a run, which this rollup groups.
+    RunGroups(Rollup),
 }
 
 /// A merge whose generation is not in the state yet.
@@ -65,6 +69,8 @@ pub(super) struct MergeProgress {
     pub certified_generation: Option<Generation>,
     /// The most signatures that the nodes have reported at one time.
     pub max_signature_count: usize,
+    /// Set if a run has too many groups. Queries then read its rows.
+    pub is_oversized: bool,
     /// The nodes that sent wrong pages, or none in time. They are asked last.
     failed_nodes: BTreeSet<NodeId>,
 }
@@ -287,7 +293,7 @@ impl Materializer {
     fn with_run_derivation<T>(
         &self,
         merge: &Merge,
-        derive: impl FnOnce(RunDerivation) -> Result<T, tallyhouse_storage::StorageError>,
+        derive: impl FnOnce(RunDerivation) -> Result<T, StorageError>,
     ) -> Result<T, RpcError> {
         let segments = merge.sources.iter().filter_map(|source| match source {
             Source::Rows(unit) => Some(unit.content),
@@ -338,6 +344,14 @@ impl Materializer {
             ShardRows::Run(buckets) => {
                 self.with_run_derivation(merge, |run| run.derive_shard(index, &buckets, claims))
             }
+            ShardRows::RunGroups(rollup) => self.with_run_derivation(merge, |run| {
+                run.derive_groups(&rollup, claims).inspect_err(|error| {
+                    if matches!(error, StorageError::Io(x) if x.kind() == std::io::ErrorKind::FileTooLarge) {
+                        tracing::warn!(generation = %merge.generation.id, %error, "skipped an automatic view of a run");
+                        merge.progress.lock().is_oversized = true;
+                    }
+                })
+            }),
             ShardRows::Pages(pages) => {
                 let derivation = ShardDerivation {
                     key: &self.context.prover_key,
@@ -366,6 +380,11 @@ impl Materializer {
             + BYTES_PER_SUM * sum_count
             + BYTES_PER_KEY * (view.layout.get_keys().len() + 1);
         let byte_count = match is_run {
+            // Each row of the run has the index of its group.
+            true if view.is_automatic() => {
+                (row_bytes + size_of::<u32>() * merge.sources.len())
+                    * geometry.row_capacity(Level::Segment)
+            }
             true => BYTES_PER_RUN_ROW * geometry.row_capacity(Level::Segment),
             false => row_bytes * (input_pages << geometry.page_bits),
         };
@@ -374,6 +393,9 @@ impl Materializer {
             .await?;
         let start = Instant::now();
         let rows = match is_run {
+            true if let Some(rollup) = view.layout.get_rollup() => {
+                ShardRows::RunGroups(rollup.clone())
+            }
             true => ShardRows::Run(self.load_buckets(&merge).await?),
             false => ShardRows::Pages(self.read_shard_inputs(&merge, index).await?),
         };

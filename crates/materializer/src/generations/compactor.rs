@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tallyhouse_ledger::{GenerationAction, GenerationId, MIN_RUN_SEGMENTS, StateReader, TableId};
+use tallyhouse_ledger::{GenerationAction, MIN_RUN_SEGMENTS, StateReader, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
 use tokio::task::{AbortHandle, JoinSet};
@@ -90,9 +90,9 @@ impl Task {
     }
 
     /// The least task runs first. A large merge must not delay the small ones that follow the stream,
-    /// the indexes of runs complete one at a time, and the other signers of a shard wait for its first
+    /// the indexes of runs complete one at a time from those that queries read, and the other signers of a shard wait for its first
     /// candidate.
-    fn get_priority(&self) -> Option<(Option<Reverse<GenerationId>>, u32, bool, bool)> {
+    fn get_priority(&self) -> Option<impl Ord + use<>> {
         let Self::BuildShard { merge, rank, .. } = self else {
             return None;
         };
@@ -100,7 +100,10 @@ impl Task {
             merge.generation.id,
             merge.view.layout.get_rollup().is_none(),
         );
-        let run = merge.view.is_derived_by_run.then_some(Reverse(id));
+        let run = merge
+            .view
+            .is_derived_by_run
+            .then_some(Reverse((merge.view.get_demand(), id)));
         Some((run, id.segments.count_segments(), is_index, *rank > 0))
     }
 
@@ -225,7 +228,7 @@ impl Compactor {
                 (duties.tasks).push(Task::SubmitAction(*table, action.clone(), nodes.clone()));
             }
         }
-        duties.tasks.sort_by_key(Task::get_priority);
+        duties.tasks.sort_by_cached_key(Task::get_priority);
         self.duties = duties;
         self.publish_duties();
     }

@@ -45,6 +45,8 @@ pub(super) struct Duties {
     /// For the segments of each pending merge.
     pub escalations: HashMap<(TableId, SegmentInterval), Escalation>,
     pub run_nodes: HashMap<(TableId, SegmentInterval), RunNodes>,
+    /// When each generation of a run was first seen within a merged one, by merge id.
+    pub replacement_times: HashMap<Digest, Instant>,
     pub watched_nodes: BTreeSet<NodeId>,
     pub pinned_segments: BTreeSet<SegmentId>,
     pub backlog: usize,
@@ -76,6 +78,7 @@ pub(super) struct ViewPass<'a> {
     pub nodes: &'a Arc<[NodeId]>,
     /// Whether this node has all rows that the shards refer to.
     pub has_rows: bool,
+    pub is_run: bool,
 }
 
 impl ViewPass<'_> {
@@ -87,7 +90,7 @@ impl ViewPass<'_> {
             earlier,
             ..
         } = self.table;
-        if self.view.is_derived_by_run && !self.nodes.contains(&self.get_node()) {
+        if self.is_run && !self.nodes.contains(&self.get_node()) {
             for generation in generations {
                 self.keep_directory(generation, duties);
             }
@@ -140,16 +143,40 @@ impl ViewPass<'_> {
         is_holder
     }
 
+    /// Approves the removal of a run's `generation`, once coordinators can read the one that contains it.
+    pub fn visit_replaced_run(&self, generation: &Generation, duties: &mut Duties) {
+        let earlier = self
+            .table
+            .earlier
+            .replacement_times
+            .get(&generation.merge_id);
+        let time = earlier.copied().unwrap_or_else(Instant::now);
+        duties.replacement_times.insert(generation.merge_id, time);
+        if time.elapsed() >= REPLACEMENT_DELAY * REPLACEMENT_DELAY_FACTOR {
+            let action = GenerationAction::Remove(generation.id);
+            (duties.approved_actions).push((self.get_table_id(), action, self.nodes.clone()));
+        }
+    }
+
     /// Returns whether this node derives a shard of `scheduled`.
     pub fn visit_scheduled_merge(&self, scheduled: ScheduledMerge, duties: &mut Duties) -> bool {
         let (state, table) = (self.table.state, self.get_table_id());
         let merge_id = scheduled.compute_merge_id(table);
+        // A query reaches one holder of a run. The others follow once that one has signed a shard.
+        let inventory = &self.table.service.generations.inventory;
+        if self.view.is_unused_default()
+            && inventory
+                .list_nodes(merge_id, |x| !x.signed_shards.is_empty())
+                .is_empty()
+        {
+            return false;
+        }
         duties.backlog += 1;
         // Each small merge has its own nodes, so that many use them all. A large one is derived by its
         // holders.
         let mut nodes = self.nodes.clone();
         let shard_count = scheduled.count_shards(state.genesis().geometry(), self.view);
-        if !self.view.is_derived_by_run && shard_count < nodes.len() {
+        if !self.is_run && shard_count < nodes.len() {
             let rotated = rotate_nodes(self.nodes, &merge_id);
             nodes = rotated[..count_sharing_nodes(&rotated, shard_count)].into();
         }
@@ -163,6 +190,10 @@ impl ViewPass<'_> {
             return false;
         };
         duties.pending_merges.insert(merge_id, merge.clone());
+        if merge.progress.lock().is_oversized {
+            duties.backlog -= 1;
+            return false;
+        }
         ViewPass {
             nodes: &nodes,
             ..*self
@@ -192,7 +223,7 @@ impl ViewPass<'_> {
         shard_count: usize,
     ) -> ShardPlacement<'_> {
         let quorum = self.table.state.membership().append_quorum();
-        match self.view.is_derived_by_run {
+        match self.is_run {
             true => ShardPlacement::for_run(self.nodes, quorum, index.wrapping_add(self.view.id.0)),
             false => ShardPlacement::new(self.nodes, sharing_count, index, shard_count),
         }
@@ -280,6 +311,7 @@ impl ViewPass<'_> {
             };
         };
         let is_copied = self.table.is_coordinator
+            && !self.view.is_automatic()
             && is_copied_to_coordinators(state, table, self.view, generation);
         let mut is_reported =
             vec![reports.values().any(|x| x.has_all_shards); directory.shards.len()];

@@ -18,6 +18,7 @@ mod compactor;
 mod cuts;
 mod directory;
 mod duties;
+mod extremes;
 mod inventory;
 mod memory;
 mod misbehavior;
@@ -67,7 +68,7 @@ const FORGERY_BACKOFF: Duration = Duration::from_secs(600);
 /// A node's part in the generations of all tables.
 pub(crate) struct Generations {
     inventory: Inventory,
-    peers: Peers,
+    pub peers: Peers,
     directories: Directories,
     task_memory: TaskMemory,
     /// By merge id.
@@ -131,7 +132,7 @@ impl Generations {
 }
 
 /// Runs `work` on `threads`, without blocking the caller's thread.
-async fn run_on_pool<T: Send + 'static>(
+pub(crate) async fn run_on_pool<T: Send + 'static>(
     threads: &Arc<ThreadPool>,
     work: impl FnOnce() -> Result<T, RpcError> + Send + 'static,
 ) -> Result<T, RpcError> {

@@ -20,7 +20,7 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 const TIMEOUT_RETENTION: Duration = Duration::from_secs(600);
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub(super) struct Peers {
+pub(crate) struct Peers {
     pool: Pool,
     /// The number of each node's recent timeouts, and the time of the last.
     timeouts: Mutex<HashMap<NodeId, (u32, Instant)>>,

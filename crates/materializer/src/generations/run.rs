@@ -8,19 +8,23 @@
 use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use tallyhouse_circuit::Rollup;
 use tallyhouse_commit::ProverKey;
 use tallyhouse_primitives::{Digest, IntVector, Level};
 use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_storage::{PackedVector, StorageError, Store};
 
-use super::{DerivedShard, shard::MAX_BATCH_BYTES};
+use super::{DerivedShard, MergePlan, ShardDerivation, shard::MAX_BATCH_BYTES};
 use crate::{
     PreparedView, ViewCommitments,
     parts::PartBuilder,
+    run_groups::RunGrouping,
     sorting::{SortedRows, compute_key_values},
     store::ShardOrigin,
 };
 
+/// Automatic views are chosen with an estimate of at most one segment of groups for each run.
+const MAX_GROUPED_SEGMENTS: usize = 2;
 const BUCKET_COUNT: usize = 1 << u8::BITS;
 const SAMPLES_PER_BUCKET: usize = 64;
 
@@ -138,6 +142,49 @@ impl RunDerivation<'_> {
             .collect()
     }
 
+    fn derive_seed(&self, index: u32) -> Result<[u8; 32], StorageError> {
+        let derive_seed = |x: &Digest| Ok(self.units.open_unit(*x)?.derive_seed(self.merge_id));
+        let seeds: Result<Vec<_>, StorageError> = self.segments.iter().map(derive_seed).collect();
+        let content = (seeds?, self.view.layout_digest, index);
+        Ok(Digest::hash_value("tallyhouse/run-shard-seed/v4", &content).0)
+    }
+
+    /// Derives the only shard of an automatic view. See [`Self::derive_shard`].
+    pub fn derive_groups(
+        &self,
+        rollup: &Rollup,
+        claims: Option<ViewCommitments>,
+    ) -> Result<DerivedShard, StorageError> {
+        let segments = self.segments.iter().map(|x| self.units.open_unit(*x));
+        let grouping = RunGrouping {
+            segments: &segments.collect::<Result<Vec<_>, _>>()?,
+            table: &self.view.table_layout,
+            rollup,
+            max_group_count: MAX_GROUPED_SEGMENTS
+                * self.key.geometry().row_capacity(Level::Segment),
+        };
+        let vectors = grouping.group_rows()?;
+        grouping
+            .segments
+            .iter()
+            .try_for_each(|x| x.check_readable())?;
+        let derivation = ShardDerivation {
+            key: self.key,
+            view: self.view,
+            dictionaries: self.dictionaries,
+            merge_id: self.merge_id,
+            plan: &MergePlan::for_run(1),
+        };
+        let sorted = derivation.sort_rows(&vectors)?;
+        let shard =
+            derivation.commit_rows(0, self.derive_seed(0)?, vectors, sorted, claims.clone())?;
+        // Rows that yield another node's commitments are intact.
+        if claims.is_none_or(|claims| claims != shard.commitments) {
+            (self.segments.par_iter()).try_for_each(|content| self.units.audit_unit(*content))?;
+        }
+        Ok(shard)
+    }
+
     /// Another signer's untrusted `claims` lower the cost if they are right.
     pub fn derive_shard(
         &self,
@@ -167,18 +214,8 @@ impl RunDerivation<'_> {
             page.sort();
             page.iter_mut().for_each(|row| *row = rows[*row as usize]);
         });
-        let derive_seed = |x: &Digest| Ok(self.units.open_unit(*x)?.derive_seed(self.merge_id));
-        let seeds = self
-            .segments
-            .iter()
-            .map(derive_seed)
-            .collect::<Result<Vec<_>, StorageError>>()?;
         let origin = ShardOrigin {
-            seed: Digest::hash_value(
-                "tallyhouse/run-shard-seed/v4",
-                &(seeds, view.layout_digest, index),
-            )
-            .0,
+            seed: self.derive_seed(index)?,
             segments: self.segments.to_vec(),
         };
         let builder = PartBuilder {

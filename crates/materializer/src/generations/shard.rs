@@ -100,6 +100,19 @@ impl ShardDerivation<'_> {
             vectors = compact_groups(&rows, view, rollup, geometry.row_capacity(Level::Segment));
             sorted = self.sort_rows(&vectors)?;
         }
+        self.commit_rows(index, seed, vectors, sorted, claims)
+    }
+
+    /// Builds the shard that stores the `sorted` rows of `vectors`.
+    pub(super) fn commit_rows(
+        &self,
+        index: u32,
+        seed: [u8; 32],
+        vectors: Vec<IntVector>,
+        sorted: SortedRows,
+        claims: Option<ViewCommitments>,
+    ) -> Result<DerivedShard, StorageError> {
+        let (geometry, view) = (self.key.geometry(), self.view);
         let (first_separator, separators) = (
             sorted.find_separator(geometry, 0),
             sorted.list_separators(geometry),
@@ -142,7 +155,7 @@ impl ShardDerivation<'_> {
         ))
     }
 
-    fn sort_rows(&self, vectors: &[IntVector]) -> Result<SortedRows, StorageError> {
+    pub(super) fn sort_rows(&self, vectors: &[IntVector]) -> Result<SortedRows, StorageError> {
         let read_vector = |vector| Ok(vectors[self.view.find_position(vector)].clone());
         SortedRows::from_vectors(self.view, self.dictionaries, vectors[0].len(), read_vector)
     }

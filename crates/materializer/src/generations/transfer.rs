@@ -18,7 +18,7 @@ use crate::{Materializer, PreparedView, ViewReader};
 /// The pages of one call times [`PreparedView::row_weight`], unless it has only one page.
 const MAX_CALL_WEIGHT: usize = 512;
 const MAX_CHUNK_BYTES: usize = 2 << 20;
-const MAX_DIRECTORY_BYTES: usize = 64 << 20;
+pub(super) const MAX_DIRECTORY_BYTES: usize = 64 << 20;
 
 /// Opens pages of a merged view of a segment or shard. Only the table's merge nodes call it.
 #[derive(Serialize, Deserialize)]
@@ -96,7 +96,7 @@ fn authorize_peer(
 }
 
 impl RecordedGeneration {
-    fn build_request(&self, file: MergeFile) -> ReadMergeFile {
+    pub fn build_request(&self, file: MergeFile) -> ReadMergeFile {
         ReadMergeFile {
             table: self.table,
             view: self.view.id,
@@ -194,6 +194,18 @@ impl Materializer {
         let views = state
             .get_table(table)
             .map_or(Vec::new(), |x| self.list_views(&state, &x));
+        if let Some(automatic) = views.iter().find(|x| x.id == view && x.is_automatic()) {
+            allowed_nodes.extend(state.list_merge_nodes(table));
+            // The audit of a segment needs the extremes of its whole generation.
+            let runs = state.list_index_runs(table).iter().filter(|run| {
+                automatic.find_rollup_with_extremes().is_some()
+                    && generation.id.segments.contains(**run)
+            });
+            let mut run_nodes = runs.flat_map(|run| state.list_run_nodes(table, *run));
+            if let Some(peer) = peer.filter(|peer| !allowed_nodes.contains(peer)) {
+                allowed_nodes.extend(run_nodes.find(|node| *node == peer));
+            }
+        }
         let view = authorize_peer(views, peer, &allowed_nodes, (table, view))?;
         let (files, file_id) = (self.files.clone(), file.compute_file_id(merge_id, &view));
         let read_chunk = move || {
@@ -361,6 +373,19 @@ impl Materializer {
         let Some(directory) = self.get_directory(&recorded.generation) else {
             return Ok(());
         };
+        let holders = self.list_shard_holders(&directory, index);
+        self.download_shard(&recorded, &directory, index, holders)
+            .await
+    }
+
+    /// Stores the shard at `index` from any of `nodes`.
+    pub(super) async fn download_shard(
+        self: &Arc<Self>,
+        recorded: &RecordedGeneration,
+        directory: &Directory,
+        index: u32,
+        nodes: Vec<NodeId>,
+    ) -> Result<(), RpcError> {
         let (shard, request) = (
             &directory.shards[index as usize],
             recorded.build_request(MergeFile::Shard(index)),
@@ -378,23 +403,21 @@ impl Materializer {
             .await?;
         let peers = &self.generations.peers;
         peers
-            .try_nodes(
-                self.list_shard_holders(&directory, index),
-                |node| async move {
-                    let (service, bytes) = (
-                        self.clone(),
-                        self.download_file(node, request, shard.byte_count).await?,
-                    );
-                    run_on_pool(&self.generations.transfer_threads, move || {
-                        match hash_file(&bytes) == file_digest {
-                            true => (service.files.write_bytes(file_id, &bytes))
-                                .map_err(RpcError::internal),
-                            false => Err(service.reject_forgery(node, "shard")),
+            .try_nodes(nodes, |node| async move {
+                let (service, bytes) = (
+                    self.clone(),
+                    self.download_file(node, request, shard.byte_count).await?,
+                );
+                run_on_pool(&self.generations.transfer_threads, move || {
+                    match hash_file(&bytes) == file_digest {
+                        true => {
+                            (service.files.write_bytes(file_id, &bytes)).map_err(RpcError::internal)
                         }
-                    })
-                    .await
-                },
-            )
+                        false => Err(service.reject_forgery(node, "shard")),
+                    }
+                })
+                .await
+            })
             .await
     }
 }

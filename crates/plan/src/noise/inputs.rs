@@ -9,6 +9,7 @@ use tallyhouse_schema::{ColumnIndex, Encoding, Layout, Role, TableSchema};
 use super::draws::MAX_SEED_TOTALS;
 use crate::{
     Aggregate, AggregateFunction, Expr, PlanError, Suppression, TableBounds, ViewDefinition,
+    ViewKind,
 };
 
 /// A view stores no summand of more than four times this many bits.
@@ -198,7 +199,9 @@ impl ViewDefinition {
     /// Returns the definition that also holds what perturbed plans read, unless it is this one.
     pub fn add_noise_inputs(&self, schema: &TableSchema) -> Option<Self> {
         let aggregates = &self.plan.aggregates;
-        let lacks_inputs = !self.plan.is_perturbed()
+        // An automatic view is chosen with the summands that its queries need.
+        let lacks_inputs = self.kind != ViewKind::Automatic
+            && !self.plan.is_perturbed()
             && !aggregates.is_empty()
             && (aggregates.iter()).all(|x| NoiseInputs::new(x, schema).is_ok());
         let mut definition = lacks_inputs.then(|| self.clone())?;

@@ -157,16 +157,14 @@ impl QueryService {
                         .contains(SegmentInterval::from_number(x))
                 })
         };
-        let mut generations = state
+        let generations = state
             .list_generations(id.table, id.view)
             .iter()
             .map(|x| x.id);
-        let readers =
-            (generations.find(has_unit)).map(|x| state.list_generation_nodes(id.table, x));
-        match peer
-            .zip(readers)
-            .is_some_and(|(peer, readers)| readers.contains(&peer))
-        {
+        let mut readers = generations
+            .filter(has_unit)
+            .flat_map(|x| state.list_generation_nodes(id.table, x));
+        match readers.any(|node| Some(node) == peer) {
             true => Ok(self.fingerprints.get(&id)),
             false => Err(RpcError::denied(format!(
                 "the caller may sign no generation of {:?}",
@@ -185,7 +183,7 @@ impl QueryService {
         }: CompareFingerprints,
     ) -> Result<FingerprintComparison, RpcError> {
         let ((state, table), message) = (self.admit_audit(&request).await?, request.message);
-        let (view, directory) = self.find_audited_generation(&state, &table, &message)?;
+        let (_, directory) = self.find_audited_generation(&state, &table, &message)?;
         let mut readers = state.list_generation_nodes(table.id, directory.generation.id);
         if !readers.contains(&self.node) {
             return Err(RpcError::not_found(format!(
@@ -204,7 +202,7 @@ impl QueryService {
                 units.len()
             )));
         }
-        if !view.is_derived_by_run {
+        if !state.is_run_generation(table.id, directory.generation.id) {
             readers.extend(state.list_coordinators(table.id)?);
         }
         let timeout = FIRST_TIMEOUT * (1 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));

@@ -31,7 +31,7 @@ pub struct Coverage {
 }
 
 /// A generation that can stand in for its segments.
-struct Candidate<'a> {
+pub(super) struct Candidate<'a> {
     usable: &'a UsableView,
     directory: Arc<Directory>,
     days: DaysByColumn,
@@ -39,7 +39,7 @@ struct Candidate<'a> {
     /// Whether another node must prove one of the shards.
     is_remote: bool,
     /// In pages.
-    cost: usize,
+    pub cost: usize,
 }
 
 impl Coverage {
@@ -78,7 +78,14 @@ impl AdmittedQuery {
         let views = self
             .views
             .iter_views()
-            .filter(|usable| self.compiled.can_read_generations() && usable.can_read_shards());
+            .filter(|usable| self.compiled.can_read_generations() && usable.can_read_shards())
+            .filter(|usable| {
+                self.request
+                    .message
+                    .first_dictionary_lengths
+                    .keys()
+                    .all(|x| usable.has_codes(*x))
+            });
         views.flat_map(|usable| {
             let generations = self
                 .block
@@ -95,11 +102,16 @@ impl QueryService {
     /// Reads each generation that costs less than its segments. It may block on the disk.
     pub(super) fn choose_coverage(&self, query: &AdmittedQuery) -> Result<Coverage, RpcError> {
         let mut options = BTreeMap::<_, Vec<_>>::new();
+        let automatic_view = self.choose_automatic_view(query);
+        let runs = query.block.state.list_index_runs(query.compiled.table().id);
         for (usable, generation) in query.iter_generations() {
+            if usable.view.is_automatic() && Some(usable.view.id) != automatic_view {
+                continue;
+            }
             let segments = generation.id.segments;
             // A merged generation needs fewer pieces than the runs within it.
             let key = (
-                usable.view.is_derived_by_run,
+                usable.view.is_derived_by_run && runs.binary_search(&segments).is_ok(),
                 Reverse(segments.count_segments()),
                 segments,
             );
@@ -109,7 +121,6 @@ impl QueryService {
             (query.compiled.find_time_extremes()).map_or(1, |_| SEGMENTS_PER_EXTREME_READ);
         let mut chosen = BTreeMap::<SegmentInterval, Candidate>::new();
         let estimate_run_cost = |number: u32| {
-            let runs = query.block.state.list_index_runs(query.compiled.table().id);
             let run = *runs
                 .get(runs.partition_point(|x| x.end <= number))
                 .filter(|x| x.start <= number)?;
@@ -184,7 +195,7 @@ impl QueryService {
     }
 
     /// Returns `None` if the query cannot read `generation`, or only at more than `max_cost` pages.
-    fn find_candidate<'a>(
+    pub(super) fn find_candidate<'a>(
         &self,
         query: &AdmittedQuery,
         usable: &'a UsableView,

@@ -1,6 +1,7 @@
 //! Coordination of a query: admitting it, and proving its answer.
 
 mod assembly;
+mod automatic_views;
 mod extremes;
 mod final_step;
 mod generations;
@@ -100,6 +101,7 @@ impl QueryService {
         }
         let sale = self.billing.admit_sale(&query)?;
         self.metrics.answer_requests.inc();
+        self.record_traffic(&query);
         let query = self.corrupt_query(query).await;
         if let Some(registration) = &registration {
             registration.attach_query(&self, &query, sale.clone());

@@ -152,6 +152,7 @@ fn a_statement_with_impossible_parts_or_keys_has_no_program() {
 fn a_view_must_hold_the_maximum_in_a_row_with_a_positive_count() {
     let (schema, row_count) = (build_table(&[]).schema, GEOMETRY.row_capacity(Level::Page));
     let rollup = Rollup {
+        computed: Default::default(),
         key_vectors: Vec::new(),
         extreme_columns: vec![PORT_ID],
         summands: vec![Expr::TRUE],

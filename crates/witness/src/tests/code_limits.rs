@@ -113,6 +113,7 @@ fn a_limit_needs_the_code_of_every_table_row() {
     }
     // The view has only samples of the codes.
     let rollup = Rollup {
+        computed: Default::default(),
         key_vectors: Vec::new(),
         extreme_columns: vec![PORT],
         summands: vec![Expr::TRUE],

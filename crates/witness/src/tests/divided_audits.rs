@@ -219,6 +219,7 @@ fn further_proofs_cannot_be_omitted_repeated_or_reordered() {
 fn the_audit_of_a_materialized_view_cannot_be_divided() {
     let schema = build_table(&[]).schema;
     let rollup = Rollup {
+        computed: Default::default(),
         key_vectors: vec![0],
         extreme_columns: Vec::new(),
         summands: vec![Expr::TRUE],

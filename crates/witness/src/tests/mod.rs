@@ -5,6 +5,7 @@ mod cheating;
 pub(crate) mod claims;
 mod code_limits;
 mod completeness;
+mod computed_audits;
 mod divided_audits;
 mod fixture;
 mod format3;

@@ -144,6 +144,7 @@ fn a_statement_with_impossible_parts_or_keys_has_no_program() {
 fn build_grouped_statement() -> AuditStatement {
     let (mut statement, schema) = (build_statement(), build_table(&[]).schema);
     let rollup = Rollup {
+        computed: Default::default(),
         key_vectors: vec![0, 1],
         extreme_columns: Vec::new(),
         summands: vec![Expr::TRUE],

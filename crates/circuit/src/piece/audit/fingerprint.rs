@@ -7,7 +7,7 @@
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{Digest, Geometry, I256, Level};
 
-use super::{AuditedRows, InputTable};
+use super::{AuditedRows, InputTable, SegmentPart, groups::emit_terms};
 use crate::builder::{TableRef, Wire};
 
 /// The bounds of any field element.
@@ -31,8 +31,11 @@ fn combine_terms<'a>(table: TableRef<'a>, terms: &[(Wire<'a>, I256)]) -> Wire<'a
 impl AuditedRows {
     /// Returns the sums of a materialized view, of which the first counts rows.
     fn list_sums<'a>(&self, view: &InputTable<'a>) -> Vec<Wire<'a>> {
-        let sums =
-            (self.groups.iter()).flat_map(|groups| view.wires.range(groups.first_sum_vector..));
+        let sums = (self.groups.iter()).flat_map(|groups| {
+            view.wires
+                .range(groups.first_sum_vector..)
+                .take(groups.summands.len())
+        });
         sums.map(|(_, wire)| *wire).collect()
     }
 
@@ -49,7 +52,9 @@ impl AuditedRows {
         challenge: Digest,
     ) {
         let table = view.table;
-        let (key_vectors, weights) = match &self.groups {
+        let is_segment = self.segment_part == SegmentPart::Alone;
+        let (key_vectors, mut weights) = match &self.groups {
+            Some(groups) if is_segment => (&groups.key_vectors, emit_terms(view, &groups.summands)),
             Some(groups) => (&groups.key_vectors, self.list_sums(view)),
             None => (&self.view_vectors, vec![view.read_presence()]),
         };
@@ -61,6 +66,14 @@ impl AuditedRows {
             )
         };
         let mut keys = Vec::from_iter(key_vectors.iter().map(to_term));
+        if let Some(groups) = &self.groups {
+            let [computed_keys, computed_weights] =
+                groups.computed.emit_fingerprint_terms(view, is_segment);
+            let coefficients =
+                (0..=u16::MAX).map(|index| derive_coefficient(challenge, "computed key", index));
+            keys.extend(computed_keys.into_iter().zip(coefficients));
+            weights.extend(computed_weights);
+        }
         keys.extend(partial_key.map(|wire| (wire, I256::ONE)));
         if self.partial_keys.is_output {
             let output =

@@ -4,7 +4,7 @@ use tallyhouse_plan::Interval;
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::VectorIndex;
 
-use super::InputTable;
+use super::{ComputedTerms, InputTable};
 use crate::{builder::Wire, interval::IntervalExt, piece::emitter::Emitter, term::Term};
 
 #[derive(Debug, Clone)]
@@ -16,6 +16,7 @@ pub(super) struct GroupTerms {
     /// If there are extremes, the first is the constant 1.
     pub summands: Vec<Term>,
     pub extremes: Vec<Term>,
+    pub computed: ComputedTerms,
 }
 
 /// Proves that the wires of each row of `source` equal those of some row of `target`.
@@ -30,7 +31,7 @@ fn assert_subset<'a>(
     });
 }
 
-fn emit_terms<'a>(side: &InputTable<'a>, terms: &[Term]) -> Vec<Wire<'a>> {
+pub(super) fn emit_terms<'a>(side: &InputTable<'a>, terms: &[Term]) -> Vec<Wire<'a>> {
     let mut emitter = Emitter::for_committed(side.table, side.wires.clone(), terms);
     terms.iter().map(|term| emitter.emit_term(term)).collect()
 }

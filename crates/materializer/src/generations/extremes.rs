@@ -1,0 +1,217 @@
+//! The witnesses for the audit of an automatic view's extremes, which depend on its whole generation.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use tallyhouse_circuit::{Rollup, piece::audit::ExtremeWitness};
+use tallyhouse_ledger::{Generation, LaneId, SegmentInterval, State, StateReader, TableId, Unit};
+use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_rpc::RpcError;
+use tallyhouse_schema::ColumnIndex;
+
+use super::{
+    Directory,
+    directory::MergeFile,
+    transfer::{MAX_DIRECTORY_BYTES, RecordedGeneration},
+};
+use crate::{
+    Materializer, PreparedView, ViewReader, compute_file_id,
+    run_groups::{Extreme, RunGrouping, collect_vector},
+};
+
+/// The rows of a segment or a shard.
+struct KeyedRows {
+    keys: Vec<Vec<i32>>,
+    /// For each of the view's extremes, that of each row.
+    extremes: Vec<Vec<Extreme>>,
+}
+
+/// One extreme of one group, over all shards.
+#[derive(Clone, Copy, Default)]
+struct GroupExtreme {
+    extreme: Extreme,
+    /// The indexes of the shard and of the row that first have it.
+    leader: Option<(u32, u32)>,
+    member_count: u32,
+}
+
+impl KeyedRows {
+    fn iter_keys(&self) -> impl Iterator<Item = Vec<i32>> {
+        (0..self.extremes[0].len()).map(|row| self.keys.iter().map(|values| values[row]).collect())
+    }
+}
+
+impl ViewReader<'_> {
+    fn read_keyed_rows(
+        &self,
+        unit: &Unit,
+        view: &PreparedView,
+        rollup: &Rollup,
+    ) -> Option<KeyedRows> {
+        let extremes = rollup.computed.extremes.iter();
+        if !unit.id.is_shard() {
+            let grouping = RunGrouping {
+                segments: &[self.units.open_unit(unit.content).ok()?],
+                table: &view.table_layout,
+                rollup,
+                max_group_count: usize::MAX,
+            };
+            let read_values = |(_, column): &(_, ColumnIndex)| {
+                grouping.read_values(&grouping.segments[0], *column).ok()
+            };
+            return Some(KeyedRows {
+                keys: grouping.read_keys(&grouping.segments[0]).ok()?,
+                extremes: extremes.map(read_values).collect::<Option<_>>()?,
+            });
+        }
+        let data = self.files.read_view(compute_file_id(unit.content, view))?;
+        let vectors = data.read_groups(self.key.geometry())?;
+        let keys = vectors
+            .iter()
+            .take(rollup.key_vectors.len() + rollup.computed.buckets.len());
+        Some(KeyedRows {
+            keys: keys
+                .map(|x| x.as_slice().iter().map(I256::as_i32).collect())
+                .collect(),
+            extremes: (0..extremes.len())
+                .map(|index| Extreme::iter_stored(&vectors, rollup, index).collect())
+                .collect(),
+        })
+    }
+
+    /// `unit` is a segment or one of the `shards` of a generation of `view`. Blocks on the disk.
+    pub fn compute_extreme_witnesses(
+        &self,
+        unit: &Unit,
+        view: &PreparedView,
+        shards: &[Arc<Unit>],
+    ) -> Option<Vec<ExtremeWitness>> {
+        let Some(rollup) = view.find_rollup_with_extremes() else {
+            return Some(Vec::new());
+        };
+        let (own, mut ids) = (
+            self.read_keyed_rows(unit, view, rollup)?,
+            HashMap::default(),
+        );
+        let row_groups = Vec::from_iter(own.iter_keys().map(|keys| {
+            let next_id = ids.len();
+            *ids.entry(keys).or_insert(next_id)
+        }));
+        let mut totals = vec![vec![GroupExtreme::default(); ids.len()]; own.extremes.len()];
+        for (shard_index, shard) in (0..).zip(shards) {
+            let rows = self.read_keyed_rows(shard, view, rollup)?;
+            for (row, id) in (0..)
+                .zip(rows.iter_keys())
+                .filter_map(|(row, x)| Some((row, *ids.get(&x)?)))
+            {
+                for (index, (direction, _)) in rollup.computed.extremes.iter().enumerate() {
+                    let (total, stored) =
+                        (&mut totals[index][id], rows.extremes[index][row as usize]);
+                    total.member_count += u32::from(stored.count > 0);
+                    if total.extreme.merge_with(*direction, stored) {
+                        total.leader = Some((shard_index, row));
+                    }
+                }
+            }
+        }
+        let own_index = shards.iter().position(|shard| shard.id == unit.id);
+        let build_witness = |(totals, own): (Vec<GroupExtreme>, &Vec<Extreme>)| {
+            let rows = row_groups.iter().map(|id| totals[*id]);
+            let extremes = collect_vector(rows.clone().map(|total| total.extreme.value));
+            let Some(own_index) = own_index else {
+                let ties = rows
+                    .zip(own)
+                    .map(|(total, x)| x.count * i64::from(x.value == total.extreme.value));
+                let [is_leader, member_counts] = [(); 2].map(|()| IntVector::U8(Vec::new()));
+                return ExtremeWitness {
+                    extremes,
+                    tie_counts: collect_vector(ties),
+                    is_leader,
+                    member_counts,
+                };
+            };
+            let select_leaders = |get_value: fn(GroupExtreme) -> i64| {
+                collect_vector((0..).zip(rows.clone()).map(|(row, total)| {
+                    get_value(total) * i64::from(total.leader == Some((own_index as u32, row)))
+                }))
+            };
+            ExtremeWitness {
+                extremes,
+                tie_counts: select_leaders(|total| total.extreme.count - 1),
+                is_leader: select_leaders(|_| 1),
+                member_counts: select_leaders(|total| total.member_count.into()),
+            }
+        };
+        Some(
+            totals
+                .into_iter()
+                .zip(&own.extremes)
+                .map(build_witness)
+                .collect(),
+        )
+    }
+}
+
+impl Materializer {
+    /// Returns the shards that [`ViewReader::compute_extreme_witnesses`] reads for `unit`, after
+    /// downloading those that the node lacks. Their files are deleted once they are no longer read.
+    pub async fn fetch_audited_shards(
+        self: &Arc<Self>,
+        state: &State,
+        table: TableId,
+        view: &Arc<PreparedView>,
+        unit: &Unit,
+    ) -> Result<Vec<Arc<Unit>>, RpcError> {
+        if view.find_rollup_with_extremes().is_none() {
+            return Ok(Vec::new());
+        }
+        let has_unit = |x: &&Generation| match unit.number {
+            Some(number) => x.id.segments.contains(SegmentInterval::from_number(number)),
+            None => unit.id.lane == LaneId::Generation(x.id),
+        };
+        let generation = (state
+            .list_generations(table, view.id)
+            .iter()
+            .filter(has_unit))
+        .max_by_key(|generation| generation.id.segments.count_segments())
+        .ok_or_else(|| {
+            RpcError::invalid(format!(
+                "view {} has no generation with {:?}",
+                view.id.0, unit.id
+            ))
+        })?;
+        let recorded = &RecordedGeneration {
+            table,
+            view: view.clone(),
+            generation: generation.clone(),
+        };
+        let nodes = state.list_generation_nodes(table, generation.id);
+        let download_directory = |node| async move {
+            let bytes = self
+                .download_file(
+                    node,
+                    recorded.build_request(MergeFile::Directory),
+                    MAX_DIRECTORY_BYTES,
+                )
+                .await?;
+            Directory::decode_file(state.genesis().geometry(), view, generation, &bytes)
+                .ok_or_else(|| self.reject_forgery(node, "directory"))
+        };
+        let directory = match self.get_directory(generation) {
+            Some(directory) => directory,
+            None => self
+                .generations
+                .peers
+                .try_nodes(nodes.clone(), download_directory)
+                .await?
+                .into(),
+        };
+        for (index, shard) in directory.iter_indexes().zip(directory.list_units()) {
+            if !self.files.mark_needed(compute_file_id(shard.content, view)) {
+                self.download_shard(recorded, &directory, index, nodes.clone())
+                    .await?;
+            }
+        }
+        Ok(directory.list_units().to_vec())
+    }
+}
