@@ -1,12 +1,12 @@
 //! The prover of openings: two KZH steps for the upper levels, then PST for the page.
 
 use rand::CryptoRng;
-use tallyhouse_curve::{G1Affine, G1Projective, Msm, compute_msms};
+use tallyhouse_curve::{G1Affine, G1Projective, Msm};
 use tallyhouse_field::{Field, Scalar, build_eq_table, compute_dot_product};
 use tallyhouse_opening::{LEVELS, OpeningProof, OpeningStep, build_fold_weights};
 use tallyhouse_primitives::{Geometry, Level};
 
-use crate::{ProverKey, UnitHint};
+use crate::{ProverKey, UnitHint, msm::compute_parallel_msms};
 
 /// The commitments and coefficients whose sums are the parts of one step.
 struct PartSums {
@@ -69,7 +69,7 @@ impl ProverKey {
         for (level, correction) in levels.iter().zip(&corrections) {
             msms.push(Msm::new(self.get_secret_bases(*level), &correction[..]));
         }
-        let sums: Vec<G1Projective> = compute_msms(&msms);
+        let sums: Vec<G1Projective> = compute_parallel_msms(&msms);
         let mut missing_blinders = part_blinders.clone();
         let included_blinders = part_sums.iter().flat_map(|sums| &sums.included_blinders);
         for (missing, included) in missing_blinders[quotients.len()..]

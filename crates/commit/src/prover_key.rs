@@ -17,7 +17,7 @@ use std::{
 
 use rand::{rand_core::UnwrapErr, rngs::SysRng};
 use tallyhouse_curve::{
-    Bases, CurveAffine, G1Affine, G1Projective, Msm, Scalars, compute_msms, normalize_points,
+    Bases, CurveAffine, G1Affine, G1Projective, Msm, Scalars, normalize_points,
 };
 use tallyhouse_field::Scalar;
 use tallyhouse_opening::{HIDING_INDEX, LEVELS, count_secrets, get_secret_range};
@@ -26,7 +26,7 @@ use tallyhouse_primitives::{Digest, Geometry, Level};
 use crate::{
     Commitment, RowRun, VerifierKey,
     mapped::{MappedFile, view_as_bytes, view_as_points},
-    msm::{CombTable, WindowTable},
+    msm::{CombTable, WindowTable, compute_parallel_msms},
     random_prefixes::PrefixPool,
     reference_string::{ReferenceString, Secrets, get_basis_range},
 };
@@ -210,7 +210,7 @@ impl ProverKey {
             }
         }
         let mut run_sums = self.commit_runs(&runs).into_iter();
-        let mut field_sums = compute_msms(&msms).into_iter();
+        let mut field_sums = compute_parallel_msms(&msms).into_iter();
         let take_sum = |values: &Scalars<'_>| match values {
             Scalars::Integers(_) => run_sums.next().map(|sum| sum.0.into()),
             Scalars::Field(_) => field_sums.next(),

@@ -4,11 +4,11 @@
 use std::{collections::BTreeMap, fmt, sync::Mutex};
 
 use rand::{CryptoRng, RngExt, SeedableRng, rngs::StdRng};
-use tallyhouse_curve::{G1Affine, G1Projective, Msm, compute_msms};
+use tallyhouse_curve::{G1Affine, G1Projective, Msm};
 use tallyhouse_field::{Field, Scalar};
 use tallyhouse_primitives::Level;
 
-use crate::{Commitment, ProverKey};
+use crate::{Commitment, ProverKey, msm::compute_parallel_msms};
 
 /// Longer prefixes have a multiple of [`LENGTH_STEP`] values, so that similar proofs share them.
 const MAX_EXACT_LENGTH: usize = 48;
@@ -97,7 +97,7 @@ impl ProverKey {
 
     fn commit_rows(&self, first_row: usize, values: &[Scalar]) -> G1Projective {
         let bases = self.get_bases(Level::Page, first_row..first_row + values.len());
-        compute_msms(&[Msm::new(bases, values)])[0]
+        compute_parallel_msms(&[Msm::new(bases, values)])[0]
     }
 }
 

@@ -10,6 +10,7 @@ use std::{path::PathBuf, time::Instant};
 
 use anyhow::ensure;
 use clap::Parser;
+use rustix::time::{ClockId, clock_gettime};
 use tallyhouse_bench::workload::{
     Dataset, Generator, Predicate, QueryClass, WorkloadName, choose_query, derive_rng,
 };
@@ -45,6 +46,9 @@ struct Options {
     /// Draws queries that restrict a dimension in place of the others, and indexes the dimensions too.
     #[arg(long)]
     indexed: bool,
+    /// Draws published queries. With --no-indexes and few --rows, that times the tail of a stream.
+    #[arg(long)]
+    published: bool,
     /// Scans all rows. By default each measure has an index, as in every table.
     #[arg(long)]
     no_indexes: bool,
@@ -71,7 +75,7 @@ struct Options {
 
 /// The nanoseconds a row of the piece and of each stage, then the figures of `EXTRA_COLUMNS`.
 type Figures = Vec<f64>;
-const EXTRA_COLUMNS: [&str; 7] = [
+const EXTRA_COLUMNS: [&str; 9] = [
     "estimate",
     "bytes",
     "read %",
@@ -79,6 +83,8 @@ const EXTRA_COLUMNS: [&str; 7] = [
     "coverKB",
     "final ms",
     "verify ms",
+    "wall ms",
+    "CPU ms",
 ];
 
 fn main() -> anyhow::Result<()> {
@@ -150,6 +156,9 @@ fn draw_queries(generator: &Generator, options: &Options) -> impl Iterator<Item 
     std::iter::repeat_with(move || choose_query(generator.workload(), TODAY as i64, &mut rng))
         .filter(|chosen| {
             let mut predicates = chosen.query.predicates.iter();
+            if options.published {
+                return chosen.class == QueryClass::Published;
+            }
             chosen.class == QueryClass::AdHoc
                 && predicates.any(|x| matches!(x, Predicate::In(..))) == options.indexed
         })
@@ -171,13 +180,16 @@ fn time_query(
     let (key, query, mut runs) = (&stored.key, compiled.circuit(), Vec::new());
     for _ in 0..options.runs {
         take_times();
+        let start_times = read_process_times();
         let proved = stored.with_piece(&compiled, |statement, inputs, covers| {
             Ok((prove_piece(key, &statement, inputs)?, statement, covers))
         })?;
-        runs.push((proved, take_times()));
+        let end_times = read_process_times();
+        let process_times = [0, 1].map(|x| end_times[x] - start_times[x]);
+        runs.push((proved, take_times(), process_times));
     }
     runs.sort_by(|x, y| sum(&x.1).total_cmp(&sum(&y.1)));
-    let (((proof, secret), statement, covers), times) = runs.swap_remove(0);
+    let (((proof, secret), statement, covers), times, process_times) = runs.swap_remove(0);
 
     let mut batch = BatchVerifier::new(key.verifier_key());
     take_times();
@@ -200,5 +212,12 @@ fn time_query(
     let mut figures = Vec::from_iter(times.iter().map(|x| x / stored.count_rows() as f64));
     figures.extend([codec::encode(&proof), codec::encode(&covers)].map(|x| x.len() as f64 / 1e3));
     figures.extend([final_ns / 1e6, verification_ns / 1e6]);
+    figures.extend(process_times);
     Ok(figures)
+}
+
+/// Returns the wall-clock time and the CPU time of all threads, in milliseconds.
+fn read_process_times() -> [f64; 2] {
+    let times = [ClockId::Monotonic, ClockId::ProcessCPUTime].map(clock_gettime);
+    times.map(|time| time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6)
 }

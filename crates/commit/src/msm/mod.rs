@@ -2,6 +2,7 @@
 
 mod comb;
 mod joint;
+mod parallel;
 mod planes;
 mod table;
 #[cfg(test)]
@@ -9,4 +10,5 @@ mod tests;
 
 pub use comb::CombTable;
 pub use joint::compute_joint_msms;
+pub use parallel::compute_parallel_msms;
 pub use table::WindowTable;

@@ -9,6 +9,8 @@ pub mod reference;
 mod scalars;
 mod split;
 
+use std::ops::Range;
+
 use blstrs::{G1Affine, G1Projective};
 pub use pippenger::{BitTerms, Window};
 pub(crate) use point_ref::PointRef;
@@ -69,6 +71,20 @@ impl<'a> Msm<'a> {
         let bases = bases.into();
         let scalars = scalars.into().slice(0..bases.count);
         Self { bases, scalars }
+    }
+
+    pub fn count_terms(&self) -> usize {
+        self.scalars.len()
+    }
+
+    /// Returns the sum over those terms whose indexes are in `range`.
+    pub fn slice_terms(self, range: Range<usize>) -> Self {
+        let bases = Bases {
+            points: self.bases.points.get(range.start..).unwrap_or_default(),
+            count: self.bases.count.saturating_sub(range.start),
+            ..self.bases
+        };
+        Self::new(bases, self.scalars.slice(range))
     }
 }
 
