@@ -65,6 +65,8 @@ pub(crate) struct QueryCaches {
     pub answers: Cache<(Digest, Digest), (Arc<PlanOutput>, Bytes)>,
     /// The candidates of each table's first stream lane and its replication, from a verified state.
     pub coordinators: Cache<TableId, Arc<Coordinators>>,
+    /// Those of them that the last reply has called slow.
+    pub slow_coordinators: Cache<TableId, Arc<[NodeId]>>,
     /// The tables whose coordinators were read recently.
     pub coordinator_reads: Cache<TableId, ()>,
     /// The coordinators to which a connection was opened in advance.
@@ -111,6 +113,7 @@ impl QueryCaches {
                     encoded.len().try_into().unwrap_or(u32::MAX)
                 })
                 .build(),
+            slow_coordinators: build_lru_cache(MAX_CACHED_TABLES).build(),
             coordinators: build_lru_cache(MAX_CACHED_TABLES)
                 .time_to_live(COORDINATOR_LIST_LIFETIME)
                 .build(),

@@ -240,6 +240,7 @@ impl Network {
             final_step: final_proof.into(),
         };
         QueryReply {
+            slow_coordinators: Vec::new(),
             answer: codec::encode(&answer).into(),
             voucher: None,
             ticket: None,

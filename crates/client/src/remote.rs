@@ -50,7 +50,7 @@ use crate::{
     price_limit::PriceLimit,
     query::Attempt,
     rewrites::PlanRewrite,
-    routing::{SlowDownloads, find_coordinators, rank_coordinators},
+    routing::{SlowDownloads, find_coordinators, rank_coordinators, record_slow_coordinators},
     verification::ReplyVerifier,
     views::find_view,
     wallet::Wallet,
@@ -500,6 +500,7 @@ impl<'a> RemoteSource<'a> {
             known_pieces: query.known_pieces.digests().to_vec(),
         };
         let (reply, stream) = self.call_coordinator(&call, query).await?;
+        record_slow_coordinators(self.caches, table_id, &reply.slow_coordinators);
         let charge = terms.map(|terms| {
             Charge::new(
                 self.wallet,

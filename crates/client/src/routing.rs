@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyhouse_ledger::TableHead;
+use tallyhouse_ledger::{TableHead, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::messages::{chain::GetStatus, state::HeaderChoice};
 use tokio::time::sleep;
@@ -18,6 +18,9 @@ const FIRST_DIAL_DELAY: Duration = Duration::from_secs(1);
 const DIAL_INTERVAL: Duration = Duration::from_millis(20);
 /// A third of the age at which an answer is stale.
 const SLOW_DOWNLOAD_TIME: Duration = Duration::from_millis(3_300);
+
+/// Bounds the memory of an unverified list.
+const MAX_SLOW_COORDINATORS: usize = 256;
 
 /// The coordinators whose answers to one statement arrived slowly, with the attempts' heights.
 #[derive(Default)]
@@ -128,6 +131,41 @@ pub(crate) async fn rank_coordinators(
             Digest::hash_value("tallyhouse/coordinator-order/v1", &(plan_id, node)),
         )
     });
+    if let Some(slow_nodes) = caches.slow_coordinators.get(&id) {
+        defer_slow_coordinators(&mut nodes, &slow_nodes);
+    }
     open_connections(session, caches, &nodes);
     Ok(nodes)
+}
+
+pub(crate) fn record_slow_coordinators(caches: &QueryCaches, table: TableId, nodes: &[NodeId]) {
+    let nodes = nodes.iter().copied().take(MAX_SLOW_COORDINATORS);
+    caches.slow_coordinators.insert(table, nodes.collect());
+}
+
+/// An honest coordinator calls under half of `nodes` slow. With more, it could attract every query.
+fn defer_slow_coordinators(nodes: &mut [NodeId], slow_nodes: &[NodeId]) {
+    if 2 * slow_nodes.len() < nodes.len() {
+        nodes.sort_by_cached_key(|node| slow_nodes.contains(node));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_primitives::ClusterId;
+
+    use super::*;
+
+    #[test]
+    fn slow_coordinators_come_last_unless_half_are_called_slow() {
+        let to_node = |cluster| NodeId {
+            cluster: ClusterId(cluster),
+            index: 0,
+        };
+        let mut nodes = [3, 1, 0, 2].map(to_node);
+        defer_slow_coordinators(&mut nodes, &[3, 1].map(to_node));
+        assert_eq!(nodes, [3, 1, 0, 2].map(to_node));
+        defer_slow_coordinators(&mut nodes, &[to_node(3)]);
+        assert_eq!(nodes, [1, 0, 2, 3].map(to_node));
+    }
 }

@@ -12,7 +12,7 @@ use tallyhouse_proof::{
 use crate::{
     kernels::{
         LARGE_TREE_BYTES, TreeStorage, estimate_lookup_bytes, estimate_row_sumcheck_bytes,
-        estimate_tree_bytes,
+        estimate_tree_bytes, repeat_products,
     },
     protocol::fusion::{list_fusible_nodes, list_long_roots},
 };
@@ -37,6 +37,12 @@ const FIXED_BYTES: u64 = 16 << 20;
 /// A look-up index, an index field or a fused column.
 const INDEX_BYTES: u64 = 4;
 
+/// The steps by which a processor is timed, and their time on the reference core.
+const CALIBRATION_STEP_COUNT: usize = 1 << 10;
+const CALIBRATION_TIME: Duration = Duration::from_micros(40);
+/// The first run has cold caches.
+const CALIBRATION_RUN_COUNT: usize = 4;
+
 /// The resources that [`prove`](crate::prove) needs besides its arguments.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ProverCost {
@@ -57,6 +63,27 @@ fn get_time_factors(backend: Backend) -> [f64; 2] {
         #[cfg(target_arch = "x86_64")]
         Backend::Ifma(_) => [1.0, 1.0],
     }
+}
+
+/// Returns the result of [`measure_time_factor`] for which this process's estimates are right.
+pub fn get_assumed_time_factor() -> f64 {
+    get_time_factors(Backend::default())[0]
+}
+
+/// Returns how many times as long as on the reference core, a Zen 5 with IFMA, field arithmetic takes
+/// on the calling thread now. `read_clock` returns that thread's CPU time.
+pub fn measure_time_factor(read_clock: impl Fn() -> Duration) -> f64 {
+    let times = (0..CALIBRATION_RUN_COUNT).map(|_| {
+        let start = read_clock();
+        repeat_products(Backend::default(), CALIBRATION_STEP_COUNT);
+        read_clock() - start
+    });
+    (times.fold(Duration::MAX, Duration::min)).div_duration_f64(CALIBRATION_TIME)
+}
+
+/// Estimates the CPU time of a proof that does not depend on its rows.
+pub fn estimate_fixed_time() -> Duration {
+    Duration::from_nanos(FIXED_NS).mul_f64(get_time_factors(Backend::default())[1])
 }
 
 /// Estimates the cost of proving `program`.

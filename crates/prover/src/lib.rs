@@ -15,6 +15,8 @@ pub use assignment::Assignment;
 pub use check::{CheckError, check_program};
 pub use checkpoint::{pass_checkpoint, set_checkpoint_hook};
 pub use columns::{ValueVector, Values};
-pub use cost::{ProverCost, estimate_cost};
+pub use cost::{
+    ProverCost, estimate_cost, estimate_fixed_time, get_assumed_time_factor, measure_time_factor,
+};
 pub use kernels::TreeStorage;
 pub use protocol::{CommittedPage, InputUnit, ProveError, ProverOutput, prove};

@@ -83,6 +83,7 @@ pub fn start_service(
     );
     scheduler.register_methods(&context.router);
     scheduler.start_measuring_background();
+    scheduler.start_measuring_speed();
     if let Some(machine) = Machine::detect_current() {
         let nodes = membership.list_nodes().map(|(node, _)| node);
         let cluster_nodes = Vec::from_iter(nodes.filter(|x| x.cluster == context.node.cluster));

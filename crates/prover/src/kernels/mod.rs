@@ -311,6 +311,14 @@ pub fn prove_dot_products(
     })
 }
 
+/// Computes `step_count` packed products and as many bindings, which are a proof's main operations.
+pub(crate) fn repeat_products(backend: Backend, step_count: usize) {
+    let challenge = &Challenge::new(u128::MAX);
+    dispatch!(backend, <'a, P>(step_count: usize, challenge: &'a Challenge) -> () {
+        vectors::repeat_products::<P>(step_count, challenge)
+    })
+}
+
 /// Returns `eq(point, index)` for every index below `2^point.len()`.
 pub fn build_eq_table(backend: Backend, point: &[Scalar]) -> Vec<Scalar> {
     dispatch!(backend, <'a, P>(point: &'a [Scalar]) -> Vec<Scalar> {

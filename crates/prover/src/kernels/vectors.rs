@@ -1,7 +1,9 @@
 //! Linear functions of columns: evaluations, linear combinations and pushforwards.
 
+use std::hint::black_box;
+
 use tallyhouse_field::packed::{LANE_COUNT, Packed, SMALL_BITS, SmallTerm};
-use tallyhouse_field::{Field, Scalar, ScalarExt, prefetch};
+use tallyhouse_field::{Challenge, Field, Scalar, ScalarExt, prefetch};
 use tallyhouse_primitives::IntSlice;
 
 use super::integer::{ColumnSource, Form, FormEvaluator, ProgramBuilder, sum_forms};
@@ -236,6 +238,19 @@ fn flush_buckets<P: Packed>(
                 );
                 *total = total.add(&sum);
                 buckets.fill(Bucket::default());
+            }
+        },
+    );
+}
+
+pub fn repeat_products<P: Packed>(step_count: usize, challenge: &Challenge) {
+    let value = P::broadcast(challenge.value());
+    P::vectorize(
+        #[inline(always)]
+        || {
+            for _ in 0..step_count {
+                black_box(black_box(&value).mul(black_box(&value)));
+                black_box(black_box(&value).add_scaled(challenge, black_box(&value)));
             }
         },
     );

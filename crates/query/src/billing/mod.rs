@@ -415,6 +415,7 @@ impl Billing {
             sale.filter(|sale| sale.terms.price > 0 || sale.terms.query_budget.is_some())
         else {
             return Ok(QueryReply {
+                slow_coordinators: Vec::new(),
                 answer: answer.into(),
                 ticket: None,
                 voucher,
@@ -432,6 +433,7 @@ impl Billing {
         };
         self.tickets.insert(ticket, Arc::new(pending));
         Ok(QueryReply {
+            slow_coordinators: Vec::new(),
             answer: Bytes::new(),
             ticket: Some(ticket),
             voucher,

@@ -23,7 +23,7 @@ use std::{
 };
 
 use tallyhouse_ledger::Unit;
-use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_primitives::{Digest, FormatRules, NodeId};
 use tallyhouse_rpc::{
     ErrorKind, RpcError,
     messages::{
@@ -116,6 +116,15 @@ impl QueryService {
         let mut reply = self.billing.build_reply(sale, answer?)?;
         if registration.is_some() {
             self.billing.deliver_early(&mut reply, start.elapsed());
+        }
+        if FormatRules::new(query.block.header().version).has_scheduling_hints {
+            let coordinators = query
+                .block
+                .state
+                .list_coordinators(query.request.message.table);
+            reply.slow_coordinators = self
+                .scheduler
+                .list_slow_coordinators(coordinators.unwrap_or_default());
         }
         ticket.end_stage("reply");
         Ok(reply)

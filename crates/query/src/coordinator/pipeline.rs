@@ -15,7 +15,7 @@ use super::{
     history::Subtree,
     tree::{MAX_FAN_IN, TreeProver},
 };
-use crate::{units::PieceUnits, worker::PieceTask};
+use crate::{scheduler::join_jobs, units::PieceUnits, worker::PieceTask};
 
 /// A larger batch would save little more, and leave other threads idle.
 const MAX_BATCH_PIECES: usize = 8;
@@ -84,7 +84,7 @@ impl TreeProver {
         let receive_piece = move |task| self.receive_piece(task, sender.clone());
         let receipts = Vec::from_iter(tasks.into_iter().map(receive_piece));
         let receive_all = async {
-            let leaves = try_join_all(receipts).await?.concat();
+            let leaves = join_jobs(receipts).await?.concat();
             // The parts of a divided piece count in its place, and only if they replace it.
             requests.inc_by(leaves.len().saturating_sub(task_count) as u64);
             report_arrival(&leaves);

@@ -6,6 +6,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tallyhouse_circuit::MergeStatement;
 use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::Level;
+use tallyhouse_prover::{estimate_fixed_time, get_assumed_time_factor};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_witness::{FinalStatementExt, PieceStatementExt};
 
@@ -19,8 +20,6 @@ use crate::{
     worker::PieceTask,
 };
 
-/// The CPU time of a proof that does not depend on its rows.
-pub const FIXED_PROOF_TIME: Duration = Duration::from_millis(15);
 /// A piece's rows are rounded down to a power of two, so it may take this multiple of a job's limit.
 const MAX_JOB_TIME_FACTOR: f64 = 1.5;
 /// The final step waits for all pieces, so its scan adds to the latency.
@@ -91,7 +90,7 @@ impl RowCost {
     pub fn estimate_piece(self, row_count: u64) -> JobCost {
         let share = row_count as f64 / self.segment_rows;
         JobCost {
-            cpu_time: FIXED_PROOF_TIME + self.segment_cost.cpu_time.mul_f64(share),
+            cpu_time: estimate_fixed_time() + self.segment_cost.cpu_time.mul_f64(share),
             memory_bytes: (self.segment_cost.memory_bytes as f64 * share) as u64,
         }
     }
@@ -123,9 +122,11 @@ impl QueryService {
         let row_cost = (history.row_cost.filter(|x| x.segment_cost.memory_bytes > 0))
             .map_or_else(|| RowCost::new(query, largest_part), Ok)?;
         let row_count = parts.iter().map(|part| part.row_count).sum();
-        let holder_count = BTreeSet::from_iter(parts.iter().flat_map(|x| &x.holders)).len();
+        let holders = BTreeSet::from_iter(parts.iter().flat_map(|x| &x.holders).copied());
         let cpu_time = row_cost.estimate_piece(row_count).cpu_time;
-        let mut job_limit = self.scheduler.get_job_limit(cpu_time, holder_count);
+        let mut job_limit =
+            self.scheduler
+                .get_piece_limit(cpu_time, get_assumed_time_factor(), &holders);
         let mut merge = MergeEstimate::default();
         if row_count > (MAX_UNESTIMATED_SEGMENTS * geometry.row_capacity(Level::Segment)) as u64 {
             merge = estimate_merge(query, missing, row_count, job_limit.memory_bytes)?;

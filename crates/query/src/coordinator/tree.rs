@@ -18,7 +18,7 @@ use super::{
     assembly::ProvedAnswer,
     history::{PlanHistory, Subtree},
     partition::rank_node,
-    planning::{FIXED_PROOF_TIME, RowCost},
+    planning::RowCost,
     size_check::ReceivedTrees,
 };
 use crate::{
@@ -36,6 +36,8 @@ pub const MAX_FAN_IN: usize = 64;
 /// The time that a final step spends on one child, and on each of its committed values.
 const CHILD_TIME: Duration = Duration::from_micros(300);
 const CELL_TIME: Duration = Duration::from_nanos(25);
+/// The rest of a merge, on the same core. These times are only compared with each other.
+const FIXED_MERGE_TIME: Duration = Duration::from_millis(15);
 /// A merge adds about 12 KB and 2 ms for each new client, so it must save more than that.
 const MIN_MERGE_GAIN: Duration = Duration::from_millis(3);
 
@@ -344,7 +346,7 @@ impl TreeProver {
         let gain: Duration = times.iter().map(|(time, _)| time).sum();
         let missed_gain: Duration = times.iter().map(|(time, count)| *time * *count).sum();
         let merged = match gain >= MIN_MERGE_GAIN {
-            true if missed_gain >= FIXED_PROOF_TIME + gain + 2 * output_time => {
+            true if missed_gain >= FIXED_MERGE_TIME + gain + 2 * output_time => {
                 self.merge_level(&stable, TreeStorage::Default).await?
             }
             _ => None,

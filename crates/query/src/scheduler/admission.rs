@@ -2,6 +2,9 @@
 //!
 //! Only the work of lower ranks delays a query. So an overload refuses the most expensive queries,
 //! and those of keys and tables above their share, long before any other.
+//!
+//! Coordinators that decide at the same moment all see the same idle workers. So the first pieces of a
+//! query carry the backlog that its admission allows, and workers refuse them behind a longer one.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -136,10 +139,28 @@ impl Scheduler {
         self.record_assignment(ticket, &forecast);
         let mut state = ticket.state.lock();
         (state.query_seconds, state.later_seconds) = (query_seconds, later_seconds);
+        state.admitted_at.get_or_insert_with(Instant::now);
         state.final_estimate = Some(final_step.cpu_time);
         let keys = jobs.iter().map(|job| job.key);
         (state.placements).extend(keys.zip(forecast.assignment.placements));
         Ok(())
+    }
+
+    /// Refuses a job of `ticket` if this machine's backlog for it exceeds `max_backlog_ms`.
+    pub(super) fn check_backlog(
+        &self,
+        ticket: &Ticket,
+        max_backlog_ms: u32,
+    ) -> Result<(), RpcError> {
+        let query_seconds = ticket.state.lock().query_seconds;
+        let backlog_seconds = self.report_load().estimate_backlog(ticket, query_seconds);
+        if backlog_seconds * 1e3 <= f64::from(max_backlog_ms) {
+            return Ok(());
+        }
+        Err(RpcError::over_capacity(format!(
+            "the query needs {query_seconds:.2} s of CPU time, and would wait {backlog_seconds:.1} s for other queries at node {}",
+            self.node
+        )))
     }
 
     /// Ranks an admitted query, and later ones like it, by the `cpu_time` of later steps that far
@@ -193,6 +214,8 @@ impl Scheduler {
         let cpu_seconds = self.costs.predict_seconds(class, job.cost.cpu_time);
         let mut holders = job.holders.clone();
         holders.retain(|node| !self.failover.is_penalized(*node));
+        self.missing_copies
+            .remove_holders(&job.holders, &mut holders);
         if cpu_seconds <= MAX_LOCAL_SECONDS {
             holders.sort_by_key(|node| *node != self.node);
         }
@@ -270,12 +293,12 @@ impl Scheduler {
     }
 
     fn record_assignment(&self, ticket: &Ticket, forecast: &Forecast) {
-        let mut loads = self.peer_loads.lock();
         for (machine, cpu_seconds) in &forecast.assignment.machine_seconds {
-            (loads.extrapolate_report(*machine)).add_job(
+            let cpu_seconds = cpu_seconds * self.get_time_ratio(*machine);
+            (self.peer_loads.lock().extrapolate_report(*machine)).add_job(
                 ticket,
                 forecast.query_seconds,
-                *cpu_seconds,
+                cpu_seconds,
             );
         }
     }

@@ -2,6 +2,7 @@
 
 use std::{
     cell::Cell,
+    collections::BTreeMap,
     convert::identity,
     future::Pending,
     sync::{
@@ -12,6 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{TryFutureExt, TryStreamExt, stream::FuturesUnordered};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{ErrorKind, Router, RpcError};
 use tokio::time::Instant;
@@ -115,6 +117,11 @@ pub(crate) trait Job: Send + Sync + Sized + 'static {
         id: Self::Id,
     ) -> impl Future<Output = Result<Arc<Self>, RpcError>> + Send;
 
+    /// Returns whether this node has the output, or is computing it.
+    fn is_shared(&self, _service: &Self::Service) -> bool {
+        false
+    }
+
     /// Computes the output on this node, or finds it in a cache.
     fn run(
         self: Arc<Self>,
@@ -139,6 +146,19 @@ pub(super) fn compute_hedge_delay(expected_seconds: f64) -> Duration {
     HEDGE_MARGIN + Duration::from_secs_f64((2.0 * expected_seconds).min(JOB_TIMEOUT.as_secs_f64()))
 }
 
+/// Returns the outputs of `jobs` in order, or the first error at once. With over 30 futures,
+/// `try_join_all` holds an error back until all earlier futures have finished.
+pub(crate) async fn join_jobs<T>(
+    jobs: Vec<impl Future<Output = Result<T, RpcError>>>,
+) -> Result<Vec<T>, RpcError> {
+    let pending = FuturesUnordered::new();
+    for (index, job) in jobs.into_iter().enumerate() {
+        pending.push(job.map_ok(move |output| (index, output)));
+    }
+    let outputs: BTreeMap<_, _> = pending.try_collect().await?;
+    Ok(outputs.into_values().collect())
+}
+
 /// Serves jobs of type `J` to other nodes.
 pub(crate) fn register_job<J: Job>(router: &Router, service: &Arc<J::Service>) {
     router.register_method(service, serve_job::<J>);
@@ -160,7 +180,7 @@ async fn serve_job<J: Job>(
         }
     }
     let job = J::from_id(&service, query.clone(), call.id).await?;
-    let result = run_measured(&service, job).await;
+    let result = run_measured(&service, job, call.max_backlog_ms).await;
     // An exceeded limit depends on the rows, so it is withheld like an output.
     if !result.as_ref().is_err_and(RpcError::is_retryable) {
         J::Service::check_output_access(&query)?;
@@ -176,7 +196,11 @@ async fn serve_job<J: Job>(
 async fn run_measured<J: Job>(
     service: &Arc<J::Service>,
     job: Arc<J>,
+    max_backlog_ms: Option<u32>,
 ) -> Result<(Output<J>, Duration), RpcError> {
+    if let Some(max_backlog_ms) = max_backlog_ms.filter(|_| !job.is_shared(service)) {
+        (service.scheduler()).check_backlog(J::Service::get_ticket(job.query()), max_backlog_ms)?;
+    }
     let run = async {
         Ok((
             job.run(service).await?,
@@ -225,23 +249,36 @@ async fn dispatch_job<J: Job, T>(
     let alternative = alternative.map(|alternative| async move {
         let _pending = attempts.start_attempt();
         drop(check_lock.lock().await);
-        alternative.await.map(Ok)
+        match alternative.await {
+            // The holders of a part have confirmed it.
+            Err(error) if error.kind == ErrorKind::OverCapacity => Ok(Err(error)),
+            result => result.map(Ok),
+        }
     });
     let is_withheld = J::Service::check_output_access(job.query()).is_err();
+    let holders = &description.holders;
     let attempt = |worker| async move {
         drop(check_lock.lock().await);
         let attempt_index = attempt_count.fetch_add(1, Ordering::Relaxed);
         scheduler.metrics.job_retries.inc_by(attempt_index.min(1));
-        let log_failure = |error: &RpcError| {
+        let record_failure = |error: &RpcError| {
             tracing::debug!(statement = ticket.log_id, %worker, ?error, "a job's attempt failed");
+            if error.kind == ErrorKind::NotFound {
+                scheduler.missing_copies.record_failure(holders, worker);
+            }
         };
+        let max_backlog_ms = (placement.max_backlog_seconds)
+            .filter(|_| J::KIND == TaskKind::Piece && ticket.is_refusable())
+            // A refused hedge would make the pending attempt count as stalled.
+            .filter(|_| !attempts.has_pending_attempt())
+            .map(|seconds| (seconds * 1e3) as u32);
         let pending = attempts.start_attempt();
         let (output, cpu_time) = tokio::select! {
             biased;
-            result = request_output(service, job, worker) => match result {
+            result = request_output(service, job, worker, max_backlog_ms) => match result {
                 // Another worker would only repeat the job and the denial.
                 Err(error) if is_withheld && error.kind == ErrorKind::Denied => return Ok(Err(error)),
-                result => result.inspect_err(log_failure)?,
+                result => result.inspect_err(record_failure)?,
             },
             () = pending.wait_for_stall(stall_timeout), if worker != scheduler.node => {
                 failover.report_stall(worker);
@@ -273,7 +310,8 @@ async fn dispatch_job<J: Job, T>(
                 is_job: true,
                 shape: ticket.state.lock().shape,
             };
-            scheduler.costs.record_time(class, estimate, cpu_time);
+            let own_time = cpu_time.div_f64(scheduler.get_time_ratio(worker));
+            scheduler.costs.record_time(class, estimate, own_time);
         }
         let times = JobTimes {
             worker,
@@ -315,6 +353,12 @@ async fn dispatch_job<J: Job, T>(
     };
     result.map_err(|errors| match failover.find_confirmed_refusal(&errors) {
         Some(refusal) => refusal.clone(),
+        // With fewer clusters, none of them need be honest.
+        None if errors.iter().all(|x| x.kind == ErrorKind::OverCapacity)
+            && let Some(error) = errors.get(scheduler.max_faulty_clusters) =>
+        {
+            error.clone()
+        }
         None => RpcError::unavailable(format!("no node ran a {:?} job: {errors:?}", J::KIND)),
     })?
 }
@@ -323,21 +367,24 @@ async fn request_output<J: Job>(
     service: &Arc<J::Service>,
     job: &Arc<J>,
     worker: NodeId,
+    max_backlog_ms: Option<u32>,
 ) -> Result<(Output<J>, Duration), RpcError> {
     let scheduler = service.scheduler();
     Ok(if worker == scheduler.node {
-        run_measured(service, job.clone()).await?
+        run_measured(service, job.clone(), max_backlog_ms).await?
     } else {
         let (request, id) = (J::Service::encode_request(job.query()), job.get_id());
         let ticket = J::Service::get_ticket(job.query());
         let weight = ticket.state.lock().weight.clone();
+        let time_ratio = scheduler.get_time_ratio(worker);
         let call = {
             let state = ticket.state.lock();
             RunJob {
                 request,
                 id,
-                query_cpu_ms: (state.query_seconds * 1e3) as u32,
-                later_cpu_ms: (state.later_seconds * 1e3) as u32,
+                query_cpu_ms: (state.query_seconds * time_ratio * 1e3) as u32,
+                max_backlog_ms: max_backlog_ms.filter(|_| scheduler.can_send_hints()),
+                later_cpu_ms: (state.later_seconds * time_ratio * 1e3) as u32,
                 weight: scheduler.can_send_hints().then(|| weight.to_message()),
             }
         };

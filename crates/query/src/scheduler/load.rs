@@ -27,6 +27,7 @@ const MAX_BURST_DELAY: (f64, f64) = (6.0, 5.0);
 /// The same at a saturated node, where a longer queue adds no throughput.
 const MAX_SATURATED_DELAY: (f64, f64) = (1.0, 2.0);
 const MAX_SCAN_DELAY_SECONDS: f64 = 20.0;
+const SIMILAR_RANK_COUNT: usize = 2;
 const MAX_HEDGE_DELAY_SECONDS: f64 = 1.0;
 /// A continuation is refused only if the tasks that are already queued delay it for this long.
 const MAX_CONTINUATION_DELAY_SECONDS: f64 = 10.0;
@@ -50,6 +51,8 @@ pub struct PlacementHints {
     pub background_millicores: u32,
     /// The [memory time](super::placement::compute_memory_seconds) of the tasks of this node alone.
     pub memory_ms: u32,
+    /// The node's [time factor](super::speed), or 0 if it is unknown.
+    pub time_factor_percent: u16,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +69,8 @@ pub struct Capacity {
     /// Equal for siblings.
     pub machine: NodeId,
     pub cores: f64,
+    /// The machine's CPU time for one second of the coordinator's. The fields below are in its own seconds.
+    pub time_ratio: f64,
     /// The cores that new queries of lower ranks are expected to leave.
     pub free_cores: f64,
     /// The CPU time that precedes the query, and the CPU time that it would preempt.
@@ -142,6 +147,13 @@ impl LoadReport {
         load.backlog_ms = load.backlog_ms.saturating_add((cpu_seconds * 1e3) as u32);
     }
 
+    /// Returns the time that the machine needs for the queries that precede one of `query_seconds`, and
+    /// for those of a similar cost that it would overtake.
+    pub(super) fn estimate_backlog(&self, ticket: &Ticket, query_seconds: f64) -> f64 {
+        let end = self.find_rank_index(ticket, query_seconds) + 1 + SIMILAR_RANK_COUNT;
+        sum_backlogs(&self.ranks[..end.min(self.ranks.len())]) / self.get_cores()
+    }
+
     /// Removes the work that the node has done in `elapsed`, if it has received no other.
     pub(super) fn advance_time(&mut self, elapsed: Duration) {
         self.ranks.truncate(RANK_COUNT);
@@ -179,6 +191,7 @@ impl LoadReport {
         Capacity {
             machine,
             cores: self.get_cores(),
+            time_ratio: 1.0,
             free_cores: self.get_cores() * (1.0 - lower_share).max(0.02),
             ahead_seconds: sum_backlogs(ahead),
             behind_seconds: sum_backlogs(behind),
@@ -193,16 +206,25 @@ impl LoadReport {
 impl Capacity {
     /// Returns the time until the coordinator has the results of `cpu_seconds` of work.
     pub fn estimate_latency(&self, cpu_seconds: f64) -> f64 {
-        self.round_trip_seconds + (self.ahead_seconds + cpu_seconds) / self.free_cores
+        self.round_trip_seconds
+            + (self.ahead_seconds + cpu_seconds * self.time_ratio) / self.free_cores
     }
 
     /// Returns the time after which a job of `job_seconds`, among `cpu_seconds` of work, should be done.
     pub fn estimate_deadline(&self, cpu_seconds: f64, job_seconds: f64) -> f64 {
         let latency_seconds = self
             .estimate_latency(cpu_seconds)
-            .max(job_seconds / MIN_SPEEDUP);
+            .max(job_seconds * self.time_ratio / MIN_SPEEDUP);
         // The wait at a saturated node depends on queries that have not arrived yet.
         latency_seconds * if self.is_saturated { 3.0 } else { 1.0 }
+    }
+
+    /// Returns the backlog, in seconds, that the machine may have with the `cpu_seconds` of a query that
+    /// has just been admitted. A longer one shows that other coordinators have admitted too many.
+    pub fn compute_max_backlog(&self, cpu_seconds: f64) -> f64 {
+        let idle_seconds = cpu_seconds * self.time_ratio / self.cores;
+        // A worker's estimate of the query's own jobs can exceed the coordinator's.
+        2.0 * idle_seconds + compute_max_delay(idle_seconds, false)
     }
 
     /// Returns the time for which other queries would delay `cpu_seconds` of work, if it is too long.
@@ -214,6 +236,7 @@ impl Capacity {
             let backlog_seconds = self.ahead_seconds / self.cores;
             return (backlog_seconds > MAX_CONTINUATION_DELAY_SECONDS).then_some(backlog_seconds);
         }
+        let cpu_seconds = cpu_seconds * self.time_ratio;
         let idle_seconds = cpu_seconds / self.cores;
         let delay_seconds = (self.ahead_seconds + cpu_seconds) / self.free_cores - idle_seconds;
         let limit = match is_hedge {

@@ -29,6 +29,9 @@ pub struct RunJob<I> {
     pub weight: Option<JobWeight>,
     /// The CPU time of the query's missing work, and of its steps after the pieces. They set its rank.
     pub query_cpu_ms: u32,
+    /// The worker refuses the job behind a longer backlog.
+    #[serde(with = "codec::Extension::<4>")]
+    pub max_backlog_ms: Option<u32>,
     pub later_cpu_ms: u32,
 }
 
@@ -54,6 +57,7 @@ impl<I> RunJob<I> {
             request: codec::encode(request).into(),
             id,
             query_cpu_ms: 0,
+            max_backlog_ms: None,
             later_cpu_ms: 0,
             weight: None,
         }

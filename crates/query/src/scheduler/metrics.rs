@@ -3,7 +3,7 @@
 use std::{sync::atomic::AtomicU64, time::Duration};
 
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family},
+    metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
 
@@ -27,6 +27,7 @@ pub struct Metrics {
     queue_seconds: ByLabel,
     queries: ByLabel,
     stage_seconds: Family<[(&'static str, &'static str); 2], Counter<f64, AtomicU64>>,
+    pub time_factor: Gauge<f64, AtomicU64>,
     pub refusals: Counter,
     pub job_retries: Counter,
 }
@@ -50,6 +51,8 @@ impl Metrics {
         registry.register("coordinations", help, metrics.queries.clone());
         let help = "Their time in each stage";
         registry.register("stage_seconds", help, metrics.stage_seconds.clone());
+        let help = "CPU time of field arithmetic, over that of a Zen 5 core with IFMA";
+        registry.register("time_factor", help, metrics.time_factor.clone());
         let help = "Queries refused for lack of capacity";
         registry.register("refusals", help, metrics.refusals.clone());
         let help = "Attempts of jobs after the first";

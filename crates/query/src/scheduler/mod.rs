@@ -18,18 +18,20 @@ mod load;
 mod machine;
 pub(crate) mod messages;
 mod metrics;
+mod missing_copies;
 mod peer_loads;
 mod placement;
 mod probes;
 mod queue;
 #[cfg(test)]
 mod simulation;
+mod speed;
 mod stalls;
 mod ticket;
 mod timeline;
 mod weight;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -38,13 +40,14 @@ use tallyhouse_rpc::{Failover, Pool, Router, RpcError};
 use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reclaimable, Reservation};
 use tokio::{sync::oneshot, time::Instant};
 
-pub(crate) use self::jobs::{Job, JobDescription, JobError, JobService, register_job};
+pub(crate) use self::jobs::{Job, JobDescription, JobError, JobService, join_jobs, register_job};
 use self::{
     cost_model::{CostModel, WorkClass},
     executor::{Executor, Gate, PoolKind},
     intake::Intake,
     load::{LoadReport, PlacementHints},
     metrics::Metrics,
+    missing_copies::MissingCopies,
     peer_loads::PeerLoads,
     queue::{RunQueue, TaskSpec, get_max_task_bytes},
     stalls::StallTimeouts,
@@ -94,6 +97,7 @@ pub struct Scheduler {
     max_faulty_clusters: usize,
     stall_timeouts: StallTimeouts,
     peer_loads: Mutex<PeerLoads>,
+    missing_copies: MissingCopies,
     waiter_counts: WaiterCounts,
     /// Returns the rules of the latest block, whose messages every node of the network decodes.
     get_format_rules: Box<dyn Fn() -> FormatRules + Send + Sync>,
@@ -159,6 +163,7 @@ impl Scheduler {
             max_faulty_clusters,
             stall_timeouts: StallTimeouts::new(),
             peer_loads: PeerLoads::new(thread_count).into(),
+            missing_copies: MissingCopies::new(),
             waiter_counts: WaiterCounts::new(),
             get_format_rules: Box::new(get_format_rules),
             metrics: Metrics::register(registry),
@@ -196,6 +201,22 @@ impl Scheduler {
             cpu_time: compute_job_time(query_cpu_time, thread_count),
             memory_bytes: get_max_task_bytes(self.memory.get_limit(Consumer::Proving)),
         }
+    }
+
+    /// As [`Self::get_job_limit`], at the measured speed of `holders`. Both `estimate` and the result
+    /// are times on a processor with the time factor `assumed_factor`.
+    pub fn get_piece_limit(
+        &self,
+        estimate: Duration,
+        assumed_factor: f64,
+        holders: &BTreeSet<NodeId>,
+    ) -> JobCost {
+        let ratio = self.get_median_time_factor(holders.iter().copied()) / assumed_factor;
+        // Coordinators share pieces only if they cut them alike, whatever the noise in their figures.
+        let ratio = ratio.max(1.0).log2().floor().exp2();
+        let mut limit = self.get_job_limit(estimate.mul_f64(ratio), holders.len());
+        limit.cpu_time = limit.cpu_time.div_f64(ratio);
+        limit
     }
 
     fn check_memory(&self, cost: JobCost) -> Result<(), RpcError> {

@@ -8,11 +8,14 @@ use std::{
 use tallyhouse_primitives::NodeId;
 use tokio::time::Instant;
 
-use super::load::LoadReport;
+use super::{load::LoadReport, speed::find_median};
 
 /// Without a newer report, a machine counts as idle, so that it gets a job and reports again.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
-const SLOWDOWN_LIFETIME: Duration = Duration::from_secs(5);
+/// The load of other services, such as a stream, outlasts that of queries.
+const SLOWDOWN_LIFETIME: Duration = Duration::from_secs(20);
+/// Bounds the effect of a false report.
+const TIME_FACTOR_RANGE: (f64, f64) = (0.25, 100.0);
 
 pub struct PeerLoads {
     /// That of a machine without a report.
@@ -20,6 +23,7 @@ pub struct PeerLoads {
     nodes: HashMap<NodeId, NodeLoad>,
     /// By the node that stands for each machine.
     loads: BTreeMap<NodeId, MachineLoad>,
+    speeds: BTreeMap<NodeId, MachineSpeed>,
 }
 
 struct NodeLoad {
@@ -33,6 +37,12 @@ struct MachineLoad {
     report: LoadReport,
     received_at: Instant,
     advanced_at: Instant,
+}
+
+struct MachineSpeed {
+    time_factor: Option<f64>,
+    slowdown: f64,
+    received_at: Instant,
 }
 
 impl MachineLoad {
@@ -51,6 +61,7 @@ impl PeerLoads {
             thread_count,
             nodes: HashMap::new(),
             loads: BTreeMap::new(),
+            speeds: BTreeMap::new(),
         }
     }
 
@@ -58,23 +69,42 @@ impl PeerLoads {
         self.nodes.get(&node).map_or(node, |load| load.machine)
     }
 
+    pub fn list_machines(&self) -> Vec<NodeId> {
+        self.speeds.keys().copied().collect()
+    }
+
     pub fn get_memory_seconds(&self, node: NodeId) -> f64 {
         (self.nodes.get(&node)).map_or(0.0, |x| (x.memory_end - Instant::now()).as_secs_f64())
     }
 
-    /// Returns the nodes that other services slow down over twice as much as the median machine.
+    /// A node that has sent no report is assumed to be like another of its cluster.
+    fn find_speed(&self, node: NodeId) -> Option<&MachineSpeed> {
+        let [first, last] = [0, u16::MAX].map(|index| NodeId { index, ..node });
+        (self.speeds.get(&self.get_machine(node)))
+            .or_else(|| Some(self.speeds.range(first..=last).next()?.1))
+    }
+
+    pub fn find_time_factor(&self, node: NodeId) -> Option<f64> {
+        self.find_speed(node)?.time_factor
+    }
+
+    /// Returns [`Capacity::slowdown`](super::load::Capacity::slowdown).
+    pub fn get_slowdown(&self, node: NodeId) -> f64 {
+        let speed = self.find_speed(node);
+        (speed.filter(|x| x.received_at.elapsed() < SLOWDOWN_LIFETIME)).map_or(1.0, |x| x.slowdown)
+    }
+
+    /// Returns the nodes on which a job takes over twice as long as on the median machine.
     pub fn list_slow_nodes(&self) -> BTreeSet<NodeId> {
-        let get_slowdown = |load: &MachineLoad| {
-            (load.received_at.elapsed() < SLOWDOWN_LIFETIME)
-                .then(|| load.report.estimate_slowdown())
-        };
-        let mut slowdowns = Vec::from_iter(self.loads.values().filter_map(get_slowdown));
-        slowdowns.sort_by(f64::total_cmp);
-        let limit = slowdowns
-            .get(slowdowns.len() / 2)
-            .map(|median| 2.0 * median);
-        let is_slow = |x: &NodeLoad| self.loads.get(&x.machine).and_then(get_slowdown) > limit;
-        (self.nodes.iter().filter(|x| is_slow(x.1)).map(|x| *x.0)).collect()
+        let estimate_time =
+            |x: &NodeId| self.get_slowdown(*x) * self.find_time_factor(*x).unwrap_or(1.0);
+        let limit = 2.0 * find_median(self.speeds.keys().map(estimate_time)).unwrap_or(1.0);
+        (self
+            .nodes
+            .keys()
+            .copied()
+            .filter(|x| estimate_time(x) > limit))
+        .collect()
     }
 
     pub fn insert_report(&mut self, node: NodeId, report: LoadReport) {
@@ -89,6 +119,14 @@ impl PeerLoads {
                 memory_end,
             },
         );
+        let time_factor = f64::from(report.hints.time_factor_percent) / 1e2;
+        let speed = MachineSpeed {
+            time_factor: (time_factor > 0.0)
+                .then(|| time_factor.clamp(TIME_FACTOR_RANGE.0, TIME_FACTOR_RANGE.1)),
+            slowdown: report.estimate_slowdown(),
+            received_at: Instant::now(),
+        };
+        self.speeds.insert(machine, speed);
         self.loads.insert(machine, MachineLoad::new(report));
     }
 

@@ -27,6 +27,8 @@ pub struct Placement {
     pub nodes: Vec<NodeId>,
     /// The time in which the first should answer.
     pub expected_seconds: f64,
+    /// See [`Capacity::compute_max_backlog`].
+    pub max_backlog_seconds: Option<f64>,
 }
 
 pub struct Assignment {
@@ -55,7 +57,7 @@ impl AddedLoad {
         let seconds = sign * job.cpu_seconds;
         *self.machine_seconds.entry(capacity.machine).or_default() += seconds;
         *self.memory_seconds.entry(node).or_default() +=
-            compute_memory_seconds(job.memory_share, seconds);
+            compute_memory_seconds(job.memory_share, seconds * capacity.time_ratio);
     }
 
     fn get_machine_seconds(&self, capacity: &Capacity) -> f64 {
@@ -69,6 +71,8 @@ impl AddedLoad {
         let memory_seconds =
             capacity.memory_seconds + self.memory_seconds.get(&node).unwrap_or(&0.0);
         capacity.estimate_latency(cpu_seconds * capacity.slowdown)
+            // One job uses few of the cores, so their number does not make up for their speed.
+            + job.cpu_seconds * capacity.time_ratio * capacity.slowdown / MIN_SPEEDUP
             + compute_memory_seconds(job.memory_share, memory_seconds) / MIN_SPEEDUP
             + job.cpu_seconds.min(capacity.behind_seconds) / capacity.cores
     }
@@ -110,6 +114,9 @@ pub fn assign_jobs(jobs: &[Candidate], capacities: &BTreeMap<NodeId, Capacity>) 
         Placement {
             nodes,
             expected_seconds,
+            max_backlog_seconds: choice.map(|node| {
+                capacities[&node].compute_max_backlog(load.get_machine_seconds(&capacities[&node]))
+            }),
         }
     };
     let placements = jobs.iter().zip(choices).map(place_job).collect();
@@ -136,6 +143,7 @@ mod tests {
             let capacity = Capacity {
                 machine: node,
                 cores: 4.0,
+                time_ratio: 1.0,
                 free_cores: 4.0,
                 ahead_seconds: *backlog,
                 behind_seconds: 0.0,

@@ -12,6 +12,7 @@ use super::{
     Scheduler, Ticket,
     load::{Capacity, LoadReport},
     messages::{GetWorkerLoad, JobState, WorkerLoad},
+    speed::find_median,
 };
 
 /// Holders are asked for their load and caches if a query's jobs cost this much more than four
@@ -21,6 +22,7 @@ const MIN_PROBED_SECONDS: f64 = 0.25;
 const PROBE_MARGIN: Duration = Duration::from_millis(25);
 /// The backlog that is assumed of a machine that misses that timeout and has no recent report.
 const UNKNOWN_BACKLOG_SECONDS: f64 = 1.0;
+const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(50);
 const SPARE_CORE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Scheduler {
@@ -45,12 +47,24 @@ impl Scheduler {
         })
     }
 
+    /// Estimates the round trip to a node that has never answered.
+    fn estimate_round_trip(&self) -> Duration {
+        let machines = self.peer_loads.lock().list_machines();
+        let round_trips = machines
+            .into_iter()
+            .filter_map(|x| self.pool.get_round_trip(x));
+        find_median(round_trips.map(|x| x.as_secs_f64()))
+            .map_or(DEFAULT_ROUND_TRIP, Duration::from_secs_f64)
+    }
+
     async fn request_load(
         &self,
         node: NodeId,
         keys: Vec<Digest>,
     ) -> Option<BTreeMap<Digest, JobState>> {
-        let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
+        // A new connection takes two more round trips.
+        let round_trip =
+            (self.pool.get_round_trip(node)).unwrap_or_else(|| 2 * self.estimate_round_trip());
         let (request, timeout) = (GetWorkerLoad(keys), 2 * round_trip + PROBE_MARGIN);
         let reply = self.pool.call(node, &request, timeout).await.ok()?;
         self.peer_loads.lock().insert_report(node, reply.load);
@@ -76,7 +90,7 @@ impl Scheduler {
         }
     }
 
-    /// Returns the nodes on which no job should depend, because other services take their cores.
+    /// Returns the nodes on which no job should depend, because their cores are slow or taken.
     pub fn list_slow_nodes(&self) -> BTreeSet<NodeId> {
         self.peer_loads.lock().list_slow_nodes()
     }
@@ -96,6 +110,7 @@ impl Scheduler {
             return estimate_own();
         }
         let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
+        let time_ratio = self.get_time_ratio(node);
         let mut loads = self.peer_loads.lock();
         let capacity = match loads.get_machine(node) {
             machine if machine == own_machine => estimate_own(),
@@ -107,6 +122,8 @@ impl Scheduler {
             ),
         };
         Capacity {
+            time_ratio,
+            slowdown: loads.get_slowdown(node).max(capacity.slowdown),
             memory_seconds: loads.get_memory_seconds(node),
             ..capacity
         }

@@ -98,6 +98,11 @@ impl Attempts {
         }
     }
 
+    pub fn has_pending_attempt(&self) -> bool {
+        let counts = self.counts.borrow();
+        counts.started_count > counts.ended_count
+    }
+
     pub fn start_attempt(&self) -> PendingAttempt<'_> {
         self.counts.send_modify(|counts| counts.started_count += 1);
         PendingAttempt(self)

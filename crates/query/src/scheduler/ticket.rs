@@ -17,6 +17,9 @@ use super::{
     TaskKind, fairness::Account, placement::Placement, timeline::Timeline, weight::Weight,
 };
 
+/// For this long after a query's admission, workers may refuse its pieces for their backlog.
+const REFUSAL_PERIOD: Duration = Duration::from_secs(2);
+
 /// One query at one node.
 pub struct Ticket {
     /// Unique in the process.
@@ -42,6 +45,7 @@ pub(super) struct TicketState {
     pub later_seconds: f64,
     /// The uncorrected estimate of the final step with which the query was admitted.
     pub final_estimate: Option<Duration>,
+    pub admitted_at: Option<Instant>,
     /// The CPU time of the merges that have begun, which the estimate of the later steps may have missed.
     merge_seconds: f64,
     /// The measured CPU time of its tasks on this node.
@@ -106,6 +110,12 @@ impl Ticket {
         let mut hasher = DefaultHasher::new();
         shape.hash(&mut hasher);
         self.state.lock().shape = hasher.finish();
+    }
+
+    /// Returns whether a refusal of the admitted query would still waste little.
+    pub(super) fn is_refusable(&self) -> bool {
+        let admitted_at = self.state.lock().admitted_at;
+        !self.is_continuation && admitted_at.is_some_and(|time| time.elapsed() < REFUSAL_PERIOD)
     }
 
     pub fn end_stage(&self, name: &'static str) {

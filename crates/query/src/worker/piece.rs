@@ -17,7 +17,9 @@ use super::{CheckError, CheckedPiece};
 use crate::{
     admission::AdmittedQuery,
     messages::{PieceId, ProvedPiece},
-    scheduler::{Job, JobCost, JobDescription, JobError, TaskCancelled, TaskKind},
+    scheduler::{
+        Job, JobCost, JobDescription, JobError, TaskCancelled, TaskKind, messages::JobState,
+    },
     service::QueryService,
     sources::PieceSources,
     statements::{choose_tree_storage, list_unit_vectors},
@@ -289,6 +291,10 @@ impl Job for PieceTask {
             .scheduler
             .run_task(&ticket, TaskKind::Plan, JobCost::SHORT, build))
         .await?
+    }
+
+    fn is_shared(&self, service: &QueryService) -> bool {
+        service.proved_pieces.get_state(&self.cache_key) != JobState::Missing
     }
 
     async fn run(

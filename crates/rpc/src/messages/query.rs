@@ -72,6 +72,9 @@ pub struct QueryReply {
     pub answer: Bytes,
     /// Set under a price or a query budget, where even the answer's length must wait for the delivery.
     pub ticket: Option<AnswerTicket>,
+    /// The table's coordinators whose processors are far slower than most. It is unverified.
+    #[serde(with = "Extension::<4>")]
+    pub slow_coordinators: Vec<NodeId>,
     /// The latest voucher that the coordinator has from this buyer.
     pub voucher: Option<Signed<Voucher>>,
 }

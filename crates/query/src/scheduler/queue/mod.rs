@@ -46,6 +46,8 @@ pub struct TaskSpec {
 pub struct RunQueue {
     thread_count: usize,
     pub siblings: Siblings,
+    /// See [`speed`](super::speed).
+    pub time_factor: f64,
     claims: Vec<Claim>,
     /// The cores that the node's process uses outside its tasks.
     background_cores: f64,
@@ -117,6 +119,7 @@ impl RunQueue {
             thread_count,
             memory_bytes,
             siblings: Siblings::default(),
+            time_factor: tallyhouse_prover::get_assumed_time_factor(),
             claims: Vec::new(),
             background_cores: 0.0,
             free_bytes: memory_bytes,
@@ -268,6 +271,7 @@ impl RunQueue {
                 first_sibling_index: None,
                 background_millicores: (self.background_cores * 1e3) as u32,
                 memory_ms: (memory_seconds * 1e3) as u32,
+                time_factor_percent: (self.time_factor * 1e2).round() as u16,
             },
             millicores: (self.siblings.count_shared_cores(self.thread_count) as f64 * speed * 1e3)
                 as u32,

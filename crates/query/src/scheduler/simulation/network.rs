@@ -3,12 +3,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, pending, try_join_all};
+use futures::future::{BoxFuture, pending};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::TableId;
@@ -75,6 +78,8 @@ pub struct Network {
     pub omitted_final_share: Mutex<f64>,
     /// Workers refuse jobs from this time on, as after the expiry of a header.
     pub job_expiry: Mutex<Option<Instant>>,
+    /// The machines that lack the rows of every job, and the number of jobs that they have refused.
+    pub lagging_machines: Mutex<(Vec<u16>, usize)>,
     pub format_rules: Mutex<FormatRules>,
     /// The methods of the calls that a node of format 3 could not have decoded.
     pub format_4_methods: Mutex<BTreeSet<&'static str>>,
@@ -90,6 +95,7 @@ pub struct Client {
     topology: Topology,
     pool: Pool,
     failover: Failover,
+    slow_coordinators: Mutex<Vec<NodeId>>,
 }
 
 struct Node {
@@ -122,7 +128,8 @@ struct Answer {
 impl Rpc for Answer {
     const METHOD: &'static str = "/simulation/Answer";
     const MAX_CONCURRENT_REQUESTS: usize = 2_048;
-    type Response = ();
+    /// The slow coordinators.
+    type Response = Vec<NodeId>;
 }
 
 impl JobId for ScanId {
@@ -161,7 +168,7 @@ impl Transport for Link {
     ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
         Box::pin(async move {
             let Self(network, caller) = self;
-            network.cross_wire(node).await;
+            network.cross_wire(*caller, node).await;
             let response =
                 (network.routers[&node].dispatch_request(*caller, method, body.clone())).await;
             if response
@@ -170,7 +177,7 @@ impl Transport for Link {
             {
                 network.format_4_methods.lock().insert(method);
             }
-            network.cross_wire(node).await;
+            network.cross_wire(*caller, node).await;
             response
         })
     }
@@ -194,6 +201,7 @@ impl Network {
             check_delay: Mutex::default(),
             omitted_final_share: Mutex::default(),
             job_expiry: Mutex::default(),
+            lagging_machines: Mutex::default(),
             format_rules: FormatRules::LATEST.into(),
             format_4_methods: Mutex::default(),
             schedulers: Mutex::default(),
@@ -220,6 +228,7 @@ impl Network {
             };
             let siblings = nodes.iter().copied().filter(|x| x.cluster == id.cluster);
             scheduler.share_machine(machine, &Vec::from_iter(siblings));
+            scheduler.queue.lock().time_factor = topology.get_time_factor(id.cluster);
             scheduler.register_methods(router);
             network.schedulers.lock().push(scheduler.clone());
             let background_cores = topology.get_background_share(id.cluster) * THREAD_COUNT as f64;
@@ -245,8 +254,12 @@ impl Network {
         network
     }
 
-    async fn cross_wire(&self, node: NodeId) {
-        sleep(self.round_trip / 2).await;
+    async fn cross_wire(&self, caller: Option<NodeId>, node: NodeId) {
+        let round_trip = match caller.is_some_and(|caller| caller.cluster == node.cluster) {
+            true => super::LOCAL_ROUND_TRIP,
+            false => self.round_trip,
+        };
+        sleep(round_trip / 2).await;
         if self.faults.lock().get(&node.cluster.0) == Some(&Fault::Partitioned) {
             pending().await
         }
@@ -260,6 +273,7 @@ impl Client {
         Self {
             topology,
             failover: Failover::new(topology.count_faulty_clusters()).with_probes(pool.clone()),
+            slow_coordinators: Mutex::default(),
             pool,
         }
     }
@@ -271,7 +285,9 @@ impl Client {
             is_continuation: false,
         };
         let node = self.topology.list_coordinators()[index];
-        (self.pool.call(node, &call, Duration::from_secs(1_800))).await
+        (self.pool.call(node, &call, Duration::from_secs(1_800)))
+            .await
+            .map(drop)
     }
 
     /// An answer that is slower than [`OVERTAKING_TIME`] needs another final step, at a newer header.
@@ -296,24 +312,31 @@ impl Client {
     ) -> Result<(), Vec<RpcError>> {
         let mut nodes = self.topology.list_coordinators();
         nodes.sort_by_cached_key(|node| Digest::hash_value("order", &(query.plan, node)));
-        let start = Instant::now();
+        nodes.sort_by_cached_key(|node| self.slow_coordinators.lock().contains(node));
+        let (start, pending_count) = (Instant::now(), &AtomicUsize::new(0));
         let attempt = |node| async move {
-            let waited = Some(start.elapsed()).filter(|x| *x >= CLIENT_HEDGE_DELAY);
+            let is_hedge = pending_count.fetch_add(1, Ordering::Relaxed) > 0;
+            let waited = Some(start.elapsed()).filter(|x| is_hedge && *x >= CLIENT_HEDGE_DELAY);
             let call = Answer {
                 query: query.clone(),
                 waited: waited.unwrap_or_default(),
                 is_continuation,
             };
-            self.pool.call(node, &call, Duration::from_secs(60)).await
+            let reply = self.pool.call(node, &call, Duration::from_secs(60)).await;
+            pending_count.fetch_sub(1, Ordering::Relaxed);
+            reply
         };
-        self.failover
+        let reply = self
+            .failover
             .call_hedged(nodes, CLIENT_HEDGE_DELAY, attempt)
-            .await
+            .await?;
+        *self.slow_coordinators.lock() = reply;
+        Ok(())
     }
 }
 
 impl Node {
-    async fn answer_query(self: Arc<Self>, call: Answer) -> Result<(), RpcError> {
+    async fn answer_query(self: Arc<Self>, call: Answer) -> Result<Vec<NodeId>, RpcError> {
         let ticket = call.query.build_ticket().with_client_wait(call.waited);
         let admitted = Arc::new((call.query, ticket.with_continuation(call.is_continuation)));
         let (query, ticket) = &*admitted;
@@ -323,7 +346,10 @@ impl Node {
         let proof = self.clone().prove_answer(admitted.clone());
         let proof = async { Ok((proof.await?, usize::MAX)) };
         let rank = self.scheduler.get_rank(ticket);
-        (self.answers.get_or_compute(plan_id, rank, proof).await).map(drop)
+        self.answers.get_or_compute(plan_id, rank, proof).await?;
+        Ok(self
+            .scheduler
+            .list_slow_coordinators(self.network.topology.list_coordinators()))
     }
 
     async fn prove_answer(self: Arc<Self>, admitted: Arc<(Query, Ticket)>) -> Result<(), RpcError> {
@@ -336,7 +362,7 @@ impl Node {
             .runs
             .clone()
             .flat_map(|run| topology.list_holders(run));
-        let limit = (self.scheduler).get_job_limit(estimate, BTreeSet::from_iter(holders).len());
+        let limit = (self.scheduler).get_piece_limit(estimate, 1.0, &holders.collect());
         let limit = limit.cpu_time.min(topology.max_job_time);
         let mut jobs = Vec::new();
         for run in query.runs.clone() {
@@ -357,7 +383,12 @@ impl Node {
         let final_step =
             build_cost(FINAL_SECONDS * (1.0 - *self.network.omitted_final_share.lock()));
         (self.scheduler.admit_jobs(ticket, &descriptions, final_step)).await?;
-        try_join_all(jobs.into_iter().map(|job| self.obtain_job(Arc::new(job)))).await?;
+        join_jobs(
+            jobs.into_iter()
+                .map(|job| self.obtain_job(Arc::new(job)))
+                .collect(),
+        )
+        .await?;
         self.run_task(ticket, TaskKind::Final, FINAL_SECONDS, 1.0)
             .await
     }
@@ -377,7 +408,10 @@ impl Node {
         let machine_speed = topology.speed * (1.0 - topology.get_background_share(self.id.cluster));
         let execute = |mut entry: TaskEntry, pool: PoolKind| async move {
             let mut threads = self.network.kernels[machine_index].start_threads(pool.is_scan);
-            let (mut remaining_seconds, mut used_time) = (cpu_seconds, Duration::ZERO);
+            let (mut remaining_seconds, mut used_time) = (
+                cpu_seconds * topology.get_time_factor(self.id.cluster),
+                Duration::ZERO,
+            );
             while remaining_seconds > 1e-9 {
                 // As measured: four threads use 1.8 cores, and are 1.6 times as fast as one.
                 let thread_count = entry.gate.get_thread_count() as f64;
@@ -481,6 +515,12 @@ impl Job for ScanJob {
     }
 
     async fn run(self: Arc<Self>, node: &Arc<Node>) -> Result<Arc<()>, RpcError> {
+        if let (machines, refusal_count) = &mut *node.network.lagging_machines.lock()
+            && machines.contains(&node.id.cluster.0)
+        {
+            *refusal_count += 1;
+            return Err(RpcError::not_found("the node has not copied the rows"));
+        }
         let (query, ticket) = &*self.query;
         let task = node.run_task(
             ticket,

@@ -9,6 +9,7 @@ use super::{network::ScanId, *};
 use crate::scheduler::messages::{GetWorkerLoad, JobId, SetWaiterCount, ShareDemand};
 
 const SCAN_SECONDS: f64 = 200.0;
+const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(40);
 
 fn start_network() -> Arc<Network> {
     Network::start_with_topology(Topology::SIXTY_MACHINES, LOCAL_ROUND_TRIP)
@@ -41,19 +42,80 @@ async fn idle_cores_repeat_all_the_jobs_of_stalled_machines_after_one_delay() {
     assert!(measure_lone_scan(&network).await < 6.0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_scans_of_one_node_do_not_delay_the_cheaper_queries_of_its_siblings() {
-    let (mut traffic, mut rng) = (Traffic::new(10), StdRng::seed_from_u64(10));
+/// Returns 30 s of queries with a burst. A tenth are scans, of `run_seconds` to 4 times that for each run.
+fn generate_mixed_traffic(seed: u64, run_seconds: f64) -> Traffic {
+    let (mut traffic, mut rng) = (Traffic::new(seed), StdRng::seed_from_u64(seed));
     for (period, factor) in [(1.0..31.0, 0.8), (11.0..21.0, 1.2)] {
         traffic.add_queries(period.clone(), 0.9 * factor * MEAN_RATE, Mix(0.4, 0.0));
         for (_, query) in traffic.add_queries(period, 0.1 * factor * MEAN_RATE, SELECTIVE) {
             let run_count = [1, 1, 1, 3, 3, 3, 8, 8, 30, 60][query.id as usize % 10];
             query.runs = 0..run_count;
-            query.scan_seconds = f64::from(run_count) * 4f64.powf(rng.random());
+            query.scan_seconds = f64::from(run_count) * run_seconds * 4f64.powf(rng.random());
         }
     }
-    let network = start_network();
+    traffic
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_third_of_the_machines_at_a_third_of_the_speed_add_under_half_to_the_latency() {
+    let traffic = generate_mixed_traffic(13, 0.4);
+    let mut latencies = Vec::new();
+    // Both have the same total speed.
+    for time_factors in [[1.0; 3], [1.0, 1.0, 3.0].map(|x| x * 7.0 / 9.0)] {
+        let mut topology = Topology::SIXTY_MACHINES;
+        topology.time_factors = time_factors;
+        let network = Network::start_with_topology(topology, WIDE_AREA_ROUND_TRIP);
+        let outcomes = traffic.replay_queries(&network).await;
+        latencies.push([
+            compute_latency(&outcomes, 0.99, |_| true),
+            compute_latency(&outcomes, 0.99, is_cheap),
+        ]);
+    }
+    println!("p99 of all and of cheap queries, uniform and mixed: {latencies:.2?}");
+    assert!((0..2).all(|index| latencies[1][index] <= 1.5 * latencies[0][index]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_of_a_hundred_simultaneous_scans_is_refused_at_once_or_answered_in_time() {
+    let (mut traffic, mut rng) = (Traffic::new(14), StdRng::seed_from_u64(14));
+    for (_, query) in traffic.add_queries(0.0..0.1, 1_000.0, SELECTIVE) {
+        (query.runs, query.scan_seconds) = (0..5, 8.0 * 4f64.powf(rng.random()));
+    }
+    let network = Network::start_with_topology(Topology::TEN_SHARED_MACHINES, WIDE_AREA_ROUND_TRIP);
+    // Siblings find each other meanwhile.
+    sleep(Duration::from_secs(1)).await;
     let outcomes = traffic.replay_queries(&network).await;
+    let (answers, refusals): (Vec<_>, Vec<_>) = outcomes.iter().partition(|x| x.is_answered);
+    let [last_answer, last_refusal] = [&answers, &refusals]
+        .map(|list| list.iter().map(|x| x.latency_seconds).fold(0.0, f64::max));
+    println!(
+        "{} answers by {last_answer:.1}, refusals by {last_refusal:.1}",
+        answers.len()
+    );
+    assert!(answers.len() >= 10 && last_answer < 25.0 && last_refusal < 2.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_sends_no_further_jobs_to_holders_that_lack_the_rows() {
+    let (network, mut traffic) = (start_network(), Traffic::new(15));
+    let lagging_count = 20;
+    network.lagging_machines.lock().0 = Vec::from_iter(0..lagging_count);
+    let client = Client::new(&network);
+    for (_, query) in traffic.add_queries(0.0..1.0, 20.0, SELECTIVE) {
+        (query.runs, query.scan_seconds) = (0..1, 0.1);
+        client.send_to_coordinator(0, query).await.unwrap();
+    }
+    let refusal_count = network.lagging_machines.lock().1;
+    println!("{refusal_count} jobs lacked their rows");
+    assert!(refusal_count <= lagging_count.into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scans_of_one_node_do_not_delay_the_cheaper_queries_of_its_siblings() {
+    let network = start_network();
+    let outcomes = generate_mixed_traffic(10, 1.0)
+        .replay_queries(&network)
+        .await;
     let [cheap, medium, large] = [0.0..1.0, 1.0..30.0, 30.0..1e3]
         .map(|costs| compute_latency(&outcomes, 0.99, |x| costs.contains(&x.scan_seconds)));
     let cpu_seconds: f64 = network.cpu_seconds.lock().iter().sum();

@@ -19,6 +19,8 @@ pub struct Topology {
     pub speed: f64,
     /// The number of the last machines that other services keep busy.
     pub busy_machine_count: u16,
+    /// The time factors of the machines, which repeat in this order.
+    pub time_factors: [f64; 3],
     pub memory_bytes: u64,
     /// The estimate of the longest job that fits a node's memory.
     pub max_job_time: Duration,
@@ -33,6 +35,7 @@ impl Topology {
         replicated_run_count: 0,
         speed: 0.85,
         busy_machine_count: 0,
+        time_factors: [1.0; 3],
         memory_bytes: 8 << 30,
         max_job_time: Duration::MAX,
     };
@@ -52,6 +55,7 @@ impl Topology {
         replicated_run_count: 4,
         speed: 0.7,
         busy_machine_count: 0,
+        time_factors: [1.0; 3],
         memory_bytes: 1_536 << 20,
         max_job_time: Duration::from_millis(600),
     };
@@ -67,6 +71,10 @@ impl Topology {
     pub fn get_background_share(self, machine: ClusterId) -> f64 {
         let is_busy = machine.0 >= self.machine_count - self.busy_machine_count;
         if is_busy { 0.9 } else { 0.0 }
+    }
+
+    pub fn get_time_factor(self, machine: ClusterId) -> f64 {
+        self.time_factors[usize::from(machine.0) % self.time_factors.len()]
     }
 
     /// Consecutive positions are on different machines.
