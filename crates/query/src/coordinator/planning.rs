@@ -24,6 +24,8 @@ use crate::{
 const MAX_JOB_TIME_FACTOR: f64 = 1.5;
 /// The final step waits for all pieces, so its scan adds to the latency.
 const MAX_SCANNED_BLOCKS: usize = 4;
+/// Beside more pieces, that scan is a piece too, which adds little to the answer.
+const MAX_PIECES_BEFORE_SCAN: usize = 8;
 /// Above this many segments of rows, the final step is estimated before any piece is proved.
 const MAX_UNESTIMATED_SEGMENTS: usize = 1;
 /// A plan with more pieces, which take over 1.3 MB, checks whether pieces of twice the rows fit a job.
@@ -33,6 +35,8 @@ const MAX_UNREVISED_PIECES: usize = 48;
 #[derive(Clone, Copy)]
 pub struct RowCost {
     segment_cost: JobCost,
+    /// The memory for each further segment, which adds nothing to fixed costs such as the output tables.
+    marginal_bytes: u64,
     segment_rows: f64,
 }
 
@@ -80,9 +84,17 @@ impl RowCost {
         for unit in &mut units {
             (unit.info.level, unit.info.row_count) = (Level::Segment, segment_rows as u32);
         }
-        let cost = query.build_raw_statement(&units)?.estimate_cost();
+        let estimate_cost = |units: &[_]| -> Result<JobCost, RpcError> {
+            let cost = query.build_raw_statement(units)?.estimate_cost();
+            Ok(cost.map_err(RpcError::invalid)?.into())
+        };
+        let segment_cost = estimate_cost(&units)?;
+        let pair_bytes =
+            estimate_cost(&[&units[..], &units].concat()).map_or(u64::MAX, |x| x.memory_bytes);
         Ok(Self {
-            segment_cost: cost.map_err(RpcError::invalid)?.into(),
+            segment_cost,
+            marginal_bytes: (pair_bytes.saturating_sub(segment_cost.memory_bytes))
+                .min(segment_cost.memory_bytes),
             segment_rows: segment_rows as f64,
         })
     }
@@ -91,16 +103,25 @@ impl RowCost {
         let share = row_count as f64 / self.segment_rows;
         JobCost {
             cpu_time: estimate_fixed_time() + self.segment_cost.cpu_time.mul_f64(share),
-            memory_bytes: (self.segment_cost.memory_bytes as f64 * share) as u64,
+            memory_bytes: (self.segment_cost.memory_bytes as f64 * share.min(1.0)
+                + self.marginal_bytes as f64 * (share - 1.0).max(0.0))
+                as u64,
         }
     }
 
     /// Returns the rows of the largest piece within `limit`. It is a power of two, so that pieces
     /// do not change with small changes of the limit. A table's length is rounded up to one too.
     fn count_max_rows(self, limit: JobCost) -> u64 {
+        let memory_share = match limit
+            .memory_bytes
+            .checked_sub(self.segment_cost.memory_bytes)
+        {
+            Some(spare_bytes) => 1.0 + spare_bytes as f64 / self.marginal_bytes as f64,
+            None => limit.memory_bytes as f64 / self.segment_cost.memory_bytes as f64,
+        };
         let share = (MAX_JOB_TIME_FACTOR
             * limit.cpu_time.div_duration_f64(self.segment_cost.cpu_time))
-        .min(limit.memory_bytes as f64 / self.segment_cost.memory_bytes as f64);
+        .min(memory_share);
         1 << ((share * self.segment_rows) as u64)
             .clamp(1, 1 << 28)
             .ilog2()
@@ -166,6 +187,11 @@ impl QueryService {
             local.holders = vec![self.node];
         }
         pieces.extend(tail.checkpoints);
+        if pieces.len() > MAX_PIECES_BEFORE_SCAN
+            && tail.scan.row_count > count_overhead_rows(geometry) / 2
+        {
+            pieces.push(std::mem::take(&mut tail.scan));
+        }
         let overhead_rows = count_overhead_rows(geometry);
         let build_task = |piece| {
             let piece = absorb_small_leaves(piece, &mut reused, overhead_rows, max_scanned_rows);
