@@ -224,7 +224,9 @@ impl Capacity {
     pub fn compute_max_backlog(&self, cpu_seconds: f64) -> f64 {
         let idle_seconds = cpu_seconds * self.time_ratio / self.cores;
         // A worker's estimate of the query's own jobs can exceed the coordinator's.
-        2.0 * idle_seconds + compute_max_delay(idle_seconds, false)
+        let max_seconds = 2.0 * idle_seconds + compute_max_delay(idle_seconds, false);
+        // In a lasting overload, the work behind the query is what it is meant to overtake.
+        max_seconds + f64::from(self.is_saturated) * self.behind_seconds / self.cores
     }
 
     /// Returns the time for which other queries would delay `cpu_seconds` of work, if it is too long.

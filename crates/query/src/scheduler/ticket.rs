@@ -112,10 +112,15 @@ impl Ticket {
         self.state.lock().shape = hasher.finish();
     }
 
-    /// Returns whether a refusal of the admitted query would still waste little.
+    /// Returns whether the admitted query is a scan whose refusal would still waste little. Cheaper
+    /// queries add little load between two reports.
     pub(super) fn is_refusable(&self) -> bool {
-        let admitted_at = self.state.lock().admitted_at;
-        !self.is_continuation && admitted_at.is_some_and(|time| time.elapsed() < REFUSAL_PERIOD)
+        let state = self.state.lock();
+        !self.is_continuation
+            && state.query_seconds > super::MIN_SCAN_SECONDS
+            && state
+                .admitted_at
+                .is_some_and(|time| time.elapsed() < REFUSAL_PERIOD)
     }
 
     pub fn end_stage(&self, name: &'static str) {
