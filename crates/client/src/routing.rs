@@ -131,7 +131,7 @@ pub(crate) async fn rank_coordinators(
             Digest::hash_value("tallyhouse/coordinator-order/v1", &(plan_id, node)),
         )
     });
-    if let Some(slow_nodes) = caches.slow_coordinators.get(&id) {
+    if let Some(slow_nodes) = caches.slow_coordinators.get(&table.table.id) {
         defer_slow_coordinators(&mut nodes, &slow_nodes);
     }
     open_connections(session, caches, &nodes);

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyhouse_primitives::NodeId;
-use tallyhouse_prover::measure_time_factor;
+use tallyhouse_prover::{get_assumed_time_factor, measure_time_factor};
 use tallyhouse_runtime::get_thread_cpu_time;
 use tokio::time::sleep;
 
@@ -28,7 +28,8 @@ impl Scheduler {
     pub fn start_measuring_speed(self: &Arc<Self>) {
         let scheduler = Arc::downgrade(self);
         tokio::spawn(async move {
-            let (mut mean, mut sample_count) = (0.0, 0.0);
+            // One disturbed measurement must not make a new node count as slow.
+            let (mut mean, mut sample_count) = (get_assumed_time_factor(), 1.0);
             while let Some(scheduler) = scheduler.upgrade() {
                 sample_count = MAX_SAMPLE_COUNT.min(sample_count + 1.0);
                 mean += (measure_time_factor(get_thread_cpu_time) - mean) / sample_count;
