@@ -60,6 +60,11 @@ Compression saves the bytes. Small batches cost a fifth more CPU time, which [ro
 The batched checks were not timed, nor were new scans: at a load average of 150 to 590 those took 2 to 18 s
 with either client.
 
+At setup A, the reported verification of a scan of 1.2 MB rose from 120 to 428 ms, above the target of 400. It was
+not profiled there. The earlier figure was the wall time of one batch on several cores, and the new one is the sum
+over all batches. Pieces that arrive one by one also each pay for a pairing and a short MSM. A minimum size of a
+batch is the next thing to try.
+
 ## Not built
 
 - Covers travel with their piece, and not before its proof. That needs a second call to each worker.
