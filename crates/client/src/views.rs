@@ -172,6 +172,7 @@ impl Client {
             query: ManifestQuery {
                 vectors: [].into(),
                 includes_views: true,
+                merged_segments: Default::default(),
                 ..selection
             },
             height: read.header().height,
@@ -206,8 +207,8 @@ impl Client {
         }
         let list_largest = |state: &ProvenState<'_>, view: &View| {
             let all = match has_generations(view) {
-                true => state.list_generations(table, view.id),
-                false => &[],
+                true => state.read_generations(table, view.id),
+                false => Vec::new(),
             };
             let is_largest =
                 |own: &&Generation| !all.iter().any(|x| x.id.replaces_generation(own.id));

@@ -57,6 +57,8 @@ struct TrackedTable {
     version: Option<u64>,
     /// The segments with views that this node has yet to copy, and their numbers of attestations.
     incomplete: BTreeMap<SegmentId, usize>,
+    /// The state from which `lane_row_counts` were read.
+    state: Option<State>,
     lane_row_counts: BTreeMap<LaneId, u64>,
     /// The last segments of the bulk lanes that grew recently, and when they are due.
     unsettled: Option<(BTreeSet<SegmentId>, Instant)>,
@@ -249,10 +251,12 @@ impl TrackedTable {
         let describe = |(view, demand): &(Arc<PreparedView>, Demand)| (view.id, *demand);
         let has_same_views = (views.iter().map(describe)).eq(self.views.iter().map(describe));
         self.views = views;
-        let row_count = self.row_count.replace(table.head.count_changes());
-        let lanes =
-            (!has_same_views || row_count != self.row_count).then(|| state.list_lanes(table.id));
-        for lane in lanes.into_iter().flatten() {
+        self.row_count = Some(table.head.count_changes());
+        let lanes = match self.state.replace(state.clone()).filter(|_| has_same_views) {
+            Some(earlier) => state.list_changed_lanes(table.id, &earlier),
+            None => state.list_lanes(table.id),
+        };
+        for lane in lanes {
             let earlier_count = (self.lane_row_counts.insert(lane.id, lane.row_count)).unwrap_or(0);
             rates.record_rows(
                 table.id,

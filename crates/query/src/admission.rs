@@ -1,13 +1,12 @@
 //! The checks that every node makes before it works on a request, cache hits included.
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
 use bytes::Bytes;
-use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table};
+use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table, Unit};
 use tallyhouse_plan::{CodeLimits, DimensionUse, QueryPlan};
 use tallyhouse_primitives::{Digest, Signed};
 use tallyhouse_rpc::{Chain, ErrorCause, Finalized, RpcError, messages::query::QueryRequest};
@@ -280,9 +279,13 @@ impl AdmittedQuery {
     /// Returns whether the request's coordinator may fetch every unit that the answer covers.
     fn can_coordinator_read_rows(&self) -> Result<bool, RpcError> {
         let (state, coordinator) = (&self.block.state, self.request.message.coordinator);
-        let units = self.list_units(self.compiled.manifest_query())?;
-        let segments = BTreeSet::from_iter(units.iter().map(|unit| self.get_segment(unit.id)));
-        Ok((segments.into_iter()).all(|segment| state.can_fetch_segment(segment, coordinator)))
+        let manifest_query = self.compiled.manifest_query();
+        let can_fetch =
+            |x: &Arc<Unit>| state.can_fetch_segment(self.get_segment(x.id), coordinator);
+        Ok(match self.compiled.get_sample_size() {
+            Some(_) => self.list_units(manifest_query)?.iter().all(can_fetch),
+            None => state.iter_selected_units(manifest_query).all(can_fetch),
+        })
     }
 }
 

@@ -8,7 +8,8 @@ use std::{
 use serde::Serialize;
 use tallyhouse_circuit::{CircuitError, QueryCircuit};
 use tallyhouse_ledger_types::{
-    Genesis, MAX_AUTOMATIC_VIEWS, MAX_DEFAULT_INDEXES, ManifestQuery, Retention, Table,
+    Genesis, MAX_AUTOMATIC_VIEWS, MAX_DEFAULT_INDEXES, ManifestQuery, Retention, SegmentInterval,
+    SegmentSet, Table, TableHead,
 };
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult, noise::NoiseKey, round_sample_size};
 use tallyhouse_primitives::{Digest, FormatRules, Geometry, I256};
@@ -17,6 +18,10 @@ use tallyhouse_schema::{
     VectorIndex, decode_short_text,
 };
 use tallyhouse_views::RowFilter;
+
+/// A sample is taken from this many numbered segments, and the other units. In any geometry they have
+/// more rows than the largest sample.
+const MAX_SAMPLED_SEGMENTS: u32 = 64;
 
 /// A validated plan, bound to one version of a table.
 #[derive(Clone)]
@@ -94,6 +99,22 @@ fn compute_context(genesis: &Genesis, Table { id, head, .. }: &Table, plan: &Que
     }
 }
 
+fn find_sample_size(plan: &QueryPlan) -> Option<u32> {
+    match (&plan.filter, plan.suppression) {
+        (Expr::RowSample(row_count), None) => Some(*row_count),
+        _ => None,
+    }
+}
+
+/// Returns the segments that the manifest of a sample omits. Under a retention period there are none,
+/// because the first segments may have no live rows.
+fn find_unsampled_segments(head: &TableHead, plan: &QueryPlan) -> Option<SegmentSet> {
+    let row_count = find_sample_size(plan).filter(|_| head.retention.is_none())?;
+    round_sample_size(row_count, head.row_count)?;
+    let (start, end) = (MAX_SAMPLED_SEGMENTS, head.next_segment_number);
+    SegmentSet::from_disjoint((start < end).then_some(SegmentInterval { start, end }))
+}
+
 impl CompiledQuery {
     pub fn new(genesis: &Genesis, table: &Table, plan: &QueryPlan) -> Result<Self, CircuitError> {
         let (schema, head) = (&table.definition.schema, &table.head);
@@ -117,6 +138,7 @@ impl CompiledQuery {
                 days: plan.compute_day_range(schema),
                 column_days: filter.compute_necessary_days(),
                 vectors: list_read_vectors(table, &circuit),
+                merged_segments: find_unsampled_segments(head, plan).unwrap_or_default(),
                 ..ManifestQuery::new(table.id)
             },
             head_digest: head.compute_digest(),
@@ -175,11 +197,9 @@ impl CompiledQuery {
         &self.manifest_query
     }
 
-    fn get_sample_size(&self) -> Option<u32> {
-        match (&self.circuit.plan().filter, self.circuit.plan().suppression) {
-            (Expr::RowSample(row_count), None) => Some(*row_count),
-            _ => None,
-        }
+    /// Returns the requested rows, if the plan reads a [sample](Expr::RowSample).
+    pub fn get_sample_size(&self) -> Option<u32> {
+        find_sample_size(self.circuit.plan())
     }
 
     /// Returns how many of the first rows of a proved result are delivered, with their long texts.

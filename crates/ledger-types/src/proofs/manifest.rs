@@ -27,7 +27,8 @@ pub struct ManifestQuery {
     pub column_days: ColumnDays,
     pub vectors: BTreeSet<VectorIndex>,
     pub includes_views: bool,
-    /// Deselects the segments that generations stand in for. Prover and verifier each derive it.
+    /// Deselects the segments that generations stand in for, or that a sample does not need. Prover
+    /// and verifier each derive it.
     #[serde(skip)]
     pub merged_segments: SegmentSet,
 }

@@ -75,7 +75,7 @@ pub enum StateQuery {
     DroppedTables(Identity),
     /// `list_value_reservations` and `list_value_fingerprints`. From format 3 on.
     ValueReservations(TableId),
-    /// `list_generations` and `get_generation`. From format 4 on.
+    /// `read_generations` and `get_generation`. From format 4 on.
     Generations { table: TableId, view: ViewId },
     /// `find_membership`. From format 4 on.
     Membership,
@@ -156,7 +156,7 @@ impl StateQuery {
                 );
             }
             Self::DroppedTables(namespace) => _ = state.list_dropped_tables(namespace),
-            Self::Generations { table, view } => _ = state.list_generations(table, view),
+            Self::Generations { table, view } => _ = state.read_generations(table, view),
             Self::IndexRuns(table) => _ = state.list_index_runs(table),
             Self::Membership => _ = state.find_membership(),
             Self::TablePlacement(table) => _ = state.get::<TablePlacements>(&(), &table),

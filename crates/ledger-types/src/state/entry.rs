@@ -137,7 +137,7 @@ define_collections! {
     /// The tables whose metadata still has its size of format 2. From format 3 on.
     MetadataRecounts: (), TableId => ();
     /// Sorted by id, and absent if there are none. From format 4 on.
-    Generations: TableId, ViewId => Vec<Generation>;
+    Generations: (TableId, ViewId), SegmentInterval => Box<Generation>;
     /// The tables whose segments the next blocks number. From format 4 on.
     PendingNumberings: (), TableId => PendingNumbering;
     /// Grouped by signer and keyed by scope. From format 4 on.

@@ -196,14 +196,14 @@ pub trait StateReader: EntrySource {
         self.get::<IndexRuns>(&(), &table).map_or(&[], |x| x)
     }
 
-    /// Also returns the generations that a larger one is about to replace.
-    fn list_generations(&self, table: TableId, view: ViewId) -> &[Generation] {
-        self.get::<Generations>(&table, &view).map_or(&[], |x| x)
+    /// Sorted by id. Also returns the generations that a larger one is about to replace.
+    fn read_generations(&self, table: TableId, view: ViewId) -> Vec<Generation> {
+        let entries = self.list::<Generations>(&(table, view)).into_iter();
+        entries.map(|(_, generation)| *generation).collect()
     }
 
     fn get_generation(&self, table: TableId, id: GenerationId) -> Option<&Generation> {
-        let generations = self.list_generations(table, id.view);
-        generations.get(generations.binary_search_by_key(&id, |x| x.id).ok()?)
+        (self.get::<Generations>(&(table, id.view), &id.segments)).map(Box::as_ref)
     }
 
     fn list_grants(&self, table: TableId) -> Vec<(Grantee, Grant)> {

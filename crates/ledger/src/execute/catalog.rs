@@ -171,7 +171,7 @@ impl Executor {
         state.remove::<Replications>(&(), &table);
         state.remove::<TablePlacements>(&(), &table);
         state.remove_group::<Views>(&table);
-        state.remove_group::<Generations>(&table);
+        state.remove_table_generations(table);
         state.remove::<IndexRuns>(&(), &table);
         state.remove_group::<Grants>(&table);
         state.remove_group::<Allowances>(&table);
@@ -264,7 +264,7 @@ impl Executor {
         if !id.is_default_index() {
             self.resize_metadata(table, count_view_bytes(view, self.version), 0)?;
         }
-        self.state.remove::<Generations>(&table, &id);
+        self.state.remove_view_generations(table, id);
         self.state.remove::<Views>(&table, name);
         self.state.remove::<ViewNames>(&signer, name);
         Ok(())

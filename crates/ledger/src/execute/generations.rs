@@ -6,14 +6,14 @@ use super::Executor;
 use crate::{
     Certificate, Generation, GenerationAction, GenerationChange, GenerationId, MAX_RUN_SEGMENTS,
     Rejection, Retention, SegmentInterval, SegmentSet, StateReader, TableId, Unit, View,
-    state::entry::{Generations, IndexRuns},
+    state::entry::IndexRuns,
 };
 
 impl Executor {
     pub(super) fn remove_merged_generations(&mut self, table: TableId) {
         for view in self.state.list_views(table) {
             if view.definition.is_merged {
-                self.state.remove::<Generations>(&table, &view.id);
+                self.state.remove_view_generations(table, view.id);
             }
         }
     }
@@ -46,10 +46,7 @@ impl Executor {
             (GenerationAction::Remove(_), Ok(index)) => _ = generations.remove(index),
             _ => return Err(Rejection::NoEffect),
         }
-        match generations.is_empty() {
-            true => self.state.remove::<Generations>(&table, &id.view),
-            false => self.state.put::<Generations>(table, id.view, generations),
-        }
+        self.state.set_generations(table, id.view, &generations);
         if matches!(change.action, GenerationAction::Add(_))
             && self.state.is_run_generation(table, id)
         {
@@ -103,7 +100,8 @@ impl Executor {
         if runs != self.state.list_index_runs(table) {
             self.state.put::<IndexRuns>((), table, runs);
         }
-        for (view, mut generations) in self.state.list::<Generations>(&table) {
+        for (view, generations) in self.state.list_table_generations(table) {
+            let mut generations = generations.to_vec();
             generations.retain(|x| {
                 numbers
                     .range(x.id.segments.start..x.id.segments.end)
@@ -111,10 +109,7 @@ impl Executor {
                     .is_none()
                     && retention.has_common_first_day(x.days, &x.column_days)
             });
-            match generations.is_empty() {
-                true => self.state.remove::<Generations>(&table, &view),
-                false => self.state.put::<Generations>(table, view, generations),
-            }
+            self.state.set_generations(table, view, &generations);
         }
     }
 

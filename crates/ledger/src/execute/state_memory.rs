@@ -16,10 +16,7 @@ use crate::{
     Account, Grant, GrantUpdate, Grantee, MAX_TRANSACTION_VALUES, Operation, Privilege, Quota,
     QuotaKind, Rejection, State, StateReader, TableId,
     internal::check_limit,
-    state::{
-        entry::{Accounts, Collection, Entry, Generations, Grants, NodeVersions, TableDefinitions},
-        reader::EntrySource,
-    },
+    state::entry::{Accounts, Entry, Grants, NodeVersions, TableDefinitions},
 };
 
 /// The bounds on the share of the memory budget up to which tables may grow.
@@ -46,8 +43,11 @@ const COLUMN_BYTES: usize = 192;
 const VECTOR_LAYOUT_BYTES: usize = 96;
 /// A commitment, and its digests in a leaf and a branch of the manifest.
 const UNIT_VECTOR_BYTES: usize = 128;
+/// The part of that which a numbered segment saves, since its leaf caches no digest.
+const LEAF_VECTOR_BYTES: usize = 32;
 /// Includes the entries of its holders and its lane.
 const UNIT_BYTES: usize = 3_072;
+/// The copy in its view's list.
 const GENERATION_BYTES: usize = 192;
 const FINISHED_LOAD_BYTES: u64 = 20;
 const DICTIONARY_BYTES: usize = 4_096;
@@ -271,10 +271,7 @@ impl State {
         let dictionary_sizes =
             (content.dictionaries.values()).map(|x| estimate_dictionary_bytes(x.len() as usize));
         let pages = self.list_value_fingerprints(table).into_values().flatten();
-        let prefix = Generations::compute_prefix(&table);
-        let generations = self
-            .list_entries(&prefix)
-            .filter_map(Generations::match_entry);
+        let generations = self.list_table_generations(table).into_iter();
         // Each full segment stores one replica set, and the table's placement is as long as three.
         let set_count = match self.header.get_rules().has_stored_placement {
             true => content.numbered_segments.len() + content.unnumbered_segments.len() + 3,
@@ -284,6 +281,7 @@ impl State {
             + set_count * self.membership().candidate_count() * size_of::<NodeId>()
             + unit_count.min(1) * vector_count * VECTOR_LAYOUT_BYTES
             + unit_count * (UNIT_BYTES + vector_count * UNIT_VECTOR_BYTES)
+            - content.numbered_segments.len() * vector_count * LEAF_VECTOR_BYTES
             + generations.map(|(_, x)| x.len()).sum::<usize>() * GENERATION_BYTES
             + dictionary_sizes.sum::<usize>()
             + pages

@@ -1,9 +1,10 @@
 //! Proofs of reads: the state tree, pruned to the paths that they take.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, collections::HashSet};
 
 use crate::{
-    MAX_STATE_QUERIES, Rejection, State, StateProof, StateQuery,
+    GenerationId, MAX_STATE_QUERIES, Rejection, State, StateProof, StateQuery, StateReader,
+    TableId,
     internal::{Neighbor, ProofNode, check_limit},
     state::{
         Leaf,
@@ -34,17 +35,30 @@ impl State {
             queries.len(),
             MAX_STATE_QUERIES,
         )?;
+        Ok(self.prove_reads(|state| {
+            HashSet::<_>::from_iter(queries)
+                .into_iter()
+                .for_each(|query| query.run_reads(state))
+        }))
+    }
+
+    /// Proves [`StateReader::get_generation`] for each of `ids`.
+    pub fn prove_generations(
+        &self,
+        table: TableId,
+        ids: impl IntoIterator<Item = GenerationId>,
+    ) -> StateProof {
+        self.prove_reads(|state| {
+            (ids.into_iter()).for_each(|id| _ = state.get_generation(table, id))
+        })
+    }
+
+    fn prove_reads(&self, run_reads: impl FnOnce(&RecordingState)) -> StateProof {
         let recording = RecordingState {
             state: self,
             prefixes: RefCell::default(),
         };
-        let mut distinct_queries = std::collections::HashSet::new();
-        for query in queries
-            .iter()
-            .filter(|query| distinct_queries.insert(*query))
-        {
-            query.run_reads(&recording);
-        }
+        run_reads(&recording);
         let (prefixes, mut nodes) = (recording.prefixes.into_inner(), Vec::new());
         if let Some(root) = self.entries.root() {
             push_subtree(
@@ -53,7 +67,7 @@ impl State {
                 prefixes.iter().map(Vec::as_slice).collect(),
             );
         }
-        Ok(StateProof::from_nodes(nodes))
+        StateProof::from_nodes(nodes)
     }
 }
 

@@ -157,3 +157,20 @@ fn a_manifest_grows_neither_with_merged_segments_nor_with_unread_vectors() {
     assert!(count_bytes(2_048, 8) < base_bytes + 32);
     assert!(count_bytes(8, 1_000) < base_bytes + 200);
 }
+
+#[test]
+fn numbered_segments_take_little_more_memory_than_their_commitments() {
+    let count_segment_bytes = |is_numbered: bool, vector_count| {
+        let mut _state = None;
+        let allocations = allocation_counter::measure(|| {
+            _state = Some(build_state(vector_count, |content| {
+                for index in 0..512 {
+                    let number = is_numbered.then_some(index);
+                    content.insert_unit(build_segment(index, number, vector_count));
+                }
+            }))
+        });
+        allocations.bytes_current / 512
+    };
+    assert!(count_segment_bytes(true, 135) - count_segment_bytes(true, 35) <= 100 * 60);
+}

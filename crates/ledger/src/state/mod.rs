@@ -1,6 +1,7 @@
 //! The state after a block, and the reads that only nodes need.
 
 pub(crate) mod content;
+mod generations;
 pub(crate) mod manifest_tree;
 mod membership;
 pub(crate) mod snapshot;
@@ -14,6 +15,7 @@ use tallyhouse_schema::{ColumnIndex, Dictionaries, Value};
 use self::{
     content::TableContent,
     entry::{Accounts, Collection, Entry, Holders, Lanes, NetworkTotals, Path, Reservations},
+    generations::GenerationLists,
     reader::EntrySource,
     trie::{Item, Trie},
 };
@@ -33,9 +35,10 @@ pub struct State {
     pub(crate) tables: imbl::OrdMap<TableId, TableContent>,
     /// The deletion time and path of each entry that expires. Derived from `entries`.
     pub(crate) deletions: imbl::OrdSet<(u64, Path)>,
-    /// Derived from `entries`, as is `placement`.
+    /// Derived from `entries`, as are `placement` and `generations`.
     membership: Arc<Membership>,
     placement: Arc<Placement>,
+    generations: GenerationLists,
 }
 
 /// An entry with its path.
@@ -104,6 +107,7 @@ impl State {
             entries: Trie::default(),
             tables: imbl::OrdMap::new(),
             deletions: imbl::OrdSet::new(),
+            generations: GenerationLists::new(),
         }
     }
 
@@ -205,6 +209,14 @@ impl State {
             .into_iter()
             .map(|(_, lane)| lane)
             .collect()
+    }
+
+    /// Returns, in no particular order, each lane of `table` that `earlier` lacks or has in another form,
+    /// and possibly others. The work follows the changes if this state was executed from `earlier`.
+    pub fn list_changed_lanes(&self, table: TableId, earlier: &Self) -> Vec<Lane> {
+        let prefix = Lanes::compute_prefix(&table);
+        let leaves = self.entries.list_unshared_items(&earlier.entries, &prefix);
+        Vec::from_iter(leaves.filter_map(|leaf| Some(Lanes::match_entry(&leaf.entry)?.1.clone())))
     }
 
     /// Returns the ids of the reservations of `writer` that include `lane`.

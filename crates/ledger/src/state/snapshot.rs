@@ -145,6 +145,7 @@ impl State {
         };
         check_root(header, state.compute_root())?;
         state.load_membership(header.get_rules());
+        state.load_generations();
 
         let heads = state.list::<TableHeads>(&());
         let (expected, actual) = (heads.len(), decoder.decode_value()?);

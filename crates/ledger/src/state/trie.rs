@@ -158,6 +158,34 @@ impl<T: Item> Trie<T> {
         })
     }
 
+    /// As [`Self::list_items`], but skips the subtrees that this trie shares in memory with `other`.
+    pub fn list_unshared_items<'a>(
+        &'a self,
+        other: &'a Self,
+        prefix: &[u8],
+    ) -> impl Iterator<Item = &'a T> + use<'a, T> {
+        let root = self.find_subtree(prefix);
+        let mut pending = Vec::from_iter(root.map(|root| (root, other.find_subtree(prefix))));
+        std::iter::from_fn(move || {
+            loop {
+                let (node, other) = pending.pop()?;
+                let (bit, children) = match &node.content {
+                    _ if other.is_some_and(|other| std::ptr::eq(node, other)) => continue,
+                    Content::Leaf(item) => return Some(item),
+                    Content::Branch { bit, children } => (bit, children),
+                };
+                pending.extend([1, 0].map(|side| match other.map(|x| &x.content) {
+                    Some(Content::Branch {
+                        bit: other_bit,
+                        children: others,
+                    }) if other_bit == bit => (&*children[side], Some(&*others[side])),
+                    // A new branch has the former subtree as one of its children.
+                    _ => (&*children[side], other),
+                }));
+            }
+        })
+    }
+
     /// Inserts `item`, replacing the one with the same path.
     pub fn insert(&mut self, item: T) {
         self.0 = Some(match &self.0 {

@@ -138,7 +138,7 @@ impl Fixture {
             view: VIEW,
         };
         read_proven(&self.chain.state, query, |state| {
-            let generations = state.list_generations(self.table, VIEW).iter();
+            let generations = state.read_generations(self.table, VIEW).into_iter();
             Vec::from_iter(generations.map(|x| [x.id.segments.start, x.id.segments.end]))
         })
     }
@@ -236,6 +236,30 @@ fn only_valid_generations_are_added_and_a_removed_one_cannot_be_replayed() {
         })
         .unwrap();
     assert!(fixture.list_intervals().is_empty());
+}
+
+#[test]
+fn a_proof_has_only_the_named_generations_and_a_snapshot_restores_their_list() {
+    let mut fixture = Fixture::with_numbered_segments(128);
+    let generations = Vec::from_iter((0..16).map(|x| fixture.build_generation(8 * x, 8 * x + 8)));
+    for generation in generations.iter().rev() {
+        fixture.add_generation(generation.clone()).unwrap();
+    }
+    let removal = fixture.build_change(GenerationAction::Remove(generations[0].id));
+    fixture.commit_change(removal).unwrap();
+    let (table, chain) = (fixture.table, &fixture.chain);
+    let restored = State::from_snapshot(chain.genesis.clone(), chain.state.to_snapshot()).unwrap();
+    for state in [&chain.state, &restored] {
+        assert_eq!(state.list_generations(table, VIEW), &generations[1..]);
+        let proof = state.prove_generations(table, [0, 5].map(|x| generations[x].id));
+        let read_generation = |index: usize| {
+            let id = generations[index].id;
+            proof.verify(state.header(), |x| x.get_generation(table, id).cloned())
+        };
+        assert_eq!(read_generation(0), Ok(None));
+        assert_eq!(read_generation(5), Ok(Some(generations[5].clone())));
+        assert_error!(read_generation(6), ProofError::Incomplete);
+    }
 }
 
 #[test]

@@ -627,3 +627,17 @@ fn of_two_replicas_that_repair_a_segment_only_the_first_becomes_a_holder() {
     assert!(!fixture.chain.state.can_delete_segment(segment, order[4]));
     attest_segment(&mut fixture, segment, order[4], SEGMENT_ROWS).unwrap();
 }
+
+#[test]
+fn only_the_lanes_that_have_changed_since_an_earlier_state_are_listed() {
+    let mut fixture = Fixture::new();
+    for index in 1..60 {
+        let earlier = fixture.chain.state.clone();
+        let expected = [STREAM, LaneId::Bulk(index / 2), LaneId::Bulk(index)];
+        (expected.iter()).for_each(|lane| fixture.append_rows(*lane, 1));
+        let lanes = (fixture.chain.state).list_changed_lanes(fixture.table, &earlier);
+        let mut actual = Vec::from_iter(lanes.iter().map(|lane| lane.id));
+        actual.sort_unstable();
+        assert_eq!(actual, expected);
+    }
+}

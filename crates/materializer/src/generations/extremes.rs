@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tallyhouse_circuit::{Rollup, piece::audit::ExtremeWitness};
-use tallyhouse_ledger::{Generation, LaneId, SegmentInterval, State, StateReader, TableId, Unit};
+use tallyhouse_ledger::{Generation, LaneId, SegmentInterval, State, TableId, Unit};
 use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::ColumnIndex;

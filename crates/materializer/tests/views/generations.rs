@@ -8,8 +8,8 @@ use std::{
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tallyhouse_ledger::{
     AggregateTerms, Generation, GenerationAction, GenerationChange, GenerationId, Grant, Grantee,
-    Operation, ProofError, Record, SegmentInterval, SegmentSet, StateQuery, StateReader, Unit,
-    ViewId, testing::derive_user_key,
+    Operation, ProofError, Record, SegmentInterval, SegmentSet, StateReader, Unit, ViewId,
+    testing::derive_user_key,
 };
 use tallyhouse_materializer::{
     PreparedView,
@@ -221,17 +221,16 @@ impl MergedTable {
             |_| true,
             |x| x.last().copied(),
         );
-        let reads = Vec::from_iter(covers.iter().map(|x| StateQuery::Generations {
-            table,
-            view: x.id.view,
-        }));
         (answer.views).extend(
             covers
                 .iter()
                 .map(|x| (x.id.view, fixture.get_view(x.id.view.0).layout.clone())),
         );
         answer.generations = Some(GenerationProof {
-            state: fixture.chain.state.prove(&reads).unwrap(),
+            state: fixture
+                .chain
+                .state
+                .prove_generations(table, covers.iter().map(|x| x.id)),
             covers,
         });
         answer

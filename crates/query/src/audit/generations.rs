@@ -11,7 +11,7 @@ use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tallyhouse_commit::Commitment;
 use tallyhouse_ledger::{
-    GenerationId, LaneId, SegmentInterval, State, StateReader, Table, TableId, UnitId, ViewId,
+    GenerationId, LaneId, SegmentInterval, State, Table, TableId, UnitId, ViewId,
 };
 use tallyhouse_materializer::{PreparedView, generations::Directory};
 use tallyhouse_plan::Expr;

@@ -165,7 +165,7 @@ impl ProvedAnswer {
         let answer = Answer {
             format_version: ANSWER_FORMAT_VERSION,
             manifest: (query.block.state).prove_sparse_manifest(&manifest_query, find_view)?,
-            generations: coverage.prove_generations(query)?,
+            generations: coverage.prove_generations(query),
             vectors: manifest_query.vectors,
             views: views.map(|(id, x)| (*id, x.layout().clone())).collect(),
             source_plan: query.request.message.source_plan.clone(),

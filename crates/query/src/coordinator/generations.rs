@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use tallyhouse_ledger::{
-    Generation, ManifestQuery, SegmentInterval, SegmentSet, StateQuery, StateReader, Unit,
+    Generation, ManifestQuery, SegmentInterval, SegmentSet, StateReader, Unit,
 };
 use tallyhouse_materializer::{UsableView, generations::Directory};
 use tallyhouse_plan::DaysByColumn;
@@ -21,7 +21,6 @@ const MAX_SAMPLED_SHARDS: usize = 4;
 const SEGMENTS_PER_EXTREME_READ: usize = 8;
 
 /// What an answer covers the table's rows with.
-#[derive(Default)]
 pub struct Coverage {
     /// Sorted by id, so the shards are last.
     pub units: Vec<Arc<Unit>>,
@@ -45,30 +44,20 @@ pub(super) struct Candidate<'a> {
 impl Coverage {
     /// Covers the rows with the table's own units.
     pub fn from_units(query: &AdmittedQuery) -> Result<Self, RpcError> {
-        let units = query.list_units(query.compiled.manifest_query())?;
+        let manifest_query = query.compiled.manifest_query();
         Ok(Self {
-            units,
-            ..Self::default()
+            units: query.list_units(manifest_query)?,
+            merged_segments: manifest_query.merged_segments.clone(),
+            covers: Vec::new(),
         })
     }
 
-    pub fn prove_generations(
-        &self,
-        query: &AdmittedQuery,
-    ) -> Result<Option<GenerationProof>, RpcError> {
-        if self.covers.is_empty() {
-            return Ok(None);
-        }
-        let table = query.compiled.table().id;
-        let reads = self.covers.iter().map(|x| StateQuery::Generations {
-            table,
-            view: x.id.view,
-        });
-        let state = query.block.state.prove(&Vec::from_iter(reads))?;
-        Ok(Some(GenerationProof {
-            state,
+    pub fn prove_generations(&self, query: &AdmittedQuery) -> Option<GenerationProof> {
+        let (table, ids) = (query.compiled.table().id, self.covers.iter().map(|x| x.id));
+        (!self.covers.is_empty()).then(|| GenerationProof {
+            state: query.block.state.prove_generations(table, ids),
             covers: self.covers.clone(),
-        }))
+        })
     }
 }
 
@@ -130,18 +119,19 @@ impl QueryService {
                     / f64::from(run.count_segments()),
             )
         };
+        let mut proof_cost = PAGES_PER_PROOF as usize;
         for (&(is_run, _, segments), options) in &options {
-            let mut selected = (query.block.state)
-                .iter_selected_segments(query.compiled.manifest_query(), segments);
+            let find_selected = || {
+                (query.block.state)
+                    .iter_selected_segments(query.compiled.manifest_query(), segments)
+                    .next()
+            };
             let last_chosen = chosen
                 .range(..SegmentInterval::from_number(segments.end))
                 .next_back();
-            if last_chosen.is_some_and(|(x, _)| x.overlaps(segments)) || selected.next().is_none() {
+            if last_chosen.is_some_and(|(x, _)| x.overlaps(segments)) || find_selected().is_none() {
                 continue;
             }
-            // The remote shards of all generations tend to share one piece.
-            let proof_cost =
-                PAGES_PER_PROOF as usize * usize::from(!chosen.values().any(|x| x.is_remote));
             let best = self.find_best_candidate(query, options, proof_cost);
             let best = best.filter(|best| {
                 // A shard has fewer holders than a segment, so it must save a fifth.
@@ -150,6 +140,10 @@ impl QueryService {
                     (!is_run).then(|| estimate_run_cost(x))?
                 })
             });
+            // The remote shards of all generations tend to share one piece.
+            if best.as_ref().is_some_and(|best| best.is_remote) {
+                proof_cost = 0;
+            }
             chosen.extend(best.map(|candidate| (segments, candidate)));
         }
         let manifest_query = ManifestQuery {
