@@ -14,12 +14,12 @@ The last two rows are from an earlier simulation with log-normal measures of σ 
 
 ## The mechanism
 
-`plan::noise` defines it. For one aggregate of one group, let `N` be the rows that pass its filter, `Z` their sum of the table's *seed column* (its first measure), `n` the contributing rows, `S` their sum and `M` their sum of fourth powers.
+`plan::noise` defines it. For one aggregate of one group, let `N` be the rows that pass its filter, `Z` their sum of the table's *seed column* (its first measure, `NOT NULL` if possible), `n` the contributing rows, `S` their sum and `M` their sum of fourth powers.
 
 1. The **draw** is `y = 1 / (K + h(label) + Σ c_i · total_i)` in the scalar field, with public 248-bit coefficients. `t` is the sum of bytes 0 to 2 of `y`, and `v` is byte 3.
 2. A count has the totals `(N, Z, n)`, and its nullable columns as the label. It becomes `n + floor((t + 13) / 88) - 4`: σ = 1.5, at most 4.
 3. A group or value is shown if that count is at least `min_group_size + 4`.
-4. A sum has the totals `(N, Z, S, M)`, and its argument as the label. Its scale is `s = floor(((M + 1) · (24 + floor(65,536 / n)))^(1/4))`, and its noise `s · (2t - 765) / 1,024`, so σ = `s / 4`.
+4. A sum has the totals `(N, Z, n, S, M)`, and its argument as the label. Its scale is `s = floor(((M + 1) · (24 + floor(65,536 / n)))^(1/4))`, and its noise `s · (2t - 765) / 1,024`, so σ = `s / 4`.
 5. Its margin is the least power of two `m ≥ 3/4 · s · (1 + v / 256)²`. The sum is rounded to a multiple of `max(1, m / 256)`.
 
 The noise is at most 0.7471 `s` ≤ 0.9961 `m`, and the rounding at most `m / 512`, so the true sum is within `m`. With a unit of 1, rounding cannot pass the integer `m`.
@@ -108,6 +108,21 @@ Against the owner's results, none of 32,448 values exceeded its margin. Median /
 | 100 to 124 | 569 | 0.95 / 3.6 | 6.1 / 23 | 3.1 / 10 |
 | 1,000 to 1,249 | 184 | 0.09 / 0.30 | 0.73 / 3.1 | 0.34 / 1.1 |
 | 10,000 to 12,499 | 11 | 0.01 / 0.03 | 0.14 / 0.31 | 0.04 / 0.12 |
+
+## Review
+
+A reviewer (a model) who did not write the code found these.
+
+| Finding | State |
+|---|---|
+| A proposer counted signatures unverified, so one faulty node could block every first grant | Fixed, without a test |
+| A read error deleted a stored secret | Fixed, without a test |
+| `n` scaled a sum's noise but was not in its seed | Fixed, without a test |
+| `ADD COLUMN` could change the seed column | Fixed, without a test |
+| A `LIMIT` over an exact grant lost its partial flag beside a perturbed table | Fixed, without a test |
+| A count of groups that a perturbed `HAVING` selects had the margin 0 | Fixed: it has none |
+| With a NULL seed column, six groups of 30 rows had one draw | Open, unless a measure is `NOT NULL` |
+| One sum of squares finds a padded row in 40% of trials, and 128 sums in 98% | Open. A square root halves the relative noise |
 
 ## Tests
 

@@ -7,7 +7,7 @@ use tallyhouse_curve::CompressedPoint;
 use tallyhouse_field::{Field, Scalar, ScalarExt};
 use tallyhouse_primitives::{Digest, I256};
 
-/// The most totals of one seed: a count, two sums and the fourth powers of its limbs.
+/// The most totals of one seed: two counts, two sums and the fourth powers of its limbs.
 pub(super) const MAX_SEED_TOTALS: usize = 12;
 
 /// The public part of a table's noise key. The key is the committed secret plus [`Self::get_offset`].

@@ -46,9 +46,12 @@ pub struct SumInputs<T> {
 }
 
 /// Returns the column whose sum tells sets of equally many rows apart: the first measure, or else the
-/// time column, or else the first other column with integer values or codes.
+/// time column, or else the first other column with integer values or codes. Among those of
+/// one kind, `NOT NULL` ones come first.
 pub fn find_seed_column(schema: &TableSchema) -> Option<ColumnIndex> {
-    let ranks = schema.iter_columns().filter_map(|(index, column)| {
+    // An added column must not change the draws, or the layouts of stored views.
+    let columns = schema.iter_columns().filter(|(_, x)| !x.history.is_added);
+    let ranks = columns.filter_map(|(index, column)| {
         let is_narrow = match column.has_dictionary() {
             true => true,
             false => {
@@ -56,7 +59,13 @@ pub fn find_seed_column(schema: &TableSchema) -> Option<ColumnIndex> {
             }
         };
         let role = column.role;
-        Some((is_narrow, role != Role::Measure, role != Role::Time, index))
+        Some((
+            is_narrow,
+            role != Role::Measure,
+            role != Role::Time,
+            column.is_nullable,
+            index,
+        ))
     });
     ranks.min().map(|(.., index)| index)
 }
@@ -151,7 +160,7 @@ fn split_limbs(argument: &Expr, schema: &TableSchema) -> Result<Vec<(I256, Expr)
         (weight, rest) = (weight * radix, shifted.floor_divide(Expr::Constant(radix)));
     }
     limbs.push((weight, rest));
-    match limbs.len() + 3 <= MAX_SEED_TOTALS {
+    match limbs.len() + 4 <= MAX_SEED_TOTALS {
         true => Ok(limbs),
         false => Err(PlanError::NoiseOverflow(MAX_ARGUMENT_BITS)),
     }
@@ -188,9 +197,14 @@ impl<T: Copy> SumInputs<T> {
     pub fn list_seed_totals(&self, inputs: &NoiseInputs<T>) -> Vec<T> {
         let powers = self.fourth_powers.iter().map(|(_, total)| *total);
         Vec::from_iter(
-            [inputs.included_count, inputs.seed_sum, self.total]
-                .into_iter()
-                .chain(powers),
+            [
+                inputs.included_count,
+                inputs.seed_sum,
+                inputs.count,
+                self.total,
+            ]
+            .into_iter()
+            .chain(powers),
         )
     }
 }

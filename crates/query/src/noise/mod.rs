@@ -122,12 +122,18 @@ impl NoiseSecrets {
             height,
             secret,
         };
+        let commitment = secret.compute_commitment(&context.prover_key);
+        let message = NoiseCommitment { table, commitment };
         let request_signature = async |node| {
             let signature = match node == context.node {
                 true => self.clone().store_proposal(Some(node), call).await,
                 false => context.pool.call(node, &call, self.get_timeout()).await,
-            };
-            signature.map(|signature| (node, signature))
+            }?;
+            (state
+                .membership()
+                .verify_node_signature(&context.genesis, node, &message, &signature))
+            .map(|()| (node, signature))
+            .map_err(RpcError::unavailable)
         };
         let mut replies = FuturesUnordered::from_iter(
             state
@@ -151,9 +157,8 @@ impl NoiseSecrets {
                 }
             }
         }
-        let commitment = secret.compute_commitment(&context.prover_key);
         Ok(Certificate {
-            message: NoiseCommitment { table, commitment },
+            message,
             signatures: signatures.into_values().collect(),
         })
     }

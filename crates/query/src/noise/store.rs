@@ -37,6 +37,8 @@ impl SecretStore {
         let mut secrets = BTreeMap::new();
         for entry in fs::read_dir(&directory)? {
             let name = entry?.file_name();
+            // An I/O error must not count as damage.
+            fs::read(directory.join(&name))?;
             match StateFile::<(SecretId, NoiseSecret)>::read_value(
                 &directory,
                 &name.to_string_lossy(),

@@ -96,7 +96,7 @@ impl Evaluator<'_> {
                 let may_be_full =
                     is_full || input.rows.len().saturating_add(max_missing_count) > range.end;
                 // Noise makes any ranking approximate, so it is defined over the shown groups.
-                if self.has_noise() && has_sort(&relation.inputs[0]) {
+                if self.reads_perturbed_plan(&relation.inputs[0]) && has_sort(&relation.inputs[0]) {
                     missing = None;
                 } else if !range.is_empty()
                     && (range.start > 0 || may_be_full && !input.rows.is_empty())
@@ -135,6 +135,11 @@ impl Evaluator<'_> {
             has_unknown_order,
             is_perturbed: false,
         })
+    }
+
+    fn reads_perturbed_plan(&self, relation: &Relation) -> bool {
+        matches!(relation.node, Node::Proved { index, .. } if self.results[index].is_perturbed)
+            || relation.inputs.iter().any(|x| self.reads_perturbed_plan(x))
     }
 
     /// Returns which rows the result of `node` lacks because `inputs` lack rows.

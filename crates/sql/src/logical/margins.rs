@@ -56,6 +56,7 @@ pub fn add_margins(relation: &mut Relation) {
             .flat_map(Relation::list_columns)
             .collect(),
     );
+    let has_uncertain_rows = relation.inputs.iter().any(selects_by_noise);
     match &mut relation.node {
         Node::Project(outputs) => append_margins(outputs, |scalar| {
             inputs.is_perturbed(scalar).then(|| bound_product([scalar]))
@@ -69,13 +70,21 @@ pub fn add_margins(relation: &mut Relation) {
             }
         }
         Node::Aggregate(grouping) => {
-            append_margins(&mut grouping.calls, |call| inputs.bound_aggregate(call));
+            append_margins(&mut grouping.calls, |call| match has_uncertain_rows {
+                true => Some(AggregateCall::new(
+                    AggregateKind::Max,
+                    build_unbounded_margin(),
+                )),
+                false => inputs.bound_aggregate(call),
+            });
             for (column, key) in grouping.keys.iter().filter(|x| inputs.is_perturbed(&x.1)) {
                 let call = AggregateCall::new(AggregateKind::Max, bound_product([key]));
                 grouping.calls.push((column.to_margin(), call));
             }
         }
-        Node::Window(calls) => append_margins(calls, |call| inputs.bound_window(call)),
+        Node::Window(calls) => {
+            append_margins(calls, |call| inputs.bound_window(call, has_uncertain_rows))
+        }
         Node::SetOperation {
             operator,
             keeps_duplicates,
@@ -95,6 +104,33 @@ pub fn add_margins(relation: &mut Relation) {
         | Node::Repeat(_)
         | Node::Shared(_) => {}
     }
+    // An aggregate over no rows has NULL margins, which would mean that it is exact.
+    if has_uncertain_rows && matches!(relation.node, Node::Aggregate(_)) {
+        let outputs = relation
+            .list_columns()
+            .into_iter()
+            .map(|x| match x.is_margin() {
+                true => (x, build_unbounded_margin()),
+                false => (x, Scalar::from_column(x, SqlType::Unknown)),
+            });
+        *relation = relation.take().apply(Node::Project(outputs.collect()));
+    }
+}
+
+/// Returns whether noise can change which rows `relation` has. It must have its margins.
+fn selects_by_noise(relation: &Relation) -> bool {
+    let inputs = PerturbedColumns(
+        relation
+            .inputs
+            .iter()
+            .flat_map(Relation::list_columns)
+            .collect(),
+    );
+    matches!(
+        relation.node,
+        Node::Filter(_) | Node::Join(..) | Node::Sort(_) | Node::DistinctOn(_)
+    ) && (relation.node.list_scalars().iter()).any(|x| inputs.is_perturbed(x))
+        || relation.inputs.iter().any(selects_by_noise)
 }
 
 fn append_margins<T>(outputs: &mut Vec<(ColumnId, T)>, bound: impl Fn(&T) -> Option<T>) {
@@ -156,11 +192,11 @@ impl PerturbedColumns {
         })
     }
 
-    fn bound_window(&self, call: &WindowCall) -> Option<WindowCall> {
+    fn bound_window(&self, call: &WindowCall, has_uncertain_rows: bool) -> Option<WindowCall> {
         let window = &call.window;
         let mut keys = (window.partition.iter()).chain(window.order.iter().map(|key| &key.value));
         let (function, arguments) = match &call.function {
-            _ if keys.any(|key| self.is_perturbed(key)) => {
+            _ if has_uncertain_rows || keys.any(|key| self.is_perturbed(key)) => {
                 let margin = build_unbounded_margin();
                 (
                     WindowFunction::Shift(1),

@@ -146,6 +146,8 @@ fn create_shipments(options: &str) -> ReferenceDatabase {
 
 #[test]
 fn every_true_value_lies_within_its_margin() {
+    const HALVES: &str =
+        "SELECT port = 'a' AS port, count(*) AS n, sum(cost) AS total FROM s GROUP BY 1";
     const PORTS: &str =
         "SELECT port, count(*) AS n, sum(cost) AS total FROM s GROUP BY 1 HAVING count(*) >= 10";
     let queries = [
@@ -167,8 +169,8 @@ fn every_true_value_lies_within_its_margin() {
         "SELECT s.port, at::date, sum(cost) FROM s
          JOIN (SELECT port, sum(cost) AS total FROM s GROUP BY 1 ORDER BY 2 DESC LIMIT 2) top ON top.port = s.port
          GROUP BY 1, 2 ORDER BY 1, 2".into(),
-        format!("SELECT sum(n), avg(total), min(total), max(n), percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM ({PORTS}) t"),
-        format!("SELECT sum(total) OVER (ORDER BY port), total - lag(total, 1, 0) OVER (ORDER BY port) FROM ({PORTS}) t"),
+        format!("SELECT sum(n), avg(total), min(total), max(n), percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM ({HALVES}) t"),
+        format!("SELECT sum(total) OVER (ORDER BY port), total - lag(total, 1, 0) OVER (ORDER BY port) FROM ({HALVES}) t"),
         format!("SELECT port, total FROM ({PORTS}) t UNION ALL SELECT 'z', 1 ORDER BY 1"),
         format!("SELECT t.port, total * rate FROM ({PORTS}) t JOIN ports USING (port) ORDER BY 1"),
     ];
@@ -204,6 +206,8 @@ fn a_value_without_a_bound_has_no_margin() {
     for sql in [
         "SELECT sum(dwell)::text FROM s",
         "SELECT sum(dwell) % 7 FROM s",
+        "SELECT count(*) FROM (SELECT port FROM s GROUP BY 1 HAVING count(*) >= 1000) t",
+        "SELECT count(*) FROM (SELECT port FROM s GROUP BY 1 HAVING count(*) >= 9000) t",
         "SELECT 1 / (count(*) - 3000.5) FROM s",
         "SELECT CASE WHEN count(*) > 3000 THEN 1 ELSE 2 END FROM s",
         "SELECT count(*) FROM s WHERE dwell > (SELECT avg(dwell) FROM s)",
