@@ -19,6 +19,7 @@ An independent review of [the noise](noise.md) at 8cbb088d, mostly by reading. N
 | 9 | Low | `ORDER BY port DESC LIMIT 1` is not partial although its order is exact and the true first group is withheld | Run | Drop the flag only for a perturbed sort key |
 | 10 | Low | The manual omits that a count has a draw for each set of nullable columns, and that the classes of a plan with an opt-in and the separators of views have no noise | Read | State it |
 | 11 | Low | A secret derives from its proposer's signing key, so that key gives the secret forever. Nothing replaces a leaked or lost noise key | Read | State it |
+| 12 | High | A table that is filtered by `IN`, `EXISTS` or a join over groups that noise selects keeps the margins of its own cells | Run for `IN`: `count(*)` with `port IN (... HAVING sum(w) > 13000)` gave 180 ± 4, expected 150. With 15,000 it gave an exact 0, expected 30 | No known margin, as for a scalar subquery |
 
 ### A padded row
 
@@ -45,6 +46,12 @@ The default grant allows `sum(x * x)`. Its relative noise equals that of `sum(x)
 | The scale covers a dominant or padded row | **Only for one plain sum**: 8 |
 | The threshold is perturbed, and flags show no single row | Holds. Two filtered sums of one answer still show whether a row exists, since they are equal otherwise |
 | The true value is within its margin | Holds for proved cells. **Fails** in the client: 6 |
+
+## The fixes
+
+f68aa0fb was read, and not run. It fixes 1 to 4, 6 and 7, of which only 6 has a test. It narrows 5 by preferring a `NOT NULL` measure, and documents 5 and 8. It leaves 9 to 12.
+
+Two queries of `every_true_value_lies_within_its_margin` lost their `HAVING`, since an aggregate or window above it now has no margin. They still check the same operators, over two groups.
 
 ## Not checked
 
