@@ -19,6 +19,8 @@ pub struct IndexPolicy<'a> {
     table: TableId,
     runs: &'a [SegmentInterval],
     is_numbering_pending: bool,
+    /// Whether more segments await their numbers than are replicated, so that most soon will not be.
+    is_large_load: bool,
     /// A coordinator proves these alone, and lacks the other rows of their runs.
     replicated_segments: Vec<SegmentId>,
     /// Whether a grant could withhold the rows that share a separator. Only the separators of a unit
@@ -33,10 +35,14 @@ impl IndexPolicy<'_> {
             let index = self.runs.partition_point(|run| run.end <= number);
             self.runs.get(index).is_some_and(|run| run.start <= number)
         };
+        let is_loading =
+            self.is_large_load && unit.number.is_none() && unit.id.lane.get_stream_set().is_none();
         unit.id.level != Level::Segment
             || self.has_strict_grant
             || !unit.number.map_or(self.is_numbering_pending, is_in_run)
-            || (self.replicated_segments).contains(&unit.id.get_segment(self.geometry, self.table))
+            || !is_loading
+                && (self.replicated_segments)
+                    .contains(&unit.id.get_segment(self.geometry, self.table))
     }
 
     /// Returns whether every coordinator has all of `segments`, so that an index of their run would not
@@ -59,6 +65,10 @@ impl State {
             table,
             runs: self.list_index_runs(table),
             is_numbering_pending: self.is_numbering_pending(table),
+            is_large_load: self.get_content(table).is_ok_and(|content| {
+                content.unnumbered_segments.len()
+                    > self.get_replication(table).replicated_segments.into()
+            }),
             replicated_segments: self.list_replicated_segments(table).unwrap_or_default(),
             has_strict_grant: grants.any(is_strict),
         }

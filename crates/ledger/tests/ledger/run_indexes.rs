@@ -108,12 +108,14 @@ impl Fixture {
 #[test]
 fn runs_are_numbered_by_day_and_replace_the_indexes_of_most_segments() {
     let mut fixture = Fixture::with_index_runs();
-    fixture.set_replicated_segments(0);
-    let (state, table) = (&fixture.chain.state, fixture.table);
-    let policy = state.get_index_policy(table);
-    assert!(
-        !(state.list_units(table, None).unwrap().iter()).any(|x| policy.needs_own_indexes(x.unit))
-    );
+    let table = fixture.table;
+    for (replicated_count, expected_count) in [(18, 18), (17, 0), (0, 0)] {
+        fixture.set_replicated_segments(replicated_count);
+        let policy = fixture.chain.state.get_index_policy(table);
+        let mut units = fixture.chain.state.list_units(table, None).unwrap();
+        units.retain(|x| policy.needs_own_indexes(x.unit));
+        assert_eq!(units.len(), expected_count);
+    }
 
     fixture.end_load();
     let list_runs = |fixture: &Fixture| {
