@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p tallyhouse-bench --example time_scans -- --help`
 
+mod run;
 mod stages;
 mod stored;
 mod table;
@@ -52,6 +53,9 @@ struct Options {
     /// Scans all rows. By default each measure has an index, as in every table.
     #[arg(long)]
     no_indexes: bool,
+    /// Sorts each index over all rows, as those of one run. `--rows` must be a multiple of 2^20.
+    #[arg(long, conflicts_with = "no_indexes")]
+    one_run: bool,
     /// Keeps the key, the rows and their indexes here for later runs [default: a temporary directory].
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -89,6 +93,11 @@ const EXTRA_COLUMNS: [&str; 9] = [
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
+    ensure!(
+        !options.one_run || options.rows.is_multiple_of(1 << 20),
+        "--rows is {}, expected a multiple of 2^20",
+        options.rows
+    );
     tracing_subscriber::registry().with(StageLayer).init();
     let start = Instant::now();
     let generator = Generator::new(Dataset {
@@ -112,7 +121,13 @@ fn main() -> anyhow::Result<()> {
         }));
     let temporary = tempfile::tempdir()?;
     let directory = options.dir.as_deref().unwrap_or(temporary.path());
-    let stored = StoredTable::build(directory, &table.info, &table.rows, &indexed_columns)?;
+    let stored = StoredTable::build(
+        directory,
+        &table.info,
+        &table.rows,
+        &indexed_columns,
+        options.one_run,
+    )?;
     eprintln!("set up in {:.1?}", start.elapsed());
 
     let columns = [&["total"][..], &STAGES, &EXTRA_COLUMNS].concat();

@@ -11,7 +11,8 @@ use tallyhouse_ledger::{
     testing::{TestChain, build_genesis_config, derive_user_key},
 };
 use tallyhouse_materializer::{
-    Derivation, PreparedView, Selection, ViewReader, ViewStore, compute_file_id, list_usable_views,
+    Derivation, PreparedView, Selection, ViewReader, ViewStore, compute_file_id,
+    generations::RunDerivation, list_usable_views,
 };
 use tallyhouse_plan::{Expr, QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Geometry, Level, codec};
@@ -23,6 +24,8 @@ use tallyhouse_verifier::{CompiledQuery, Source};
 use tallyhouse_views::{Cover, ViewLayout, is_attestable};
 use tallyhouse_witness::InputData;
 
+use crate::run::{derive_shards, measure_cpu_time};
+
 pub struct StoredTable {
     pub key: ProverKey,
     chain: TestChain,
@@ -32,6 +35,8 @@ pub struct StoredTable {
     store: Store,
     files: ViewStore,
     units: Vec<Unit>,
+    /// Those of each index, if `units` are one run.
+    shards: Vec<Vec<Unit>>,
     views: Vec<Arc<PreparedView>>,
 }
 
@@ -55,6 +60,7 @@ impl StoredTable {
         info: &TableInfo,
         segments: &[EncodedRows],
         indexed_columns: &[ColumnIndex],
+        is_one_run: bool,
     ) -> anyhow::Result<Self> {
         let (key, owner) = (load_or_generate_key(directory)?, derive_user_key(0));
         let (geometry, schema, dictionaries) = (key.geometry(), &info.schema, &info.dictionaries);
@@ -127,7 +133,28 @@ impl StoredTable {
             }
             anyhow::Ok(())
         };
-        units.par_iter_mut().try_for_each(attest_views)?;
+        let mut shards = Vec::new();
+        if is_one_run {
+            for view in &views {
+                let run = RunDerivation {
+                    key: &key,
+                    units: &store,
+                    view,
+                    dictionaries,
+                    merge_id: view.layout_digest,
+                    segments: &Vec::from_iter(units.iter().map(|unit| unit.content)),
+                };
+                shards.push(derive_shards(&run, &units, &files)?);
+            }
+        } else {
+            let (result, seconds) =
+                measure_cpu_time(|| units.par_iter_mut().try_for_each(attest_views));
+            result?;
+            eprintln!(
+                "{} indexes took {seconds:.1} core-seconds",
+                units.len() * views.len()
+            );
+        }
         Ok(Self {
             access: chain
                 .state
@@ -140,6 +167,7 @@ impl StoredTable {
             store,
             files,
             units,
+            shards,
             views,
         })
     }
@@ -167,7 +195,7 @@ impl StoredTable {
         let usable = list_usable_views(self.views.clone(), query, Some(&self.access));
         let bind_view = |view: &PreparedView| (view.id, query.bind_view(view.layout.clone()));
         let bound = BTreeMap::from_iter(usable.iter().map(|x| bind_view(&x.view)));
-        let choices = Vec::from_iter(self.units.iter().map(|unit| {
+        let choose_parts = |unit: &Unit| {
             let days = query.list_column_days(unit.days, &unit.column_days);
             let facts = query.filter().describe_unit(&days);
             Some((
@@ -180,7 +208,18 @@ impl StoredTable {
                 )?,
                 days,
             ))
-        }));
+        };
+        let count_rows = |unit: &Unit| match choose_parts(unit) {
+            Some((selection, _)) => (selection
+                .list_levels()
+                .map(|x| self.key.geometry().row_capacity(x)))
+            .sum(),
+            None => unit.row_count as usize,
+        };
+        let options = [&self.units].into_iter().chain(&self.shards);
+        let chosen = options.min_by_key(|units| units.iter().map(count_rows).sum::<usize>());
+        let chosen = Vec::from_iter(chosen.into_iter().flatten().filter(|x| count_rows(x) > 0));
+        let choices = Vec::from_iter(chosen.iter().copied().map(choose_parts));
         let prove_covers = |is_read: &dyn Fn(usize, usize, u16) -> bool| {
             Vec::from_iter(choices.iter().enumerate().map(|(unit, choice)| {
                 let (selection, days): &(Selection, _) = choice.as_ref()?;
@@ -192,7 +231,7 @@ impl StoredTable {
         };
         let vectors = &query.manifest_query().vectors;
         let projection = query.build_manifest_query(vectors.clone(), true);
-        let units = Vec::from_iter(self.units.iter().map(|unit| projection.project_unit(unit)));
+        let units = Vec::from_iter(chosen.iter().map(|unit| projection.project_unit(unit)));
         let covers = prove_covers(&|_, _, vector| vectors.contains(&vector));
         let (statement, sources) = query.build_covered_statement(
             &Vec::from_iter(&units),
@@ -205,7 +244,7 @@ impl StoredTable {
         let requests = Vec::from_iter(ids.map(|id| (sources[id.unit], id.vector)));
         let selections = choices.iter().map(|choice| Some(&choice.as_ref()?.0));
         let stored = reader.read_inputs(
-            &Vec::from_iter(self.units.iter().zip(selections)),
+            &Vec::from_iter(chosen.iter().copied().zip(selections)),
             &requests,
         )?;
         let inputs = Vec::from_iter(stored.iter().map(|(vector, hint)| InputData {

@@ -4,6 +4,8 @@
 //! `cargo run --release -p tallyhouse-bench --example time_sql -- --help`
 
 mod database;
+#[path = "../time_scans/run.rs"]
+mod run;
 #[path = "../time_scans/stages.rs"]
 mod stages;
 #[path = "../time_scans/stored.rs"]
@@ -102,7 +104,7 @@ fn main() -> anyhow::Result<()> {
         .collect::<Result<Vec<_>, _>>()?;
     let temporary = tempfile::tempdir()?;
     let directory = options.dir.as_deref().unwrap_or(temporary.path());
-    let table = StoredTable::build(directory, &info, &rows, &indexed_columns)?;
+    let table = StoredTable::build(directory, &info, &rows, &indexed_columns, false)?;
     eprintln!("the table has {} rows", table.count_rows());
 
     let columns = [&["piece"][..], &STAGES, &EXTRA_COLUMNS].concat();

@@ -1,0 +1,68 @@
+//! The shards of an index over one run.
+
+use tallyhouse_ledger::{GenerationId, SegmentInterval, Unit};
+use tallyhouse_materializer::{
+    ViewStore,
+    generations::{Directory, MergePlan, RunDerivation},
+};
+
+/// Returns the result of `work`, and the seconds of CPU time that the process has spent meanwhile.
+pub fn measure_cpu_time<T>(work: impl FnOnce() -> T) -> (T, f64) {
+    let read_clock = || {
+        let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+    };
+    let start = read_clock();
+    (work(), read_clock() - start)
+}
+
+/// Derives and stores the shards of `segments`, and prints their mean costs.
+pub fn derive_shards(
+    run: &RunDerivation,
+    segments: &[Unit],
+    files: &ViewStore,
+) -> anyhow::Result<Vec<Unit>> {
+    let (buckets, partition_seconds) = measure_cpu_time(|| run.partition_rows());
+    let (buckets, shard_count) = (buckets?, segments.len() as u32);
+    let (mut summaries, mut totals) = (Vec::new(), [partition_seconds, 0.0, 0.0, 0.0]);
+    for index in 0..shard_count {
+        let (shard, compute_seconds) = measure_cpu_time(|| run.derive_shard(index, &buckets, None));
+        let claims = Some(shard?.commitments);
+        let (shard, check_seconds) = measure_cpu_time(|| run.derive_shard(index, &buckets, claims));
+        let shard = shard?;
+        let (id, bytes) = shard.file.expect("a shard of a run has rows");
+        files.write_bytes(id, &bytes)?;
+        summaries.push(shard.summary);
+        totals[1] += compute_seconds;
+        totals[2] += check_seconds;
+        totals[3] += bytes.len() as f64 / 1e6;
+    }
+    let means = totals.map(|total| total / f64::from(shard_count));
+    eprintln!(
+        "index {}, core-seconds to partition, compute and check a shard, and its MB: {means:.2?}",
+        run.view.id.0
+    );
+    let generation = tallyhouse_ledger::Generation {
+        id: GenerationId {
+            segments: SegmentInterval {
+                start: 0,
+                end: shard_count,
+            },
+            view: run.view.id,
+        },
+        merge_id: run.merge_id,
+        root: Default::default(),
+        page_count: 0,
+        column_days: (segments.iter()).fold(segments[0].column_days.clone(), |x, unit| {
+            x.union(&unit.column_days)
+        }),
+        days: (segments.iter()).fold(segments[0].days, |x, unit| x.union(unit.days)),
+    };
+    let plan = MergePlan::for_run(segments.len());
+    let directory = Directory::new(run.key.geometry(), run.view, generation, &plan, summaries);
+    Ok(directory
+        .list_units()
+        .iter()
+        .map(|x| Unit::clone(x))
+        .collect())
+}
