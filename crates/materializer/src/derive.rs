@@ -160,7 +160,7 @@ impl Derivation<'_> {
             view: self.view,
             seed: self.unit.derive_seed(self.view.layout_digest),
             pack_page: PackedVector::new,
-            is_run_shard: false,
+            run_bounds: None,
             max_batch_bytes: self.max_vector_bytes / 2,
         }
     }

@@ -21,8 +21,8 @@ pub(crate) struct PartBuilder<'a> {
     /// Secret, and unique to the view and its rows.
     pub seed: [u8; 32],
     pub pack_page: fn(IntSlice<'_>) -> PackedVector,
-    /// Whether it builds a shard of a run, which is as long as a segment.
-    pub is_run_shard: bool,
+    /// Set for a shard of a run: prefixes of the keys of its first and its last row.
+    pub run_bounds: Option<[Separator; 2]>,
     /// See [`PartCommitter::max_batch_bytes`].
     pub max_batch_bytes: usize,
 }
@@ -61,7 +61,7 @@ impl PartBuilder<'_> {
             .iter_mut()
             .zip(unit_rows.unwrap_or_default().chunks(page_rows))
         {
-            part.rows = match self.is_run_shard {
+            part.rows = match self.run_bounds.is_some() {
                 true => RowList::for_run(rows),
                 false => RowList::for_unit(rows),
             };
@@ -101,12 +101,13 @@ impl PartBuilder<'_> {
             )
         });
         let (geometry, key_count) = (self.key.geometry(), view.layout.get_keys().len());
-        let tree = PartTree::new(
+        let tree = PartTree::with_bounds(
             geometry,
             &seed,
             content,
             key_count,
             separators,
+            self.run_bounds.clone().unwrap_or_default(),
             vector_trees,
         );
         ViewData { tree, parts }
@@ -129,7 +130,9 @@ impl PartBuilder<'_> {
             .filter(|page| is_read_whole(&separators[*page..][..fanout - 1]))
             .map(PartId::from_block);
         // The queries of an index by several columns, besides the day, select short ranges.
-        if self.is_run_shard && self.view.layout.get_keys().len() <= 2 && is_read_whole(separators)
+        if self.run_bounds.is_some()
+            && self.view.layout.get_keys().len() <= 2
+            && is_read_whole(separators)
         {
             let levels = [Level::Page, Level::Block, Level::Segment].into_iter();
             return Vec::from_iter(

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_commit::CompressedPoint;
 use tallyhouse_primitives::{Digest, Geometry, Level};
 use tallyhouse_views::{
-    KeyRange, OpenedVectors, PartFilter, PartId, Separator, TreeDigests, TreeDisclosure, TreeProof,
+    OpenedVectors, PartFilter, PartId, Separator, TreeDigests, TreeDisclosure, TreeProof,
     cover::{Node, extend_chain, hash_page},
 };
 
@@ -16,7 +16,7 @@ use tallyhouse_views::{
 /// selects this many eighths of its pages.
 const MIN_BLOCK_EIGHTHS: usize = 5;
 /// The same for a segment, whose other pages cost far more to prove.
-const MIN_SEGMENT_EIGHTHS: usize = 6;
+const MIN_SEGMENT_EIGHTHS: usize = 7;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct PartTree(TreeDigests);
@@ -31,6 +31,27 @@ impl PartTree {
         separators: Vec<Separator>,
         parts: impl IntoIterator<Item = (PartId, OpenedVectors)>,
     ) -> Self {
+        Self::with_bounds(
+            geometry,
+            seed,
+            content_digest,
+            key_count,
+            separators,
+            Default::default(),
+            parts,
+        )
+    }
+
+    /// As [`Self::new`]. `bounds` let a verifier decide conditions on the keys of a segment part.
+    pub fn with_bounds(
+        geometry: Geometry,
+        seed: &[u8; 32],
+        content_digest: Digest,
+        key_count: usize,
+        separators: Vec<Separator>,
+        bounds: [Separator; 2],
+        parts: impl IntoIterator<Item = (PartId, OpenedVectors)>,
+    ) -> Self {
         let mut tree = TreeDigests {
             block_page_count: geometry.fanout(),
             separators,
@@ -41,7 +62,7 @@ impl PartTree {
             match id.level {
                 Level::Page => tree.pages.push(hash_page(root)),
                 Level::Block => _ = tree.blocks.insert(id.first_page, root),
-                Level::Segment => tree.segment = Some(root),
+                Level::Segment => tree.segment = Some((root, bounds.clone())),
             }
         }
         Self(tree).with_roots(seed, content_digest, key_count)
@@ -80,8 +101,7 @@ impl PartTree {
         key_count: usize,
         max_page_count: usize,
     ) -> Option<Vec<PartId>> {
-        let (mut selected, mut pending) =
-            (Vec::new(), vec![(0..self.0.pages.len(), KeyRange::FULL)]);
+        let (mut selected, mut pending) = (Vec::new(), vec![self.0.get_whole_tree(key_count)]);
         while let Some(subtree) = pending.pop() {
             if !filter.selects(&subtree.1) {
                 continue;
@@ -135,8 +155,9 @@ impl PartTree {
         mut open_leaf: impl FnMut(PartId, Digest) -> Option<Node>,
     ) -> TreeProof {
         let branches = self.0.get_branches(key_count);
-        let (mut nodes, mut pending) = (Vec::new(), vec![(0..self.0.pages.len(), KeyRange::FULL)]);
-        if let Some(root) = self.0.segment {
+        let (mut nodes, mut pending) = (Vec::new(), vec![self.0.get_whole_tree(key_count)]);
+        if let Some((root, bounds)) = self.0.get_segment(key_count) {
+            nodes.push(Node::Bounds(bounds.into()));
             let blocks_digest = self.0.hash_subtree(&(0..self.0.pages.len()), branches);
             let segment = open_leaf(PartId::SEGMENT, blocks_digest).inspect(|_| pending.clear());
             nodes.push(segment.unwrap_or(Node::SkippedSegment(root)));
@@ -179,7 +200,7 @@ impl PartTree {
         (0..self.0.pages.len())
             .map(PartId::from_page)
             .chain(blocks)
-            .chain(self.0.segment.map(|_| PartId::SEGMENT))
+            .chain(self.0.segment.as_ref().map(|_| PartId::SEGMENT))
             .collect()
     }
 
@@ -190,7 +211,7 @@ impl PartTree {
         commitments: Vec<Vec<CompressedPoint>>,
     ) -> TreeDisclosure {
         TreeDisclosure {
-            has_segment: self.0.segment.is_some(),
+            segment_bounds: self.0.get_segment(key_count).map(|(_, bounds)| bounds),
             blocks: self.0.blocks.keys().copied().collect(),
             commitments,
             separators: Vec::from_iter(self.0.separators.iter().map(|x| x.truncate(key_count))),

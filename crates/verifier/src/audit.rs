@@ -141,7 +141,7 @@ impl UnitAudit {
         if self.shard_range.is_some() {
             rows = rows.for_shard();
         }
-        if trees.has_segment {
+        if trees.segment_bounds.is_some() {
             rows = rows.with_segment_part(SegmentPart::AfterPages);
         }
         let mut commitments = self.select_commitments(rows.unit_vectors())?;

@@ -79,6 +79,8 @@ pub enum Node {
         Digest,
     ),
     SkippedSegment(#[serde(serialize_with = "Extension::<4>::serialize_variant")] Digest),
+    /// Prefixes of the keys of the first and the last row of the subtree that follows.
+    Bounds(#[serde(serialize_with = "Extension::<4>::serialize_variant")] Box<[Separator; 2]>),
 }
 
 /// The root of one shard of a generation, which has the form of a view's root for one unit.
@@ -137,6 +139,10 @@ pub(crate) fn hash_block(vectors: Digest, pages: Digest) -> Digest {
 
 pub(crate) fn hash_segment(vectors: Digest, blocks: Digest) -> Digest {
     Digest::hash_value("tallyhouse/view-segment/v4", &(vectors, blocks))
+}
+
+pub(crate) fn hash_bounds(bounds: &[Separator; 2], child: Digest) -> Digest {
+    Digest::hash_value("tallyhouse/view-bounds/v4", &(bounds, child))
 }
 
 pub(crate) fn hash_branch(separator: &Separator, children: [Digest; 2]) -> Digest {
@@ -360,6 +366,10 @@ impl<'a, 'f> Walker<'a, 'f> {
             }
             Node::SkippedSegment(vectors) => {
                 hash_segment(*vectors, self.walk_subtree(nodes, range, max_depth)?)
+            }
+            Node::Bounds(bounds) => {
+                let range = range.intersect(&KeyRange::from_bounds(bounds));
+                hash_bounds(bounds, self.walk_subtree(nodes, range, max_depth)?)
             }
             Node::Shard(shard) => {
                 self.shards.push((*shard, range));

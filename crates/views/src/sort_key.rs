@@ -143,6 +143,14 @@ impl KeyRange {
         high: [i128::MAX; MAX_SORT_KEYS],
     };
 
+    /// Returns the range of rows whose first and last have these prefixes.
+    pub fn from_bounds([first, last]: &[Separator; 2]) -> Self {
+        Self {
+            low: first.to_range().low,
+            high: last.to_range().high,
+        }
+    }
+
     pub fn intersect(&self, other: &Self) -> Self {
         Self {
             low: self.low.max(other.low),

@@ -9,7 +9,9 @@ use tallyhouse_primitives::{Digest, Geometry, Level, codec::Extension};
 
 use crate::{
     KeyRange, Separator,
-    cover::{extend_chain, hash_block, hash_branch, hash_root, hash_segment, hash_tree},
+    cover::{
+        extend_chain, hash_block, hash_bounds, hash_branch, hash_root, hash_segment, hash_tree,
+    },
     sort_key::MAX_SORT_KEYS,
 };
 
@@ -22,9 +24,10 @@ pub struct PartId {
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct TreeDigests {
-    /// The root of the vectors of all pages, if they are also committed as one segment.
+    /// The root of the vectors of all pages, if they are also committed as one segment, and
+    /// prefixes of the keys of its first and its last row.
     #[serde(with = "Extension::<4>")]
-    pub segment: Option<Digest>,
+    pub segment: Option<(Digest, [Separator; 2])>,
     /// The digest of each page.
     pub pages: Vec<Digest>,
     /// The root of the vectors of each block, by its first page.
@@ -84,8 +87,23 @@ fn find_middle(pages: &Range<usize>) -> usize {
 impl TreeDigests {
     pub fn hash_whole_tree(&self, key_count: usize, salt: [u8; 16]) -> Digest {
         let top = self.hash_subtree(&(0..self.pages.len()), self.get_branches(key_count));
-        let top = self.segment.map_or(top, |root| hash_segment(root, top));
+        let top = self.get_segment(key_count).map_or(top, |(root, bounds)| {
+            hash_bounds(&bounds, hash_segment(root, top))
+        });
         hash_tree(key_count as u8, salt, top)
+    }
+
+    /// Returns `segment`, with its bounds truncated to `key_count` keys.
+    pub fn get_segment(&self, key_count: usize) -> Option<(Digest, [Separator; 2])> {
+        let (root, bounds) = self.segment.as_ref()?;
+        Some((*root, bounds.each_ref().map(|x| x.truncate(key_count))))
+    }
+
+    pub fn get_whole_tree(&self, key_count: usize) -> Subtree {
+        let range = self
+            .get_segment(key_count)
+            .map(|(_, bounds)| KeyRange::from_bounds(&bounds));
+        (0..self.pages.len(), range.unwrap_or(KeyRange::FULL))
     }
 
     /// Returns the root that holders attest.

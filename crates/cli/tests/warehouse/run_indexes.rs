@@ -104,7 +104,7 @@ async fn covers_follow_the_runs_and_survive_lost_holders() {
     };
     let (.., reply) = fixture.send_plan(&fixture.owner, &plan).await.unwrap();
     let answer = format!("{:?}", codec::decode::<Answer>(&reply.answer).unwrap());
-    assert_eq!(answer.matches("[Segment(").count(), 4);
+    assert_eq!(answer.matches(" Segment(").count(), 4);
 
     // The other holders lose their files, so another replica must copy the rows and sign too.
     let killed = fixture.list_second_run_nodes().await[0];

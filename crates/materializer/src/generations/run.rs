@@ -208,6 +208,7 @@ impl RunDerivation<'_> {
             sorted.find_separator(geometry, 0),
             sorted.list_separators(geometry),
         );
+        let last_separator = sorted.find_separator(geometry, row_count - 1);
         let mut order = sorted.into_order();
         // No query depends on the order within a page, and this one is the shortest to store.
         (order.par_chunks_mut(geometry.row_capacity(Level::Page))).for_each(|page| {
@@ -223,7 +224,7 @@ impl RunDerivation<'_> {
             view,
             seed: origin.seed,
             pack_page: PackedVector::new,
-            is_run_shard: true,
+            run_bounds: Some([first_separator.clone(), last_separator]),
             max_batch_bytes: MAX_BATCH_BYTES,
         };
         let selection = run.select_rows(order.clone());

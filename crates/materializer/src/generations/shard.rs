@@ -133,7 +133,7 @@ impl ShardDerivation<'_> {
             view,
             seed,
             pack_page: PackedVector::with_least_bits,
-            is_run_shard: false,
+            run_bounds: None,
             max_batch_bytes: MAX_BATCH_BYTES,
         };
         let read_vector = |vector| Ok(vectors[view.find_position(vector)].clone());

@@ -286,7 +286,7 @@ fn every_change_to_a_cover_is_rejected() {
             }
             Node::Pruned(_) => replace(&[Node::Pruned(LAYOUT)]),
             Node::SkippedBlock(_) => replace(&[Node::SkippedBlock(LAYOUT)]),
-            Node::Shard(_) | Node::Segment(..) | Node::SkippedSegment(_) => {
+            Node::Shard(_) | Node::Bounds(_) | Node::Segment(..) | Node::SkippedSegment(_) => {
                 panic!("the view of a unit has the node {node:?}")
             }
         };
@@ -300,12 +300,16 @@ fn a_segment_part_stands_for_most_pages_and_cannot_be_forged() {
         cut_bits: 0,
     });
     let ids = (0..16).map(PartId::from_page).chain([PartId::SEGMENT]);
-    let tree = PartTree::new(
+    let tree = PartTree::with_bounds(
         GEOMETRY,
         &[1; 32],
         LAYOUT,
         2,
         separators.collect(),
+        [[0, 0], [15, 5]].map(|keys| Separator {
+            values: keys.into(),
+            cut_bits: 0,
+        }),
         ids.map(|id| (id, open_part(id))),
     );
     let narrow = build_filter([3, 4], [1, 9]);
@@ -315,13 +319,14 @@ fn a_segment_part_stands_for_most_pages_and_cannot_be_forged() {
         Ok(vec![3, 4])
     );
 
-    let wide = build_filter([3, 15], [1, 9]);
+    let wide = build_filter([2, 15], [1, 9]);
     let wide = wide.for_view(&KEYS, &NO_DAYS);
     let honest = prove_parts(&tree, &wide, 2);
-    let [Node::Segment(vectors, blocks)] = &honest.nodes[..] else {
+    let [Node::Bounds(bounds), Node::Segment(vectors, blocks)] = &honest.nodes[..] else {
         panic!("the cover is {honest:?}, expected one segment");
     };
-    let verify_nodes = |nodes| {
+    let verify_nodes = |nodes: Vec<_>| {
+        let nodes = [&honest.nodes[..1], &nodes].concat();
         verify_parts(
             &tree,
             TreeProof {
@@ -331,7 +336,23 @@ fn a_segment_part_stands_for_most_pages_and_cannot_be_forged() {
             &wide,
         )
     };
-    assert_eq!(verify_nodes(honest.nodes.clone()), Ok(vec![0]));
+    assert_eq!(verify_nodes(honest.nodes[1..].to_vec()), Ok(vec![0]));
+    let mut forged = honest.clone();
+    forged.nodes[0] = Node::Bounds([bounds[1].clone(), bounds[1].clone()].into());
+    assert!(matches!(
+        verify_parts(&tree, forged, &wide),
+        Err(CoverError::WrongRoot { .. })
+    ));
+    let truncated = Node::Bounds(bounds.each_ref().map(|x| x.truncate(1)).into());
+    assert_eq!(prove_parts(&tree, &wide, 1).nodes[0], truncated);
+    let attestation = ViewAttestation {
+        view: ViewId(0),
+        root: tree.compute_root(LAYOUT),
+        page_count: 16,
+    };
+    let cover = Cover::new(ViewId(0), honest.clone());
+    let range = cover.verify(&[attestation], LAYOUT, &wide).unwrap()[0].range;
+    assert_eq!((range.low[0], range.high[0]), (0, 15));
     let skipped = Node::SkippedSegment(vectors.compute_root().unwrap());
     assert_eq!(
         verify_nodes(vec![skipped, Node::Pruned(*blocks)]),

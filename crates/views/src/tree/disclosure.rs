@@ -14,9 +14,9 @@ use crate::{CoverError, KeyRange, OpenedVectors, Separator, ViewLayout, cover::h
 /// all of it but commitments, which are hiding.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct TreeDisclosure {
-    /// Whether all pages are also committed as one segment.
+    /// Set if all pages are also committed as one segment.
     #[serde(with = "Extension::<4>")]
-    pub has_segment: bool,
+    pub segment_bounds: Option<[Separator; 2]>,
     /// The first page of each block, in increasing order.
     pub blocks: Vec<usize>,
     /// Those of each vector, for each page, then for each block, and then for the segment.
@@ -42,7 +42,7 @@ impl TreeDisclosure {
         if self.salts.len() != key_count + 1
             || key_count + self.finer_roots.len() != layout.get_keys().len()
             || self.commitments.len()
-                != page_count + self.blocks.len() + usize::from(self.has_segment)
+                != page_count + self.blocks.len() + usize::from(self.segment_bounds.is_some())
             || self.commitments.iter().any(|x| x.len() != vectors.len())
             || !self.blocks.is_sorted_by(|left, right| left < right)
         {
@@ -55,7 +55,10 @@ impl TreeDisclosure {
         });
         let pages = roots.by_ref().take(page_count).map(hash_page).collect();
         let mut tree = TreeDigests {
-            segment: self.has_segment.then(|| roots.next_back()).flatten(),
+            segment: self
+                .segment_bounds
+                .clone()
+                .and_then(|bounds| Some((roots.next_back()?, bounds))),
             pages,
             blocks: BTreeMap::from_iter(self.blocks.iter().copied().zip(roots)),
             block_page_count: geometry.fanout(),
@@ -66,7 +69,7 @@ impl TreeDisclosure {
         let mut ranges = vec![KeyRange::FULL; page_count];
         for (key_count, salt) in self.salts.iter().enumerate() {
             tree.roots.push(tree.hash_whole_tree(key_count, *salt));
-            let mut pending = vec![(0..page_count, KeyRange::FULL)];
+            let mut pending = vec![tree.get_whole_tree(key_count)];
             while let Some(subtree) = pending.pop() {
                 if let Some((_, children)) = tree.split_subtree(&subtree, key_count) {
                     pending.extend(children);
