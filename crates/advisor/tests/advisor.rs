@@ -318,7 +318,7 @@ fn malformed_reports_are_ignored() {
         Feature::Column(PRICE, 0),
         Feature::Code(PRICE, 1),
         Feature::Sum(Expr::Value(PRICE).floor_divide(Expr::Value(COST))),
-        Feature::Sum((0..3).fold(Expr::Value(PRICE), |x, _| x * Expr::Value(COST))),
+        Feature::Sum((0..5).fold(Expr::Value(PRICE), |x, _| x * Expr::Value(COST))),
         Feature::Threshold(Expr::Value(STORE), 1),
     ];
     for report in &mut scenario.reports {
