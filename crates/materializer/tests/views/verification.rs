@@ -112,7 +112,7 @@ fn the_number_of_views_in_an_answer_is_limited() {
     let (fixture, plan) = (Fixture::new(false), count_port(3));
     let mut answer = fixture.prove_answer(&plan, |views| views.first().copied());
     let layout = &fixture.views[0].layout;
-    (answer.views).extend((100..140).map(|id| (ViewId(id), layout.clone())));
+    (answer.views).extend((100..188).map(|id| (ViewId(id), layout.clone())));
     let error = fixture.verify_answer(&plan, &answer).unwrap_err();
     assert!(matches!(error, AnswerError::TooManyViews { .. }), "{error}");
 
