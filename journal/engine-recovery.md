@@ -2,7 +2,7 @@
 
 **Problem.** Commit 8de29e5 holds 28,800 lines on top of 0940dcd that never reached main. Release 0.3.0 then fixed over 250 bugs in the same code.
 
-**Method.** The commit was cherry-picked, the dropped parts were reset to main, and the remaining 322 conflict hunks were committed with their markers (2fbd8a7). Crates were then resolved in parallel from the bottom up. So the commits from 2fbd8a7 to a54f199 do not build; use `git bisect --first-parent`.
+**Method.** The commit was cherry-picked, the dropped parts were reset to main, and the remaining 322 conflict hunks were committed with their markers (2fbd8a7). Crates were then resolved in parallel from the bottom up. So the commits from 2fbd8a7 to a54f199 do not build; skip them in `git bisect`.
 
 **Dropped.** Payment channels, since 0.3.0 solved their problem otherwise. The client's query refactoring, of which only admission, batched verification and shared holds were ported. Rounded bounds of the time column, with their test, because replicas could sign different chunks.
 

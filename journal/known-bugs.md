@@ -16,7 +16,7 @@ Reading the journal and the manual of 0940dcd gave 62 suspected bugs, J1 to J62,
 
 | Id | Suspicion | Outcome | Why |
 |---|---|---|---|
-| J1, J2, J3 | Differences of answers give rows | [Open](bug-differencing.md) | No fix keeps answers exact and fresh, and an attempt by withholding failed. [Whole rows of a small table](bug-whole-rows-of-slow-tables.md) no longer come out of breakdowns |
+| J1, J2, J3 | Differences of answers give rows | [Partly fixed](noise.md) | Default grants have noise. For exact ones, [no fix](bug-differencing.md) keeps answers exact and fresh, and an attempt by withholding failed. [Whole rows of a small table](bug-whole-rows-of-slow-tables.md) no longer come out of breakdowns |
 | J4 | A coordinator with a grant gets unsuppressed, unpaid pieces | [Partly fixed](bug-coordinator-reads-partial-results.md) | Open for an operator's second key |
 | J5 | Any `GRANT` resets the claims | Fixed as X6 | Buyers can still pool their dimensions, which is part of J1 and was not tried |
 | J6 | Known or cancelling rows fill a group | [Open](bug-padded-groups.md) | Shown for thresholds and corrections. A fix for corrections was built, and undone because it withheld promised sums |
