@@ -40,6 +40,11 @@ class Terminal:
         skipped, self.unread = self.unread.split(text.encode(), 1)
         return skipped
 
+    def wait_for_rows(self) -> bytes:
+        """Return the rows of the next JSON result, without their outer brackets."""
+        self.wait_for_text('"rows":[[')
+        return self.wait_for_text("]]")
+
     def interrupt_statement(self) -> bool:
         """Return whether one was interrupted. A signal before its start has no effect."""
         if select.select([self.descriptor], [], [], 1)[0]:
@@ -119,7 +124,7 @@ def test_shell_runs_every_line_that_arrives_together(owner: User) -> None:
         terminal.type_text("SELECT 1\r+ 20\r+ 300\r")
         terminal.wait_for_text("tallyhouse-> ")
         terminal.type_text(";\r")
-        assert terminal.wait_for_text("]]").endswith(b"[[321")
+        assert terminal.wait_for_rows() == b"321"
         terminal.wait_for_text(PROMPT)
         terminal.type_text(CONTROL_D)
 
@@ -128,7 +133,7 @@ def test_shell_keeps_tabs(owner: User) -> None:
     with run_on_terminal(owner, "sql", "--format", "json") as terminal:
         terminal.wait_for_text(PROMPT)
         terminal.type_text("SELECT\t'a\t\tb';\r")
-        assert terminal.wait_for_text("]]").split(b"[[")[-1] == rb'"a\t\tb"'
+        assert terminal.wait_for_rows() == rb'"a\t\tb"'
         terminal.wait_for_text(PROMPT)
         terminal.type_text(CONTROL_D)
 
@@ -140,7 +145,7 @@ def test_shell_keeps_a_long_line_that_arrives_during_a_statement(owner: User) ->
         terminal.wait_for_text('[["ab')
         terminal.type_text(f"{LONG_LINE};\r")
         terminal.wait_for_text("tallyhouse-> ")
-        assert terminal.wait_for_text("]]").split(b"[[")[-1] == b"21"
+        assert terminal.wait_for_rows() == b"21"
         terminal.wait_for_text(PROMPT)
         terminal.type_text(CONTROL_D)
 
