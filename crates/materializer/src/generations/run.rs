@@ -13,6 +13,7 @@ use tallyhouse_commit::ProverKey;
 use tallyhouse_primitives::{Digest, IntVector, Level};
 use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_storage::{PackedVector, StorageError, Store};
+use tallyhouse_views::Separator;
 
 use super::{DerivedShard, MergePlan, ShardDerivation, shard::MAX_BATCH_BYTES};
 use crate::{
@@ -208,7 +209,15 @@ impl RunDerivation<'_> {
             sorted.find_separator(geometry, 0),
             sorted.list_separators(geometry),
         );
-        let last_separator = sorted.find_separator(geometry, row_count - 1);
+        // The ends of a run stay unbounded: the length of a prefix of its least or greatest key
+        // would disclose how far that one row lies from the others.
+        let mut bounds = [Separator::default(), Separator::default()];
+        if index > 0 {
+            bounds[0] = first_separator.clone();
+        }
+        if index as usize + 1 < self.segments.len() {
+            bounds[1] = sorted.find_separator(geometry, row_count - 1);
+        }
         let mut order = sorted.into_order();
         // No query depends on the order within a page, and this one is the shortest to store.
         (order.par_chunks_mut(geometry.row_capacity(Level::Page))).for_each(|page| {
@@ -224,7 +233,7 @@ impl RunDerivation<'_> {
             view,
             seed: origin.seed,
             pack_page: PackedVector::new,
-            run_bounds: Some([first_separator.clone(), last_separator]),
+            run_bounds: Some(bounds),
             max_batch_bytes: MAX_BATCH_BYTES,
         };
         let selection = run.select_rows(order.clone());
