@@ -143,10 +143,10 @@ pub fn aggregate_values(function: AggregateFunction, mut values: Vec<(I256, u64)
     let terms = values
         .iter()
         .map(|(value, count)| *value * I256::from(*count));
-    let find_value = |index: u64| {
+    let find_value = |index: u128| {
         let mut end_index = 0;
         let found = values.iter().find(|(_, count)| {
-            end_index += count;
+            end_index += u128::from(*count);
             index < end_index
         });
         found.map(|(value, _)| *value)
@@ -164,13 +164,13 @@ pub fn aggregate_values(function: AggregateFunction, mut values: Vec<(I256, u64)
             Some((values.chunk_by(|left, right| left.0 == right.0).count() as u64).into())
         }
         AggregateFunction::PercentileDiscrete(fraction) => {
-            let rank =
-                (count * u64::from(fraction.numerator)).div_ceil(fraction.denominator.into());
+            let rank = (u128::from(count) * u128::from(fraction.numerator))
+                .div_ceil(fraction.denominator.into());
             find_value(rank.max(1) - 1)
         }
         AggregateFunction::PercentileContinuous(fraction) => {
-            let denominator = u64::from(fraction.denominator);
-            let scaled_index = count.checked_sub(1)? * u64::from(fraction.numerator);
+            let denominator = u128::from(fraction.denominator);
+            let scaled_index = u128::from(count.checked_sub(1)?) * u128::from(fraction.numerator);
             let low = find_value(scaled_index / denominator)?;
             let high = find_value(scaled_index.div_ceil(denominator))?;
             Some(
@@ -178,5 +178,31 @@ pub fn aggregate_values(function: AggregateFunction, mut values: Vec<(I256, u64)
                     + (high - low) * I256::from(scaled_index % denominator),
             )
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Fraction;
+
+    #[test]
+    fn the_rank_of_a_percentile_does_not_overflow() {
+        let fraction = Fraction {
+            numerator: 999_999_999,
+            denominator: 1_000_000_000,
+        };
+        let values = vec![(I256::ZERO, 1 << 34), (I256::ONE, 1 << 34)];
+        assert_eq!(
+            aggregate_values(
+                AggregateFunction::PercentileDiscrete(fraction),
+                values.clone()
+            ),
+            Some(I256::ONE)
+        );
+        assert_eq!(
+            aggregate_values(AggregateFunction::PercentileContinuous(fraction), values),
+            Some(I256::from(fraction.denominator))
+        );
     }
 }
