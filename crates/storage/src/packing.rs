@@ -132,6 +132,13 @@ fn write_bits<T: Copy + Into<I256>>(values: &[T], min: I256, width: u32) -> Vec<
 }
 
 impl Packing {
+    /// Describes a vector of zeros, which has no bytes.
+    pub const ZERO: Self = Self {
+        min: I256::ZERO,
+        max: I256::ZERO,
+        format: Format::Constant,
+    };
+
     /// Returns the element size of the narrowest [`IntVector`] variant that holds the values.
     fn get_array_width(&self) -> usize {
         match IntVector::collect_in_range(std::iter::empty(), self.min, self.max) {

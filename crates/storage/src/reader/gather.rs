@@ -47,16 +47,14 @@ impl UnitReader<'_> {
         vector: VectorIndex,
         selections: &[&RowSelection],
     ) -> Result<Vec<IntVector>, StorageError> {
-        if !self.has_vector(vector) {
-            return Ok(Vec::from_iter(
-                selections
-                    .iter()
-                    .map(|x| IntVector::U8(vec![0; x.offsets.len()])),
-            ));
-        }
         let (mut min, mut max) = (I256::ZERO, I256::ZERO);
         let mut sections = Vec::with_capacity(self.parts.len());
         for part in &self.parts {
+            // A run can have segments from before and after the `ADD COLUMN` of `vector`.
+            if usize::from(vector) >= part.get_rows()?.1.len() {
+                sections.push((&Packing::ZERO, Bytes::new()));
+                continue;
+            }
             let packing = part.get_packing(vector)?;
             let section = part.read_cached_section(2 * usize::from(vector));
             let bytes = self.store.record_corruption(section)?;

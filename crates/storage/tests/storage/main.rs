@@ -1,5 +1,6 @@
 //! Stored units.
 
 mod block_prefixes;
+mod runs;
 mod units;
 mod wide_blocks;
