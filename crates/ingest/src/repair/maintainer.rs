@@ -346,10 +346,12 @@ impl Maintainer {
         if units
             .iter()
             .all(|unit| store.audit_unit(unit.content).is_ok())
+            && let Ok(lane) = state.get_lane(segment.table, segment.lane)
         {
             let attestation = HolderAttestation {
                 segment: *segment,
-                row_count: units.iter().map(|unit| u64::from(unit.row_count)).sum(),
+                // For a closed segment this includes the skipped row indexes, as the ledger expects.
+                row_count: lane.count_segment_rows(state.genesis().geometry(), segment.index),
                 expires_at_height: state.header().height + ATTESTATION_LIFETIME_BLOCKS,
             };
             self.node
