@@ -105,8 +105,9 @@ impl QueryService {
             let (segment, units) = (query.get_segment(unit.id), vec![unit.clone()]);
             let holders = match get_lifetime(unit.id) {
                 Level::Segment => state.get_holders(segment).map(|x| x.nodes.clone()),
-                // Every candidate gets every chunk, and the signers are just the fastest.
-                _ => (state.get_lane(table, unit.id.lane).ok()).map(|lane| lane.candidates),
+                // Every candidate gets every chunk, and the signers are just the fastest. A closed
+                // segment keeps its replica set when the lane's candidates change.
+                _ => state.list_replica_set(segment).ok(),
             };
             let mut holders = BTreeSet::from_iter(holders.unwrap_or_default());
             // The coordinators copy a segment at about the same time.
