@@ -290,11 +290,11 @@ impl<'a> Builder<'a> {
         let column_days = block_days
             .into_iter()
             .reduce(|left, right| left.union(&right));
+        let mut column_days = column_days.unwrap_or_default();
+        // Saved blocks have a cohort, but only the ledger may give one to a new unit.
+        column_days.set_cohort(0);
         let object = Object::build(metadata, &[]);
-        Ok((
-            (object, unblinded, column_days.unwrap_or_default()),
-            block_chain,
-        ))
+        Ok(((object, unblinded, column_days), block_chain))
     }
 
     /// Builds a page or a block from its stored pages and the new rows that follow them.
