@@ -78,3 +78,7 @@ with `avx2`. The run with faults has the first one's seed, but started from 150 
 At 150,000 rows/s, writes took 0.62 s at p50 and 1.0 to 1.7 s at p99, except for 3.4 s between 10 and 15 s, when writers
 moved to the second set of candidates. Those are the table's read replicas. Queries degraded less than before, but still
 badly: published ones took 1.1 to 2.2 s at p50 from 30 s on, with 39,358 retries of jobs.
+
+## Third run: the question
+
+Scheduling by measured speeds has run only in a simulation. Does the build with it meet setup A's targets for the full 600 s?
