@@ -120,7 +120,7 @@ A reviewer (a model) who did not write the code found these.
 | `n` scaled a sum's noise but was not in its seed | Fixed, without a test |
 | `ADD COLUMN` could change the seed column | Fixed, without a test |
 | A `LIMIT` over an exact grant lost its partial flag beside a perturbed table | Fixed, without a test |
-| A count of groups that a perturbed `HAVING` selects had the margin 0 | Fixed: it has none |
+| A count of groups that a perturbed `HAVING` selects, or of their rows, had a false margin | Fixed: it has none |
 | With a NULL seed column, six groups of 30 rows had one draw | Open, unless a measure is `NOT NULL` |
 | One sum of squares finds a padded row in 40% of trials, and 128 sums in 98% | Open. A square root halves the relative noise |
 

@@ -25,7 +25,7 @@ impl Executor {
         for view in self.state.list_views(table) {
             if let Some(definition) = view.definition.add_noise_inputs(schema) {
                 self.drop_view(signer, table, &view.name)?;
-                self.create_view(signer, table, &view.name, &definition)?;
+                self.insert_view(signer, table, &view.name, &definition)?;
             }
         }
         Ok(())

@@ -31,7 +31,7 @@ fn has_perturbed_subquery(scalar: &Scalar) -> bool {
         || scalar.operands.iter().any(has_perturbed_subquery)
 }
 
-/// Returns whether an operator above the scan of `source` computes with a perturbed value.
+/// Returns whether an operator above the scan of `source` reads a perturbed value, or rows that one selects.
 pub fn scans_with_perturbed_value(source: &Relation) -> bool {
     fn visit_node(relation: &Relation, inputs: &mut PerturbedColumns) -> bool {
         if has_scans(relation) {
@@ -41,7 +41,7 @@ pub fn scans_with_perturbed_value(source: &Relation) -> bool {
         let mut side = relation.clone();
         add_margins(&mut side);
         inputs.0.extend(side.list_columns());
-        false
+        selects_by_noise(&side)
     }
     has_perturbed_source(source) && visit_node(source, &mut PerturbedColumns(ColumnSet::new()))
 }
@@ -118,7 +118,7 @@ pub fn add_margins(relation: &mut Relation) {
 }
 
 /// Returns whether noise can change which rows `relation` has. It must have its margins.
-fn selects_by_noise(relation: &Relation) -> bool {
+pub fn selects_by_noise(relation: &Relation) -> bool {
     let inputs = PerturbedColumns(
         relation
             .inputs
@@ -146,7 +146,7 @@ fn bound_product<const N: usize>(factors: [&Scalar; N]) -> Scalar {
     )
 }
 
-fn build_unbounded_margin() -> Scalar {
+pub fn build_unbounded_margin() -> Scalar {
     Scalar::from_datum(Datum::Double(UNBOUNDED_MARGIN), SqlType::Double)
 }
 

@@ -23,7 +23,8 @@ use crate::{
         ColumnId, Grouping, Node, Operator, Relation, Scalar, SubqueryKind,
         fold::fold_root,
         margins::{
-            UNBOUNDED_MARGIN, add_margins, has_perturbed_source, scans_with_perturbed_value,
+            UNBOUNDED_MARGIN, add_margins, build_unbounded_margin, has_perturbed_source,
+            scans_with_perturbed_value, selects_by_noise,
         },
     },
 };
@@ -181,8 +182,7 @@ impl<'a> Planner<'a> {
                 return Ok(false);
             }
             if relation.list_outer_columns().is_empty() {
-                let margin =
-                    (*kind == SubqueryKind::Value).then(|| self.find_subquery_margin(relation));
+                let margin = self.find_subquery_margin(*kind, relation);
                 let folded = match kind {
                     SubqueryKind::In => {
                         self.evaluator
@@ -206,7 +206,7 @@ impl<'a> Planner<'a> {
                     }
                     folded => scalar.operator = folded?,
                 }
-                if let Some(margin) = margin.flatten() {
+                if let Some(margin) = margin {
                     *scalar = Scalar::new(
                         Operator::WithMargin,
                         [scalar.clone(), margin],
@@ -220,14 +220,18 @@ impl<'a> Planner<'a> {
     }
 
     /// Returns the margin of the value of an uncorrelated subquery, if that is perturbed.
-    fn find_subquery_margin(&self, subquery: &Relation) -> Option<Scalar> {
+    fn find_subquery_margin(&self, kind: SubqueryKind, subquery: &Relation) -> Option<Scalar> {
         let mut relation = has_perturbed_source(subquery).then(|| subquery.clone())?;
-        let column = relation.list_columns().pop()?.to_margin();
+        let column = relation.list_columns().pop().map(ColumnId::to_margin);
         add_margins(&mut relation);
+        if selects_by_noise(&relation) {
+            return Some(build_unbounded_margin());
+        }
+        let column = column.filter(|_| kind != SubqueryKind::Exists)?;
         let index = relation.list_columns().iter().position(|x| *x == column)?;
         let margin = match self.evaluator.run(&relation, &Context::default()) {
-            Ok(mut result) => result.rows.pop()?.swap_remove(index),
-            Err(_) => Datum::Double(UNBOUNDED_MARGIN),
+            Ok(mut result) if kind == SubqueryKind::Value => result.rows.pop()?.swap_remove(index),
+            Ok(_) | Err(_) => Datum::Double(UNBOUNDED_MARGIN),
         };
         Some(Scalar::from_datum(margin, SqlType::Double))
     }

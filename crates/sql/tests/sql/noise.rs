@@ -166,9 +166,6 @@ fn every_true_value_lies_within_its_margin() {
         "SELECT 2 * (SELECT sum(dwell) FROM s) + 1".into(),
         "SELECT port, rate * (SELECT sum(dwell) FROM s) FROM ports ORDER BY 1".into(),
         "SELECT region, avg(cost) FROM s JOIN ports USING (port) GROUP BY 1 ORDER BY 1".into(),
-        "SELECT s.port, at::date, sum(cost) FROM s
-         JOIN (SELECT port, sum(cost) AS total FROM s GROUP BY 1 ORDER BY 2 DESC LIMIT 2) top ON top.port = s.port
-         GROUP BY 1, 2 ORDER BY 1, 2".into(),
         format!("SELECT sum(n), avg(total), min(total), max(n), percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM ({HALVES}) t"),
         format!("SELECT sum(total) OVER (ORDER BY port), total - lag(total, 1, 0) OVER (ORDER BY port) FROM ({HALVES}) t"),
         format!("SELECT port, total FROM ({PORTS}) t UNION ALL SELECT 'z', 1 ORDER BY 1"),
@@ -206,6 +203,12 @@ fn a_value_without_a_bound_has_no_margin() {
     for sql in [
         "SELECT sum(dwell)::text FROM s",
         "SELECT sum(dwell) % 7 FROM s",
+        "SELECT sum(cost), s.port, at::date FROM s
+         JOIN (SELECT port, sum(cost) AS total FROM s GROUP BY 1 ORDER BY 2 DESC LIMIT 2) top ON top.port = s.port
+         GROUP BY 2, 3",
+        "SELECT count(*) FROM s WHERE port IN (SELECT port FROM s GROUP BY 1 HAVING count(*) >= 1000)",
+        "SELECT count(*) FROM s WHERE port IN (SELECT port FROM s GROUP BY 1 HAVING count(*) >= 9000)",
+        "SELECT EXISTS (SELECT 1 FROM s GROUP BY port HAVING count(*) >= 1000)",
         "SELECT count(*) FROM (SELECT port FROM s GROUP BY 1 HAVING count(*) >= 1000) t",
         "SELECT count(*) FROM (SELECT port FROM s GROUP BY 1 HAVING count(*) >= 9000) t",
         "SELECT 1 / (count(*) - 3000.5) FROM s",
