@@ -92,9 +92,20 @@ impl RowTerms {
 }
 
 impl Scan {
-    pub(crate) fn new(terms: RowTerms, units: Vec<UnitShape>, lowering: &Lowering) -> Self {
+    /// The vectors of `units` from `first_sum_vector` on are a view's own. Columns that were added to the
+    /// table later have the same indexes, and say nothing about them.
+    pub(crate) fn new(
+        terms: RowTerms,
+        units: Vec<UnitShape>,
+        lowering: &Lowering,
+        first_sum_vector: Option<VectorIndex>,
+    ) -> Self {
+        let is_table_vector =
+            |vector: &VectorIndex| first_sum_vector.is_none_or(|first| *vector < first);
         let mut fills = lowering.list_fills();
-        let columns = lowering.list_digit_columns(&terms.list_variables());
+        fills.retain(|fill| is_table_vector(&fill.vector));
+        let mut columns = lowering.list_digit_columns(&terms.list_variables());
+        columns.retain(|x| x.digits.iter().chain(&x.validity).all(is_table_vector));
         let terms = terms.map_terms(|term| absorb_validity(term, &columns, &fills));
         let variables = terms.list_variables();
         let digit_parts = (columns.into_iter().flat_map(|column| column.parts))

@@ -154,7 +154,9 @@ impl QueryCircuit {
             let Some(terms) = lower_terms(&facts, rollup, &lowering)? else {
                 continue;
             };
-            let scan = Scan::new(terms, class.iter().map(to_shape).collect(), &lowering);
+            let shapes = class.iter().map(to_shape).collect();
+            let first_sum_vector = rollup.map(|x| x.find_first_sum_vector(&self.layout));
+            let scan = Scan::new(terms, shapes, &lowering, first_sum_vector);
             for &vector in &scan.vectors {
                 inputs.extend(class.iter().map(|&(unit, _)| InputId { unit, vector }));
             }
