@@ -5,11 +5,13 @@ Each file records one decision or one bug: the problem, the options with their m
 ## Decisions and measurements
 
 - [Scans for ad hoc queries](ad-hoc-scans.md)
+- [Automatic views](automatic-views.md)
 - [The baseline](baseline.md)
 - [The benchmark's oracle and driver](benchmark.md)
 - [Circuit version 4, and its review](circuit-version-4.md)
 - [From plans to circuits](circuits.md)
 - [The client's CPU time for a query](client-cpu.md)
+- [Changing columns without reloading](column-changes.md)
 - [The commitment scheme](commitment-scheme.md)
 - [Compact trees: proofs that cannot be divided](compact-trees.md)
 - [Consensus and the node's transport](consensus.md)
@@ -34,11 +36,16 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Known bugs: what became of the suspected ones](known-bugs.md)
 - [Ledger: authenticated state, manifest and placement](ledger.md)
 - [What the code assumes of its libraries](library-assumptions.md)
+- [Review of retention, column changes and the write path](lifecycle-review.md)
+- [A manifest that follows what the query reads](manifest.md)
 - [Indexes on measures](measure-indexes.md)
+- [Scheduling by measured speed](measured-speed.md)
 - [Membership and placement in the signed state](membership-state.md)
 - [One memory pool](memory-pool.md)
 - [The memory that a message can take](message-memory.md)
 - [Multi-scalar multiplication](msm.md)
+- [Review of the proved noise](noise-review.md)
+- [Proved noise](noise.md)
 - [The states of a payment](payment-states.md)
 - [Answering PostgreSQL's catalog queries](postgres-catalogs.md)
 - [Finding SQL that differs from PostgreSQL without an error](postgres-conformance.md)
@@ -46,27 +53,37 @@ Each file records one decision or one bug: the problem, the options with their m
 - [The tree of proofs](proof-tree.md)
 - [Prover kernels](prover-kernels.md)
 - [The query path](query-path.md)
+- [Where a real run's CPU time goes](query-profile.md)
 - [Read replicas, and the second engine at setup H](read-replicas.md)
 - [The work that CI refused after 0940dcd](refused-work.md)
 - [Release 0.2.0 at setup H](release-0.2.0-benchmarks.md)
 - [Reserving the lanes of a load](reservations.md)
 - [Loading files without duplicates](resumable-loads.md)
+- [Retention and finished loads](retention.md)
 - [Indexes and materialized views](rollups.md)
+- [Root hints](root-hints.md)
+- [The round trips of a query](round-trips.md)
+- [Indexes over runs, and merges on all nodes](run-indexes.md)
 - [Scaling to 60 machines](scaling.md)
 - [The cost of a scanned row](scan-cost.md)
 - [Strategies for the scans of other workloads](scan-strategies.md)
 - [One scheduler](scheduler.md)
 - [Security review](security-review.md)
 - [Separators, indexes on several columns, and default indexes](separators.md)
+- [Setup A: sixty machines with AVX2](setup-a.md)
 - [The SQL planner](sql-planner.md)
 - [Storage and repair with many segments](storage-growth.md)
 - [Streams beyond the capacity of one lane](stream-overload.md)
+- [Streamed answers](streamed-answers.md)
+- [Review of streams, runs, rewrites and automatic views](streams-and-runs-review.md)
 - [The test cycle](test-cycle.md)
 - [Typed errors across RPC](typed-errors.md)
 - [The verifier's boundary](verifier-boundary.md)
 - [The audit of views](view-audit.md)
+- [The cost of deriving views](view-derivation.md)
 - [Relaying votes](vote-relays.md)
 - [SQL over withheld groups and values](withheld-data.md)
+- [The slowest writes of a stream](write-latency.md)
 - [Telling a failed sequencer from a busy one](write-recovery.md)
 - [A check of the fixes for wrong values, lost rows and wrong charges](wrong-value-review.md)
 
@@ -228,6 +245,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H23: a nested Parquet column overflowed the stack](bug-nested-parquet-overflows-stack.md)
 - [H29: The documented 48 levels of parentheses were 22](bug-nesting-limit.md)
 - [J11: a new key renews the budget and credit window of a `PUBLIC` grant](bug-new-keys-renew-public-limits.md)
+- [New segments were given to nodes that had died](bug-new-segments-get-dead-replicas.md)
 - [N43: Concurrent `INSERT`s with new dimension values timed out](bug-new-values-serialize-inserts.md)
 - [N42: An older node did not exit on a snapshot in a newer format](bug-newer-format-taken-for-damage.md)
 - [J21: A node without `owner.v1` refused its own directory](bug-node-refuses-own-directory.md)
