@@ -11,9 +11,11 @@ import pytest
 
 from format_corpus import extract_archive
 from format_fixture import ROW_COUNT, SUM_BY_PORT, format_rows
-from network import Network, User, wait_until
+from network import Network, User, run_network, wait_until
 from test_formats import compute_sums, run_stored_network
 from test_operations import read_status
+
+SMALL_NETWORK_FLAGS = ("--small-geometry", "--nodes-per-cluster=1", "--threads-per-node=2")
 
 
 def format_day(age_days: int) -> str:
@@ -43,6 +45,18 @@ def test_retention_covers_earlier_rows_only_with_consent(network: Network) -> No
     wait_until(lambda: owner.query_rows(count_rows) == [[2]])
     error = writer.run_sql(f"INSERT INTO visits VALUES ('{format_day(-3)}')", expected_code=2)
     assert "after tomorrow" in error.stderr
+
+
+def test_stream_with_retention_continues_after_a_full_segment(tmp_path: Path) -> None:
+    """The second batch completes a segment of 1,024 rows whose first block is already saved."""
+    insert = "INSERT INTO visits VALUES " + ", ".join([f"('{format_day(0)}')"] * 600)
+    with run_network(tmp_path / "network", *SMALL_NETWORK_FLAGS) as network:
+        network.owner.run_sql("""
+            CREATE TABLE visits (day DATE NOT NULL)
+            WITH (time_column = 'day', retention_days = 90)""")
+        for _ in range(4):
+            network.owner.run_sql(insert)
+        assert network.owner.query_rows("SELECT count(*) FROM visits") == [[2_400]]
 
 
 @pytest.mark.parametrize(
@@ -125,6 +139,22 @@ def test_an_added_dimension_is_no_second_unlimited_one(owner: User, buyer: User)
     sql = "SELECT {}, count(*) FROM shipments WHERE arrived_at >= '2026-01-02' GROUP BY 1"
     buyer.run_sql(sql.format("firm"), expected_code=3)
     buyer.run_sql(sql.format("port"))
+
+
+def test_closed_segment_gets_a_new_holder(tmp_path: Path) -> None:
+    with run_network(tmp_path / "network", *SMALL_NETWORK_FLAGS) as network:
+        owner = network.owner
+        owner.run_sql("CREATE TABLE boxes (id INTEGER)")
+        # Clusters 0 to 2 become the holders of the segment that ADD COLUMN closes.
+        network.kill_clusters([3])
+        owner.run_sql("INSERT INTO boxes VALUES (1); ALTER TABLE boxes ADD COLUMN teu INTEGER")
+        network.start_nodes()
+        network.kill_clusters([0])
+        # This note lasts from the first failed audit until cluster 3 attests, at least 30 s later.
+        repair_note = "node 1.0: 1 of its segments need repair"
+        wait_until(lambda: repair_note in read_status(network).stdout)
+        wait_until(lambda: "need repair" not in read_status(network).stdout)
+        assert owner.query_rows("SELECT * FROM boxes") == [[1, None]]
 
 
 def test_table_of_format_3_changes_columns_and_is_repaired(tmp_path: Path) -> None:
