@@ -141,6 +141,31 @@ def test_an_added_dimension_is_no_second_unlimited_one(owner: User, buyer: User)
     buyer.run_sql(sql.format("port"))
 
 
+def test_added_columns_do_not_change_the_sums_of_an_earlier_view(tmp_path: Path) -> None:
+    """An added column has the vector indexes of the stored sums of an earlier view."""
+    with run_network(tmp_path / "network", *SMALL_NETWORK_FLAGS) as network:
+        owner = network.owner
+        for definition, value in [
+            ("DATE", "2026-01-05"),
+            ("INTEGER CHECK (added BETWEEN 5 AND 9)", "7"),
+        ]:
+            owner.run_sql(f"""
+                CREATE TABLE calls (port INTEGER NOT NULL, amount INTEGER NOT NULL)
+                    WITH (dimensions = 'port', measures = 'amount');
+                CREATE MATERIALIZED VIEW totals AS
+                    SELECT port, count(*), sum(amount), sum(amount * amount) AS squares
+                    FROM calls GROUP BY 1;
+                ALTER TABLE calls ADD COLUMN added {definition}""")
+            rows = f"1,3,{value}\n2,5,\n" * 1_024
+            owner.run_command("load", "calls", "-", stdin=f"port,amount,added\n{rows}")
+            wait_until(lambda: owner.query_rows("AUDIT VIEW totals")[0][2] >= 2)
+            assert owner.query_rows("SELECT * FROM totals ORDER BY 1") == [
+                [1, 1_024, 3 * 1_024, 9 * 1_024],
+                [2, 1_024, 5 * 1_024, 25 * 1_024],
+            ]
+            owner.run_sql("DROP MATERIALIZED VIEW totals; DROP TABLE calls")
+
+
 def test_closed_segment_gets_a_new_holder(tmp_path: Path) -> None:
     with run_network(tmp_path / "network", *SMALL_NETWORK_FLAGS) as network:
         owner = network.owner
