@@ -1,4 +1,4 @@
-"""Draws docs/figures/scan-latency.svg from the CSV file beside it. Needs matplotlib."""
+"""Draws journal/figures/scan-latency.svg from the CSV file beside it. Needs matplotlib."""
 
 import csv
 from pathlib import Path
@@ -6,7 +6,7 @@ from statistics import median
 
 from matplotlib import pyplot
 
-path = Path(__file__).parent.parent / "docs/figures/scan-latency.csv"
+path = Path(__file__).parent.parent / "journal/figures/scan-latency.csv"
 seconds: dict[int, list[float]] = {}
 for row in csv.DictReader(path.read_text().splitlines()):
     seconds.setdefault(int(row["machines"]), []).append(int(row["latency_ms"]) / 1000)

@@ -82,3 +82,22 @@ badly: published ones took 1.1 to 2.2 s at p50 from 30 s on, with 39,358 retries
 ## Third run: the question
 
 Scheduling by measured speeds has run only in a simulation. Does the build with it meet setup A's targets for the full 600 s?
+
+## Third run: fab60712
+
+[The manual](../docs/scaling.md) has its figures: p99 1.68 s, no failed query, and ad hoc queries at 5.4 s. It has another seed
+and duration than the earlier runs, so the gain of the scheduler's changes alone is not established. Retries of jobs fell
+from 28 to 4.4 a second. At 150,000 rows/s, published queries took 0.7 to 1.0 s at p50 from 30 s on, against 1.1 to 2.2 s,
+and none was refused. Only the lying cluster's pieces were rejected.
+
+Each build ran once, so small differences between the three runs may be noise.
+
+## What to try next
+
+| Observation | Option |
+|---|---|
+| Run indexes were complete 300 s after the load; per-segment ones with all generations took 165 s | Derive several shards at once in less memory, and place runs evenly |
+| Pieces take 21 cores at 150 million rows, which would be 280 at 2 billion if they grew in proportion | Automatic views; one piece for each cluster |
+| Merges and views of the stream take 19 cores, against 16 in the first run | Skip the per-segment indexes that a run soon replaces |
+| A hedge cuts a wide scan into other pieces than the first coordinator did | Derive the cuts from the plan and the state alone |
+| A streamed answer is verified in many small batches | Let a batch wait for more pieces while the final step is far off |
