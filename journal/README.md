@@ -23,6 +23,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [The recovered engine against release 0.3.0](engine-recovery-benchmarks.md)
 - [Recovering 8de29e5](engine-recovery.md)
 - [Fault testing of format 4](fault-testing-format-4.md)
+- [Fault testing of streamed answers, runs, noise and the lifecycle](fault-testing-streams-and-lifecycle.md)
 - [Fault testing](fault-testing.md)
 - [Files that were misread without an error](file-formats.md)
 - [The fixed cost of a query](fixed-costs.md)
@@ -64,6 +65,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Root hints](root-hints.md)
 - [The round trips of a query](round-trips.md)
 - [Indexes over runs, and merges on all nodes](run-indexes.md)
+- [Releases 0.1.0 and 0.2.0 on 60 machines](scaling-of-early-releases.md)
 - [Scaling to 60 machines](scaling.md)
 - [The cost of a scanned row](scan-cost.md)
 - [Strategies for the scans of other workloads](scan-strategies.md)
@@ -122,6 +124,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H11, H12, J10, J14: The chain's state took every node past its memory budget](bug-chain-state-exceeds-budget.md)
 - [N93: A long query never finished while a stream changed its plan](bug-changing-plan-starves-query.md)
 - [J47: under the default grant, the shape of a proof depended on withheld rows](bug-classes-show-withheld-rows.md)
+- [A closed segment never got a new holder](bug-closed-segment-never-repaired.md)
+- [Pieces of a closed segment went to nodes without its rows](bug-closed-segment-wrong-workers.md)
 - [N29: `credits close` left answers unpaid](bug-closing-escrows-leaves-debts.md)
 - [N35: The namespace of `namespace.table.column` was ignored](bug-column-namespace-is-ignored.md)
 - [N53: `CREATE TABLE` ignored `AUTO_INCREMENT`](bug-column-options-are-ignored.md)
@@ -304,10 +308,12 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Lead: Results had no byte limit](bug-result-has-no-byte-limit.md)
 - [A18: results had no precision or scale](bug-results-lack-numeric-modifier.md)
 - [D17: a resumed stream advised a smaller `--skip-rows`](bug-resumed-stream-advises-smaller-skip.md)
+- [A stream lane of a table with retention stopped at its first segment end](bug-retention-stops-stream.md)
 - [Right answers of 0.1.0 failed verification](bug-right-answers-of-format-1.md)
 - [Lead: The error of `ROLLBACK` hid the original error](bug-rollback-hides-error.md)
 - [D12: rows above a later, wider header were skipped](bug-rows-above-header-are-skipped.md)
 - [D12, N78: Rows that resemble comments, labels or headings were skipped](bug-rows-resemble-titles.md)
+- [A run's index held NULL for an added column](bug-run-index-null-after-add-column.md)
 - [Unnumbered: An answer saved with the window scope shown verified to other rows](bug-saved-window-scope.md)
 - [D13: `sql` dropped the end of a long script](bug-script-with-byte-order-mark-is-truncated.md)
 - [N147: A second latency spike stalled the chain for 14 to 28 s](bug-second-latency-spike.md)
