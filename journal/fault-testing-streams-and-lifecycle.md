@@ -61,6 +61,8 @@ One run of each on e55f18d2, which has the last fixes, with the same schedules a
 | `f` = 2 | 852 | 83 | 210 | 2 of 3 |
 | Upgrade | 1,137 | 67 | 265 | 1 of 4 |
 | Payments | 1,603 | 85 | 232 | 1 of 3 |
+| Lanes | 1,025 | 102 | 200 | 2 of 4 |
+| `bench` | 337 | | 4,000 | |
 
 Neither bug recurred. No honest node or client rejected an honest node's work, and no log had a panic. These checks failed:
 
@@ -70,7 +72,7 @@ Neither bug recurred. No honest node or client rejected an honest node's work, a
 | Six queries were refused as an overload, in the payments scenario | One expected to wait 2.1 s. The 8 cores were shared with 20 other nodes; whether the refusals were needed is not shown |
 | One returned answer was unpaid, in a run with wipes | As in round 1 |
 | A coordinator in the mode `omit-live-rows` rejected an honest piece | As in round 1 |
-| A pipe's error listed no ranges, and 80 of its rows were saved | It was interrupted twice, which is documented to exit at once. It said that sent rows may be saved |
+| Two pipes' errors listed no ranges, and 80 and 120 of their rows were saved | Each was interrupted twice, which is documented to exit at once. The errors said that sent rows may be saved |
 
 ## Not tested
 
