@@ -56,3 +56,14 @@ Today a proof of over 80 ms takes idle cores, and measured times correct the est
 | B | 103, wrong results | 6.37 s | 0.32% | 0.90 s | 0 | 0.60 s, 252 KB; 0.63 s, 387 KB |
 
 With seed 101 the total CPU hardly fell: 11.8 and 12.1 cores against 11.2 and 11.8. The gain on this workload is in the tail. The idle scan's answer grew, because it has more pieces.
+
+## Against e55f18d2
+
+One million rows, 4 nodes of 8 threads, 600 queries a minute for 30 s, no faults, seed 7937. Three alternating runs on an idle 32-core AMD EPYC (family 25, model 1) without IFMA, where e55f18d2 uses `avx2`. Each commit ran its own driver and default views. No run had a violation.
+
+| Build | Timed out, of 290 | All queries, p50; p99 | Writes, p50; p99 | Idle scan | Core-s per answer |
+|---|---|---|---|---|---|
+| `baseline` | 13, 35 and 19 | 2.5 to 5.8 s; a miss | 237 to 300 ms; 1.4 to 2.2 s | 1.2 to 1.3 s | 5.4 to 5.9 |
+| e55f18d2 | 0 | 83 to 86 ms; 232 to 288 ms | 243 to 252 ms; 0.42 s | 127 to 141 ms | 0.28 to 0.29 |
+
+The baseline was saturated, so its latencies are mostly queueing. In its second run the cores also waited 184 s for the host.
