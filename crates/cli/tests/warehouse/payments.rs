@@ -204,6 +204,15 @@ async fn check_interruptions(run_until: impl AsyncFn(&Fixture, &str, BoxFuture<'
     }
     run_sql(&fixture.buyer, &sql).await.unwrap();
     fixture.buyer.flush_payments().await;
+    // `take_answer` has no wallet to refill the escrow, whose remainder depends on the interruptions.
+    let table = fixture.read_table(&fixture.buyer).await;
+    let fund = vec![Operation::FundEscrows {
+        table: table.table.id,
+        clusters: vec![fixture.list_coordinators(&table)[0].cluster],
+        balance: 5 * 10 * fixture.network.genesis().parameters().credit_window_answers,
+    }];
+    let (session, deadline) = (fixture.buyer.session(), Instant::now() + TIMEOUT);
+    session.execute_transaction(fund, deadline).await.unwrap();
     // Free discards fill half of the window, and the last vouchers may still be on their way.
     let count = fixture.network.genesis().parameters().credit_window_answers / 4;
     assert_eq!(count_taken_answers(&fixture, count).await, count);
