@@ -112,6 +112,7 @@ impl Network {
         let [.., table] =
             ["a", "b", "c"].map(|name| chain.create_table(&owner, name, schema.clone().unwrap()));
         let batch = BatchInfo {
+            feed: None,
             writer: owner.identity(),
             session: SESSION,
             sequence: 0,

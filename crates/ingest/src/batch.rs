@@ -27,6 +27,7 @@ pub(crate) fn count_buffered_bytes(batch: &Batch) -> usize {
 /// newer client, finds no such session and sends the rows to a reserved lane instead.
 ///
 /// A table with a retention forgets its loads in the end, so there this also refuses their replay.
+/// The sessions of a feed are never deleted.
 fn check_reservation(
     state: &State,
     table: TableId,
@@ -37,6 +38,7 @@ fn check_reservation(
     let needs_reservation = (state.get_retention(table).is_some()
         || !first_rules.has_lane_reservations && matches!(lane, LaneId::Bulk(_)))
         && info.session.expires_at_ms == SessionId::NEVER_EXPIRES
+        && info.feed.is_none()
         && state
             .get_session(table, info.writer, info.session)
             .is_none();

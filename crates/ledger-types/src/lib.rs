@@ -45,6 +45,7 @@ pub use state::{
     access::Access,
     accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
     dictionary_quota::DictionaryQuota,
+    feeds::{FeedLink, FeedPosition, PositionTag, SessionTip},
     finished_loads::{CompletionCheck, FinishedLoad, LoadFingerprint},
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
     liveness::Liveness,

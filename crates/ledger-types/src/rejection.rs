@@ -110,6 +110,8 @@ pub enum Rejection {
     Superseded,
     #[error("another run of the same load has already saved these rows")]
     LoadFinished,
+    #[error("the batch does not continue the position of its feed")]
+    WrongFeedPosition,
 }
 
 impl Rejection {

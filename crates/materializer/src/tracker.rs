@@ -350,6 +350,7 @@ mod tests {
         let (mut tracked, mut sequences) = (TrackedTable::default(), 0..);
         let mut append_rows = |row_count| {
             let batch = BatchInfo {
+                feed: None,
                 writer: owner.identity(),
                 session: SessionId {
                     expires_at_ms: SessionId::NEVER_EXPIRES,

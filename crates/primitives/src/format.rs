@@ -157,6 +157,8 @@ define_format_rules! {
         has_column_changes,
         /// With the consent of its owner, a table's coordinators choose materialized views.
         has_automatic_views,
+        /// A batch can save the position of its feed.
+        has_feeds,
 
         // Plans, circuits and answers.
 

@@ -196,6 +196,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
     let (salt, rows) = ([0; 32], vec![0; 8]);
     let content_digest = Batch::compute_content_digest(&salt, &rows);
     let info = BatchInfo {
+        feed: None,
         writer,
         session: id,
         sequence: 0,

@@ -76,6 +76,7 @@ impl Fixture {
         let chain = &mut *self.network.0.lock();
         let mut lane = chain.state.get_lane(TableId(0), LaneId::Late).unwrap();
         let batch = BatchInfo {
+            feed: None,
             writer: self.session.identity(),
             session: SessionId {
                 expires_at_ms: SessionId::NEVER_EXPIRES,

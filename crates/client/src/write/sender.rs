@@ -432,6 +432,7 @@ impl SessionTask {
         let salt_input = (client.key().to_seed(), table, session, sequence);
         let salt = Digest::hash_value("tallyhouse/batch-salt/v1", &salt_input).0;
         let info = BatchInfo {
+            feed: None,
             writer: client.identity(),
             session: *session,
             sequence,

@@ -359,6 +359,7 @@ pub(super) mod tests {
         let schema = TableSchema::new(vec![Column::new("x", DataType::Integer, Role::Plain)]);
         let table = chain.create_table(&owner, "t", schema.unwrap());
         let batches = (0..500).map(|sequence| BatchInfo {
+            feed: None,
             writer: owner.identity(),
             session: SessionId {
                 expires_at_ms: SessionId::NEVER_EXPIRES,

@@ -30,7 +30,7 @@ pub(crate) use watchdog::Observations;
 
 use self::{
     clock::LaneClock,
-    queue::{BatchQueue, count_saved_batches, get_session_key},
+    queue::{BatchQueue, get_saved_tip, get_session_key},
     replica::SignedChunk,
     sequencer::Sequencer,
     watchdog::{Watchdog, check_responsive},
@@ -213,13 +213,13 @@ pub(crate) async fn handle_submission(
     let (assigned_lane, lane) = (&lane, activate_lane(&node, &lane));
     batches.retain(|batch| {
         let key = get_session_key(batch);
-        let saved_count = count_saved_batches(&state, table, key);
+        let saved = get_saved_tip(&state, table, key);
         let queue = &mut lane.shared.lock().queue;
         // Candidates forward their batches in every epoch, also after the writer has exited.
         if forwarder.is_none() {
             queue.renew_session(key, node.get_progress_ms());
         }
-        batch.info.sequence >= queue.get_next_sequence(key, saved_count)
+        batch.info.sequence >= queue.get_tip(key, saved).next_sequence
     });
     let mut reserved = Vec::new();
     for batch in batches {
@@ -247,17 +247,11 @@ pub(crate) async fn handle_submission(
     let mut result = Ok(());
     for entry in verified {
         result = result.and(entry.and_then(|(permit, batch)| {
-            let saved_count = count_saved_batches(&state, table, get_session_key(&batch));
+            let saved = get_saved_tip(&state, table, get_session_key(&batch));
             let LaneState {
                 queue, clock_ms, ..
             } = &mut *lane.shared.lock();
-            queue.insert_batch(
-                batch,
-                permit,
-                saved_count,
-                *clock_ms,
-                node.get_progress_ms(),
-            )
+            queue.insert_batch(batch, permit, saved, *clock_ms, node.get_progress_ms())
         }));
     }
     lane.change.notify_waiters();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tallyhouse_ledger::{SessionId, State, StateReader, TableId};
+use tallyhouse_ledger::{SessionId, SessionTip, State, StateReader, TableId};
 use tallyhouse_primitives::Identity;
 use tallyhouse_rpc::{RpcError, messages::ingest::Batch};
 use tallyhouse_runtime::Reservation;
@@ -19,22 +19,26 @@ const MAX_SKIPPED_BLOCKS: usize = 64;
 
 pub(super) type SessionKey = (Identity, SessionId);
 
-/// The next sequence of each session that has batches in unsaved chunks.
-pub(super) type PendingSequences = BTreeMap<SessionKey, u64>;
+/// The tip of each session that has batches in unsaved chunks.
+pub(super) type PendingSequences = BTreeMap<SessionKey, SessionTip>;
 
 pub(super) fn get_session_key(batch: &Batch) -> SessionKey {
     (batch.info.writer, batch.info.session)
 }
 
-/// Returns the number of saved batches of a session.
-pub(super) fn count_saved_batches(
+/// Returns the tip of a session's saved batches.
+pub(super) fn get_saved_tip(
     state: &State,
     table: TableId,
     (writer, session): SessionKey,
-) -> u64 {
-    state
-        .get_session(table, writer, session)
-        .map_or(0, |mark| mark.next_sequence)
+) -> SessionTip {
+    let mark = state.get_session(table, writer, session);
+    mark.map(|mark| mark.get_tip()).unwrap_or_default()
+}
+
+/// Returns the tip of the `unsaved` batches, unless the `saved` ones have reached it.
+fn select_later_tip(unsaved: Option<SessionTip>, saved: SessionTip) -> SessionTip {
+    (unsaved.filter(|tip| tip.next_sequence > saved.next_sequence)).unwrap_or(saved)
 }
 
 struct QueuedSession {
@@ -100,15 +104,17 @@ impl BatchQueue {
             .flat_map(|writer| writer.sessions.values_mut())
     }
 
-    /// Returns the sequence that follows the session's saved and queued batches.
-    pub fn get_next_sequence(&self, (writer, session): SessionKey, saved_count: u64) -> u64 {
+    /// Returns the tip of the session's `saved` and queued batches.
+    pub fn get_tip(&self, (writer, session): SessionKey, saved: SessionTip) -> SessionTip {
         let queued = self
             .writers
             .get(&writer)
             .and_then(|writer| writer.sessions.get(&session));
         let last = queued.and_then(|queued| queued.batches.back());
-        last.map_or(0, |(batch, _)| batch.info.sequence + 1)
-            .max(saved_count)
+        select_later_tip(
+            last.map(|(batch, _)| SessionTip::from_last_batch(&batch.info)),
+            saved,
+        )
     }
 
     /// Restarts the timeout of a session whose writer has sent a batch again.
@@ -124,12 +130,12 @@ impl BatchQueue {
         &mut self,
         batch: Batch,
         permit: Reservation,
-        saved_count: u64,
+        saved: SessionTip,
         now_ms: u64,
         progress_ms: u64,
     ) -> Result<(), RpcError> {
-        let expected = self.get_next_sequence(get_session_key(&batch), saved_count);
-        let actual = batch.info.sequence;
+        let tip = self.get_tip(get_session_key(&batch), saved);
+        let (expected, actual) = (tip.next_sequence, batch.info.sequence);
         if actual < expected {
             return Ok(());
         }
@@ -138,6 +144,8 @@ impl BatchQueue {
                 "the batch has sequence {actual}, expected {expected}"
             )));
         }
+        // Another process of the feed has sent the preceding batch. A receipt shows which is saved.
+        (tip.check_next_batch(&batch.info)).map_err(|x| RpcError::overloaded(x.to_string()))?;
         let writer = self.writers.entry(batch.info.writer).or_default();
         if writer.byte_count >= MAX_WRITER_BYTES || writer.sessions.len() > MAX_WRITER_SESSIONS {
             return Err(RpcError::overloaded(format!(
@@ -166,8 +174,9 @@ impl BatchQueue {
     pub fn prune(&mut self, state: &State, table: TableId, now_ms: u64, progress_ms: u64) {
         self.writers.retain(|identity, writer| {
             writer.sessions.retain(|id, session| {
-                let saved_count = count_saved_batches(state, table, (*identity, *id));
-                let is_saved = |(batch, _): &mut (Batch, _)| batch.info.sequence < saved_count;
+                let saved = get_saved_tip(state, table, (*identity, *id));
+                let is_saved =
+                    |(batch, _): &mut (Batch, _)| batch.info.sequence < saved.next_sequence;
                 while session.batches.pop_front_if(is_saved).is_some() {
                     (session.waiting_since_ms, session.turn) = (now_ms, Turn::default());
                     session.expires_at_ms = progress_ms + SESSION_TIMEOUT_MS;
@@ -183,7 +192,8 @@ impl BatchQueue {
                     .take_while(|entry| is_allowed(entry))
                     .count();
                 session.batches.truncate(allowed_count);
-                allowed_count > 0 && progress_ms < session.expires_at_ms
+                let is_next = |(batch, _): &(Batch, _)| saved.check_next_batch(&batch.info).is_ok();
+                session.batches.front().is_some_and(is_next) && progress_ms < session.expires_at_ms
             });
             let batches = writer
                 .sessions
@@ -235,18 +245,22 @@ impl BatchQueue {
     /// sessions that have waited longest for a turn. It skips those that `pending` covers.
     pub fn select_batches(
         &mut self,
+        state: &State,
+        table: TableId,
         pending: &PendingSequences,
         mut capacity: ChunkCapacity,
     ) -> Vec<Batch> {
         self.selection_count += 1;
         let selection_count = self.selection_count;
-        let mut cursors = Vec::from_iter(self.iter_sessions().map(|session| {
-            let index = session.batches.partition_point(|(batch, _)| {
-                pending
-                    .get(&get_session_key(batch))
-                    .is_some_and(|next| batch.info.sequence < *next)
-            });
-            (session, index)
+        let mut cursors = Vec::from_iter(self.iter_sessions().filter_map(|session| {
+            let key = get_session_key(&session.batches.front()?.0);
+            let tip =
+                select_later_tip(pending.get(&key).copied(), get_saved_tip(state, table, key));
+            let index =
+                (session.batches).partition_point(|(x, _)| x.info.sequence < tip.next_sequence);
+            tip.check_next_batch(&session.batches.get(index)?.0.info)
+                .ok()?;
+            Some((session, index))
         }));
         cursors.sort_by_key(|(session, _)| session.last_selection);
         let mut batches = Vec::new();

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyhouse_ledger::{
-    ChunkHeader, DayCounts, Lane, LaneId, Rejection, State, StateReader, Unit,
+    ChunkHeader, DayCounts, Lane, LaneId, Rejection, SessionTip, State, StateReader, Unit,
 };
 use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
 use tallyhouse_rpc::{
@@ -20,7 +20,7 @@ use super::{
     clock::estimate_digit_count,
     count_chunk_rows, get_assigned_lane, get_proposal_timeout,
     precomputation::list_full_pages,
-    queue::{PendingSequences, count_saved_batches, get_session_key},
+    queue::{PendingSequences, get_saved_tip, get_session_key},
 };
 use crate::{
     batch::{ChunkCapacity, count_buffered_bytes, verify_batch},
@@ -340,18 +340,13 @@ fn advance_sequences(
     proposal: &ProposeChunk,
     mut pending: PendingSequences,
 ) -> Result<PendingSequences, Rejection> {
-    let count_saved = |key| count_saved_batches(state, proposal.table, key);
-    pending.retain(|key, next| *next > count_saved(*key));
+    let get_saved = |key| get_saved_tip(state, proposal.table, key);
+    pending.retain(|key, tip| tip.next_sequence > get_saved(*key).next_sequence);
     for batch in &proposal.batches {
         let key = get_session_key(batch);
-        let next = pending.entry(key).or_insert_with(|| count_saved(key));
-        if batch.info.sequence != *next {
-            return Err(Rejection::WrongSequence {
-                expected: *next,
-                actual: batch.info.sequence,
-            });
-        }
-        *next += 1;
+        let tip = pending.entry(key).or_insert_with(|| get_saved(key));
+        tip.check_next_batch(&batch.info)?;
+        *tip = SessionTip::from_last_batch(&batch.info);
     }
     Ok(pending)
 }

@@ -119,7 +119,7 @@ impl Sequencer {
             .shared
             .lock()
             .queue
-            .select_batches(sequences, capacity);
+            .select_batches(state, lane.table, sequences, capacity);
         if batches.is_empty() {
             return None;
         }

@@ -111,6 +111,7 @@ impl Fixture {
             long_texts: Default::default(),
         });
         let info = BatchInfo {
+            feed: None,
             writer: writer.key.identity(),
             session: writer.session,
             sequence: sequence as u64,

@@ -1,6 +1,7 @@
 //! Deterministic simulations of the ledger, ingest, storage and repair together.
 
 mod candidates;
+mod feeds;
 mod fixture;
 mod full_disks;
 mod growth;

@@ -6,7 +6,7 @@ use tallyhouse_primitives::{Digest, Geometry, Identity, Level, Signable, codec::
 use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
 use crate::{
-    DayCounts, LaneId, Rejection, SessionId, TableId, UnitId, ViewId, list_changed_units,
+    DayCounts, FeedLink, LaneId, Rejection, SessionId, TableId, UnitId, ViewId, list_changed_units,
     rejection::check_limit,
 };
 
@@ -54,6 +54,8 @@ pub struct BatchInfo {
     pub sequence: u64,
     /// A salted digest of the rows.
     pub content_digest: Digest,
+    #[serde(with = "Extension::<4>")]
+    pub feed: Option<FeedLink>,
     /// At least 1.
     pub row_count: u32,
 }

@@ -7,7 +7,10 @@ use tallyhouse_primitives::{
     ClusterId, Digest, FormatRules, Geometry, Level, NodeId, codec::Extension,
 };
 
-use crate::{BatchInfo, Genesis, LaneId, Membership, Placement, Rejection, SegmentId, TableId};
+use crate::{
+    BatchInfo, FeedPosition, Genesis, LaneId, Membership, Placement, Rejection, SegmentId,
+    SessionTip, TableId,
+};
 
 /// How long after a session's expiry the state keeps it. Chunks signed before the expiry are still
 /// accepted, and receipts are still provable, during this time.
@@ -48,6 +51,9 @@ pub struct Vote {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Session {
     pub lane: LaneId,
+    /// That of the last batch, if it belongs to a feed.
+    #[serde(with = "Extension::<4>")]
+    pub position: Option<FeedPosition>,
     /// The number of saved batches: exactly those with a lower sequence are saved.
     pub next_sequence: u64,
     pub row_count: u64,
@@ -129,9 +135,17 @@ impl Session {
     pub fn new(lane: LaneId) -> Self {
         Self {
             lane,
+            position: None,
             next_sequence: 0,
             row_count: 0,
             batches_digest: Digest::default(),
+        }
+    }
+
+    pub fn get_tip(&self) -> SessionTip {
+        SessionTip {
+            next_sequence: self.next_sequence,
+            position_tag: self.position.map(|x| x.tag).unwrap_or_default(),
         }
     }
 
@@ -143,12 +157,8 @@ impl Session {
                 actual: lane,
             });
         }
-        if batch.sequence != self.next_sequence {
-            return Err(Rejection::WrongSequence {
-                expected: self.next_sequence,
-                actual: batch.sequence,
-            });
-        }
+        self.get_tip().check_next_batch(batch)?;
+        self.position = batch.feed.map(|link| link.position);
         self.next_sequence += 1;
         self.row_count += u64::from(batch.row_count);
         self.batches_digest = Digest::hash_value(

@@ -4,6 +4,7 @@ pub mod access;
 pub mod accounts;
 pub mod dictionary_quota;
 pub mod entry;
+pub mod feeds;
 pub mod finished_loads;
 pub mod lanes;
 pub mod liveness;

@@ -9,7 +9,7 @@ pub(crate) mod trie;
 
 use std::{fmt, sync::Arc};
 
-use tallyhouse_primitives::{Digest, Identity, Level, NodeId};
+use tallyhouse_primitives::{Digest, FormatRules, Identity, Level, NodeId};
 use tallyhouse_schema::{ColumnIndex, Dictionaries, Value};
 
 use self::{
@@ -395,6 +395,12 @@ impl State {
     /// because it depends on pending chunks.
     pub fn check_batch(&self, table: TableId, batch: &BatchInfo) -> Result<(), Rejection> {
         self.check_privilege(table, batch.writer, Privilege::Insert)?;
+        if batch.feed.is_some() && !self.header.get_rules().has_feeds {
+            return Err(Rejection::UnsupportedFormat {
+                required: FormatRules::find_first_version(|rules| rules.has_feeds),
+                current: self.header.version,
+            });
+        }
         let parameters = self.genesis.parameters();
         let max_session_count = self.get_session_limit(batch.session)?;
         if self

@@ -117,6 +117,7 @@ impl Fixture {
             nonce: self.session_count.to_le_bytes(),
         };
         BatchInfo {
+            feed: None,
             writer,
             session,
             sequence: 0,

@@ -240,6 +240,7 @@ fn a_receipt_covers_every_batch_and_an_outcome_its_signer() {
         let mut session = Session::new(STREAM);
         for (sequence, byte) in [(0, byte), (1, 0)] {
             let batch = BatchInfo {
+                feed: None,
                 sequence,
                 content_digest: Digest([byte; 32]),
                 ..batch

@@ -14,6 +14,7 @@ fn an_oversized_transaction_of_an_old_client_fits_beside_an_append_but_not_twice
     let schema = TableSchema::new(vec![Column::new("x", DataType::Integer, Role::Dimension)]);
     let table = chain.create_table(&owner, "t", schema.unwrap());
     let batch = BatchInfo {
+        feed: None,
         writer: owner.identity(),
         session: SessionId {
             expires_at_ms: SessionId::NEVER_EXPIRES,
@@ -57,6 +58,7 @@ fn build_full_chunks(
     );
     let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
     let build_batch = |index: u128| BatchInfo {
+        feed: None,
         writer,
         session: SessionId {
             expires_at_ms: SessionId::NEVER_EXPIRES,

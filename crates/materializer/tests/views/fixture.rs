@@ -341,6 +341,7 @@ impl Fixture {
         let built = build_units(&KEY, &self.store, &append).unwrap();
         self.store.insert_objects(&built.objects).unwrap();
         let batch = BatchInfo {
+            feed: None,
             writer,
             session: SessionId {
                 expires_at_ms: SessionId::NEVER_EXPIRES,
