@@ -107,6 +107,61 @@ def test_files_of_earlier_schemas_load_once(owner: User, tmp_path: Path) -> None
     assert owner.query_rows(f"{by_month} ORDER BY 1") == [["2026-02-01", 1], [None, 4]]
 
 
+@pytest.mark.parametrize(
+    ("table", "columns", "changes"),
+    [
+        ("added", "id INT", ["ADD b INT", "ADD c INT"]),
+        ("replaced", "id INT, b INT", ["DROP b, ADD b VARCHAR", "DROP b", "ADD b INT"]),
+        ("renamed", "id INT, b INT", ["RENAME b TO c", "ADD b INT"]),
+        ("retargeted", "id INT, c INT", ["RENAME c TO b"]),
+    ],
+)
+def test_file_whose_field_fills_another_column_loads_once(
+    owner: User, tmp_path: Path, table: str, columns: str, changes: list[str]
+) -> None:
+    owner.run_sql(f"CREATE TABLE {table} (n INT, {columns})")
+    for index, change in enumerate(["", *changes]):
+        if change:
+            owner.run_sql(f"ALTER TABLE {table} {change}")
+        (tmp_path / f"{index}.csv").write_text(f"n,id,b\n0,{index},7\n")
+        flags = ["--ignore-extra-columns", "--allow-missing-columns"]
+        owner.run_command("load", *flags, table, tmp_path)
+    expected = [[index] for index in range(len(changes) + 1)]
+    assert owner.query_rows(f"SELECT id FROM {table} ORDER BY 1") == expected
+
+
+def test_rows_that_differ_only_in_an_added_column_are_never_dropped(
+    owner: User, tmp_path: Path
+) -> None:
+    def load_file(text: str, expected_code: int = 0) -> str:
+        (path := tmp_path / "rows.csv").write_text(text)
+        return owner.run_command("load", "exports", path, expected_code=expected_code).stderr
+
+    owner.run_sql("CREATE TABLE exports (id INT)")
+    load_file("id\n1\n")
+    owner.run_sql("ALTER TABLE exports ADD b INT")
+    message = load_file("id,b\n1,7\n", expected_code=2)
+    assert "--allow-duplicates" in message
+    assert "--ignore-extra-columns" in message
+    for text in ["id\n2\n", "id,b\n2,7\n", "id,b\n2,8\n", "id,b\n2,7\n"]:
+        load_file(text)
+    expected = [[1, None], [2, 7], [2, 8], [2, None]]
+    assert owner.query_rows("SELECT * FROM exports ORDER BY 1, 2") == expected
+
+
+def test_drop_column_drops_only_the_indexes_that_name_it(owner: User) -> None:
+    owner.run_sql("""
+        CREATE TABLE cranes (port VARCHAR, moves INT)
+            WITH (dimensions = 'port', measures = 'moves');
+        ALTER TABLE cranes ADD teu INT WITH (measures = 'teu');
+        CREATE INDEX implicit ON cranes (port, teu);
+        CREATE INDEX including ON cranes (port) INCLUDE (moves);
+        CREATE INDEX keyed ON cranes (port, moves);
+        ALTER TABLE cranes DROP moves""")
+    names = {row[0] for row in owner.query_rows("SHOW VIEWS ON cranes")}
+    assert names & {"implicit", "including", "keyed"} == {"implicit"}
+
+
 def test_open_connections_follow_column_changes(owner: User) -> None:
     with owner.run_proxy() as uri, psycopg.connect(uri, autocommit=True) as connection:
         connection.execute("CREATE TABLE items (a INT NOT NULL, b INT) WITH (measures = 'a, b')")

@@ -112,6 +112,8 @@ pub enum Rejection {
     LoadFinished,
     #[error("the batch does not continue the position of its feed")]
     WrongFeedPosition,
+    #[error("ALTER TABLE changed the columns while the load was starting; run it again")]
+    SchemaChanged,
 }
 
 impl Rejection {

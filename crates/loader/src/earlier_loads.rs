@@ -3,9 +3,10 @@
 //! The ledger has only keyed hashes of ids, and an unfinished load looks like a finished one of a
 //! shorter file. So only that release's reading of the file can find its load.
 
-use tallyhouse_client::{ClientError, LoadOrigin, find_earlier_load};
+use tallyhouse_client::{ClientError, LoadHistory, LoadOrigin};
+use tallyhouse_schema::TableSchema;
 
-use crate::{CheckedFile, EmptyRows, Loader, ReadOptions, ReaderVersion};
+use crate::{CheckedFile, EmptyRows, ReadOptions, ReaderVersion};
 
 /// Returns the options with which `version` may have loaded a file that now has `options`: the same,
 /// and those without the ones that only today's errors ask for.
@@ -59,76 +60,81 @@ fn report_release_0_3_reading(file: &CheckedFile) -> ClientError {
     ))
 }
 
-impl Loader {
-    /// Returns `file` as `options` read it, if those are other rows and an earlier load had them.
-    async fn find_earlier_reading(
-        &self,
-        file: &CheckedFile,
-        options: ReadOptions,
-    ) -> Result<Option<(CheckedFile, LoadOrigin)>, ClientError> {
-        let mut source = match options.version.precedes_release_0_3() {
-            true => file.earlier_source.clone(),
-            false => file.source.clone(),
-        };
-        source.partition_keys.clear();
-        let earlier = CheckedFile::check(source, &file.schema, &options, |_| {}).await;
-        let Some(earlier) = earlier
-            .ok()
-            .filter(|earlier| earlier.rows_digest != file.rows_digest)
-        else {
-            return Ok(None);
-        };
-        let find_load = |id| find_earlier_load(&self.session, &self.table, id, self.timeout);
-        let Some(origin) = find_load(earlier.rows_digest).await? else {
-            return Ok(None);
-        };
-        let is_resumed = find_load(file.derive_load_id()).await?.is_some();
-        Ok((!is_resumed).then_some((earlier, origin)))
-    }
+/// Returns `file` as `options` read it, if those are other rows and an earlier load had them.
+async fn find_earlier_reading(
+    history: &LoadHistory,
+    initial_schema: &TableSchema,
+    file: &CheckedFile,
+    options: ReadOptions,
+) -> Result<Option<(CheckedFile, LoadOrigin)>, ClientError> {
+    let mut source = match options.version.precedes_release_0_3() {
+        true => file.earlier_source.clone(),
+        false => file.source.clone(),
+    };
+    source.partition_keys.clear();
+    let earlier = CheckedFile::check(source, initial_schema, &options, |_| {}).await;
+    let Some(earlier) = earlier
+        .ok()
+        .filter(|earlier| earlier.rows_digest != file.rows_digest)
+    else {
+        return Ok(None);
+    };
+    let Some(origin) = history.find_load(earlier.rows_digest).await? else {
+        return Ok(None);
+    };
+    let version = history.table().definition.earlier_schemas.len();
+    let id = file.derive_load_id(file.rows_digest, version);
+    let is_resumed = history.find_load(id).await?.is_some();
+    Ok((!is_resumed).then_some((earlier, origin)))
+}
 
-    /// Returns the rows of `file` that release 0.1 started to load, if they differ from today's.
-    /// Fails if release 0.2 may have loaded the file, since its loads look like those of another file.
-    pub(crate) async fn resolve_earlier_load(
-        &self,
-        file: &CheckedFile,
-    ) -> Result<Option<CheckedFile>, ClientError> {
-        if self.allows_duplicates {
-            return Ok(None);
-        }
-        let options = ReadOptions {
-            version: ReaderVersion::Release0_3,
-            allows_missing_columns: file.options.allows_missing_columns || file.has_added_columns,
-            rejects_total_row: false,
-            ..file.options.clone()
-        };
-        if !tallyhouse_primitives::FormatRules::new(self.session.genesis().config().version)
-            .has_lane_reservations
-        {
-            for options in list_earlier_options(&options, ReaderVersion::Release0_1Uncorrected) {
-                if let Some((earlier, LoadOrigin::Format1)) =
-                    self.find_earlier_reading(file, options).await?
-                {
-                    if file.differs_from_release_0_3 {
-                        return Err(report_release_0_3_reading(file));
-                    }
-                    return check_release_0_1_reading(file, earlier).await.map(Some);
+/// Returns the rows of `file` that release 0.1 started to load, if they differ from today's.
+/// Fails if release 0.2 may have loaded the file, since its loads look like those of another file.
+pub(crate) async fn resolve_earlier_load(
+    history: &LoadHistory,
+    initial_schema: &TableSchema,
+    file: &CheckedFile,
+) -> Result<Option<CheckedFile>, ClientError> {
+    let is_altered = file.schema != *initial_schema;
+    let options = ReadOptions {
+        version: ReaderVersion::Release0_3,
+        allows_missing_columns: file.options.allows_missing_columns || file.has_added_columns,
+        ignores_extra_columns: file.options.ignores_extra_columns || is_altered,
+        rejects_total_row: false,
+        ..file.options.clone()
+    };
+    if !tallyhouse_primitives::FormatRules::new(history.session().genesis().config().version)
+        .has_lane_reservations
+    {
+        for options in list_earlier_options(&options, ReaderVersion::Release0_1Uncorrected) {
+            if let Some((earlier, LoadOrigin::Format1)) =
+                find_earlier_reading(history, initial_schema, file, options).await?
+            {
+                if file.differs_from_release_0_3 {
+                    return Err(report_release_0_3_reading(file));
                 }
+                return check_release_0_1_reading(file, earlier).await.map(Some);
             }
         }
-        if file.differs_from_release_0_2 {
-            for options in list_earlier_options(&options, ReaderVersion::Release0_2) {
-                if self.find_earlier_reading(file, options).await?.is_some() {
-                    return Err(ClientError::invalid(
-                        "an earlier load had these rows as release 0.2 read them: without rows of only blank fields, with \"\" as NULL, with NaN as a text, without --null for numbers or with a data frame's times truncated; use --allow-duplicates to add all rows again",
-                    ));
-                }
-            }
-        }
-        if file.differs_from_release_0_3
-            && self.find_earlier_reading(file, options).await?.is_some()
-        {
-            return Err(report_release_0_3_reading(file));
-        }
-        Ok(None)
     }
+    if file.differs_from_release_0_2 {
+        for options in list_earlier_options(&options, ReaderVersion::Release0_2) {
+            if find_earlier_reading(history, initial_schema, file, options)
+                .await?
+                .is_some()
+            {
+                return Err(ClientError::invalid(
+                    "an earlier load had these rows as release 0.2 read them: without rows of only blank fields, with \"\" as NULL, with NaN as a text, without --null for numbers or with a data frame's times truncated; use --allow-duplicates to add all rows again",
+                ));
+            }
+        }
+    }
+    if file.differs_from_release_0_3
+        && find_earlier_reading(history, initial_schema, file, options)
+            .await?
+            .is_some()
+    {
+        return Err(report_release_0_3_reading(file));
+    }
+    Ok(None)
 }

@@ -29,13 +29,16 @@ impl FileSet {
             && let Some(path) = &file.source.path
         {
             let path = path.canonicalize()?;
-            let paths = self.equal_files.entry(file.rows_digest).or_default();
-            file.copy_index = paths
-                .iter()
-                .position(|other| *other == path)
-                .unwrap_or(paths.len());
-            if file.copy_index == paths.len() {
-                paths.push(path);
+            for digest in &file.prefix_digests {
+                let paths = self.equal_files.entry(*digest).or_default();
+                let index = paths
+                    .iter()
+                    .position(|other| *other == path)
+                    .unwrap_or(paths.len());
+                file.copy_indexes.insert(*digest, index);
+                if index == paths.len() {
+                    paths.push(path.clone());
+                }
             }
         }
         Ok(())

@@ -3,22 +3,30 @@
 //! An error in a file therefore saves nothing. The digest of the rows is the load's id, so that
 //! running a load again adds only the rows that are still missing.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    borrow::Cow,
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use tallyhouse_client::{
-    ClientError, DimensionValues, Load, LoadOptions, LoadReport, Session, WriteError,
+    ClientError, DimensionValues, Load, LoadHistory, LoadOptions, LoadReport, Session, WriteError,
 };
 use tallyhouse_ledger::{MAX_DICTIONARY_VALUES, TableName};
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::{RowBatch, TableSchema, Value};
+use tallyhouse_schema::{TableSchema, Value};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     InputError, ReadOptions, SkippedLine, Source,
     columns::{build_name_key, find_column},
+    earlier_loads::resolve_earlier_load,
+    earlier_schemas::find_earlier_schema_load,
     name_symbols::InputNames,
     partitions::PartitionKey,
     pipeline::RowNotes,
+    row_digest::{RowsHasher, SerializedRows},
     text::ValueParser,
     totals::ColumnTotals,
 };
@@ -39,14 +47,19 @@ pub struct Loader {
 }
 
 /// A file whose rows are all valid for a schema.
+#[derive(Clone)]
 pub struct CheckedFile {
     pub(crate) source: Source,
     pub(crate) schema: TableSchema,
     pub(crate) options: ReadOptions,
     /// Covers the values in order and the partition, and not their spelling or format.
     pub(crate) rows_digest: Digest,
-    /// The number of earlier files of its dataset that have the same `rows_digest`.
-    pub(crate) copy_index: usize,
+    /// At each index, what `rows_digest` would be with only that many added columns.
+    pub(crate) prefix_digests: Vec<Digest>,
+    /// For each of those, the number of earlier files of its dataset that have it too.
+    pub(crate) copy_indexes: HashMap<Digest, usize>,
+    /// Those of `source`, and those that do not apply to `schema`.
+    pub(crate) all_partition_keys: Vec<PartitionKey>,
     batch_hashes: Vec<blake3::Hash>,
     pub(crate) names: InputNames,
     /// Whether release 0.2 read other rows.
@@ -64,43 +77,6 @@ pub struct CheckedFile {
     pub dimension_values: DimensionValues,
 }
 
-/// Returns an injective encoding of `rows`, row by row.
-fn serialize_rows(rows: &RowBatch, initial_column_count: usize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(rows.row_count() * rows.columns.len() * 6);
-    for row in 0..rows.row_count() {
-        for (index, values) in rows.columns.iter().enumerate() {
-            // `ADD COLUMN` must not change the id of a load, or a repeated one would add its rows again.
-            if index >= initial_column_count {
-                if values[row] == Value::Null {
-                    continue;
-                }
-                bytes.extend([u8::MAX - 2, index as u8]);
-            }
-            match &values[row] {
-                Value::Null => bytes.push(u8::MAX),
-                Value::Integer(integer) => {
-                    let zigzag = ((integer << 1) ^ (integer >> 127)) as u128;
-                    let length = 16 - zigzag.leading_zeros() as usize / 8;
-                    bytes.push(length as u8);
-                    bytes.extend_from_slice(&zigzag.to_le_bytes());
-                    bytes.truncate(bytes.len() - 16 + length);
-                }
-                // UTF-8 contains neither delimiter.
-                Value::Text(text) => {
-                    bytes.push(u8::MAX - 1);
-                    bytes.extend_from_slice(text.as_bytes());
-                    bytes.push(u8::MAX - 1);
-                }
-            }
-        }
-    }
-    bytes
-}
-
-fn count_initial_columns(schema: &TableSchema) -> usize {
-    schema.select_stable_prefix(0).columns().len()
-}
-
 impl CheckedFile {
     /// Reads all of `source`, and reports the fraction that is read to `report_progress`.
     pub async fn check(
@@ -109,20 +85,20 @@ impl CheckedFile {
         options: &ReadOptions,
         report_progress: impl Fn(f64),
     ) -> Result<Self, InputError> {
+        let all_partition_keys = source.partition_keys.clone();
         source.partition_keys.retain(|key| key.applies_to(schema));
         let task_schema = schema.clone();
-        let initial_column_count = count_initial_columns(schema);
         let mut batches = source.read_batches(schema, options, move |rows| {
             let values = DimensionValues::from_rows(&task_schema, &rows);
-            let bytes = serialize_rows(&rows, initial_column_count);
+            let bytes = SerializedRows::new(&rows, &task_schema);
             (
-                blake3::hash(&bytes),
+                bytes.compute_hash(),
                 bytes,
                 ColumnTotals::from_rows(&rows),
                 values,
             )
         });
-        let mut hasher = blake3::Hasher::new_derive_key("tallyhouse/loaded-rows/v1");
+        let mut hasher = RowsHasher::new(schema);
         let mut totals = ColumnTotals::default();
         let mut file = Self {
             earlier_source: source.clone(),
@@ -130,7 +106,9 @@ impl CheckedFile {
             schema: schema.clone(),
             options: options.clone(),
             rows_digest: Digest([0; 32]),
-            copy_index: 0,
+            prefix_digests: Vec::new(),
+            copy_indexes: HashMap::new(),
+            all_partition_keys,
             batch_hashes: Vec::new(),
             names: InputNames::default(),
             differs_from_release_0_2: false,
@@ -147,7 +125,7 @@ impl CheckedFile {
             check_value_counts(&file.dimension_values, schema)?;
             totals.append_totals(batch_totals, &batch.notes);
             file.record_notes(batch.notes)?;
-            hasher.update(&bytes);
+            hasher.add_rows(&bytes);
             file.batch_hashes
                 .extend((batch.row_count > 0).then_some(hash));
             file.row_count += batch.row_count as u64;
@@ -156,9 +134,30 @@ impl CheckedFile {
         if let Some((_, error)) = totals.find_total_row(schema, options) {
             return Err(error);
         }
-        file.rows_digest = Digest(hasher.finalize().into());
-        file.add_partition_to_digest();
+        file.prefix_digests = hasher.compute_prefix_digests();
+        file.add_partition_to_digests();
+        file.rows_digest = file.prefix_digests[file.prefix_digests.len() - 1];
         Ok(file)
+    }
+
+    /// Reads the same file of the same dataset for another `schema` or with other `options`.
+    pub(crate) async fn check_again(
+        &self,
+        schema: &TableSchema,
+        options: &ReadOptions,
+    ) -> Result<Self, InputError> {
+        let mut source = self.source.clone();
+        source.partition_keys.clone_from(&self.all_partition_keys);
+        let file = Self::check(source, schema, options, |_| {}).await?;
+        Ok(Self {
+            copy_indexes: HashMap::from([(
+                file.rows_digest,
+                self.get_copy_index(file.rows_digest),
+            )]),
+            earlier_source: self.earlier_source.clone(),
+            differs_from_release_0_2: self.differs_from_release_0_2,
+            ..file
+        })
     }
 
     /// `notes` belong to the rows after the first `row_count`.
@@ -176,7 +175,7 @@ impl CheckedFile {
 
     /// Adds the keys that the rows do not show: skipped ones, and NULLs. Without the latter, the
     /// partition of NULL would have the id that release 0.3 gave an equal file of any partition.
-    fn add_partition_to_digest(&mut self) {
+    fn add_partition_to_digests(&mut self) {
         let is_hidden = |key: &&PartitionKey| match find_column(&self.schema, &key.name) {
             Some(column) => {
                 let parser = &ValueParser::build_for_schema(&self.schema)[column];
@@ -187,16 +186,28 @@ impl CheckedFile {
         let keys = self.source.partition_keys.iter().filter(is_hidden);
         let keys = BTreeSet::from_iter(keys.map(|key| (build_name_key(&key.name), &key.text)));
         if !keys.is_empty() {
-            self.rows_digest =
-                Digest::hash_value("tallyhouse/loaded-partition/v1", &(self.rows_digest, keys));
+            for digest in &mut self.prefix_digests {
+                *digest = Digest::hash_value("tallyhouse/loaded-partition/v1", &(*digest, &keys));
+            }
             self.differs_from_release_0_3 = true;
         }
     }
 
-    pub(crate) fn derive_load_id(&self) -> Digest {
-        match self.copy_index as u64 {
-            0 => self.rows_digest,
-            index => Digest::hash_value("tallyhouse/loaded-copy/v1", &(self.rows_digest, index)),
+    fn get_copy_index(&self, rows_digest: Digest) -> usize {
+        let index =
+            (self.copy_indexes.get(&rows_digest)).or(self.copy_indexes.get(&self.rows_digest));
+        index.copied().unwrap_or(0)
+    }
+
+    /// Returns the id of this file's load in `schema_version`, in which it has `rows_digest`.
+    pub(crate) fn derive_load_id(&self, rows_digest: Digest, schema_version: usize) -> Digest {
+        let id = match self.get_copy_index(rows_digest) as u64 {
+            0 => rows_digest,
+            index => Digest::hash_value("tallyhouse/loaded-copy/v1", &(rows_digest, index)),
+        };
+        match schema_version as u64 {
+            0 => id,
+            version => Digest::hash_value("tallyhouse/loaded-schema/v4", &(id, version)),
         }
     }
 
@@ -223,32 +234,53 @@ pub(crate) fn report_interrupt() -> ClientError {
 }
 
 impl Loader {
+    /// Returns the load of `file`, and the reading of it that the load expects.
+    async fn start_load<'a>(
+        &self,
+        file: &'a CheckedFile,
+    ) -> Result<(Load, Cow<'a, CheckedFile>), ClientError> {
+        let history = LoadHistory::open(&self.session, &self.table, self.timeout).await?;
+        let definition = &history.table().definition;
+        let schemas = definition.list_schemas().map_err(ClientError::invalid)?;
+        if !schemas.contains(&file.schema) {
+            return Err(ClientError::invalid(
+                "the table was replaced during the load",
+            ));
+        }
+        let mut file = match file.schema == definition.schema {
+            true => Cow::Borrowed(file),
+            false => Cow::Owned(file.check_again(&definition.schema, &file.options).await?),
+        };
+        let mut version = schemas.len() - 1;
+        if !self.allows_duplicates {
+            if let Some(earlier) = find_earlier_schema_load(&history, &schemas, &file).await? {
+                (version, file) = (earlier.0, Cow::Owned(earlier.1));
+            } else if let Some(earlier) = resolve_earlier_load(&history, &schemas[0], &file).await?
+            {
+                (version, file) = (0, Cow::Owned(earlier));
+            }
+        }
+        let options = LoadOptions {
+            id: (!self.allows_duplicates).then(|| file.derive_load_id(file.rows_digest, version)),
+            timeout: self.timeout,
+            ..LoadOptions::default()
+        };
+        let mut load = history.start_load(version, options)?;
+        load.check_dimensions(file.dimension_values.clone()).await?;
+        Ok((load, file))
+    }
+
     /// Saves the rows of `file`, and reports the number of saved rows to `report_progress`.
     pub async fn load_file(
         &self,
         file: &CheckedFile,
         report_progress: impl Fn(u64),
     ) -> Result<LoadReport, WriteError> {
-        let earlier = self
-            .interrupt
-            .run_until_cancelled(self.resolve_earlier_load(file));
-        let earlier = earlier.await.ok_or_else(report_interrupt)??;
-        let file = earlier.as_ref().unwrap_or(file);
-        let id = (!self.allows_duplicates).then(|| file.derive_load_id());
-        let options = LoadOptions {
-            id,
-            timeout: self.timeout,
-            ..LoadOptions::default()
-        };
-        let start = self.interrupt.run_until_cancelled(async {
-            let mut load = Load::start(&self.session, &self.table, options).await?;
-            load.check_dimensions(file.dimension_values.clone()).await?;
-            Ok::<_, ClientError>(load)
-        });
-        let mut load = start.await.ok_or_else(report_interrupt)??;
+        let start = self.interrupt.run_until_cancelled(self.start_load(file));
+        let (mut load, file) = start.await.ok_or_else(report_interrupt)??;
         let send = self
             .interrupt
-            .run_until_cancelled(send_rows(file, &mut load, report_progress));
+            .run_until_cancelled(send_rows(&file, &mut load, report_progress));
         match send.await.unwrap_or_else(|| Err(report_interrupt())) {
             Ok(()) => load.finish().await,
             Err(cause) => Err(load.abort(cause).await),
@@ -261,21 +293,11 @@ async fn send_rows(
     load: &mut Load,
     report_progress: impl Fn(u64),
 ) -> Result<(), ClientError> {
-    let schema = &load.table().definition.schema;
-    let column_count = schema.columns().len();
-    if !schema.is_successor_of(&file.schema) {
-        return Err(ClientError::invalid(
-            "the table was replaced, or a column renamed, during the load",
-        ));
-    }
-    let initial_column_count = count_initial_columns(&file.schema);
+    let schema = file.schema.clone();
     let mut batches = file
         .source
         .read_batches(&file.schema, &file.options, move |rows| {
-            (
-                blake3::hash(&serialize_rows(&rows, initial_column_count)),
-                rows,
-            )
+            (SerializedRows::new(&rows, &schema).compute_hash(), rows)
         });
     let mut expected_hashes = file.batch_hashes.iter();
     loop {
@@ -284,9 +306,7 @@ async fn send_rows(
             expected_hashes.next(),
         ) {
             (None, None) => return load.flush_batches().await,
-            (Some((hash, mut rows)), Some(expected)) if hash == *expected => {
-                let row_count = rows.row_count();
-                (rows.columns).resize_with(column_count, || vec![Value::Null; row_count]);
+            (Some((hash, rows)), Some(expected)) if hash == *expected => {
                 load.write_rows(rows).await.map_err(|error| error.cause)?
             }
             _ => return Err(ClientError::invalid("the file changed during the load")),

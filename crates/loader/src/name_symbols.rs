@@ -7,7 +7,7 @@ use tallyhouse_schema::TableSchema;
 use crate::{InputError, error::quote_text, pipeline::RowNotes};
 
 /// The input's first name for each column, by the column's index.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct InputNames(BTreeMap<usize, String>);
 
 /// Returns the characters of `name`, such as `$` or `%`, that are neither in a word nor separate words.

@@ -108,6 +108,9 @@ pub struct ViewDefinition {
     pub is_merged: bool,
     /// The defining statement. Clients run that of a materialized view that is read by name.
     pub sql: String,
+    /// Whether the aggregates of an index list columns that its statement does not name.
+    #[serde(with = "Extension::<4>")]
+    pub has_implicit_columns: bool,
     /// If that of an index has aggregates, the index holds only their columns and its keys.
     pub plan: QueryPlan,
 }
@@ -164,6 +167,7 @@ impl ViewDefinition {
             kind: ViewKind::Index,
             is_merged: false,
             sql,
+            has_implicit_columns: false,
             plan,
         }
     }

@@ -115,6 +115,7 @@ mod tests {
         fn check_layout(&self, view_filter: &Expr, query_filter: &Expr) -> LayoutCheck {
             let (genesis, schema) = (&self.chain.genesis, &self.table.definition.schema);
             let definition = ViewDefinition {
+                has_implicit_columns: false,
                 kind: ViewKind::Materialized,
                 is_merged: false,
                 sql: String::new(),

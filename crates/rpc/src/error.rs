@@ -110,6 +110,7 @@ impl ErrorCause {
             | Rejection::ValuesReserved
             | Rejection::TooManyValueReservations
             | Rejection::LoadFinished
+            | Rejection::SchemaChanged
             | Rejection::WrongFeedPosition
             | Rejection::Superseded => None,
         }

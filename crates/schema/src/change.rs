@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, ColumnHistory, SchemaError, TableSchema, validate_name};
+use crate::{Column, ColumnHistory, ColumnIndex, SchemaError, TableSchema, validate_name};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ColumnChange {
@@ -11,19 +11,43 @@ pub enum ColumnChange {
     Drop { name: String },
 }
 
-impl TableSchema {
-    /// Returns whether adding and dropping columns of `earlier` can give this schema.
-    pub fn is_successor_of(&self, earlier: &Self) -> bool {
-        earlier.iter_columns().all(|(index, column)| {
-            (self.get_column(index)).is_some_and(|own| {
-                *own == Column {
-                    history: own.history,
-                    ..column.clone()
-                }
-            })
-        })
+/// How the schema before one `ALTER TABLE` differed from the one after it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaDelta {
+    column_count: u16,
+    /// The columns that the statement renamed or dropped, with their earlier names.
+    names: Vec<(ColumnIndex, String)>,
+}
+
+impl SchemaDelta {
+    pub fn new(earlier: &TableSchema, later: &TableSchema) -> Self {
+        let changed =
+            (earlier.iter_columns()).filter(|(index, x)| later.get_column(*index) != Some(x));
+        Self {
+            column_count: earlier.columns().len() as u16,
+            names: changed.map(|(index, x)| (index, x.name.clone())).collect(),
+        }
     }
 
+    /// A statement counts once, or once for each column that it renames or drops.
+    pub fn count_entries(&self) -> usize {
+        self.names.len().max(1)
+    }
+
+    pub fn restore_schema(&self, later: &TableSchema) -> Result<TableSchema, SchemaError> {
+        let mut columns = later.columns().to_vec();
+        columns.truncate(self.column_count.into());
+        for (index, name) in &self.names {
+            if let Some(column) = columns.get_mut(usize::from(*index)) {
+                column.name.clone_from(name);
+                column.history.is_dropped = false;
+            }
+        }
+        TableSchema::new(columns)
+    }
+}
+
+impl TableSchema {
     pub fn apply_change(&self, change: &ColumnChange) -> Result<Self, SchemaError> {
         let find_index = |name: &String| {
             validate_name(name)?;

@@ -22,7 +22,7 @@ mod unit;
 mod value;
 
 pub use batch::{BatchError, EncodedRows, MAX_BATCH_ROWS, RowBatch};
-pub use change::ColumnChange;
+pub use change::{ColumnChange, SchemaDelta};
 pub use day_bounds::{CohortId, ColumnDays, DayBounder};
 pub use dictionary::{Dictionaries, Dictionary, MAX_DICTIONARY_TEXT_BYTES};
 pub use layout::{ColumnLayout, Digit, Encoding, Layout, VectorIndex};

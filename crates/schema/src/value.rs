@@ -102,3 +102,26 @@ impl fmt::Display for DataType {
         }
     }
 }
+
+impl Value {
+    /// Appends a prefix-free encoding to `bytes`. The ids of loads depend on it.
+    #[inline]
+    pub fn append_digest_input(&self, bytes: &mut Vec<u8>) {
+        match self {
+            Self::Null => bytes.push(u8::MAX),
+            Self::Integer(integer) => {
+                let zigzag = ((integer << 1) ^ (integer >> 127)) as u128;
+                let length = 16 - zigzag.leading_zeros() as usize / 8;
+                bytes.push(length as u8);
+                bytes.extend_from_slice(&zigzag.to_le_bytes());
+                bytes.truncate(bytes.len() - 16 + length);
+            }
+            // UTF-8 contains neither delimiter.
+            Self::Text(text) => {
+                bytes.push(u8::MAX - 1);
+                bytes.extend_from_slice(text.as_bytes());
+                bytes.push(u8::MAX - 1);
+            }
+        }
+    }
+}

@@ -134,8 +134,7 @@ pub fn clear_dropped_columns(rows: &mut EncodedRows, schema: &TableSchema) {
     }
 }
 
-/// As [`pack_rows`], without the trailing vectors of added columns that are 0. A load that is resumed
-/// after `ADD COLUMN` therefore signs the same batches.
+/// As [`pack_rows`], without the trailing vectors of added columns that are 0.
 pub fn pack_table_rows(mut rows: EncodedRows, schema: &TableSchema) -> Bytes {
     let min_count = Layout::new(schema).initial_vector_count();
     let is_zero =

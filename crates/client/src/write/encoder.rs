@@ -80,17 +80,49 @@ impl TableEncoder {
             }
             .into());
         }
-        let layout = Layout::new(&snapshot.table.definition.schema);
-        Ok(Arc::new(Self {
+        Ok(Self::new(
+            client,
+            snapshot.table.clone(),
+            Arc::new(snapshot),
+            timeout,
+        ))
+    }
+
+    /// Returns an encoder like one that was opened when the table's schema had `version`.
+    pub fn select_schema_version(&self, version: usize) -> Result<Arc<Self>, ClientError> {
+        let mut table = self.table.clone();
+        let definition = Arc::make_mut(&mut table.definition);
+        let schemas = definition.list_schemas().map_err(ClientError::invalid)?;
+        definition.schema = schemas
+            .into_iter()
+            .nth(version)
+            .ok_or(Rejection::SchemaChanged)?;
+        definition.earlier_schemas.truncate(version);
+        Ok(Self::new(
+            &self.client,
+            table,
+            self.get_snapshot(),
+            self.timeout,
+        ))
+    }
+
+    fn new(
+        client: &Arc<Session>,
+        table: Table,
+        snapshot: Arc<TableSnapshot>,
+        timeout: Duration,
+    ) -> Arc<Self> {
+        let layout = Layout::new(&table.definition.schema);
+        Arc::new(Self {
             client: client.clone(),
-            table: snapshot.table.clone(),
+            table,
             max_batch_rows: get_max_batch_rows(client.genesis().geometry(), &layout),
             timeout,
-            snapshot: Mutex::new(Arc::new(snapshot)),
+            snapshot: Mutex::new(snapshot),
             provisional_dictionaries: Mutex::default(),
             registration: tokio::sync::Mutex::new(Registration::new()),
             waiting_values: Mutex::default(),
-        }))
+        })
     }
 
     pub fn schema(&self) -> &TableSchema {

@@ -133,12 +133,20 @@ impl Load {
         options: LoadOptions,
     ) -> Result<Self, ClientError> {
         let encoder = TableEncoder::open(session, table, options.timeout).await?;
+        Ok(Self::from_encoder(encoder, options))
+    }
+
+    pub(super) fn from_encoder(encoder: Arc<TableEncoder>, options: LoadOptions) -> Self {
         let buffer_bytes = options
             .max_buffered_bytes
             .clamp(2 * MAX_HELD_BYTES, Semaphore::MAX_PERMITS);
-        Ok(Self {
+        Self {
             placer: LoadPlacer::new(encoder.clone(), options.id),
-            segment_rows: session.genesis().geometry().row_capacity(Level::Segment) as u64,
+            segment_rows: encoder
+                .client
+                .genesis()
+                .geometry()
+                .row_capacity(Level::Segment) as u64,
             cutter: BatchCutter::new(&encoder),
             encodings: VecDeque::new(),
             day_samples: BTreeMap::new(),
@@ -159,7 +167,7 @@ impl Load {
             first_error: None,
             encoder,
             options,
-        })
+        }
     }
 
     /// The table as it was when the load started.

@@ -23,7 +23,7 @@ mod writer_column;
 pub use dimensions::DimensionValues;
 pub use load::{Load, LoadOptions, LoadReport};
 pub use outcome::{BatchReceipt, WriteError, insert_range};
-pub use placement::{LoadOrigin, find_earlier_load};
+pub use placement::{LoadHistory, LoadOrigin};
 pub use retention::describe_expired_rows;
 pub(crate) use stream::WriterCache;
 pub use stream::{PendingWrite, TableWriter, WritePart};

@@ -4,14 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{
     LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, ReservationRequest, SessionId,
-    StateQuery, StateReader, TableHead, TableName,
+    StateQuery, StateReader, Table, TableHead, TableName,
 };
 use tallyhouse_primitives::{Digest, FormatRules};
 use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{DayRange, RowBatch, TableSchema, Value};
 use tokio::time::Instant;
 
-use super::encoder::TableEncoder;
+use super::{Load, LoadOptions, encoder::TableEncoder};
 use crate::{ClientError, Session, retry_until};
 
 const SESSION_LIFETIME_MS: u64 = 86_400_000;
@@ -122,7 +122,15 @@ impl LoadPlacer {
             row_count,
             days,
         };
-        let operations = vec![Operation::ReserveRows(request)];
+        let mut operations = vec![Operation::ReserveRows(request)];
+        // A load of the same input under a later schema may have searched for this one already.
+        let rules = self.encoder.get_snapshot().header().get_rules();
+        if self.is_resumable && segment == 0 && rules.has_column_changes {
+            operations.push(Operation::RequireSchemaVersion {
+                table: request.table,
+                version: self.encoder.table.definition.earlier_schemas.len() as u16,
+            });
+        }
         let height = client
             .execute_transaction(operations, deadline)
             .await?
@@ -247,27 +255,59 @@ pub enum LoadOrigin {
     Reservation,
 }
 
-/// Returns `None` unless this key has started a load with `id` into `table`.
-pub async fn find_earlier_load(
-    session: &Arc<Session>,
-    table: &TableName,
-    id: Digest,
-    timeout: Duration,
-) -> Result<Option<LoadOrigin>, ClientError> {
-    let placer = LoadPlacer::new(TableEncoder::open(session, table, timeout).await?, Some(id));
-    let id = SessionId {
-        expires_at_ms: SessionId::NEVER_EXPIRES,
-        nonce: placer.derive_nonce(0),
-    };
-    let height = placer.encoder.get_snapshot().header().height;
-    let parts = retry_until(Instant::now() + timeout, || {
-        placer.read_parts(0, id, height)
-    })
-    .await?;
-    Ok(parts.map(|parts| match parts {
-        SegmentPlacement::Parts(parts) if parts.iter().all(|x| x.row_count == 0) => {
-            LoadOrigin::Format1
-        }
-        SegmentPlacement::Parts(_) | SegmentPlacement::Finished { .. } => LoadOrigin::Reservation,
-    }))
+/// The loads that this key has started into one table.
+pub struct LoadHistory(Arc<TableEncoder>);
+
+impl LoadHistory {
+    pub async fn open(
+        session: &Arc<Session>,
+        table: &TableName,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        TableEncoder::open(session, table, timeout).await.map(Self)
+    }
+
+    pub fn session(&self) -> &Session {
+        &self.0.client
+    }
+
+    /// The table as it was when the history was opened.
+    pub fn table(&self) -> &Table {
+        &self.0.table
+    }
+
+    /// Returns `None` unless a load with `id` has started.
+    pub async fn find_load(&self, id: Digest) -> Result<Option<LoadOrigin>, ClientError> {
+        let placer = LoadPlacer::new(self.0.clone(), Some(id));
+        let id = SessionId {
+            expires_at_ms: SessionId::NEVER_EXPIRES,
+            nonce: placer.derive_nonce(0),
+        };
+        let (height, deadline) = (
+            self.0.get_snapshot().header().height,
+            Instant::now() + self.0.timeout,
+        );
+        let parts = retry_until(deadline, || placer.read_parts(0, id, height)).await?;
+        Ok(parts.map(|parts| match parts {
+            SegmentPlacement::Parts(parts) if parts.iter().all(|x| x.row_count == 0) => {
+                LoadOrigin::Format1
+            }
+            SegmentPlacement::Parts(_) | SegmentPlacement::Finished { .. } => {
+                LoadOrigin::Reservation
+            }
+        }))
+    }
+
+    /// As [`Load::start`], for rows of the schema with the index `schema_version`. A load with an id can
+    /// continue in an earlier version, but begins only in the current one.
+    pub fn start_load(
+        &self,
+        schema_version: usize,
+        options: LoadOptions,
+    ) -> Result<Load, ClientError> {
+        Ok(Load::from_encoder(
+            self.0.select_schema_version(schema_version)?,
+            options,
+        ))
+    }
 }

@@ -4,18 +4,18 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_client::{
-    Client, ClientError, DimensionValues, ErrorKind, HeaderChoice, Load, LoadOptions, LoadReport,
-    Session, StatementOptions, TableWriter, WriteError,
+    Client, ClientError, DimensionValues, ErrorKind, HeaderChoice, Load, LoadHistory, LoadOptions,
+    LoadReport, Session, StatementOptions, TableWriter, WriteError,
 };
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::{
-    GenesisConfig, Grant, Grantee, LaneId, Operation, Privilege, TableId, TableName,
+    GenesisConfig, Grant, Grantee, LaneId, Operation, Privilege, StateReader, TableId, TableName,
     testing::{build_genesis_config, derive_user_key},
 };
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_rpc::Misbehavior;
-use tallyhouse_schema::{Column, DataType, Role, RowBatch, TableSchema, Value};
+use tallyhouse_schema::{Column, ColumnChange, DataType, Role, RowBatch, TableSchema, Value};
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -980,4 +980,48 @@ async fn writes_with_the_same_last_value_keep_separate_reservations() {
     let results = fixture.network.run_until(join_all(writes)).await;
     assert_eq!(list_registered_ids(&fixture).len(), 32_000);
     assert_ne!(results[0], results[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wide_load_resumes_in_the_schema_that_it_started_with() {
+    let mut fixture = Fixture::start().await;
+    let (session, name) = (fixture.open_session(0), fixture.name.clone());
+    fixture
+        .load_rows(1, vec![build_rows(0..1_024)])
+        .await
+        .unwrap();
+    let build_column = |index| Column::new(format!("c{index}"), DataType::BigInt, Role::Measure);
+    let operations = vec![Operation::ChangeColumns {
+        table: fixture.table,
+        changes: (0..12).map(build_column).map(ColumnChange::Add).collect(),
+    }];
+    let run = async {
+        let deadline = tokio::time::Instant::now() + TIMEOUT;
+        session
+            .execute_transaction(operations, deadline)
+            .await
+            .unwrap();
+        let history = LoadHistory::open(&session, &name, TIMEOUT).await.unwrap();
+        let load_in_first_schema = async |id| {
+            let id = Some(Digest([id; 32]));
+            let mut load = history.start_load(
+                0,
+                LoadOptions {
+                    id,
+                    ..LoadOptions::default()
+                },
+            )?;
+            load.write_rows(build_rows(0..1_100)).await?;
+            load.finish().await
+        };
+        assert_eq!(
+            load_in_first_schema(1).await.unwrap().skipped_row_count,
+            1_024
+        );
+        let error = load_in_first_schema(2).await.unwrap_err();
+        assert!(error.to_string().contains("ALTER TABLE"), "{error}");
+    };
+    fixture.network.run_until(run).await;
+    let head = fixture.network.ledger.state.get_table_head(fixture.table);
+    assert_eq!(head.unwrap().row_count, 1_100);
 }

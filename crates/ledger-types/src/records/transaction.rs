@@ -203,6 +203,12 @@ pub enum Operation {
         table: TableId,
         changes: Vec<ColumnChange>,
     },
+    /// Fails unless exactly `version` statements have changed the table's columns.
+    RequireSchemaVersion {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        table: TableId,
+        version: u16,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

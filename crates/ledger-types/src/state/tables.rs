@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{ViewDefinition, ViewKind, noise::NoiseKey};
 use tallyhouse_primitives::{Digest, FormatRules, codec::Extension};
-use tallyhouse_schema::{ColumnDays, ColumnIndex, DayRange, Dictionary, TableSchema, Value};
+use tallyhouse_schema::{
+    ColumnDays, ColumnIndex, DayRange, Dictionary, SchemaDelta, SchemaError, TableSchema, Value,
+};
 
 use crate::{ProofError, Retention, TableId, TableName, ViewId};
 
@@ -17,7 +19,31 @@ pub const MAX_DICTIONARY_VALUES: u32 = (1 << 18) - 1;
 pub struct TableDefinition {
     pub name: TableName,
     pub schema: TableSchema,
+    /// One for each statement that changed the columns, the oldest first.
+    #[serde(with = "Extension::<4>")]
+    pub earlier_schemas: Vec<SchemaDelta>,
     pub created_at_ms: u64,
+}
+
+impl TableDefinition {
+    /// Returns every schema that the table has had. The index of each is its schema version.
+    pub fn list_schemas(&self) -> Result<Vec<TableSchema>, SchemaError> {
+        let (mut schemas, mut schema) = (Vec::new(), self.schema.clone());
+        for delta in self.earlier_schemas.iter().rev() {
+            let earlier = delta.restore_schema(&schema)?;
+            schemas.push(std::mem::replace(&mut schema, earlier));
+        }
+        schemas.push(schema);
+        schemas.reverse();
+        Ok(schemas)
+    }
+
+    pub fn count_history_entries(&self) -> usize {
+        self.earlier_schemas
+            .iter()
+            .map(SchemaDelta::count_entries)
+            .sum()
+    }
 }
 
 /// One version of a table's content. Its digest is the table's commitment.

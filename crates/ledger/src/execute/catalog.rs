@@ -108,6 +108,7 @@ impl Executor {
                 name: name.clone(),
             },
             schema: schema.clone(),
+            earlier_schemas: Vec::new(),
             created_at_ms: self.timestamp_ms,
         };
         let content = TableContent::new(schema);

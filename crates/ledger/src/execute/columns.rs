@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyhouse_plan::{AggregatePolicy, Expr, ViewKind};
 use tallyhouse_primitives::{Digest, Identity};
-use tallyhouse_schema::{ColumnChange, ColumnIndex, Layout, Role, TableSchema};
+use tallyhouse_schema::{ColumnChange, ColumnIndex, Layout, Role, SchemaDelta, TableSchema};
 
 use super::{Executor, catalog::reject_input};
 use crate::{
@@ -15,6 +15,8 @@ use crate::{
 
 /// Each change validates the whole schema.
 const MAX_COLUMN_CHANGES: usize = 64;
+/// Every reader of a table downloads its earlier schemas.
+const MAX_HISTORY_ENTRIES: usize = 1_024;
 
 /// A materialized view that is read by name runs its text, which may name a column that its plan omits.
 fn is_used_by_view(view: &View, index: ColumnIndex, name: &str) -> bool {
@@ -26,7 +28,11 @@ fn is_used_by_view(view: &View, index: ColumnIndex, name: &str) -> bool {
         !before.ends_with(is_name_character)
             && !after.starts_with(|x| is_name_character(x) || x == '(')
     };
-    (definition.plan.iter_expressions()).any(|x| x.list_columns().contains(&index))
+    let has_column = |x: &Expr| x.list_columns().contains(&index);
+    if definition.has_implicit_columns {
+        return definition.plan.group_keys.iter().any(has_column);
+    }
+    definition.plan.iter_expressions().any(has_column)
         || definition.kind == ViewKind::Materialized && sql.match_indices(&name).any(is_identifier)
 }
 
@@ -65,12 +71,34 @@ impl Executor {
         let content = self.edit_content(table)?;
         content.vector_count = Layout::new(&schema).vector_count() as u16;
         content.schema_digest = Some(Digest::hash_value("tallyhouse/table-schema/v4", &schema));
-        let definition = TableDefinition {
+        let delta = (schema != *old).then(|| SchemaDelta::new(old, &schema));
+        let mut definition = TableDefinition {
             schema,
             ..TableDefinition::clone(&definition)
         };
+        definition.earlier_schemas.extend(delta);
+        check_limit(
+            "the number of the table's column changes",
+            definition.count_history_entries(),
+            MAX_HISTORY_ENTRIES,
+        )?;
         (self.state).put::<TableDefinitions>((), table, Arc::new(definition));
         Ok(())
+    }
+
+    pub(super) fn check_schema_version(
+        &self,
+        table: TableId,
+        version: u16,
+    ) -> Result<(), Rejection> {
+        let table = self
+            .state
+            .get_table(table)
+            .ok_or(Rejection::UnknownTable(table))?;
+        match table.definition.earlier_schemas.len() == usize::from(version) {
+            true => Ok(()),
+            false => Err(Rejection::SchemaChanged),
+        }
     }
 
     fn iter_policies(&self, table: TableId) -> impl Iterator<Item = (Grantee, &AggregatePolicy)> {

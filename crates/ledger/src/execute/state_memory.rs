@@ -266,7 +266,8 @@ impl State {
 
     fn estimate_table_memory(&self, table: TableId) -> Option<u64> {
         let content = self.tables.get(&table)?;
-        let schema = &self.get::<TableDefinitions>(&(), &table)?.schema;
+        let definition = self.get::<TableDefinitions>(&(), &table)?;
+        let column_count = definition.schema.columns().len() + definition.count_history_entries();
         let (vector_count, unit_count) = (usize::from(content.vector_count), content.units.len());
         let dictionary_sizes =
             (content.dictionaries.values()).map(|x| estimate_dictionary_bytes(x.len() as usize));
@@ -277,7 +278,7 @@ impl State {
             true => content.numbered_segments.len() + content.unnumbered_segments.len() + 3,
             false => 0,
         };
-        let byte_count = schema.columns().len() * COLUMN_BYTES
+        let byte_count = column_count * COLUMN_BYTES
             + set_count * self.membership().candidate_count() * size_of::<NodeId>()
             + unit_count.min(1) * vector_count * VECTOR_LAYOUT_BYTES
             + unit_count * (UNIT_BYTES + vector_count * UNIT_VECTOR_BYTES)

@@ -234,6 +234,9 @@ impl Executor {
             Operation::ChangeColumns { table, ref changes } => {
                 self.change_columns(signer, table, changes)
             }
+            Operation::RequireSchemaVersion { table, version } => {
+                self.check_schema_version(table, version)
+            }
             Operation::ClaimRevenue { table } => self.claim_revenue(signer, table),
             Operation::ClaimDimension { table, requested } => {
                 self.claim_dimension(signer, table, requested)

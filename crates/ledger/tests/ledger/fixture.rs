@@ -33,6 +33,7 @@ pub fn build_schema() -> TableSchema {
 
 pub fn build_view() -> ViewDefinition {
     ViewDefinition {
+        has_implicit_columns: false,
         kind: tallyhouse_plan::ViewKind::Materialized,
         is_merged: false,
         sql: "SELECT kind, count(*) FROM events GROUP BY 1".into(),

@@ -30,6 +30,7 @@ impl Query {
     ) -> Result<(TableName, ViewDefinition), C::Error> {
         let (table, plan) = plan_view(self.bind(catalog, &[]).await?)?;
         let definition = ViewDefinition {
+            has_implicit_columns: false,
             kind: ViewKind::Materialized,
             is_merged: false,
             sql: format!("{}{VERBATIM_SUFFIX}", self.sql),

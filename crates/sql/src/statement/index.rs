@@ -91,6 +91,7 @@ impl IndexDefinition {
                 .plan
                 .aggregates
                 .extend(counts.take(MAX_AGGREGATES));
+            definition.has_implicit_columns = true;
         }
         Ok(definition)
     }
