@@ -10,7 +10,12 @@ use tallyhouse_primitives::{CheckedSlice, Digest, FormatRules, Geometry, I256, c
 use tallyhouse_proof::ProgramError;
 use tallyhouse_schema::{ColumnIndex, DayRange, Layout, Role, TableSchema, VectorIndex};
 
-use crate::{CircuitError, builder::FormatVersion, gadgets::Direction, merge::noise::QueryNoise};
+use crate::{
+    CircuitError,
+    builder::FormatVersion,
+    gadgets::Direction,
+    merge::{join::JoinCircuit, noise::QueryNoise},
+};
 
 /// A validated plan, ready to be specialized to pieces.
 #[derive(Debug, Clone, Serialize)]
@@ -40,6 +45,8 @@ pub struct QueryCircuit {
     pub key_indexes: Option<Vec<usize>>,
     /// The plan's outer aggregation, whose rows are the groups of this circuit.
     pub outer: Option<Box<Self>>,
+    /// Set if the rows of `outer` are those of a join, whose left input is this circuit's groups.
+    pub join: Option<Box<JoinCircuit>>,
     /// Set exactly if the plan is perturbed.
     pub noise: Option<QueryNoise>,
 }
@@ -112,7 +119,7 @@ impl QueryCircuit {
         Ok(circuit)
     }
 
-    fn decompose_plan(
+    pub(crate) fn decompose_plan(
         geometry: Geometry,
         plan: &QueryPlan,
         schema: &TableSchema,
@@ -195,6 +202,7 @@ impl QueryCircuit {
             key_indexes: None,
             has_fixed_classes: false,
             outer: None,
+            join: None,
             noise,
         })
     }
@@ -426,7 +434,7 @@ fn list_noise_inputs(
 }
 
 /// Returns the greatest code with as many bits as `max_code`.
-pub(crate) fn round_code_limit(max_code: u32) -> u32 {
+pub fn round_code_limit(max_code: u32) -> u32 {
     u32::MAX.unbounded_shr(max_code.leading_zeros())
 }
 

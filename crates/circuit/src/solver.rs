@@ -11,7 +11,7 @@ use tallyhouse_primitives::{I256, IntSlice, IntVector};
 use crate::{
     builder::Wire,
     gadgets::{Direction, ExtremeSource, GroupShape, Rows},
-    merge::{noise::PerturbedDisclosure, reveal::Disclosure},
+    merge::{join::pairs::Pairing, noise::PerturbedDisclosure, reveal::Disclosure},
     piece::{
         audit::InputTable,
         coarsening::Coding,
@@ -112,6 +112,17 @@ pub trait Solver: Optimizer {
         shape: &GroupShape,
         bounds: Interval,
     ) -> Box<dyn ExtremeSolution + '_>;
+
+    /// Pairs the groups of two sides by their first `key_count` keys. At more than `max_pair_count` pairs,
+    /// the prover abandons the proof.
+    fn pair_groups(&self, sides: [&Groups; 2], key_count: usize, max_pair_count: usize) -> Pairing;
+    /// Returns 1 for one of the rows with equal `keys` on which `condition` is not 0, and else 0.
+    fn mark_distinct_rows<'a>(
+        &self,
+        key_bounds: &[Interval],
+        keys: &[Wire<'a>],
+        condition: Wire<'a>,
+    ) -> IntVector;
 
     /// Returns the sum of `count` over each row and all later rows.
     fn compute_suffix_sums(&self, count: Wire) -> IntVector;

@@ -1,6 +1,7 @@
 //! The evaluation of one query at one header, from a node's answers or from saved ones.
 
 mod division;
+mod join;
 mod remedy;
 mod time_bounds;
 
@@ -123,7 +124,11 @@ pub(crate) fn compile_query(
     table: &TableSnapshot,
     plan: &QueryPlan,
 ) -> Result<CompiledQuery, ClientError> {
-    let query = CompiledQuery::new(genesis, &table.table, plan).map_err(ClientError::invalid)?;
+    let query = match table.joined.as_ref().map(|x| (&x.table, &x.dictionaries)) {
+        Some(right) => CompiledQuery::for_join(genesis, &table.table, right, plan),
+        None => CompiledQuery::new(genesis, &table.table, plan),
+    };
+    let query = query.map_err(ClientError::invalid)?;
     Ok(query.with_dictionaries(&table.dictionaries))
 }
 
@@ -155,10 +160,10 @@ impl PlanAnswer {
 }
 
 impl TableSnapshot {
-    /// Returns a notice if answering `plan` has made a dimension the grant's only unlimited one.
+    /// Returns a notice if answering `plan` over `tables` has made a dimension the grant's only unlimited one.
     async fn describe_dimension_choice(
         &self,
-        plan: &QueryPlan,
+        (tables, plan): (&Self, &QueryPlan),
         source: &impl AnswerSource,
     ) -> Option<String> {
         self.access
@@ -166,7 +171,7 @@ impl TableSnapshot {
             .iter()
             .find(|(_, allowance)| allowance.unlimited.is_empty())?;
         let schema = &self.table.definition.schema;
-        let requested = self.access.find_missing_use(&self.table, plan).ok()??;
+        let requested = tables.find_missing_use((self, &self.access), plan).ok()??;
         let mut extended = self.access.extend_allowances(requested, schema).ok()?;
         // A breakdown of other rows may have been claimed since this header, making this one the second.
         if requested.breakdown_row_count.is_some()
@@ -274,10 +279,17 @@ impl<S: AnswerSource> RecordingCatalog<S> {
             return Ok(answer.output.clone());
         }
         let answer = self.source.answer_plan(table, plan).await?;
-        if !S::IS_SAVED
-            && let Some(notice) = table.describe_dimension_choice(plan, &self.source).await
-        {
-            self.record.lock().notice = Some(notice);
+        let mut notices = Vec::new();
+        for side in table.iter_tables() {
+            if !S::IS_SAVED {
+                notices.extend(
+                    side.describe_dimension_choice((table, plan), &self.source)
+                        .await,
+                );
+            }
+        }
+        if !notices.is_empty() {
+            self.record.lock().notice = Some(notices.join("; "));
         }
         Ok(self
             .record
@@ -366,6 +378,10 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         self.source.record_missing_total();
     }
 
+    fn is_memory_refusal(&self, error: &ClientError) -> bool {
+        error.kind == ErrorKind::Invalid && error.cause == Some(ErrorCause::MemoryLimit)
+    }
+
     fn is_size_denial(&self, error: &ClientError) -> bool {
         error.is_denial_for(ErrorCause::CellLimit)
     }
@@ -375,7 +391,7 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         name: &tallyhouse_sql::TableName,
         plan: &QueryPlan,
     ) -> Result<Arc<PlanOutput>, ClientError> {
-        let (table, _) = self.open_table(name).await?;
+        let table = self.open_plan_tables(name, plan).await?;
         match self.round_time_bounds(&table, plan) {
             Some(rounded) => {
                 let output = self.answer_stable_form(&table, &rounded).await?;

@@ -19,6 +19,9 @@ pub(crate) struct Charge {
     pub table: TableId,
     pub coordinator: NodeId,
     pub price: u64,
+    pub has_budget: bool,
+    /// The charge for the other table of a join. If it [is counted](Self::is_counted), so is this one.
+    joined: Option<Box<Self>>,
     /// Unverified. It is ahead of the local totals if those were lost.
     coordinator_voucher: Option<Signed<Voucher>>,
     stage: Mutex<Stage>,
@@ -48,27 +51,55 @@ impl Charge {
             table,
             coordinator,
             price,
+            has_budget: false,
+            joined: None,
             coordinator_voucher,
             stage: Mutex::new(Stage::NotOwed),
             is_late: AtomicBool::new(false),
         }
     }
 
+    /// Returns one charge that holds those for all tables of an answer.
+    pub fn combine_charges(mut charges: Vec<Self>) -> Option<Self> {
+        charges.sort_by_key(Self::is_counted);
+        charges.into_iter().reduce(|joined, mut charge| {
+            charge.joined = Some(joined.into());
+            charge
+        })
+    }
+
+    /// Returns the charge for each table of the answer.
+    pub fn iter_charges(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.joined.as_deref())
+    }
+
+    /// Returns whether the coordinator counts the delivery against a credit window or a budget.
+    fn is_counted(&self) -> bool {
+        self.price > 0 || self.has_budget
+    }
+
+    /// Returns the charges that fetching a ticket incurs.
+    pub fn iter_ticket_charges(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.joined.as_deref().filter(|x| x.is_counted()))
+    }
+
     /// Records that the coordinator may have delivered the answer.
     pub fn record_fetch(&self) {
-        *self.stage.lock() = Stage::Fetched;
+        self.iter_ticket_charges()
+            .for_each(|x| *x.stage.lock() = Stage::Fetched);
     }
 
     /// Records that the coordinator did not deliver in time, so that discarding the answer is free.
     pub fn record_late_delivery(&self) {
-        self.is_late.store(true, Ordering::Relaxed);
+        self.iter_ticket_charges()
+            .for_each(|x| x.is_late.store(true, Ordering::Relaxed));
     }
 
-    pub fn record_verification(&self, has_budget: bool) -> Result<(), ClientError> {
+    pub fn record_verification(&self) -> Result<(), ClientError> {
         let (table, cluster) = (self.table, self.coordinator.cluster);
         self.wallet.update_account(table, cluster, |account| {
             (self.wallet).merge_voucher(account, table, cluster, self.coordinator_voucher.as_ref());
-            account.record_verification(self.price, has_budget);
+            account.record_verification(self.price, self.has_budget);
         })?;
         *self.stage.lock() = Stage::Verified;
         Ok(())

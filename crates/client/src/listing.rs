@@ -378,7 +378,7 @@ impl Client {
             let explanation = query.explain(catalog.as_ref(), bindings).await?;
             let (mut lines, mut numbers) = (explanation.lines, std::collections::HashMap::new());
             for (number, (name, plan)) in (1..).zip(&explanation.plans) {
-                let (table, _) = catalog.open_table(name).await?;
+                let table = catalog.open_plan_tables(name, plan).await?;
                 let rounded = catalog.round_time_bounds(&table, plan);
                 let plan = rounded.as_ref().unwrap_or(plan);
                 let first = *numbers
@@ -389,23 +389,33 @@ impl Client {
                     continue;
                 }
                 let compiled = compile_query(self.session().genesis(), &table, plan)?;
-                let terms = table.get_aggregate_terms();
-                lines.push(format!(
+                let (tables, joined_name) = (
+                    &table,
+                    plan.get_join().map(tallyhouse_sql::TableName::from_join),
+                );
+                let joined = joined_name.as_ref().zip(compiled.get_joined_query());
+                let sides = std::iter::once((name, &compiled)).chain(joined);
+                for (table, (name, compiled)) in tables.iter_tables().zip(sides) {
+                    let terms = table.get_aggregate_terms();
+                    lines.push(format!(
                     "Proved #{number}: reads {} of {} vectors of {name} at version {}; price {}",
                     compiled.manifest_query().vectors.len(),
                     table.table.head.vector_count,
                     table.table.head.version,
                     terms.map_or(0, |terms| terms.price),
                 ));
-                if let Some(requested) = table.access.find_missing_use(&table.table, plan)? {
-                    let schema = &table.table.definition.schema;
-                    let extended = table.access.extend_allowances(requested, schema)?;
-                    lines.extend(extended.into_iter().map(|(grantee, allowance)| {
+                    if let Some(requested) =
+                        tables.find_missing_use((table, &table.access), plan)?
+                    {
+                        let schema = &table.table.definition.schema;
+                        let extended = table.access.extend_allowances(requested, schema)?;
+                        lines.extend(extended.into_iter().map(|(grantee, allowance)| {
                         let [unlimited, breakdowns] = describe_allowance(Some(allowance), schema);
                         format!("  Changes the grant to {grantee}: unlimited dimensions [{unlimited}], breakdowns [{breakdowns}]")
                     }));
+                    }
+                    lines.extend(self.explain_views(table, compiled).await?);
                 }
-                lines.extend(self.explain_views(&table, &compiled).await?);
             }
             Ok(lines)
         };

@@ -208,7 +208,8 @@ impl Client {
                 .await?;
             let mut payments = Vec::new();
             if matches!(advance, Advance::Current { .. }) && check_age().is_ok() {
-                for charge in record.answers.values().flat_map(|answer| &answer.charge) {
+                let charges = record.answers.values().flat_map(|answer| &answer.charge);
+                for charge in charges.flat_map(|charge| charge.iter_charges()) {
                     payments.push(charge.prepare_payment()?);
                 }
             }

@@ -19,7 +19,9 @@ use bytes::Bytes;
 use futures::future::join;
 pub(crate) use purchase::{PurchaseQueue, Purchases};
 pub(crate) use stream::{PendingStream, ReceivedPieces, StatementStreams};
-use tallyhouse_ledger::{Access, StateProof, StateQuery, Table, TableId, TableName};
+use tallyhouse_ledger::{
+    Access, AggregateTerms, StateProof, StateQuery, Table, TableId, TableName,
+};
 use tallyhouse_plan::{CodeLimits, QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, FormatRules, NodeId};
 use tallyhouse_rpc::{
@@ -226,7 +228,7 @@ impl<'a> RemoteSource<'a> {
     /// Returns the `first_dictionary_lengths` and the `plan_id` of a request for the pieces of `plan`.
     fn identify_plan(&self, table: &TableSnapshot, plan: &QueryPlan) -> (CodeLimits, Digest) {
         let lengths = list_dictionary_lengths(&table.table, plan);
-        let change = (!lengths.is_empty()).then(|| {
+        let change = (!lengths.is_empty() && table.joined.is_none()).then(|| {
             let key = (self.statement_digest, table.table.id);
             let first_plans = self.caches.first_plans.get_with(key, Arc::default);
             first_plans.lock().record_plan(plan, lengths)
@@ -288,15 +290,16 @@ impl<'a> RemoteSource<'a> {
         claim: &mut Claim,
         pending: &mut PendingPlan<'_>,
     ) -> Result<PlanAnswer, ClientError> {
-        let (table_id, plan_id) = (table.table.id, query.plan_id);
+        let plan_id = query.plan_id;
         let mut coordinators = rank_coordinators(self.session, self.caches, table, plan_id).await?;
         let coordinator_count = coordinators.len();
-        if let Some(terms) = table.get_aggregate_terms() {
+        let granted_tables = table.list_granted_tables();
+        for &(table, terms) in &granted_tables {
             self.price_limit
                 .check_price(&table.table.definition.name, terms.price)?;
             if terms.price > 0 {
                 coordinators = (self.wallet)
-                    .select_coordinators(table_id, terms, coordinators, self.deadline)
+                    .select_coordinators(table.table.id, terms, coordinators, self.deadline)
                     .await?;
             }
         }
@@ -355,7 +358,7 @@ impl<'a> RemoteSource<'a> {
                     // The call ends after `f + 1` refusals, but each cluster has its own budget.
                     let refusers = refusers.lock();
                     if refusers.len() > self.session.get_membership().max_faulty_clusters()
-                        && (table.get_aggregate_terms()).is_some_and(|x| x.query_budget.is_some())
+                        && granted_tables.iter().any(|(_, x)| x.query_budget.is_some())
                     {
                         coordinators.retain(|coordinator| !refusers.contains(coordinator));
                         continue;
@@ -422,10 +425,17 @@ impl<'a> RemoteSource<'a> {
         let escrow_refusal_count = count_errors(ErrorCause::InsufficientEscrow);
         let window_refusal_count = count_errors(ErrorCause::CreditWindowFull);
         let mut error = ClientError::from_attempts(errors, max_faulty);
+        let list_funds = |(table, terms): &(&TableSnapshot, &AggregateTerms)| {
+            (terms.price, self.wallet.get_balance(table.table.id))
+        };
+        let shortage = granted_tables
+            .iter()
+            .map(list_funds)
+            .find(|(price, balance)| price > balance);
         // Each coordinator has its own budget, and the next attempt funds or pays those that need it.
         let can_fund = (funded_coordinators.len() < coordinator_count || escrow_refusal_count > 0)
-            && (table.get_aggregate_terms())
-                .is_some_and(|x| x.price <= self.wallet.get_balance(table_id));
+            && !granted_tables.is_empty()
+            && shortage.is_none();
         let is_budget_denial = error.is_denial_for(ErrorCause::QueryBudgetExhausted);
         let is_insufficient = escrow_refusal_count > if is_budget_denial { 0 } else { max_faulty };
         if is_budget_denial
@@ -435,25 +445,24 @@ impl<'a> RemoteSource<'a> {
             error = ClientError::unavailable(error.message);
         }
         // Only the coordinators know how much of the escrows other machines' unpaid answers hold.
-        let balance = self.wallet.get_balance(table_id);
         if escrow_refusal_count >= funded_coordinators.len().max(max_faulty + 1)
-            && (table.get_aggregate_terms()).is_some_and(|x| x.price > balance)
+            && let Some((_, balance)) = shortage
         {
             error = ClientError::denied(format!("{}, and the balance is {balance}", error.message));
         }
         if error.get_class() == ErrorClass::Failure {
-            self.caches.coordinators.invalidate(&table_id);
+            self.caches.coordinators.invalidate(&table.table.id);
         }
-        if is_refused
-            && table
-                .get_aggregate_terms()
-                .is_some_and(|terms| terms.price > 0)
+        for (table, _) in granted_tables
+            .iter()
+            .filter(|(_, x)| is_refused && x.price > 0)
         {
+            let table_id = table.table.id;
             self.wallet.invalidate_funds(table_id, is_insufficient);
             // Over `f` clusters have refused, so a liar alone gets nothing for discarded answers.
             let includes_discards = window_refusal_count > max_faulty;
             if window_refusal_count > 0 {
-                for coordinator in funded_coordinators {
+                for &coordinator in &funded_coordinators {
                     (self.wallet).pay_in_advance(table_id, coordinator, includes_discards)?;
                 }
             }
@@ -473,21 +482,26 @@ impl<'a> RemoteSource<'a> {
         hedge_wait_ms: Option<u32>,
         query: &Arc<PlanRequest>,
     ) -> Result<Reply, ClientError> {
-        let (table_id, terms) = (table.table.id, table.get_aggregate_terms());
+        let granted_tables = table.list_granted_tables();
+        let funds_heights = table
+            .iter_tables()
+            .map(|x| self.wallet.get_funds_height(x.table.id));
         let request = QueryRequest {
             coordinator,
             nonce: rand::random(),
             first_dictionary_lengths: query.first_dictionary_lengths.clone(),
             height: table.header().height,
-            claim_height: claim_height.max(self.wallet.get_funds_height(table_id)),
-            table: table_id,
+            claim_height: funds_heights.fold(claim_height, u64::max),
+            table: table.table.id,
             plan: plan.clone(),
             source_plan: query.source_plan.clone(),
         };
-        let voucher = terms.map(|_| self.wallet.sign_latest_voucher(table_id, coordinator));
+        let voucher = (granted_tables.first())
+            .map(|(x, _)| self.wallet.sign_latest_voucher(x.table.id, coordinator));
         // Concurrent streams of one plan would carry the same pieces.
         let accepts_stream = FormatRules::new(table.header().version).has_streamed_answers
             && hedge_wait_ms.is_none()
+            && table.joined.is_none()
             && query.source_plan.is_none()
             && !self.streams.lock().contains_key(&query.plan_id);
         let call = AnswerQuery {
@@ -500,16 +514,20 @@ impl<'a> RemoteSource<'a> {
             known_pieces: query.known_pieces.digests().to_vec(),
         };
         let (reply, stream) = self.call_coordinator(&call, query).await?;
-        record_slow_coordinators(self.caches, table_id, &reply.slow_coordinators);
-        let charge = terms.map(|terms| {
-            Charge::new(
-                self.wallet,
-                table_id,
-                coordinator,
-                terms.price,
-                reply.voucher,
-            )
-        });
+        record_slow_coordinators(self.caches, table.table.id, &reply.slow_coordinators);
+        let charges = granted_tables
+            .iter()
+            .map(|(TableSnapshot { table, .. }, terms)| {
+                let voucher = reply
+                    .voucher
+                    .clone()
+                    .filter(|x| x.message.table == table.id);
+                let mut charge =
+                    Charge::new(self.wallet, table.id, coordinator, terms.price, voucher);
+                charge.has_budget = terms.query_budget.is_some();
+                charge
+            });
+        let charge = Charge::combine_charges(charges.collect());
         Ok(Reply {
             coordinator,
             answer: reply.answer,
@@ -604,7 +622,8 @@ impl AnswerSource for RemoteSource<'_> {
         }
         (pending.wait_for_equal_plan(&self.caches.pending_requests, height, plan_id)).await;
         // Only a coordinator can tell whether an aggregate grant and its escrow allow another answer.
-        let key = (table.access.can_select).then(|| (table.table.head.compute_digest(), plan_id));
+        let key = (table.iter_tables().all(|x| x.access.can_select))
+            .then(|| (table.compute_version_digest(), plan_id));
         if let Some((output, encoded)) = key.and_then(|key| self.caches.answers.get(&key)) {
             return Ok(PlanAnswer {
                 output,

@@ -18,7 +18,7 @@ use tallyhouse_primitives::{Digest, Identity, codec};
 use tallyhouse_rpc::{credentials::decode_verifier_key, messages::state::StateEvidence};
 use tallyhouse_schema::{Dictionaries, Dictionary};
 use tallyhouse_sql::{Bindings, Datum, SqlType, Statement, WindowScope, parse_statement};
-use tallyhouse_verifier::{Answer, NoCache};
+use tallyhouse_verifier::{Answer, FinalStep, NoCache};
 
 use crate::{
     Client, ClientError, QueryResponse, TableSnapshot,
@@ -281,6 +281,7 @@ impl AnswerSource for SavedSource<'_> {
             proof: proof.clone(),
         };
         Ok(TableSnapshot {
+            joined: None,
             table,
             access,
             dictionaries,
@@ -327,6 +328,16 @@ impl AnswerSource for SavedSource<'_> {
         // A cached answer was made at an earlier header, for the same version of the table.
         let mut answer = Answer::decode(&query, encoded).map_err(ClientError::verification)?;
         answer.manifest.replace_head(table.evidence.proof.clone());
+        if let (FinalStep::Joined(step), Some(joined), Some(query)) = (
+            &mut answer.final_step,
+            &table.joined,
+            query.get_joined_query(),
+        ) {
+            let right = Answer::decode(query, &step.right_answer);
+            let mut right = right.map_err(ClientError::verification)?;
+            right.manifest.replace_head(joined.evidence.proof.clone());
+            step.right_answer = codec::encode(&right);
+        }
         PlanAnswer::verify(
             &self.verifier_key,
             table.header(),

@@ -42,6 +42,8 @@ pub struct TableSnapshot {
     pub access: Access,
     pub dictionaries: Dictionaries,
     pub evidence: StateEvidence,
+    /// While a plan with a join is answered: its right table, at the same header.
+    pub(crate) joined: Option<Arc<Self>>,
 }
 
 impl TableSnapshot {
@@ -122,6 +124,7 @@ impl Session {
             .zip(dictionaries)
             .collect();
         Ok(TableSnapshot {
+            joined: None,
             table,
             access,
             dictionaries,

@@ -8,7 +8,7 @@ use crate::{AVERAGE_FACTOR, Aggregate, AggregateFunction, Expr, PlanError, Query
 
 /// Results of arithmetic stay below 2^200, so that a sum of 2^48 of them cannot wrap in the field.
 pub(crate) const MAX_ARITHMETIC_BITS: u32 = 200;
-const MAX_ROW_COUNT: u64 = 1 << 48;
+pub(crate) const MAX_ROW_COUNT: u64 = 1 << 48;
 
 /// An inclusive range of integers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]

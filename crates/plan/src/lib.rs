@@ -17,6 +17,7 @@ mod code_limits;
 mod day_edges;
 mod expression;
 mod facts;
+mod join;
 pub mod noise;
 mod outer;
 mod policy;
@@ -32,7 +33,8 @@ pub use code_limits::CodeLimits;
 pub use day_edges::DayFilter;
 pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
 pub use facts::{DaysByColumn, FilterOutcome, LIVE_DAYS_KEY, RowFacts, RowSet};
-pub use outer::OuterAggregation;
+pub use join::{Join, JoinKind, JoinSide};
+pub use outer::{OuterAggregation, OuterSource};
 pub use policy::{AggregatePolicy, PolicyExtensions, PolicyViolation, format_column_sets};
 pub use query::{
     AVERAGE_DIGITS, AVERAGE_FACTOR, Aggregate, AggregateFunction, ContributorMinimum, Fraction,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_schema::{Column, DataType, MAX_COLUMNS, Role, TableSchema};
 
-use crate::{Aggregate, Expr, PlanError, QueryPlan};
+use crate::{Aggregate, Expr, Join, PlanError, QueryPlan};
 
 /// A filtered GROUP BY whose rows are the *inner groups* of a [`QueryPlan`].
 ///
@@ -11,9 +11,52 @@ use crate::{Aggregate, Expr, PlanError, QueryPlan};
 /// outer groups only, and counts inner groups in place of rows.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct OuterAggregation {
+    pub source: OuterSource,
     pub filter: Expr,
     pub group_keys: Vec<Expr>,
     pub aggregates: Vec<Aggregate>,
+}
+
+/// The rows of an [`OuterAggregation`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OuterSource {
+    /// All inner groups.
+    #[default]
+    Groups,
+    /// Of the groups that share their first `key_count` keys, the one with the greatest other keys.
+    /// The plan has no inner aggregates.
+    LastGroups { key_count: u16 },
+    /// The rows of a join. Suppression counts the distinct rows of the side that has fewer.
+    Join(Join),
+}
+
+impl OuterAggregation {
+    /// Returns the aggregation with `map` of each of its expressions.
+    pub fn map_expressions(&self, mut map: impl FnMut(&Expr) -> Expr) -> Self {
+        Self {
+            source: self.source.clone(),
+            filter: map(&self.filter),
+            group_keys: self.group_keys.iter().map(&mut map).collect(),
+            aggregates: Vec::from_iter(self.aggregates.iter().map(|aggregate| Aggregate {
+                function: aggregate.function,
+                argument: map(&aggregate.argument),
+                is_valid: map(&aggregate.is_valid),
+                filter: map(&aggregate.filter),
+            })),
+        }
+    }
+
+    /// Returns the aggregation over table rows, if each of its columns is the one of `keys` at its index.
+    pub(crate) fn substitute_keys(&self, keys: &[Expr]) -> Self {
+        let substitute = |leaf: &Expr| match leaf {
+            Expr::Value(index) => keys
+                .get(usize::from(*index))
+                .cloned()
+                .unwrap_or(Expr::FALSE),
+            _ => Expr::TRUE,
+        };
+        self.map_expressions(|expression| expression.replace_columns(&substitute))
+    }
 }
 
 impl QueryPlan {
@@ -29,6 +72,14 @@ impl QueryPlan {
         })
     }
 
+    /// Returns the `key_count` of [`OuterSource::LastGroups`], if that is the source.
+    pub fn count_partition_keys(&self) -> Option<usize> {
+        match self.outer.as_ref()?.source {
+            OuterSource::LastGroups { key_count } => Some(key_count.into()),
+            OuterSource::Groups | OuterSource::Join(_) => None,
+        }
+    }
+
     /// Returns the keys and the aggregates that a row of the result has.
     pub fn get_result_columns(&self) -> (&[Expr], &[Aggregate]) {
         match &self.outer {
@@ -40,7 +91,8 @@ impl QueryPlan {
     /// Returns one nullable integer column with `role` for each key and aggregate. Their ranges are
     /// those of [`TableBounds::bound_groups`](crate::TableBounds::bound_groups), not of their type.
     pub fn build_group_schema(&self, role: Role) -> Result<TableSchema, PlanError> {
-        let column_count = self.group_keys.len() + self.aggregates.len();
+        let joined_count = self.get_join().map_or(0, |join| join.group_keys.len());
+        let column_count = self.group_keys.len() + self.aggregates.len() + joined_count;
         let names = (0..column_count.max(1)).map(|index| format!("inner_{}", index + 1));
         let columns = names.map(|name| Column::new(name, DataType::BigInt, role));
         TableSchema::new(columns.collect()).map_err(|_| PlanError::LimitExceeded {

@@ -5,7 +5,7 @@ use tallyhouse_primitives::{FormatRules, I256, codec::Extension};
 use tallyhouse_schema::{ColumnIndex, DayRange, MAX_COLUMNS, TableSchema};
 
 use crate::{
-    Expr, Interval, MAX_EXPRESSION_DEPTH, OuterAggregation, TableBounds,
+    Expr, Interval, MAX_EXPRESSION_DEPTH, OuterAggregation, OuterSource, TableBounds,
     bounds::MAX_ARITHMETIC_BITS,
 };
 
@@ -258,6 +258,16 @@ impl QueryPlan {
     /// Every other function that takes a plan assumes that it has passed this check.
     pub fn validate(&self, bounds: &TableBounds) -> Result<(), PlanError> {
         self.validate_structure()?;
+        if self.get_join().is_some() {
+            return Err(PlanError::Malformed("a join needs a second table"));
+        }
+        if let Some(count) = self.count_partition_keys()
+            && (!(1..=self.group_keys.len()).contains(&count) || !self.aggregates.is_empty())
+        {
+            return Err(PlanError::Malformed(
+                "a selection of last groups has inner aggregates, or a key_count outside its keys",
+            ));
+        }
         bounds.check_predicate(&self.filter)?;
         for key in &self.group_keys {
             bounds.bound_expression(key)?;
@@ -288,6 +298,10 @@ impl QueryPlan {
             return Err(PlanError::Malformed(
                 "the table's format has no hidden inner groups",
             ));
+        }
+        let has_source = |outer: &OuterAggregation| outer.source != OuterSource::Groups;
+        if self.outer.as_deref().is_some_and(has_source) && !rules.has_joins {
+            return Err(PlanError::Malformed("the table's format has no joins"));
         }
         if self.is_perturbed() && !rules.has_noise {
             return Err(PlanError::Malformed("the table's format has no noise"));

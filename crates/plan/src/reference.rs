@@ -1,11 +1,14 @@
 //! The definition of a plan's result, as a row-at-a-time executor without proofs. Tests compare
 //! the SQL planner and the prover with it.
 
+mod join;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{ColumnIndex, EncodedRows, Layout, TableSchema};
 
+pub use self::join::execute_join;
 use crate::{
     AVERAGE_FACTOR, Aggregate, AggregateFunction, Cell, Expr, PlanError, QueryPlan, QueryResult,
     ResultRow, Suppression,
@@ -25,7 +28,11 @@ pub fn execute_plan(plan: &QueryPlan, layout: &Layout, batches: &[EncodedRows]) 
         suppression: None,
         ..plan.clone()
     };
-    let groups = group_rows(&inner, rows, read_column).rows;
+    let mut groups = group_rows(&inner, rows, read_column).rows;
+    if let Some(count) = plan.count_partition_keys() {
+        groups.reverse();
+        groups.dedup_by(|left, right| left.keys.get(..count) == right.keys.get(..count));
+    }
     group_rows(&outer, groups.iter(), ResultRow::read_column)
 }
 

@@ -166,6 +166,8 @@ define_format_rules! {
         has_exact_rounding,
         /// A plan can aggregate its groups again, without revealing them.
         has_hidden_inner_groups,
+        /// A plan can join two tables or select one row for each key, and grants have `join_columns`.
+        has_joins,
         /// The earliest and latest time are proved from the units that can hold them.
         has_time_extremes,
         /// The final step can merge reductions of ranges of groups.

@@ -1,5 +1,7 @@
 //! The checks that every node makes before it works on a request, cache hits included.
 
+mod join;
+
 use std::{
     sync::{Arc, OnceLock, Weak},
     time::Duration,
@@ -12,6 +14,7 @@ use tallyhouse_primitives::{Digest, Signed};
 use tallyhouse_rpc::{Chain, ErrorCause, Finalized, RpcError, messages::query::QueryRequest};
 use tallyhouse_verifier::{CompiledQuery, check_freshness};
 
+pub use self::join::JoinRequest;
 use crate::{
     coordinator::PieceStream,
     scheduler::{JobCost, TaskKind, Ticket},
@@ -24,6 +27,8 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A request that its signer may make.
 pub struct AdmittedQuery {
+    /// For the right table of a join, this has that table and the plan of its pieces. Only the request of
+    /// `join` then has a valid signature.
     pub request: Arc<Signed<QueryRequest>>,
     /// The block that the request names.
     pub block: Arc<Finalized>,
@@ -44,6 +49,10 @@ pub struct AdmittedQuery {
     pub encoded_request: OnceLock<Bytes>,
     /// Set on the coordinator of a client that accepts a stream.
     pub stream: OnceLock<Weak<PieceStream>>,
+    /// Set for both tables of a join.
+    pub join: Option<Arc<JoinRequest>>,
+    /// The query of the right table's pieces, if this is that of the left table.
+    pub joined: Option<Arc<Self>>,
 }
 
 /// A fresh request whose signer has some grant on the table. Its plan has not been checked.
@@ -82,7 +91,7 @@ impl QueryService {
         ticket: Arc<Ticket>,
     ) -> Result<Arc<AdmittedQuery>, RpcError> {
         let (service, query_ticket) = (self.clone(), ticket.clone());
-        let compile = move || service.compile_query(request, query_ticket);
+        let compile = move || service.compile_query(request, query_ticket).map(Arc::new);
         (self
             .scheduler
             .run_task(&ticket, TaskKind::Plan, JobCost::SHORT, compile))
@@ -91,20 +100,29 @@ impl QueryService {
 
     fn compile_query(
         &self,
+        request: AuthorizedRequest,
+        ticket: Arc<Ticket>,
+    ) -> Result<AdmittedQuery, RpcError> {
+        let plan = &request.request.message.plan;
+        if plan.get_join().is_some() {
+            return self.compile_join(request, ticket);
+        }
+        let compiled = CompiledQuery::new(self.chain.genesis(), &request.table, plan);
+        self.admit_compiled_query(request, compiled.map_err(RpcError::invalid)?, None, ticket)
+    }
+
+    fn admit_compiled_query(
+        &self,
         AuthorizedRequest {
             request,
             block,
             table,
         }: AuthorizedRequest,
+        compiled: CompiledQuery,
+        join: Option<Arc<JoinRequest>>,
         ticket: Arc<Ticket>,
-    ) -> Result<Arc<AdmittedQuery>, RpcError> {
-        let (genesis, latest, message) = (
-            self.chain.genesis(),
-            self.chain.get_latest(),
-            &request.message,
-        );
-        let compiled =
-            CompiledQuery::new(genesis, &table, &message.plan).map_err(RpcError::invalid)?;
+    ) -> Result<AdmittedQuery, RpcError> {
+        let (latest, message) = (self.chain.get_latest(), &request.message);
         let dictionaries = block.state.get_dictionaries(table.id);
         let compiled =
             compiled.with_dictionaries(dictionaries.ok_or(Rejection::UnknownTable(table.id))?);
@@ -114,7 +132,7 @@ impl QueryService {
         };
         let (context, compiled) = (compiled.context(), self.corrupt_retention(compiled));
         let piece_plan = message.source_plan.as_ref().unwrap_or(&message.plan);
-        let (terms, missing_use) = check_policy(&latest.state, &table, &request)?;
+        let (terms, missing_use) = check_policy(&latest.state, &table, &request, join.as_deref())?;
         if terms.is_some() && !block.header().is_release_point() {
             let reason = format!(
                 "an aggregate grant is answered at release points only, and height {} is not one",
@@ -153,6 +171,8 @@ impl QueryService {
             ticket,
             encoded_request: OnceLock::new(),
             stream: OnceLock::new(),
+            join,
+            joined: None,
         };
         if let Some(requested) = missing_use {
             // Pieces have unsuppressed groups, so only a coordinator that may read the rows anyway
@@ -176,7 +196,7 @@ impl QueryService {
                 "node {coordinator} cannot coordinate a query of its own operator over rows that it may not copy"
             )));
         }
-        Ok(Arc::new(query))
+        Ok(query)
     }
 }
 
@@ -267,7 +287,12 @@ impl AdmittedQuery {
         let (latest, now_ms) = (chain.get_latest(), chain.clock().now_ms());
         check_freshness(chain.genesis().parameters(), latest.header(), now_ms)
             .map_err(RpcError::unavailable)?;
-        let (_, missing_use) = check_policy(&latest.state, self.compiled.table(), &self.request)?;
+        let mut missing_use = None;
+        for side in self.iter_sides() {
+            let (table, join) = (side.compiled.table(), side.join.as_deref());
+            missing_use =
+                missing_use.or(check_policy(&latest.state, table, &side.request, join)?.1);
+        }
         missing_use.map_or(Ok(()), |requested| Err(deny_unclaimed_use(requested)))
     }
 
@@ -302,6 +327,7 @@ fn check_policy(
     state: &State,
     table: &Table,
     request: &Signed<QueryRequest>,
+    join: Option<&JoinRequest>,
 ) -> Result<(Option<AggregateTerms>, Option<DimensionUse>), RpcError> {
     let access = state
         .get_access(table.id, request.signer)
@@ -311,6 +337,11 @@ fn check_policy(
     }
     if access.aggregate.is_none() {
         return Err(RpcError::denied("the requester has no grant on the table"));
+    }
+    if let Some(JoinRequest { request, tables }) = join {
+        let missing_use =
+            access.find_missing_join_use(table, tables.each_ref(), &request.message.plan)?;
+        return Ok((access.aggregate, missing_use));
     }
     let mut missing_use = None;
     for plan in [&request.message.plan]

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use moka::{future::Cache, policy::EvictionPolicy};
+use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, NodeId, Signed, codec};
 use tallyhouse_rpc::{RpcError, messages::query::QueryRequest};
 use tallyhouse_runtime::MemoryPool;
@@ -31,6 +32,14 @@ impl ForwardedQueries {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct ForwardedRequest {
+    /// Whether the job reads the right table of the request's join.
+    #[serde(with = "codec::Extension::<4>")]
+    reads_joined_table: bool,
+    request: Arc<Signed<QueryRequest>>,
+}
+
 /// Partial results go only to the coordinator that the buyer signed for.
 fn check_peer(peer: Option<NodeId>, request: &Signed<QueryRequest>) -> Result<(), RpcError> {
     match request.message.coordinator {
@@ -53,7 +62,11 @@ impl JobService for QueryService {
     }
 
     fn encode_request(query: &AdmittedQuery) -> Bytes {
-        let encode = || codec::encode(&query.request).into();
+        let forwarded = ForwardedRequest {
+            reads_joined_table: query.join.is_some() && query.joined.is_none(),
+            request: query.get_signed_request().clone(),
+        };
+        let encode = || codec::encode(&forwarded).into();
         query.encoded_request.get_or_init(encode).clone()
     }
 
@@ -68,19 +81,29 @@ impl JobService for QueryService {
     ) -> Result<Arc<AdmittedQuery>, RpcError> {
         let admit = async {
             let decoded = codec::decode_with_limit(&encoded, MAX_REQUEST_HEAP_BYTES);
-            let (request, heap_bytes) = decoded.map_err(RpcError::invalid)?;
+            let (
+                ForwardedRequest {
+                    reads_joined_table,
+                    request,
+                },
+                heap_bytes,
+            ) = decoded.map_err(RpcError::invalid)?;
             check_peer(peer, &request)?;
             let ticket = Arc::new(Ticket::for_request(&request));
-            let request = self.authorize_request(Arc::new(request)).await?;
+            let request = self.authorize_request(request).await?;
             // The compiled query has about two more copies of the plan.
             let byte_count = 3 * heap_bytes as u32 + (16 << 10);
-            Ok((self.admit_query(request, ticket).await?, byte_count))
+            let query = self.admit_query(request, ticket).await?;
+            match reads_joined_table {
+                true => Ok((query.require_joined_query()?.clone(), byte_count)),
+                false => Ok((query, byte_count)),
+            }
         };
         let digest = Digest::hash_bytes("tallyhouse/forwarded-request/v1", &encoded);
         let key = Digest::hash_value("tallyhouse/forwarded-query/v1", &(peer, digest));
         let admitted = self.forwarded_queries.0.try_get_with(key, admit).await;
         let (query, _) = admitted.map_err(Arc::<RpcError>::unwrap_or_clone)?;
-        check_access(&self.chain, &query.block, &query.request)?;
+        check_access(&self.chain, &query.block, query.get_signed_request())?;
         Ok(query)
     }
 }

@@ -98,6 +98,8 @@ impl QueryService {
                 compiled,
                 terms: query.terms.clone(),
                 awaited_claim: query.awaited_claim,
+                join: None,
+                joined: None,
             }))
         };
         let is_stale = self.misbehavior.is_active(Misbehavior::StaleState);
@@ -108,7 +110,7 @@ impl QueryService {
     pub(crate) fn corrupt_retention(&self, query: CompiledQuery) -> CompiledQuery {
         let shift_days = i32::from(self.misbehavior.is_active(Misbehavior::OmitLiveRows))
             - i32::from(self.misbehavior.is_active(Misbehavior::CountExpiredRows));
-        if shift_days == 0 {
+        if shift_days == 0 || query.is_join_side() {
             return query;
         }
         let mut table = query.table().clone();

@@ -65,7 +65,10 @@ pub fn check_reply_size(byte_count: usize) -> Result<(), RpcError> {
 impl AdmittedQuery {
     /// Returns the most rows for which [`Self::check_result_rows`] succeeds.
     pub fn get_max_result_rows(&self) -> usize {
-        let max_cells = (self.terms.as_ref()).map_or(usize::MAX, |x| x.policy.max_cells as usize);
+        let max_cells = (self.iter_sides().flat_map(|side| &side.terms))
+            .fold(usize::MAX, |count, x| {
+                count.min(x.policy.max_cells as usize)
+            });
         let granted_count = max_cells.checked_div(self.compiled.count_result_columns());
         (self.compiled.get_max_result_rows()).min(granted_count.unwrap_or(usize::MAX))
     }
@@ -77,7 +80,7 @@ impl AdmittedQuery {
     }
 
     pub fn check_result_rows(&self, row_count: usize) -> Result<(), RpcError> {
-        if let Some(terms) = &self.terms {
+        for terms in self.iter_sides().flat_map(|side| &side.terms) {
             let checked = (terms.policy).check_result_size(&self.request.message.plan, row_count);
             checked.map_err(|error| RpcError::denied(error).with_cause(ErrorCause::CellLimit))?;
         }

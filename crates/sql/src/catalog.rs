@@ -51,6 +51,11 @@ pub trait Catalog: Sync {
         false
     }
 
+    /// Returns whether `error` refuses a plan because its proof exceeds a node's memory.
+    fn is_memory_refusal(&self, _error: &Self::Error) -> bool {
+        false
+    }
+
     /// Returns whether to run the stored text of the view `name`, which gives its stored plan but may
     /// lack quotes of the original text. An answer that an earlier release saved ran that text.
     fn accept_ambiguous_view(&self, _name: &TableName, _definition: &ViewDefinition) -> bool {
@@ -195,6 +200,16 @@ impl TableInfo {
     pub(crate) fn compute_bounds(&self) -> TableBounds {
         let get_max_code = |column| self.dictionaries.get(&column).map_or(0, Dictionary::len);
         TableBounds::new(&self.schema, get_max_code, None)
+    }
+}
+
+impl TableName {
+    /// Returns the name of the right table of `join`.
+    pub fn from_join(join: &tallyhouse_plan::Join) -> Self {
+        Self {
+            namespace: join.namespace,
+            name: join.table_name.clone(),
+        }
     }
 }
 

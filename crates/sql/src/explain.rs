@@ -1,6 +1,6 @@
 //! The text of `EXPLAIN`.
 
-use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan};
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, JoinSide, QueryPlan};
 use tallyhouse_schema::{Role, TableSchema};
 
 use crate::{
@@ -51,6 +51,16 @@ pub fn describe_query(
         };
         lines.push(format!("Proof #{number} on {name}{condition}"));
         describe_grouping(plan, &tables[name].schema, &mut lines);
+        if let Some((join, right)) = plan.get_join().zip(plan.to_side_plan(JoinSide::Right)) {
+            let (name, kind, count) = (TableName::from_join(join), join.kind, join.key_count);
+            lines.push(format!(
+                "  joined ({kind:?}) on the first {count} keys to {name}:"
+            ));
+            describe_grouping(&right, &tables[&name].schema, &mut lines);
+        }
+        if let Some(count) = plan.count_partition_keys() {
+            lines.push(format!("  only the last group for the first {count} keys"));
+        }
         if let Some(outer) = plan.to_outer_plan()
             && let Ok(schema) = plan.build_group_schema(Role::Plain)
         {

@@ -15,7 +15,7 @@ use tallyhouse_primitives::Identity;
 
 pub use self::assumed_result::AssumedResult;
 use crate::{
-    Access, Bindings, Catalog, Datum, Description, Explanation, NamedRelation, PlanOutput, Query,
+    Bindings, Catalog, Datum, Description, Explanation, NamedRelation, PlanOutput, Query,
     QueryOutput, SqlError, SqlState, SqlType, TableName, WindowScope,
     bind::{Binder, Tables, Views},
     explain,
@@ -25,7 +25,7 @@ use crate::{
         interval_fields::mark_interval_fields, limit::narrow_limits, margins::add_margins,
         prune::prune_columns, session_zone::relation_uses_zone,
     },
-    lower::{Planner, Request},
+    lower::{DerivationState, Planner, Request},
 };
 
 /// A bound query, and the progress of its execution.
@@ -36,6 +36,7 @@ struct Execution {
     tables: Tables,
     reads_views: bool,
     allocator: ColumnId,
+    derivations: DerivationState,
     window_scope: WindowScope,
     assumed_result: AssumedResult,
     /// See [`Planner::hides_inner_groups`].
@@ -73,8 +74,20 @@ impl Query {
         let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
         execution.prepare(Some(bindings))?;
         let mut with_totals = execution.clone();
-        let mut result = execution.run(catalog, |_| true).await?;
         let is_available = |request: &Request| request.can_execute(catalog);
+        // A `SELECT` holder can do without a derived table, by reading its rows.
+        let is_required = |x: &Request| x.plan.outer.is_none() || x.plan.suppression.is_some();
+        let mut outcome = execution
+            .run(catalog, |x| is_required(x) || is_available(x))
+            .await;
+        if outcome
+            .as_ref()
+            .map_or_else(|x| catalog.is_memory_refusal(x), Result::is_err)
+            && with_totals.derivations.disable_optional_tables()
+        {
+            outcome = with_totals.clone().run(catalog, |_| true).await;
+        }
+        let mut result = outcome?;
         if result.as_ref().is_err_and(SqlError::is_data_error)
             && add_early_filters(&mut with_totals.relation)
             && let Ok(output) = with_totals.clone().run(catalog, is_available).await?
@@ -132,9 +145,16 @@ impl Query {
         if assumed_result != AssumedResult::Empty {
             assumed_result::remove_group_conditions(&mut execution.relation);
         }
+        // A join names its tables with their namespaces.
+        let qualified =
+            (execution.tables.iter()).map(|(x, y)| (catalog.normalize_name(x), y.clone()));
+        execution.tables.extend(Vec::from_iter(qualified));
         let tables = execution.tables.clone();
         let mut rewrites = execution.clone().list_rewrites().into_iter();
-        let mut result = execution.list_plans(catalog).await?;
+        let mut result = execution.clone().list_plans(catalog).await?;
+        if result.is_err() && execution.derivations.disable_optional_tables() {
+            result = execution.list_plans(catalog).await?;
+        }
         while (result.as_ref()).is_err_and(|error| error.state == SqlState::Denied)
             && let Some(rewrite) = rewrites.next()
         {
@@ -224,6 +244,7 @@ impl Query {
                 tables: tables.clone(),
                 reads_views: !views.is_empty(),
                 allocator,
+                derivations: DerivationState::new(default_namespace),
                 window_scope: WindowScope::default(),
                 assumed_result: AssumedResult::Empty,
                 hides_inner_groups: false,
@@ -265,7 +286,7 @@ impl Execution {
         mut self,
         catalog: &C,
     ) -> Result<Result<(Relation, Vec<(TableName, QueryPlan)>), SqlError>, C::Error> {
-        let (tables, mut plans) = (self.tables.clone(), Vec::new());
+        let mut plans = Vec::new();
         loop {
             let requests;
             (requests, self) = catalog
@@ -282,10 +303,8 @@ impl Execution {
             if !explain::has_scans(&self.relation) {
                 return Ok(Ok((self.relation, plans)));
             }
-            self.execute_requests(catalog, requests, |name| {
-                tables[name].access == Access::Select
-            })
-            .await?;
+            self.execute_requests(catalog, requests, |plan| plan.suppression.is_none())
+                .await?;
         }
     }
 
@@ -341,6 +360,7 @@ impl Execution {
         let mut planner = Planner::new(
             &self.results,
             &mut self.allocator,
+            &mut self.derivations,
             is_view,
             self.window_scope,
         );
@@ -350,18 +370,18 @@ impl Execution {
         Ok(requests)
     }
 
-    /// Executes equal plans once, and different ones concurrently. A plan on a table for which
+    /// Executes equal plans once, and different ones concurrently. A plan for which
     /// `is_executed` does not hold gets the assumed result.
     async fn execute_requests<C: Catalog>(
         &mut self,
         catalog: &C,
         requests: Vec<Request>,
-        is_executed: impl Fn(&TableName) -> bool,
+        is_executed: impl Fn(&QueryPlan) -> bool,
     ) -> Result<(), C::Error> {
         let requests = Vec::from_iter(requests.into_iter().map(Arc::new));
         let plans: IndexMap<_, _> = requests
             .iter()
-            .filter(|request| is_executed(&request.table))
+            .filter(|request| is_executed(&request.plan))
             .map(|request| {
                 let key = (catalog.normalize_name(&request.table), &request.plan);
                 (key, request)

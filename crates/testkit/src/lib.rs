@@ -2,6 +2,7 @@
 
 mod conformance;
 mod differential;
+mod joins;
 mod oracle;
 pub mod random;
 mod reference;
@@ -9,6 +10,7 @@ mod system;
 
 pub use conformance::{list_buyer_cases, list_conformance_cases, run_conformance_cases};
 pub use differential::{Report, compare_outputs, read_seeds, run_differential_test};
+pub use joins::JoinWorkload;
 pub use oracle::Postgres;
 pub use reference::ReferenceDatabase;
 pub use system::{Failure, SqlSystem, User};

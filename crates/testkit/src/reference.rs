@@ -10,7 +10,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{AggregateTerms, Grant};
 use tallyhouse_plan::{
-    AggregatePolicy, PolicyViolation, QueryPlan, ViewDefinition, noise::NoiseGenerator, reference,
+    AggregatePolicy, JoinSide, PolicyViolation, QueryPlan, ViewDefinition, noise::NoiseGenerator,
+    reference,
 };
 use tallyhouse_schema::{DayRange, EncodedRows, Layout, Role, RowBatch, Value};
 use tallyhouse_sql::{
@@ -178,6 +179,35 @@ impl SqlSystem for ReferenceDatabase {
     }
 }
 
+impl UserCatalog<'_> {
+    fn execute_join(
+        &self,
+        plan: &QueryPlan,
+        tables: [&Table; 2],
+    ) -> Result<Arc<PlanOutput>, SqlError> {
+        let schemas = tables.map(|table| &table.info.schema);
+        let [left, right] = schemas.map(Layout::new);
+        let inputs = [
+            (&left, &tables[0].batches[..]),
+            (&right, &tables[1].batches[..]),
+        ];
+        let result = reference::execute_join(plan, inputs).expect("the plan has a join");
+        for table in tables {
+            if let (User::Buyer, Access::Aggregate(policy)) = (self.user, &table.buyer_access) {
+                let mut sides = JoinSide::BOTH.to_vec();
+                sides.retain(|side| Arc::ptr_eq(&side.select_item(tables).info, &table.info));
+                policy.check_join(plan, schemas, &sides)?;
+                policy.check_result_size(plan, result.rows.len())?;
+            }
+        }
+        self.database.executed_plans.lock().push(plan.clone());
+        Ok(Arc::new(PlanOutput {
+            result,
+            long_texts: Vec::new(),
+        }))
+    }
+}
+
 impl Catalog for UserCatalog<'_> {
     type Error = SqlError;
 
@@ -222,6 +252,10 @@ impl Catalog for UserCatalog<'_> {
         plan: &QueryPlan,
     ) -> Result<Arc<PlanOutput>, SqlError> {
         let table = self.database.get_table(name)?;
+        if let Some(join) = plan.get_join() {
+            let right = self.database.get_table(&TableName::from_join(join))?;
+            return self.execute_join(plan, [table, right]);
+        }
         let (schema, start) = (&table.info.schema, Instant::now());
         let policy: Option<&AggregatePolicy> = match (self.user, &table.buyer_access) {
             (User::Buyer, Access::Aggregate(policy)) => Some(policy),

@@ -10,7 +10,7 @@ use tallyhouse_primitives::{I256, codec};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::{Cover, ViewLayout};
 
-use crate::{AnswerError, CompiledQuery, GenerationProof, format1::AnswerV1};
+use crate::{AnswerError, CompiledQuery, GenerationProof, JoinStep, format1::AnswerV1};
 
 pub const ANSWER_FORMAT_VERSION: u8 = 2;
 
@@ -76,6 +76,10 @@ pub enum FinalStep {
     Ranges(Vec<RangeStep>),
     /// One proof, which reads the outputs of reductions in place of their inputs.
     Reduced(ReductionProofs, FinalProof),
+    /// The ranges of a join, whose left input is the answer's pieces, and one proof over their outputs.
+    Joined(Box<JoinStep>),
+    /// No proof: the answer's pieces are the right input of a join.
+    Hidden,
 }
 
 /// The end and the proof of each range of each reduction, in increasing order.
@@ -119,7 +123,7 @@ impl Answer {
         let rules = query.get_format_rules();
         let is_reduced = match self.final_step {
             FinalStep::Whole(_) | FinalStep::Ranges(_) => false,
-            FinalStep::Reduced(..) => true,
+            FinalStep::Reduced(..) | FinalStep::Joined(_) | FinalStep::Hidden => true,
         };
         let feature = if self.generations.is_some() && !rules.has_generations {
             "generations"

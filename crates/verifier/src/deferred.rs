@@ -13,6 +13,8 @@ pub struct DeferredEquations {
     /// The entries for the cache, which hold only if `batch` does.
     pub(crate) pieces: Vec<(Digest, VerifiedPiece)>,
     pub(crate) final_step: Digest,
+    /// The outputs of one side of a join, until its ranges have read them.
+    pub(crate) hidden_roots: Vec<std::sync::Arc<VerifiedPiece>>,
     /// The number of pieces that were verified before the answer arrived.
     pub early_piece_count: usize,
 }

@@ -37,6 +37,8 @@ pub enum AnswerError {
     TrivialMerge,
     #[error("the results of the key ranges do not form the answer's result in increasing order")]
     WrongRanges,
+    #[error("the answer's final step does not fit a join, or the plan has no join")]
+    WrongJoinStep,
     #[error("the answer refers to a piece that it lacks or the client does not have, or twice")]
     WrongDelta,
     #[error("a piece has {actual} covers, expected {expected}, one for each unit")]

@@ -180,6 +180,7 @@ mod tests {
             |x| x.aggregates[0] = Aggregate::from_column(AggregateFunction::Min, 2),
             |x| {
                 x.outer = Some(Box::new(OuterAggregation {
+                    source: Default::default(),
                     filter: Expr::TRUE,
                     group_keys: Vec::new(),
                     aggregates: x.aggregates.clone(),

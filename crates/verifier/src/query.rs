@@ -1,5 +1,7 @@
 //! The public statement of a query, which clients and nodes derive with the same code.
 
+mod join;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -36,6 +38,9 @@ pub struct CompiledQuery {
     context: Digest,
     /// The indexes of the group keys that are encoded texts.
     text_key_indexes: Vec<usize>,
+    joined: Option<Arc<Self>>,
+    /// Whether this is the `joined` query of another.
+    pub(crate) is_joined_query: bool,
 }
 
 /// All that a circuit is built from, so that equal digests imply equal circuits.
@@ -48,6 +53,8 @@ struct CircuitInputs<'a> {
     days: DayRange,
     format_version: u16,
     noise_key: Option<NoiseKey>,
+    /// The same for the right table of a join.
+    joined: Option<Box<Self>>,
 }
 
 impl<'a> CircuitInputs<'a> {
@@ -62,6 +69,7 @@ impl<'a> CircuitInputs<'a> {
             days: head.days,
             format_version: head.get_format_version(),
             noise_key: head.noise_key,
+            joined: None,
         }
     }
 
@@ -69,7 +77,10 @@ impl<'a> CircuitInputs<'a> {
         (self.plan).check_format(FormatRules::new(self.format_version))?;
         let get_max_code = |column| self.max_codes.get(&column).copied().unwrap_or_default();
         let days = Some(self.days);
-        let circuit = QueryCircuit::new(self.geometry, self.plan, self.schema, get_max_code, days)?;
+        let circuit = match &self.joined {
+            Some(right) => self.build_join_circuit(right)?,
+            None => QueryCircuit::new(self.geometry, self.plan, self.schema, get_max_code, days)?,
+        };
         Ok(circuit
             .with_format_version(self.format_version)
             .with_noise_key(self.noise_key))
@@ -117,8 +128,16 @@ fn find_unsampled_segments(head: &TableHead, plan: &QueryPlan) -> Option<Segment
 
 impl CompiledQuery {
     pub fn new(genesis: &Genesis, table: &Table, plan: &QueryPlan) -> Result<Self, CircuitError> {
-        let (schema, head) = (&table.definition.schema, &table.head);
         let inputs = CircuitInputs::new(genesis.geometry(), table, plan);
+        Self::from_inputs(genesis, table, inputs)
+    }
+
+    fn from_inputs(
+        genesis: &Genesis,
+        table: &Table,
+        inputs: CircuitInputs,
+    ) -> Result<Self, CircuitError> {
+        let (schema, head, plan) = (&table.definition.schema, &table.head, inputs.plan);
         let circuit = inputs.build_circuit()?;
         let layout = Layout::new(schema);
         let is_text = |key: &Expr| match key {
@@ -150,6 +169,8 @@ impl CompiledQuery {
             circuit: circuit.into(),
             circuit_digest: Digest::hash_value("tallyhouse/circuit-inputs/v4", &inputs),
             filter: filter.into(),
+            joined: None,
+            is_joined_query: false,
         })
     }
 

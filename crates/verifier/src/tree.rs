@@ -20,7 +20,8 @@ pub(crate) fn compute_verdict_key(statement: &PieceStatement, proof: &PieceProof
 }
 
 /// Returns equations under which `answer.result` follows from the scans in `statements`, each counted
-/// exactly once: one for each piece, and then that of a whole final step.
+/// exactly once: one for each piece, and then that of a whole final step. For a side of a join, they
+/// prove only the `hidden_roots`.
 pub(crate) fn reduce_tree(
     key: &VerifierKey,
     query: &CompiledQuery,
@@ -86,7 +87,9 @@ pub(crate) fn reduce_tree(
         );
         Digest::hash_value("tallyhouse/verified-final-step/v4", &content)
     };
+    let mut hidden_roots = Vec::new();
     match &answer.final_step {
+        FinalStep::Joined(_) | FinalStep::Hidden => hidden_roots = pieces,
         _ if cache.has_final_step(&final_step) => {}
         FinalStep::Whole(step) => {
             statement.verify_result(&answer.result, &step.proof, &mut batch)?
@@ -107,6 +110,7 @@ pub(crate) fn reduce_tree(
         batch,
         pieces: new_verdicts,
         final_step,
+        hidden_roots,
         early_piece_count: 0,
     })
 }

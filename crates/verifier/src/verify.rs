@@ -9,7 +9,10 @@ use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::encode_text;
 
-use crate::{Answer, AnswerError, CompiledQuery, DeferredEquations, FinalStep, tree::reduce_tree};
+use crate::{
+    Answer, AnswerError, CompiledQuery, DeferredEquations, FinalStep, join::reduce_join,
+    tree::reduce_tree,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct VerifiedAnswer {
@@ -85,6 +88,7 @@ pub fn reduce_answer(
     cache: &impl PieceCache,
 ) -> Result<DeferredEquations, AnswerError> {
     answer.check_format(query)?;
+    answer.check_join_step(query)?;
     let refined = (answer.source_plan.as_ref()).map(|plan| query.clone().with_source_plan(plan));
     let refined = refined.transpose()?;
     let query = refined.as_ref().unwrap_or(query);
@@ -148,7 +152,16 @@ pub fn reduce_answer(
     {
         return Err(AnswerError::WrongTexts);
     }
-    Ok(equations)
+    match &answer.final_step {
+        FinalStep::Joined(step) => reduce_join(
+            (key, header),
+            query,
+            (step, &answer.result),
+            equations,
+            cache,
+        ),
+        _ => Ok(equations),
+    }
 }
 
 /// Returns the units of each scan, if the scans contain every required unit, and no unit twice.

@@ -11,6 +11,7 @@ mod extremes;
 mod fingerprint;
 mod generator;
 mod input;
+mod join;
 mod key_order;
 mod merge;
 mod merge_secret;

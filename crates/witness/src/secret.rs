@@ -127,6 +127,15 @@ impl PieceSecret {
         self.columns.iter().map(SecretColumn::count_bytes).sum()
     }
 
+    /// Returns the length of the longest column, without its trailing zeros.
+    pub fn count_rows(&self) -> usize {
+        self.columns
+            .iter()
+            .map(|x| x.values.len())
+            .max()
+            .unwrap_or(0)
+    }
+
     /// Returns the output tables of `piece`, after checking the numbers of columns and pages.
     pub(crate) fn list_tables<'a>(
         &'a self,

@@ -6,7 +6,7 @@ use tallyhouse_circuit::{
     builder::Wire,
     gadgets::{Direction, ExtremeSource, GroupLayout, GroupShape, Rows},
     interval::divide_floor,
-    merge::{noise::PerturbedDisclosure, reveal::Disclosure},
+    merge::{join::pairs::Pairing, noise::PerturbedDisclosure, reveal::Disclosure},
     solver::{ExtremeSolution, Groups, RowFunction, Solver, Tuples},
     word::Word,
 };
@@ -22,6 +22,7 @@ use crate::{
     extremes::solve_extremes,
     fingerprint::{combine_terms, compute_fraction_sums},
     generator::Witness,
+    join::PairedRows,
     noise,
     wires::WireExt,
 };
@@ -209,6 +210,32 @@ impl Solver for WitnessGenerator<'_> {
             true => solve_extremes(self, direction, sources, target, shape, IntVector::I64),
             false => solve_extremes(self, direction, sources, target, shape, IntVector::Wide),
         }
+    }
+
+    fn pair_groups(&self, sides: [&Groups; 2], key_count: usize, max_pair_count: usize) -> Pairing {
+        let rows = PairedRows::new(sides, key_count, max_pair_count).unwrap_or_else(|| {
+            self.has_excess_groups.set(true);
+            PairedRows::default()
+        });
+        #[cfg(test)]
+        let rows = crate::tests::joins::intercept_rows(self, rows);
+        rows.into_pairing(sides, key_count)
+    }
+
+    fn mark_distinct_rows<'a>(
+        &self,
+        key_bounds: &[Interval],
+        keys: &[Wire<'a>],
+        condition: Wire<'a>,
+    ) -> IntVector {
+        let rows = RowLocator::new(key_bounds, keys, condition).locate_rows(keys, condition);
+        IntVector::U8(
+            (rows
+                .iter()
+                .zip(0..)
+                .map(|(x, row)| u8::from(*x == Some(row))))
+            .collect(),
+        )
     }
 
     fn compute_suffix_sums(&self, count: Wire) -> IntVector {

@@ -3,13 +3,18 @@
 
 use std::sync::Arc;
 
-use tallyhouse_circuit::{Cut, MergeStatement, QueryCircuit, Reduction, VerifiedPiece};
+use rayon::prelude::*;
+use tallyhouse_circuit::{
+    CircuitError, Cut, MergeStatement, QueryCircuit, Reduction, VerifiedPiece,
+    merge::join::{JoinRange, PairClass},
+};
 use tallyhouse_commit::{ProverKey, Scalars};
 use tallyhouse_field::{Scalar, ScalarExt};
 use tallyhouse_primitives::{Geometry, I256, IntSlice, Level};
 
 use crate::{
     MergeSecret, PieceSecret, WitnessError,
+    join::choose_pair_class,
     secret::{SecretColumn, SecretTable},
 };
 
@@ -60,6 +65,49 @@ impl KeyRanges {
         let positions = choose_table_cuts(query, Some(reduction), pieces, secrets, range_count)?;
         let mut ranges = Self::commit_cuts(key, pieces, &positions)?;
         ranges.statements = MergeStatement::list_reduction_ranges(pieces, reduction, &ranges.cuts)?;
+        Ok(ranges)
+    }
+
+    /// As [`Self::new`], for the join keys of `query`. The first `left_piece_count` of `pieces` are over
+    /// its left table.
+    pub fn for_join(
+        key: &ProverKey,
+        query: &QueryCircuit,
+        left_piece_count: usize,
+        pieces: &[Arc<VerifiedPiece>],
+        secrets: &[&PieceSecret],
+        range_count: usize,
+    ) -> Result<Self, WitnessError> {
+        let join = (query.join.as_ref()).ok_or(CircuitError::MalformedProof("it has no join"))?;
+        let to_reduction = |pair_class| {
+            Reduction::Join(JoinRange {
+                left_piece_count,
+                pair_class,
+            })
+        };
+        let reduction = Some(to_reduction(PairClass::UniqueKeys));
+        let positions = choose_table_cuts(query, reduction, pieces, secrets, range_count)?;
+        let mut tables = Vec::new();
+        for (piece, secret) in pieces.iter().zip(secrets) {
+            tables.extend(secret.list_tables(piece)?);
+        }
+        let left_table_count = pieces[..left_piece_count]
+            .iter()
+            .map(|x| x.tables.len())
+            .sum();
+        let mut ranges = Self::commit_cuts(key, pieces, &positions)?;
+        (ranges.statements.par_iter_mut().enumerate()).for_each(|(index, statement)| {
+            let select_rows = |(table_index, table)| {
+                let get_end = |range: usize| -> usize { positions[range].row_counts[table_index] };
+                (
+                    table,
+                    index.checked_sub(1).map_or(0, get_end)..get_end(index),
+                )
+            };
+            let rows = Vec::from_iter(tables.iter().enumerate().map(select_rows));
+            let class = choose_pair_class(join, rows.split_at(left_table_count).into());
+            statement.reduction = Some(to_reduction(class));
+        });
         Ok(ranges)
     }
 

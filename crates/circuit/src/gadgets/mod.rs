@@ -9,4 +9,4 @@ mod order;
 pub use extremes::{Direction, ExtremeSource, prove_extreme};
 pub use functions::pack_wires;
 pub use groups::{GroupLayout, GroupShape, GroupTable, Grouping, MIN_GROUP_LIMIT, Rows};
-pub use order::{NAMED_GAP_BITS, RankSelector, assert_increasing};
+pub use order::{NAMED_GAP_BITS, RankSelector, assert_increasing, assert_increasing_where};

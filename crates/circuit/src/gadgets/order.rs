@@ -22,11 +22,20 @@ pub const NAMED_GAP_BITS: [u32; 8] = [24, 32, 36, 48, 64, 96, 128, 192];
 /// still raises the first word that changes by a small positive amount, and the steps cannot add up
 /// to the field's order. Hence no key repeats, and keys within `bounds` appear in their true order.
 pub fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_active: Wire<'a>) {
-    let table = is_active.table;
     let is_next_active = is_active.read_next_row();
     is_active.assert_boolean();
     (is_next_active * !is_active).assert_zero("active rows come first");
+    assert_increasing_where(bounds, keys, is_active, is_next_active);
+}
 
+/// As [`assert_increasing`], between each row that has the bit `is_compared` and the next row.
+pub fn assert_increasing_where<'a>(
+    bounds: &[Interval],
+    keys: &[Wire<'a>],
+    is_active: Wire<'a>,
+    is_compared: Wire<'a>,
+) {
+    let table = is_active.table;
     let named_gap = choose_wide_gap(bounds, keys);
     // The words must not depend on a class: the tables on both sides of a cut must agree on the
     // order of keys that are outside `bounds` too.
@@ -38,8 +47,8 @@ pub fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_active: 
     let has_wide_word = packings.iter().any(|x| x.1.count_bits() > MAX_WORD_BITS);
     let mut max_gap = I256::ZERO;
     let mut gap = table.add_constant(0);
-    // 1 while the next row is active and equals this one in all words so far.
-    let mut is_tied = is_next_active;
+    // 1 while the next row is compared and equals this one in all words so far.
+    let mut is_tied = is_compared;
     for (index, (range, packing)) in packings.iter().enumerate() {
         let [word, next_word] = [keys, &next_keys].map(|keys| {
             let fields = range

@@ -3,6 +3,7 @@
 
 mod aggregates;
 mod inputs;
+pub mod join;
 pub mod noise;
 pub mod ranges;
 mod reduction;
@@ -105,6 +106,9 @@ impl MergeStatement {
         let inputs = reader.read_tables(self)?;
         let inputs = match (self.reduction, &query.outer) {
             (None, _) => inputs,
+            (Some(Reduction::Join(range)), _) => {
+                self.join_groups(&reader, (query, range), &inputs)?
+            }
             (Some(_), Some(outer)) => self.aggregate_groups(&reader, (query, outer), &inputs)?,
             (Some(_), None) => Vec::from_iter(inputs.iter().map(|x| self.count_values(&reader, x))),
         };

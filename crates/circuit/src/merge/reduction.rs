@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{DaysByColumn, Expr, Interval, TableBounds};
 use tallyhouse_primitives::{CheckedSlice, InvariantError};
 
-use super::{Cut, MergeStatement, aggregates::Aggregator, inputs::PageReader};
+use super::{Cut, MergeStatement, aggregates::Aggregator, inputs::PageReader, join::JoinRange};
 use crate::{
     CircuitError, QueryCircuit, VerifiedPiece,
     builder::Wire,
@@ -27,13 +27,15 @@ pub enum Reduction {
     InnerGroups,
     /// From the histogram with this index to the number of distinct values in each group.
     DistinctValues(usize),
+    /// From the totals of both tables of a join to the tables of its outer aggregation.
+    Join(JoinRange),
 }
 
 impl Reduction {
     /// Returns whether the reduction reads table number `partial` of each piece.
     pub fn reads_table(self, partial: usize) -> bool {
         match self {
-            Self::InnerGroups => true,
+            Self::InnerGroups | Self::Join(_) => true,
             Self::DistinctValues(histogram) => partial.checked_sub(1) == Some(histogram),
         }
     }
@@ -41,14 +43,19 @@ impl Reduction {
     /// Returns the number of the first table that it reads.
     pub(super) fn get_first_table(self) -> usize {
         match self {
-            Self::InnerGroups => 0,
+            Self::InnerGroups | Self::Join(_) => 0,
             Self::DistinctValues(histogram) => histogram.saturating_add(1),
         }
     }
 
     /// Returns the number of keys by which its ranges are cut.
     pub fn count_keys(self, query: &QueryCircuit) -> usize {
-        query.partials.group_key_count + usize::from(self != Self::InnerGroups)
+        let key_count = query.partials.group_key_count;
+        match self {
+            Self::InnerGroups => query.plan.count_partition_keys().unwrap_or(key_count),
+            Self::DistinctValues(_) => key_count + 1,
+            Self::Join(_) => query.join.as_ref().map_or(0, |join| join.key_count),
+        }
     }
 
     pub(super) fn describe_outputs(self, query: &QueryCircuit) -> Partials {
@@ -71,7 +78,7 @@ impl QueryCircuit {
         if !self.rules.has_reductions || self.has_fixed_classes || self.key_indexes.is_some() {
             Vec::new()
         } else if self.outer.is_some() {
-            vec![Reduction::InnerGroups]
+            Vec::from_iter(self.join.is_none().then_some(Reduction::InnerGroups))
         } else {
             let counted = (0..self.partials.histograms.len()).filter(|x| !self.has_percentile(*x));
             counted.map(Reduction::DistinctValues).collect()
@@ -102,13 +109,23 @@ impl MergeStatement {
         self.reduced.push(reduction);
     }
 
-    /// Commits to the exact groups of `input`, none of which is in another key range.
-    fn sort_groups<'a>(&self, reader: &PageReader<'a>, input: &TableSources<'a>) -> GroupTable<'a> {
+    /// Commits to the exact groups of `input`, whose first `key_count` keys are in no other key range.
+    fn sort_groups<'a>(
+        &self,
+        reader: &PageReader<'a>,
+        input: &TableSources<'a>,
+        key_count: usize,
+    ) -> GroupTable<'a> {
         let sources = input.list_rows();
         let groups =
             Grouping::new(reader.builder, &sources, &input.shape).commit_sparse_sorted_groups();
         if let Some(range) = &self.range {
-            range.bound_hidden_keys(reader, &groups, &input.shape.key_bounds);
+            let prefixes = GroupTable {
+                rows: (groups.rows).select_columns(&Vec::from_iter(0..key_count), &[]),
+                ..groups
+            };
+            let key_bounds = Vec::from_iter(input.shape.key_bounds.iter().take(key_count).copied());
+            range.bound_hidden_keys(reader, &prefixes, &key_bounds);
         }
         groups
     }
@@ -119,7 +136,9 @@ impl MergeStatement {
         reader: &PageReader<'a>,
         histogram: &TableSources<'a>,
     ) -> TableSources<'a> {
-        let mut rows = self.sort_groups(reader, histogram).rows;
+        let mut rows = self
+            .sort_groups(reader, histogram, histogram.shape.key_bounds.len())
+            .rows;
         let mut key_bounds = histogram.shape.key_bounds.clone();
         key_bounds.pop();
         rows.keys.pop();
@@ -148,7 +167,12 @@ impl MergeStatement {
         let Some((totals, histograms)) = inputs.split_first() else {
             return Ok(Vec::new());
         };
-        let groups = self.sort_groups(reader, totals);
+        if query.join.is_some() {
+            return Err(CircuitError::MalformedProof(
+                "the final step of a join reads a table's pieces",
+            ));
+        }
+        let groups = self.sort_groups(reader, totals, Reduction::InnerGroups.count_keys(query));
         let mut aggregator = Aggregator::new(query, &query.partials, &groups, totals, histograms)?;
         if self.range.is_some() {
             aggregator.match_histogram_totals(&query.partials);
@@ -166,20 +190,40 @@ impl MergeStatement {
             });
         }
         aggregator.finish();
-        read_groups(outer, &groups.rows, &columns)
+        let (terms, mut rows) = evaluate_outer_terms(outer, &groups.rows, &columns)?;
+        let is_row = match query.plan.count_partition_keys() {
+            Some(key_count) => mark_last_groups(&groups, key_count),
+            None => groups.rows.get_sum(0).is_positive(),
+        };
+        rows.sums.iter_mut().for_each(|sum| *sum = *sum * is_row);
+        let sum_bounds = terms.compute_shape(rows.row_count).sum_bounds;
+        Ok(select_outer_tables(outer, &terms, &rows, &sum_bounds)?)
     }
+}
+
+/// Returns 1 on the last of the sorted `groups` that share their first `key_count` keys, and else 0. An
+/// invented key could hide or add such a row, so every active row must have a positive count.
+fn mark_last_groups<'a>(groups: &GroupTable<'a>, key_count: usize) -> Wire<'a> {
+    let is_active = groups.is_active;
+    (is_active - groups.rows.get_sum(0).is_positive()).assert_zero("an active row is a group");
+    let keys = groups.rows.list_leading_keys(key_count).into_iter();
+    let is_continued = keys.fold(is_active.read_next_row(), |is_continued, key| {
+        is_continued * !(key.read_next_row() - key).is_nonzero()
+    });
+    ((is_active - is_continued).with_bounds(Interval::BOOLEAN)).commit_value()
 }
 
 /// Evaluates the expressions of `outer` over `columns`, each of which is a value and its validity.
 ///
 /// # Soundness
 ///
-/// Only a row of `groups` with the count 0 can have values outside their bounds, and it has no weight.
-fn read_groups<'a>(
+/// Only a row of `groups` with the count 0 can have values outside their bounds. The caller must give
+/// it no weight.
+pub(super) fn evaluate_outer_terms<'a>(
     outer: &QueryCircuit,
     groups: &Rows<'a>,
     columns: &[[Wire<'a>; 2]],
-) -> Result<Vec<TableSources<'a>>, CircuitError> {
+) -> Result<(RowTerms, Rows<'a>), CircuitError> {
     let mut value_bounds = Vec::new();
     for (index, [value, _]) in (0..).zip(columns) {
         let validated = outer.bounds.bound_expression(&Expr::Value(index))?;
@@ -198,11 +242,17 @@ fn read_groups<'a>(
         .zip(columns.as_flattened().iter().copied())
         .collect();
     let (row_count, presence) = (groups.row_count, groups.table.add_constant(1));
-    let mut rows =
-        ScanTable::new(row_count, presence, variables, BTreeMap::new()).emit_terms(&terms);
-    let is_group = groups.get_sum(0).is_positive();
-    rows.sums.iter_mut().for_each(|sum| *sum = *sum * is_group);
+    let rows = ScanTable::new(row_count, presence, variables, BTreeMap::new()).emit_terms(&terms);
+    Ok((terms, rows))
+}
 
+/// Returns the sources of the tables of `outer`. `sum_bounds` hold the sums over any subset of `rows`.
+pub(super) fn select_outer_tables<'a>(
+    outer: &QueryCircuit,
+    terms: &RowTerms,
+    rows: &Rows<'a>,
+    sum_bounds: &[Interval],
+) -> Result<Vec<TableSources<'a>>, InvariantError> {
     let select_table = |(index, (keys, sums)): (usize, (Vec<usize>, Vec<usize>))| {
         let extremes = outer.partials.extremes.iter().filter(|_| index == 0);
         let arguments = Vec::from_iter(extremes.map(|(_, sample)| rows.get_key(sample.argument)));
@@ -212,7 +262,10 @@ fn read_groups<'a>(
             sums: terms.sums.try_select(&sums)?,
         };
         Ok::<_, InvariantError>(TableSources {
-            shape: selected.compute_shape(row_count),
+            shape: GroupShape {
+                sum_bounds: sum_bounds.try_select(&sums)?,
+                ..selected.compute_shape(rows.row_count)
+            },
             extreme_bounds: arguments.iter().map(|argument| argument.bounds).collect(),
             sources: vec![SourceRows {
                 rows: rows.select_columns(&keys, &sums),
@@ -221,5 +274,5 @@ fn read_groups<'a>(
         })
     };
     let tables = outer.partials.list_table_columns().into_iter().enumerate();
-    Ok(tables.map(select_table).collect::<Result<_, _>>()?)
+    tables.map(select_table).collect()
 }

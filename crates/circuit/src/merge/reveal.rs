@@ -66,6 +66,7 @@ pub fn build_final<'a>(
     if let Some(outer) = query.outer.as_ref().filter(|_| merged.reduced.is_empty()) {
         inputs = merged.aggregate_groups(&reader, (query, outer), &inputs)?;
     }
+    let side_counts = query.join.as_ref().and_then(|x| x.side_counts.as_ref());
     let query = query.outer.as_deref().unwrap_or(query);
     let mut partials = query.partials.clone();
     if let Some(indexes) = &query.key_indexes {
@@ -126,7 +127,8 @@ pub fn build_final<'a>(
             let minimum = rule
                 .and_then(|rule| rule.contributors)
                 .zip(query.contributors);
-            let is_large = group_size.is_at_least(min_size);
+            let size = side_counts.map_or(group_size, |x| x.count_group_rows(&groups.rows));
+            let is_large = size.is_at_least(min_size);
             match minimum {
                 Some((minimum, index)) => {
                     is_large
@@ -151,9 +153,14 @@ pub fn build_final<'a>(
         .aggregates
         .iter()
         .zip(&query.aggregates)
-        .map(|(aggregate, parts)| {
+        .enumerate()
+        .map(|(index, (aggregate, parts))| {
             let contributing_count = groups.rows.get_sum(parts.contributing_count);
             let has_value = match get_withholding_rule(plan) {
+                Some(rule) if let Some(counts) = side_counts => {
+                    let [contributing, excluded] = counts.count_aggregate_rows(&groups.rows, index);
+                    shows_value(rule, contributing, excluded)
+                }
                 Some(rule) => {
                     let excluded_count = group_size - groups.rows.get_sum(parts.included_count);
                     let bounds = excluded_count.bounds.clamp_to(group_size.bounds);

@@ -38,7 +38,7 @@ pub struct MergeStatement {
 pub struct TableSlice<'a> {
     /// The index among the tables of all pieces.
     pub index: usize,
-    /// 0 for the totals, and from 1 on for the histograms.
+    /// 0 for the totals, and from 1 on for the histograms. In a join, 1 for the right table's totals.
     pub partial: usize,
     pub table: &'a OutputTable,
     pub pages: Range<usize>,
@@ -103,7 +103,11 @@ impl MergeStatement {
     pub fn check_shape(&self, query: &QueryCircuit) -> Result<(), CircuitError> {
         query.plan.check_format(query.rules)?;
         let allowed = query.list_reductions();
-        let is_valid = (self.reduced.iter().chain(&self.reduction)).all(|x| allowed.contains(x))
+        let is_allowed = |reduction: &Reduction| match reduction {
+            Reduction::Join(_) => query.join.is_some(),
+            Reduction::InnerGroups | Reduction::DistinctValues(_) => allowed.contains(reduction),
+        };
+        let is_valid = (self.reduced.iter().chain(&self.reduction)).all(is_allowed)
             && self.reduced.len() <= self.pieces.len()
             && (self.range.is_none()
                 || self.reduced.is_empty() && (self.reduction.is_some() || query.outer.is_none()));
@@ -114,7 +118,9 @@ impl MergeStatement {
         }
         for (index, piece) in self.pieces.iter().enumerate() {
             let reduced = self.find_origin(index).map(|x| x.describe_outputs(query));
-            let partials = reduced.as_ref().unwrap_or(&query.partials);
+            let join = query.join.as_ref().filter(|_| self.is_right_piece(index));
+            let partials = join.map_or(&query.partials, |join| &join.right_partials);
+            let partials = reduced.as_ref().unwrap_or(partials);
             if !has_valid_shape(piece, partials, query.geometry)
                 || reduced.is_some() && piece.tables.is_empty()
             {
@@ -125,13 +131,21 @@ impl MergeStatement {
         let tables = self.iter_tables().map(|(_, _, table, _)| table);
         let page_counts = Vec::from_iter(tables.map(|x| x.count_rows().div_ceil(page_rows)));
         let key_count = query.plan.group_keys.len();
-        if self.range.is_some() && key_count > query.partials.group_key_count {
+        let key_count = self.reduction.map_or(key_count, |x| x.count_keys(query));
+        if self.range.is_some()
+            && self.reduction.is_none()
+            && key_count > query.partials.group_key_count
+        {
             return Err(CircuitError::MalformedProof(
                 "a key range has more keys than the pieces",
             ));
         }
-        let key_count = self.reduction.map_or(key_count, |x| x.count_keys(query));
         (self.range.as_ref()).map_or(Ok(()), |range| range.check_shape(&page_counts, key_count))
+    }
+
+    /// Returns whether the statement is a range of a join, whose right table has the piece at `index`.
+    fn is_right_piece(&self, index: usize) -> bool {
+        matches!(self.reduction, Some(Reduction::Join(range)) if index >= range.left_piece_count)
     }
 
     /// Returns the reduction whose output the piece at `index` is.
@@ -146,6 +160,7 @@ impl MergeStatement {
         (self.pieces.iter().enumerate()).flat_map(move |(piece, outputs)| {
             let renumber = move |partial: usize| match (self.find_origin(piece), self.reduction) {
                 (Some(origin), _) => origin.get_first_table().checked_add(partial),
+                (None, Some(Reduction::Join(_))) => Some(self.is_right_piece(piece).into()),
                 (None, Some(own)) => {
                     (own.reads_table(partial)).then(|| partial - own.get_first_table())
                 }
@@ -206,7 +221,8 @@ impl MergeStatement {
         }
         for (side, Cut { commitments, .. }) in self.range.iter().flat_map(KeyRange::iter_cuts) {
             let mask_bounds = std::iter::repeat_n(Interval::BOOLEAN, slices.len());
-            let columns = (mask_bounds.chain(unite_key_bounds(&slices))).zip(commitments);
+            let totals = (slices.iter()).filter(|x| x.partial == 0 || self.is_right_piece(x.piece));
+            let columns = (mask_bounds.chain(unite_key_bounds(totals))).zip(commitments);
             pages.extend(columns.enumerate().map(|(index, (bounds, point))| Page {
                 id: PageId::Cut(side, index),
                 row_count: page_rows,
@@ -219,8 +235,7 @@ impl MergeStatement {
 }
 
 /// Returns the bounds of each group key in all pieces, and 0.
-fn unite_key_bounds(slices: &[TableSlice]) -> Vec<Interval> {
-    let totals = slices.iter().filter(|slice| slice.partial == 0);
+fn unite_key_bounds<'a>(totals: impl Iterator<Item = &'a TableSlice<'a>>) -> Vec<Interval> {
     let bounds = unite_bounds(totals.map(|slice| slice.table.shape.key_bounds.clone()));
     bounds.into_iter().map(Interval::include_zero).collect()
 }

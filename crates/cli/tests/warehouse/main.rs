@@ -19,6 +19,7 @@ mod endpoints;
 mod fixture;
 mod forgeries;
 mod generations;
+mod joins;
 mod known_issues;
 mod mutations;
 mod operator_commands;

@@ -315,6 +315,7 @@ async fn distinct_values_and_inner_groups_that_exceed_a_job_are_reduced_by_range
         let mut plan = build_allowed_plan();
         plan.group_keys.push(Expr::Value(0));
         plan.outer = Some(Box::new(OuterAggregation {
+            source: Default::default(),
             filter: Expr::TRUE,
             group_keys: vec![Expr::Value(key)],
             aggregates: vec![Aggregate::COUNT_ROWS],

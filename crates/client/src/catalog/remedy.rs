@@ -110,11 +110,14 @@ impl<S: AnswerSource> RecordingCatalog<S> {
         let mut accesses = BTreeMap::new();
         let explanation = query.explain_with_result(self, bindings, assumed_result);
         for (name, plan) in explanation.await?.plans {
-            let (snapshot, _) = self.open_table(&name).await?;
+            let snapshot = self.open_plan_tables(&name, &plan).await?;
             let plan = self.round_time_bounds(&snapshot, &plan).unwrap_or(plan);
-            let access = accesses.entry(snapshot.table.id);
-            (access.or_insert_with(|| snapshot.access.clone()))
-                .add_plan_use(&snapshot.table, &plan)?;
+            for side in snapshot.iter_tables() {
+                let access = accesses
+                    .entry(side.table.id)
+                    .or_insert_with(|| side.access.clone());
+                snapshot.add_plan_use((side, access), &plan)?;
+            }
         }
         Ok(())
     }

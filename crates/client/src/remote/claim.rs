@@ -5,7 +5,7 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use tallyhouse_ledger::Operation;
+use tallyhouse_ledger::{Operation, TableId};
 use tallyhouse_plan::{DimensionUse, QueryPlan};
 use tallyhouse_rpc::ErrorCause;
 use tokio::time::Instant;
@@ -19,7 +19,7 @@ pub(super) const CLAIM_MARGIN: Duration = Duration::from_secs(1);
 /// The claim that one plan needs.
 pub(super) struct Claim {
     /// Empty if the grant has a record of them at the plan's header.
-    uses: Vec<DimensionUse>,
+    uses: Vec<(TableId, DimensionUse)>,
     /// The height of the block that recorded the claim, or 0.
     pub height: u64,
 }
@@ -38,7 +38,9 @@ impl Claim {
     }
 
     fn has_breakdown(&self) -> bool {
-        self.uses.iter().any(|x| x.breakdown_row_count.is_some())
+        self.uses
+            .iter()
+            .any(|(_, x)| x.breakdown_row_count.is_some())
     }
 
     /// Returns whether the plan should be sent again at the claimed header after `error`.
@@ -54,17 +56,21 @@ impl RemoteSource<'_> {
     /// Fails if the grant cannot allow the plans together with the statement's earlier ones.
     pub(super) fn prepare_claim(
         &self,
-        TableSnapshot { table, access, .. }: &TableSnapshot,
+        tables: &TableSnapshot,
         plan: &QueryPlan,
         source_plan: Option<&QueryPlan>,
     ) -> Result<Claim, ClientError> {
         let mut uses = Vec::new();
         for plan in source_plan.into_iter().chain([plan]) {
-            if let Some(requested) = access.find_missing_use(table, plan)? {
-                let mut claimed_access = self.claimed_access.lock();
-                let claimed = claimed_access.entry(table.id);
-                (claimed.or_insert_with(|| access.clone())).add_plan_use(table, plan)?;
-                uses.push(requested);
+            for side @ TableSnapshot { table, access, .. } in tables.iter_tables() {
+                if let Some(requested) = tables.find_missing_use((side, access), plan)? {
+                    let mut claimed_access = self.claimed_access.lock();
+                    let claimed = claimed_access
+                        .entry(table.id)
+                        .or_insert_with(|| access.clone());
+                    tables.add_plan_use((side, claimed), plan)?;
+                    uses.push((table.id, requested));
+                }
             }
         }
         uses.dedup();
@@ -95,8 +101,7 @@ impl RemoteSource<'_> {
                 return Err(error);
             }
         }
-        let table = snapshot.table.id;
-        let to_operation = |&requested| Operation::ClaimDimension { table, requested };
+        let to_operation = |&(table, requested)| Operation::ClaimDimension { table, requested };
         let operations = claim.uses.iter().map(to_operation).collect();
         let header = self.session.execute_transaction(operations, self.deadline);
         claim.height = header.await?.height;

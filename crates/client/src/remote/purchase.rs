@@ -85,7 +85,13 @@ async fn fetch_answer(
         match error.kind {
             // The credit window is full or the escrow is empty.
             RpcErrorKind::Overloaded if start.elapsed() < CALL_TIMEOUT => {
-                (charge.wallet).restore_credit(charge.table, charge.coordinator, error.cause)?;
+                for charge in charge.iter_ticket_charges() {
+                    (charge.wallet).restore_credit(
+                        charge.table,
+                        charge.coordinator,
+                        error.cause,
+                    )?;
+                }
                 sleep(FETCH_RETRY_DELAY).await;
             }
             RpcErrorKind::Unavailable | RpcErrorKind::Internal => {
@@ -127,13 +133,13 @@ impl RemoteSource<'_> {
         table: &TableSnapshot,
         plan_id: Digest,
     ) -> Option<PlanAnswer> {
-        let key = (table.table.head.compute_digest(), plan_id);
+        let key = (table.compute_version_digest(), plan_id);
         let purchase = self.purchases.lock().get(&key)?.clone();
         purchase.await.ok()
     }
 
     pub(super) fn has_purchases(&self, table: &TableSnapshot) -> bool {
-        let head = table.table.head.compute_digest();
+        let head = table.compute_version_digest();
         self.purchases
             .lock()
             .keys()
@@ -170,7 +176,9 @@ impl RemoteSource<'_> {
     ) -> Result<Result<PlanAnswer, ClientError>, ClientError> {
         // The answer could not be returned before those, and would go stale after it is owed.
         if !self.has_purchases(table) {
-            self.session.wait_for_older_holds(&table.table.head).await?;
+            for side in table.iter_tables() {
+                self.session.wait_for_older_holds(&side.table.head).await?;
+            }
         }
         let queue = (self.caches.purchase_queues.lock())
             .entry(charge.coordinator)
@@ -183,7 +191,9 @@ impl RemoteSource<'_> {
             );
             return Ok(Err(ClientError::unavailable(message)));
         };
-        check_not_overtaken(self.delivery.reserve_table(table).await?)?;
+        for side in table.iter_tables() {
+            check_not_overtaken(self.delivery.reserve_table(side).await?)?;
+        }
         let max_age = Duration::from_millis(self.session.genesis().parameters().max_header_age_ms);
         let latest = (queue.latest.lock())
             .filter(|(end, _)| end.elapsed() < max_age && !self.has_purchases(table));
@@ -195,9 +205,6 @@ impl RemoteSource<'_> {
 
         let (session, charge) = (self.session.clone(), Arc::new(charge));
         let (progress, mut fetches) = mpsc::unbounded_channel();
-        let has_budget = table
-            .get_aggregate_terms()
-            .is_some_and(|x| x.query_budget.is_some());
         let (pool, header, pending_charge) = (
             session.pool().clone(),
             *table.header(),
@@ -223,7 +230,9 @@ impl RemoteSource<'_> {
             }
             let answer = verify(encoded).await?;
             *queue.latest.lock() = Some((Instant::now(), start.elapsed()));
-            charge.record_verification(has_budget)?;
+            charge
+                .iter_ticket_charges()
+                .try_for_each(Charge::record_verification)?;
             Ok(PlanAnswer {
                 charge: Some(charge),
                 ..answer
@@ -235,7 +244,7 @@ impl RemoteSource<'_> {
             Ok(())
         });
         let purchase = receiver.map(|x| x.map_err(ClientError::unavailable).flatten());
-        let key = (table.table.head.compute_digest(), plan_id);
+        let key = (table.compute_version_digest(), plan_id);
         // A statement that has run for long may have a large answer.
         let fetch_timeout = CALL_TIMEOUT + self.start.elapsed();
         let purchase = async move {

@@ -170,7 +170,7 @@ pub(super) mod tests {
         let wallet = open_wallet(directory);
         let voucher = wallet.session.sign(build_voucher(coordinator_count));
         let charge = Charge::new(&wallet, TABLE, NODE, 5, Some(voucher));
-        charge.record_verification(false).unwrap();
+        charge.record_verification().unwrap();
         charge.prepare_payment().unwrap().commit();
         drop((charge, wallet));
         sign_later_voucher(directory)
@@ -181,7 +181,7 @@ pub(super) mod tests {
         let directory = tempfile::tempdir().unwrap();
         let wallet = open_wallet(directory.path());
         let charge = Charge::new(&wallet, TABLE, NODE, 5, None);
-        charge.record_verification(false).unwrap();
+        charge.record_verification().unwrap();
         let payment = charge.prepare_payment().unwrap();
         // A concurrent statement pays meanwhile.
         (wallet.update_and_pay(TABLE, NODE, |x| x.pay_answer(5, 32))).unwrap();

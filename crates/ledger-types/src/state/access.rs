@@ -1,12 +1,13 @@
 //! What one key may do with one table.
 
 use tallyhouse_plan::{
-    DimensionAllowance, DimensionUse, QueryPlan, SMALL_TABLE_ROW_LIMIT, allows_breakdown,
+    DimensionAllowance, DimensionUse, JoinSide, PolicyViolation, QueryPlan, SMALL_TABLE_ROW_LIMIT,
+    allows_breakdown,
 };
 use tallyhouse_primitives::FormatRules;
 use tallyhouse_schema::TableSchema;
 
-use crate::{AggregateTerms, FORMAT_VERSION, Grantee, Rejection, Table};
+use crate::{AggregateTerms, FORMAT_VERSION, Grantee, Rejection, Table, TableName};
 
 const SHARED_LIMIT_NOTE: &str =
     ". All buyers share this limit, because the table has a PUBLIC aggregate grant";
@@ -40,15 +41,49 @@ impl Access {
         };
         let (schema, head) = (&table.definition.schema, &table.head);
         let get_max_code = |column| head.get_dictionary(column).length;
-        let requested = (terms.policy)
-            .find_dimension_use(plan, schema, head.count_changes(), get_max_code)
-            .map_err(|violation| {
-                let violation = violation.with_statement(
-                    &table.definition.name.name,
-                    &self.aggregate_grantee.to_sql(),
-                );
-                Rejection::PolicyViolation(violation.to_string())
-            })?;
+        let checked =
+            (terms.policy).find_dimension_use(plan, schema, head.count_changes(), get_max_code);
+        self.check_allowances(table, plan, terms, checked)
+    }
+
+    /// As [`Self::find_missing_use`], for a plan that joins `tables`. This is the access to `table`, which
+    /// is one or both of them.
+    pub fn find_missing_join_use(
+        &self,
+        table: &Table,
+        tables: [&Table; 2],
+        plan: &QueryPlan,
+    ) -> Result<Option<DimensionUse>, Rejection> {
+        let Some(terms) = self.aggregate.as_ref().filter(|_| !self.can_select) else {
+            return Ok(None);
+        };
+        let mut sides = JoinSide::BOTH.to_vec();
+        sides.retain(|side| side.select_item(tables).id == table.id);
+        let schemas = tables.map(|table| &table.definition.schema);
+        self.check_allowances(
+            table,
+            plan,
+            terms,
+            terms.policy.check_join(plan, schemas, &sides),
+        )
+    }
+
+    /// Returns the use that the policy has `checked`, if the allowances lack it but can be extended to it.
+    fn check_allowances(
+        &self,
+        table: &Table,
+        plan: &QueryPlan,
+        terms: &AggregateTerms,
+        checked: Result<Option<DimensionUse>, PolicyViolation>,
+    ) -> Result<Option<DimensionUse>, Rejection> {
+        let (schema, head) = (&table.definition.schema, &table.head);
+        let requested = checked.map_err(|violation| {
+            let violation = violation.with_statement(
+                &table.definition.name.name,
+                &self.aggregate_grantee.to_sql(),
+            );
+            Rejection::PolicyViolation(violation.to_string())
+        })?;
         let Some(mut requested) = requested else {
             return Ok(None);
         };
@@ -91,13 +126,17 @@ impl Access {
 
     /// As [`Self::find_missing_use`], and adds that use to the allowances, as its claim would.
     pub fn add_plan_use(&mut self, table: &Table, plan: &QueryPlan) -> Result<(), Rejection> {
-        if let Some(requested) = self.find_missing_use(table, plan)? {
-            let (schema, version) = (&table.definition.schema, table.head.get_format_version());
-            let extended = self.extend_allowances_in_format(requested, schema, version)?;
-            for entry in &mut self.allowances {
-                if let Some(update) = extended.iter().find(|update| update.0 == entry.0) {
-                    entry.clone_from(update);
-                }
+        let requested = self.find_missing_use(table, plan)?;
+        requested.map_or(Ok(()), |requested| self.add_use(table, requested))
+    }
+
+    /// Adds `requested` to the allowances, as its claim would.
+    pub fn add_use(&mut self, table: &Table, requested: DimensionUse) -> Result<(), Rejection> {
+        let (schema, version) = (&table.definition.schema, table.head.get_format_version());
+        let extended = self.extend_allowances_in_format(requested, schema, version)?;
+        for entry in &mut self.allowances {
+            if let Some(update) = extended.iter().find(|update| update.0 == entry.0) {
+                entry.clone_from(update);
             }
         }
         Ok(())
@@ -149,6 +188,17 @@ impl Access {
             })?;
         }
         Ok(extended)
+    }
+}
+
+impl Table {
+    /// Returns the name of the right table of `plan`, if it has a join.
+    pub fn find_joined_name(plan: &QueryPlan) -> Option<TableName> {
+        let join = plan.get_join()?;
+        Some(TableName {
+            namespace: join.namespace?,
+            name: join.table_name.clone(),
+        })
     }
 }
 

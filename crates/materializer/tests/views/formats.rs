@@ -66,6 +66,7 @@ fn omitted_units_filters_on_numbers_and_outer_aggregations_need_format_4() {
         );
 
         let outer = OuterAggregation {
+            source: Default::default(),
             filter: Expr::TRUE,
             group_keys: Vec::new(),
             aggregates: vec![Aggregate::COUNT_ROWS],

@@ -301,6 +301,7 @@ fn suppression_reads_no_sample_and_an_outer_key_is_no_text() {
     assert_eq!(count_units_and_texts(&plan), (1, 1));
     plan.suppression = Some(AggregatePolicy::default().suppression);
     plan.outer = Some(Box::new(OuterAggregation {
+        source: Default::default(),
         filter: Expr::TRUE,
         group_keys: vec![Expr::Value(1)],
         aggregates: Vec::new(),

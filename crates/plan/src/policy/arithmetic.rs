@@ -154,7 +154,7 @@ impl PlanChecker<'_> {
             ));
         }
         for index in weight.list_columns() {
-            if self.weight_columns.insert(index) {
+            if index < self.first_foreign_column && self.weight_columns.insert(index) {
                 self.deny_usage("multiplying by a function of a dimension or a day");
             }
         }

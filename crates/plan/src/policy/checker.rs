@@ -27,9 +27,12 @@ pub(super) struct PlanChecker<'a> {
     dimensions: BTreeSet<ColumnIndex>,
     pub first_denied_usage: Option<String>,
     missing_flags: BTreeSet<&'static str>,
-    /// The policy's granularity and weight columns, extended to what the plan needs so far.
+    /// The policy's granularity and sets of columns, extended to what the plan needs so far.
     granularity_seconds: u32,
     pub weight_columns: BTreeSet<ColumnIndex>,
+    pub join_columns: BTreeSet<ColumnIndex>,
+    /// The columns of `schema` from this index on belong to the other table of a join.
+    pub first_foreign_column: ColumnIndex,
 }
 
 impl<'a> PlanChecker<'a> {
@@ -44,6 +47,8 @@ impl<'a> PlanChecker<'a> {
             missing_flags: BTreeSet::new(),
             granularity_seconds: policy.time_granularity_seconds,
             weight_columns: policy.extensions.weight_columns.clone(),
+            join_columns: policy.extensions.join_columns.clone(),
+            first_foreign_column: ColumnIndex::MAX,
         }
     }
 
@@ -104,6 +109,9 @@ impl<'a> PlanChecker<'a> {
 
     /// Checks an expression that selects or groups rows.
     pub fn check_classifier(&mut self, expression: &Expr) -> Result<(), PolicyViolation> {
+        if self.is_foreign(expression) {
+            return Ok(());
+        }
         let time = self.match_time_use(expression);
         let checked_operand_count = match expression {
             _ if time.as_ref().is_some_and(|time| self.allows_time_use(time)) => return Ok(()),
@@ -117,6 +125,7 @@ impl<'a> PlanChecker<'a> {
             _ if self.is_column_comparison(expression) => {
                 self.require_arithmetic("comparing two columns");
                 self.require_time_columns(expression);
+                self.check_foreign_comparison(expression);
                 1
             }
             Expr::Step(input, _) | Expr::FloorDivide(input, _) if self.has_exact_operand(input) => {
@@ -152,6 +161,13 @@ impl<'a> PlanChecker<'a> {
             _ if is_null_test && self.is_time_column(index) => {
                 self.require_time_column(index);
                 return Ok(());
+            }
+            // The null test of a join key tells whether a row has a match.
+            _ if is_null_test
+                && self.is_join()
+                && (self.is_hidden_column(index) || self.join_columns.contains(&index)) =>
+            {
+                return self.require_join_column(index, "a join with a NULL test of");
             }
             Role::Measure if is_null_test => {
                 if !self.policy.extensions.allows_arithmetic {
@@ -335,6 +351,9 @@ impl<'a> PlanChecker<'a> {
                         && (self.policy.expressions.iter())
                             .any(|named| named.list_columns().contains(&index));
                     if self.is_hidden_column(index) && !is_named {
+                        if self.is_join() && self.join_columns.contains(&index) {
+                            continue;
+                        }
                         self.require_identifier_counts(index);
                     } else if role != Role::Measure && !is_named {
                         self.check_classifier(&conjunct)?;
@@ -415,6 +434,12 @@ impl<'a> PlanChecker<'a> {
             options.push(format!(
                 "weight_columns = '{}'",
                 format_column_sets([&self.weight_columns], self.schema)
+            ));
+        }
+        if self.join_columns != policy.extensions.join_columns {
+            options.push(format!(
+                "join_columns = '{}'",
+                format_column_sets([&self.join_columns], self.schema)
             ));
         }
         let sets = &policy.dimension_sets;

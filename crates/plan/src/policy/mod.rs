@@ -2,6 +2,7 @@
 
 mod arithmetic;
 mod checker;
+mod join;
 mod noise;
 mod outer;
 mod rounding;
@@ -50,6 +51,9 @@ pub struct PolicyExtensions {
     pub allows_arithmetic: bool,
     /// Whether the values of identifiers and unannotated columns may be counted.
     pub allows_identifier_counts: bool,
+    /// The columns on which the table may be joined to a table, and by which rows may be ordered.
+    #[serde(with = "Extension::<4>")]
+    pub join_columns: BTreeSet<ColumnIndex>,
     /// The dimensions and time columns by whose functions an aggregate's argument may be multiplied.
     pub weight_columns: BTreeSet<ColumnIndex>,
 }
@@ -154,6 +158,9 @@ impl AggregatePolicy {
                 ));
             }
         }
+        for index in &self.extensions.join_columns {
+            get_column(*index)?;
+        }
         for index in &self.extensions.weight_columns {
             let column = get_column(*index)?;
             if column.role != Role::Dimension
@@ -206,6 +213,7 @@ impl AggregatePolicy {
             || self.max_cells > other.max_cells
             || !(self.time_granularity_seconds).is_multiple_of(other.time_granularity_seconds)
             || std::iter::zip(list_flags(self), list_flags(other)).any(|(x, y)| x && !y)
+            || !(self.extensions.join_columns).is_subset(&other.extensions.join_columns)
             || !(self.extensions.weight_columns).is_subset(&other.extensions.weight_columns)
             || !self
                 .expressions
@@ -270,6 +278,12 @@ impl AggregatePolicy {
         time_bounds: TimeBounds,
         rules: FormatRules,
     ) -> Result<PlanChecker<'a>, PolicyViolation> {
+        if plan.get_join().is_some() {
+            return Err(PolicyViolation::new(
+                "a join as a plan over one table",
+                "the check needs both tables",
+            ));
+        }
         if plan.suppression != Some(self.suppression) {
             return Err(PolicyViolation::new(
                 "another suppression rule",

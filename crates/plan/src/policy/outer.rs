@@ -40,6 +40,9 @@ pub(super) fn list_row_aggregates(
     plan: &QueryPlan,
     schema: &TableSchema,
 ) -> Result<Vec<Aggregate>, PolicyViolation> {
+    if let Some(outer) = plan.count_partition_keys().and(plan.outer.as_ref()) {
+        return Ok(outer.substitute_keys(&plan.group_keys).aggregates);
+    }
     let row = RowExpressions::new(plan, schema);
     let aggregates = plan.outer.iter().flat_map(|outer| &outer.aggregates);
     aggregates.map(|x| row.substitute_aggregate(x)).collect()
@@ -80,25 +83,16 @@ impl<'a> RowExpressions<'a> {
 
     /// Folds no constants: an operand that cannot matter for one row can for several.
     fn substitute_columns(&self, expression: &Expr) -> Expr {
-        let substitute = |operand: &Expr| self.substitute_columns(operand).into();
-        match expression {
-            Expr::Constant(_) | Expr::RowSample(_) => expression.clone(),
-            Expr::Value(column) => self.substitute_value(*column).unwrap_or(Expr::Constant(0)),
-            Expr::IsValid(column) => match self.find_aggregate(*column) {
-                Some(inner) if !inner.function.is_count() => inner.is_valid.clone(),
-                _ => Expr::TRUE,
-            },
-            Expr::Add(left, right) => Expr::Add(substitute(left), substitute(right)),
-            Expr::Subtract(left, right) => Expr::Subtract(substitute(left), substitute(right)),
-            Expr::Multiply(left, right) => Expr::Multiply(substitute(left), substitute(right)),
-            Expr::FloorDivide(left, right) => {
-                Expr::FloorDivide(substitute(left), substitute(right))
+        expression.replace_columns(&|leaf| match *leaf {
+            Expr::Value(column) => self.substitute_value(column).unwrap_or(Expr::Constant(0)),
+            Expr::IsValid(column)
+                if let Some(inner) = self.find_aggregate(column)
+                    && !inner.function.is_count() =>
+            {
+                inner.is_valid.clone()
             }
-            Expr::Step(input, function) => Expr::Step(substitute(input), function.clone()),
-            Expr::And(operands) => Expr::And(operands.iter().map(|x| substitute(x)).collect()),
-            Expr::Not(operand) => Expr::Not(substitute(operand)),
-            Expr::Remainder(operand, divisor) => Expr::Remainder(substitute(operand), *divisor),
-        }
+            _ => Expr::TRUE,
+        })
     }
 
     fn substitute_value(&self, column: ColumnIndex) -> Option<Expr> {
@@ -161,6 +155,29 @@ impl<'a> RowExpressions<'a> {
 }
 
 impl PlanChecker<'_> {
+    /// Checks a key that selects the last of some groups. It compares the values of one column, as
+    /// `MAX` does.
+    fn check_order_key(&mut self, key: &Expr) -> Result<(), PolicyViolation> {
+        let usage = "selecting the first or latest row for each key";
+        self.require_option(self.policy.allows_min_max, usage, "min_max");
+        let key = match key {
+            Expr::Subtract(minuend, key) if **minuend == Expr::Constant(0) => key,
+            _ => key,
+        };
+        match *key {
+            Expr::Value(index) | Expr::IsValid(index) if self.is_hidden_column(index) => {
+                self.require_join_column(index, "ordering rows by")?
+            }
+            Expr::Value(index) | Expr::IsValid(index) if self.is_time_column(index) => {
+                self.require_all_time_columns("ordering rows by a date or timestamp")
+            }
+            Expr::Value(index) | Expr::IsValid(index)
+                if self.get_column(index).role == Role::Measure => {}
+            _ => self.check_classifier(key)?,
+        }
+        Ok(())
+    }
+
     /// Checks the keys of `plan` and its `outer` aggregation. The schema is a result of
     /// [`extend_schema`].
     pub(super) fn check_outer_aggregation(
@@ -170,8 +187,10 @@ impl PlanChecker<'_> {
     ) -> Result<(), PolicyViolation> {
         const USAGE: &str = "an aggregate over hidden inner groups";
         let mut has_identifier = false;
-        for key in &plan.group_keys {
+        let partition_key_count = plan.count_partition_keys().unwrap_or(usize::MAX);
+        for (key_index, key) in plan.group_keys.iter().enumerate() {
             match *key {
+                _ if key_index >= partition_key_count => self.check_order_key(key)?,
                 Expr::Value(index) | Expr::IsValid(index) if self.is_hidden_column(index) => {
                     self.require_identifier_counts(index);
                     has_identifier = true;

@@ -35,6 +35,7 @@ fn create_policy() -> AggregatePolicy {
             allows_arithmetic: true,
             allows_identifier_counts: true,
             weight_columns: BTreeSet::new(),
+            join_columns: BTreeSet::new(),
         },
         ..AggregatePolicy::default()
     }
@@ -295,6 +296,7 @@ fn an_outer_aggregation_shows_no_identifier_and_weights_no_group() {
                 build_aggregate(Sum, &(AMOUNT * LARGE + FEE)),
             ],
             outer: Some(Box::new(OuterAggregation {
+                source: Default::default(),
                 filter: Expr::TRUE,
                 group_keys: vec![key.clone()],
                 aggregates: vec![build_aggregate(function, argument)],
@@ -348,6 +350,7 @@ fn a_distinct_count_of_an_expression_cannot_weight_an_inner_group() {
             group_keys: vec![ID],
             aggregates: vec![distinct_count, build_aggregate(Sum, &AMOUNT)],
             outer: Some(Box::new(OuterAggregation {
+                source: Default::default(),
                 filter: Expr::TRUE,
                 group_keys: Vec::new(),
                 aggregates: vec![build_aggregate(Sum, &argument)],

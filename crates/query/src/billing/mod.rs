@@ -11,6 +11,7 @@ mod account_locks;
 mod budget;
 mod discards;
 mod early;
+mod join;
 mod subtotals;
 
 use std::{
@@ -64,6 +65,7 @@ pub(crate) struct Billing {
     cluster: ClusterId,
     directory: PathBuf,
     buyers: Mutex<HashMap<EscrowId, BuyerState>>,
+    deliveries: Mutex<()>,
     locks: AccountLocks,
     discards: DiscardLog,
     subtotals: SubtotalCache,
@@ -95,6 +97,7 @@ pub(crate) struct Sale {
     terms: AggregateTerms,
     /// The price that the buyer saw, which is that of the header it names.
     price: u64,
+    joined: Option<join::JoinedSale>,
 }
 
 struct PendingAnswer {
@@ -137,6 +140,7 @@ impl Billing {
             cluster: context.node.cluster,
             directory,
             buyers: Mutex::new(buyers),
+            deliveries: Mutex::default(),
             locks: AccountLocks::default(),
             discards: DiscardLog::open(context.data_dir.join("discards-v1"))?,
             subtotals: SubtotalCache::new(),
@@ -376,8 +380,8 @@ impl Billing {
         })
     }
 
-    /// Refuses a query whose answer could not be delivered now. Returns `None` for a SELECT holder.
-    pub fn admit_sale(&self, query: &AdmittedQuery) -> Result<Option<Sale>, RpcError> {
+    /// As [`Self::admit_sale`], for the query's own table.
+    fn admit_table_sale(&self, query: &AdmittedQuery) -> Result<Option<Sale>, RpcError> {
         let Some(terms) = &query.terms else {
             return Ok(None);
         };
@@ -402,6 +406,7 @@ impl Billing {
             plan_id: query.stable_plan_id,
             price: named_terms.map_or(terms.price, |terms| terms.price),
             terms: terms.clone(),
+            joined: None,
         };
         self.update_buyer(id, |buyer| self.check_credit(&sale, buyer))?;
         Ok(Some(sale))
@@ -411,9 +416,7 @@ impl Billing {
     pub fn build_reply(&self, sale: Option<Sale>, answer: Vec<u8>) -> Result<QueryReply, RpcError> {
         let voucher =
             (sale.as_ref()).and_then(|sale| self.buyers.lock().get(&sale.escrow)?.voucher.clone());
-        let Some(sale) =
-            sale.filter(|sale| sale.terms.price > 0 || sale.terms.query_budget.is_some())
-        else {
+        let Some(sale) = sale.filter(Sale::is_counted) else {
             return Ok(QueryReply {
                 slow_coordinators: Vec::new(),
                 answer: answer.into(),
@@ -458,48 +461,69 @@ impl Billing {
     ) -> Result<Bytes, RpcError> {
         let answer = (self.tickets.get(&ticket))
             .ok_or_else(|| RpcError::not_found("the answer's ticket is unknown or has expired"))?;
-        let Sale {
-            escrow: id,
-            plan_id,
-            ref terms,
-            price,
-        } = answer.sale;
         let mut is_delivered = answer.is_delivered.lock();
         // The ticket must not outlast a revocation.
         let (latest, now_ms) = (self.chain.get_latest(), self.chain.clock().now_ms());
         check_freshness(self.chain.genesis().parameters(), latest.header(), now_ms)
             .map_err(RpcError::not_found)?;
-        let access = latest.state.get_access(id.table, id.buyer);
-        if access.and_then(|access| access.aggregate).as_ref() != Some(terms) {
+        if !answer.sale.has_current_grants(&latest.state) {
             return Err(RpcError::not_found(
                 "the grant has changed since the query was admitted",
             ));
         }
         if !*is_delivered {
-            self.update_buyer(id, |buyer| {
-                self.check_credit(&answer.sale, buyer)?;
-                check_buyer(&answer.sale, buyer)?;
-                let mut updated = buyer.clone();
-                updated.open_streams.remove(&plan_id);
-                (updated.account).record_delivery(
-                    price,
-                    self.get_today(),
-                    terms.query_budget.is_some(),
-                );
-                self.store_buyer(id, &updated)
-                    .map_err(RpcError::not_found)?;
-                *buyer = updated;
-                buyer.delivered_tickets.push_back(ticket);
-                if buyer.delivered_tickets.len() > MAX_DELIVERED_TICKETS
-                    && let Some(oldest) = buyer.delivered_tickets.pop_front()
-                {
-                    self.tickets.invalidate(&oldest);
-                }
-                Ok(())
+            let second_sale = answer.sale.find_second_sale();
+            // A join takes a slot of both credit windows or of neither.
+            let _guard = self.deliveries.lock();
+            if let Some(sale) = second_sale {
+                self.update_buyer(sale.escrow, |buyer| self.check_credit(sale, buyer))?;
+            }
+            self.record_delivery(&answer.sale, ticket, |sale, buyer| {
+                self.check_credit(sale, buyer)?;
+                check_buyer(sale, buyer)
             })?;
+            if let Some(sale) = second_sale {
+                self.record_delivery(sale, ticket, |_, _| Ok(()))?;
+            }
             *is_delivered = true;
         }
         Ok(answer.encoded.clone())
+    }
+
+    /// Counts the answer of `sale` as unpaid, if `check_buyer` allows that.
+    fn record_delivery(
+        &self,
+        sale: &Sale,
+        ticket: AnswerTicket,
+        check_buyer: impl FnOnce(&Sale, &mut BuyerState) -> Result<(), RpcError>,
+    ) -> Result<(), RpcError> {
+        let Sale {
+            escrow: id,
+            plan_id,
+            ref terms,
+            price,
+            ..
+        } = *sale;
+        self.update_buyer(id, |buyer| {
+            check_buyer(sale, buyer)?;
+            let mut updated = buyer.clone();
+            updated.open_streams.remove(&plan_id);
+            (updated.account).record_delivery(
+                price,
+                self.get_today(),
+                terms.query_budget.is_some(),
+            );
+            self.store_buyer(id, &updated)
+                .map_err(RpcError::not_found)?;
+            *buyer = updated;
+            buyer.delivered_tickets.push_back(ticket);
+            if buyer.delivered_tickets.len() > MAX_DELIVERED_TICKETS
+                && let Some(oldest) = buyer.delivered_tickets.pop_front()
+            {
+                self.tickets.invalidate(&oldest);
+            }
+            Ok(())
+        })
     }
 
     async fn settle_periodically(self: Arc<Self>) {

@@ -17,6 +17,7 @@ use super::{
     final_step::ProvedStep,
     generations::Coverage,
     history::{Subtree, find_unit},
+    join::{HiddenRoots, ProvedJoin},
 };
 use crate::{admission::AdmittedQuery, result::EncodedResult, units::PieceUnits};
 
@@ -24,8 +25,12 @@ use crate::{admission::AdmittedQuery, result::EncodedResult, units::PieceUnits};
 pub struct ProvedAnswer {
     tree: FlatTree,
     final_step: FinalStep,
-    result: EncodedResult,
+    pub(super) result: EncodedResult,
     long_texts: Vec<String>,
+    /// Set for a side of a join, until its ranges take them.
+    pub(super) hidden_roots: Option<HiddenRoots>,
+    /// If set, it replaces `final_step`.
+    pub(super) join: Option<Box<ProvedJoin>>,
 }
 
 #[derive(Default)]
@@ -92,7 +97,12 @@ impl ProvedAnswer {
         for root in roots {
             tree.add_subtree(units, piece_count, root);
         }
+        let mut hidden_roots = None;
         let final_step = match step {
+            ProvedStep::Hidden(prover) => {
+                hidden_roots = Some((prover, roots.to_vec()));
+                FinalStep::Hidden
+            }
             ProvedStep::Whole {
                 result,
                 proof,
@@ -132,6 +142,8 @@ impl ProvedAnswer {
             tree,
             final_step,
             result: whole_result,
+            hidden_roots,
+            join: None,
             long_texts,
         }
     }
@@ -143,6 +155,7 @@ impl ProvedAnswer {
     pub fn count_bytes(&self) -> usize {
         self.tree.byte_count
             + self.result.count_bytes()
+            + self.join.as_ref().map_or(0, |join| join.count_bytes())
             + codec::encode(&self.final_step).len()
             + self.long_texts.iter().map(String::len).sum::<usize>()
     }
@@ -173,7 +186,10 @@ impl ProvedAnswer {
             merges: tree.merges.clone(),
             result: &self.result,
             long_texts: self.long_texts.clone(),
-            final_step: self.final_step.clone(),
+            final_step: match &self.join {
+                Some(join) => join.build_step(query)?,
+                None => self.final_step.clone(),
+            },
         };
         log_sizes(query, coverage, &answer);
         Ok(answer)

@@ -13,6 +13,7 @@ const SCAN_SHARE_DIVISOR: usize = 8;
 impl QueryService {
     pub(super) fn record_traffic(&self, query: &AdmittedQuery) {
         if query.compiled.can_read_generations()
+            && query.join.is_none()
             && !query.views.iter_views().any(UsableView::is_complete_rollup)
         {
             (self.materializer).record_query(

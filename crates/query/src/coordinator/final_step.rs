@@ -37,6 +37,8 @@ pub enum ProvedStep {
         reductions: ReductionProofs,
     },
     Ranges(Vec<(Cut, (EncodedResult, FinalProof))>),
+    /// No step: the roots are one side of a join. The prover accounts for their memory.
+    Hidden(Arc<TreeProver>),
 }
 
 impl ProvedStep {
@@ -44,6 +46,7 @@ impl ProvedStep {
         match self {
             Self::Whole { result, .. } => vec![result],
             Self::Ranges(ranges) => ranges.iter().map(|(_, (result, _))| result).collect(),
+            Self::Hidden(_) => Vec::new(),
         }
     }
 
@@ -71,6 +74,9 @@ impl TreeProver {
         mut scan: PieceUnits,
         confirmation: impl Future + Clone,
     ) -> Result<(Vec<Subtree>, ProvedStep), RpcError> {
+        if self.query.join.is_some() {
+            return Ok((roots, ProvedStep::Hidden(self.clone())));
+        }
         self.service
             .noise_secrets
             .prepare_query(&self.query.compiled)
@@ -194,7 +200,11 @@ impl TreeProver {
         let (service, query, key) = (&self.service, &self.query, &self.service.prover_key);
         let secret = (inputs.statement).select_secret(query.get_geometry(), &inputs.list_secrets());
         let secret = secret.map_err(RpcError::internal)?;
-        let scanned = inputs.reductions.is_empty().then_some(&sources.statement);
+        let scanned = inputs
+            .statement
+            .reduced
+            .is_empty()
+            .then_some(&sources.statement);
         let statement = query.build_final_statement(&inputs.statement, scanned);
         let (outcome, covers) = service.with_inputs(query, scan, sources, |vectors| {
             let check = |result| query.encode_checked_result(&result).map(|x| (x, result));

@@ -6,6 +6,7 @@ mod extremes;
 mod final_step;
 mod generations;
 mod history;
+mod join;
 mod partition;
 mod pipeline;
 mod planning;
@@ -48,6 +49,29 @@ use crate::{
     service::QueryService,
 };
 
+/// Returns the key in the answer cache of `query` over those of `units` that are in `selected`.
+fn compute_answer_key(
+    query: &AdmittedQuery,
+    units: &[Arc<Unit>],
+    selected: &[Arc<Unit>],
+) -> Digest {
+    let subset =
+        (selected.len() < units.len()).then(|| Vec::from_iter(selected.iter().map(|x| x.id)));
+    let content = (
+        (
+            query.compiled.context(),
+            query.plan_id,
+            query.get_max_result_rows(),
+            // Such a proof ends in a denial, which no claimed request may share.
+            query.awaited_claim,
+        ),
+        query.views.compute_digest(),
+        Vec::from_iter(units.iter().map(|unit| (unit.content, &unit.views))),
+        subset,
+    );
+    Digest::hash_value("tallyhouse/answer-cache-key/v2", &content)
+}
+
 impl QueryService {
     pub(crate) async fn answer_query(
         self: Arc<Self>,
@@ -75,10 +99,12 @@ impl QueryService {
                 self.node
             )));
         }
-        let registration = call
+        // A stream holds a slot of only one table's credit window.
+        let registration = (call
             .stream
-            .map(|id| self.streams.register_stream(id))
-            .transpose()?;
+            .filter(|_| call.request.message.plan.get_join().is_none()))
+        .map(|id| self.streams.register_stream(id))
+        .transpose()?;
         let request = self.authorize_request(Arc::new(call.request)).await?;
         let _slot = self.scheduler.acquire_slot(ticket)?;
         ticket.end_stage("authorize");
@@ -135,6 +161,9 @@ impl QueryService {
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
     ) -> Result<(Arc<ProvedAnswer>, Coverage), RpcError> {
+        if query.joined.is_some() {
+            return self.prove_join(query).await;
+        }
         if query.iter_generations().next().is_some() {
             let (service, admitted, ticket) = (self.clone(), query.clone(), &query.ticket);
             let choose = move || service.choose_coverage(&admitted);
@@ -176,21 +205,7 @@ impl QueryService {
         units: &Arc<[Arc<Unit>]>,
         selected: Arc<[Arc<Unit>]>,
     ) -> Result<Arc<ProvedAnswer>, RpcError> {
-        let subset =
-            (selected.len() < units.len()).then(|| Vec::from_iter(selected.iter().map(|x| x.id)));
-        let content = (
-            (
-                query.compiled.context(),
-                query.plan_id,
-                query.get_max_result_rows(),
-                // Such a proof ends in a denial, which no claimed request may share.
-                query.awaited_claim,
-            ),
-            query.views.compute_digest(),
-            Vec::from_iter(units.iter().map(|unit| (unit.content, &unit.views))),
-            subset,
-        );
-        let key = Digest::hash_value("tallyhouse/answer-cache-key/v2", &content);
+        let key = compute_answer_key(query, units, &selected);
         let proving = self
             .clone()
             .prove_tree(query.clone(), units.clone(), selected);

@@ -149,7 +149,9 @@ impl QueryService {
             self.scheduler
                 .get_piece_limit(cpu_time, get_assumed_time_factor(), &holders);
         let mut merge = MergeEstimate::default();
-        if row_count > (MAX_UNESTIMATED_SEGMENTS * geometry.row_capacity(Level::Segment)) as u64 {
+        if query.join.is_none()
+            && row_count > (MAX_UNESTIMATED_SEGMENTS * geometry.row_capacity(Level::Segment)) as u64
+        {
             merge = estimate_merge(query, missing, row_count, job_limit.memory_bytes)?;
             job_limit.cpu_time =
                 (job_limit.cpu_time).max(merge.compute_piece_time(cpu_time, row_count));
@@ -189,6 +191,7 @@ impl QueryService {
         pieces.extend(tail.checkpoints);
         if pieces.len() > MAX_PIECES_BEFORE_SCAN
             && tail.scan.row_count > count_overhead_rows(geometry) / 2
+            || query.join.is_some() && !tail.scan.units.is_empty()
         {
             pieces.push(std::mem::take(&mut tail.scan));
         }

@@ -103,6 +103,14 @@ impl TreeProver {
         let costs = Vec::from_iter(planned.iter().flat_map(|(.., costs)| costs).copied());
         self.rank_steps(&costs).await;
         let inputs = Arc::new(self.prove_reductions(roots, planned).await?);
+        self.prove_over_reductions(inputs).await
+    }
+
+    /// Returns `None` if the final step over `inputs` does not fit a job.
+    pub(super) async fn prove_over_reductions(
+        self: &Arc<Self>,
+        inputs: Arc<FinalInputs>,
+    ) -> Result<Option<ProvedStep>, RpcError> {
         for storage in [TreeStorage::Default, TreeStorage::Compact] {
             let reduced = inputs.clone();
             let planning = self.run_planning(move |x| {

@@ -361,6 +361,10 @@ impl TreeProver {
         trees: &[Subtree],
         final_storage: TreeStorage,
     ) -> Result<Option<Vec<Subtree>>, RpcError> {
+        // The pieces of a join share few keys, so a merge would not shorten its ranges.
+        if self.query.join.is_some() {
+            return Ok(None);
+        }
         // Workers prove a compact merge only for the second limit on groups.
         let has_second_limit = self.query.compiled.circuit().allows_second_group_limit();
         let storage = match has_second_limit {

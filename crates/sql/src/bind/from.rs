@@ -195,6 +195,7 @@ impl<'a> Binder<'a> {
             relation: Relation::new(
                 Node::Scan(Scan {
                     columns: ids,
+                    derivation: None,
                     name,
                     table,
                 }),

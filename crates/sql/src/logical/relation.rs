@@ -67,6 +67,8 @@ pub struct Scan {
     pub columns: Vec<ColumnId>,
     pub name: TableName,
     pub table: Arc<TableInfo>,
+    /// Set by the planner if `table` is not stored, but derives from stored ones.
+    pub derivation: Option<Arc<crate::lower::Derivation>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

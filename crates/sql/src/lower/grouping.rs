@@ -149,6 +149,7 @@ impl SourcePlanner<'_> {
     ) -> Result<(Request, Relation)> {
         let scan = source.scan.clone();
         let mut lowerer = Lowerer::new(&scan.table, &scan.columns, self.evaluator, !self.is_view);
+        lowerer.derivation = scan.derivation.as_deref();
         lowerer.uses_truth_codes = strategy == Strategy::TruthCodes;
         lowerer.uses_month_tables = strategy != Strategy::TruthCodes;
         lowerer.uses_interval_rounding = self.uses_interval_rounding;
@@ -229,7 +230,9 @@ impl SourcePlanner<'_> {
             }
             _ => validation?,
         }
-        if let Some(policy) = lowerer.get_policy() {
+        if let Some(derivation) = lowerer.derivation {
+            derivation.expand_request(&mut request)?;
+        } else if let Some(policy) = lowerer.get_policy() {
             policy
                 .check_plan_in_format(&request.plan, &scan.table.schema, scan.table.get_rules())
                 .map_err(|violation| {

@@ -10,6 +10,7 @@ mod algebra;
 mod balance;
 mod calendar;
 mod decode;
+mod derived;
 mod domain;
 mod format_1_keys;
 mod group_count;
@@ -47,6 +48,7 @@ use tallyhouse_plan::{AggregatePolicy, Expr, PolicyExtensions, TableBounds};
 use tallyhouse_schema::{Column, ColumnIndex, TableSchema};
 
 pub use decode::Request;
+pub use derived::{Derivation, DerivationState};
 pub use grouping::MAX_FULL_READ_ROWS;
 pub use nested::has_nested_aggregation;
 pub use planner::{Planner, has_aggregate_grant};
@@ -70,6 +72,8 @@ const MAX_LOWERING_STEPS: usize = 100_000;
 /// access, the caller then evaluates it locally.
 struct Lowerer<'a> {
     table: &'a TableInfo,
+    /// Set if `table` is not stored.
+    derivation: Option<&'a Derivation>,
     /// The identifier of each column of the table.
     columns: &'a [ColumnId],
     bounds: TableBounds,
@@ -104,6 +108,7 @@ impl<'a> Lowerer<'a> {
     ) -> Self {
         Self {
             table,
+            derivation: None,
             columns,
             bounds: table.compute_bounds(),
             evaluator,
@@ -159,6 +164,14 @@ impl<'a> Lowerer<'a> {
         } else {
             Expr::TRUE
         }
+    }
+
+    /// Returns the filter of the rows for which `predicate` is true.
+    fn lower_filter(&self, predicate: &Scalar) -> Result<Expr> {
+        Ok(algebra::simplify(
+            &self.lower_predicate(predicate, true)?,
+            &self.table.schema,
+        ))
     }
 
     /// Accounts for the size of an expression that has just been built.

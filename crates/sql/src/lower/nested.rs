@@ -197,6 +197,7 @@ impl OuterQuery {
         let Request { plan, columns, .. } = outer.request;
         request.columns = columns;
         request.plan.outer = Some(Box::new(OuterAggregation {
+            source: Default::default(),
             filter: plan.filter,
             group_keys: plan.group_keys,
             aggregates: plan.aggregates,

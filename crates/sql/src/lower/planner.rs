@@ -7,7 +7,7 @@ use tallyhouse_plan::{MAX_SAMPLE_ROWS, round_sample_size};
 use tallyhouse_schema::{Encoding, Layout};
 
 use super::{
-    Request,
+    DerivationState, Request,
     grouping::SourcePlanner,
     having::{awaits_subqueries, push_group_conditions},
     nested::{OuterQuery, is_nested_aggregation},
@@ -33,16 +33,17 @@ use crate::{
 const MAX_REQUESTS: usize = 128;
 
 const RAW_SELECT: &str = "a SELECT without aggregation";
-const LARGE_JOIN: &str = "a join of two large tables, or with the large table on the nullable side";
+pub(super) const LARGE_JOIN: &str = "a join of two large tables, or with the large table on the nullable side, unless one aggregation reads two tables that are joined on equal columns";
 const LATEST_ROW: &str = "\"latest row per key\" (a window function or DISTINCT ON over rows)";
 
 /// One round of planning.
 pub struct Planner<'a> {
-    evaluator: Evaluator<'a>,
+    pub(super) evaluator: Evaluator<'a>,
     result_count: usize,
     /// Whether any result so far lacks groups or values.
     has_withheld_data: bool,
-    allocator: &'a mut ColumnId,
+    pub(super) allocator: &'a mut ColumnId,
+    pub(super) derivations: &'a mut DerivationState,
     is_view: bool,
     /// Whether an aggregation of an aggregate grant's groups becomes one plan, which hides them.
     pub hides_inner_groups: bool,
@@ -54,6 +55,7 @@ impl<'a> Planner<'a> {
     pub fn new(
         results: &'a [Rows],
         allocator: &'a mut ColumnId,
+        derivations: &'a mut DerivationState,
         is_view: bool,
         window_scope: WindowScope,
     ) -> Self {
@@ -62,6 +64,7 @@ impl<'a> Planner<'a> {
             has_withheld_data: results.iter().any(Rows::has_withheld_data),
             result_count: results.len(),
             allocator,
+            derivations,
             is_view,
             hides_inner_groups: false,
             requests: Vec::new(),
@@ -78,11 +81,17 @@ impl<'a> Planner<'a> {
     }
 
     /// Returns whether `relation` can be run. `consumer` describes what reads its rows.
-    fn resolve_relation(
+    pub(super) fn resolve_relation(
         &mut self,
         relation: &mut Relation,
         consumer: &'static str,
     ) -> Result<bool> {
+        if matches!(relation.node, Node::Aggregate(_))
+            && !self.is_view
+            && !self.derive_input(relation)?
+        {
+            return Ok(false);
+        }
         let hides_groups = self.hides_inner_groups;
         let is_nested = |relation: &Relation| hides_groups && is_nested_aggregation(relation);
         match &relation.node {
@@ -172,7 +181,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Resolves subqueries and folds constants, uncorrelated subqueries included.
-    fn resolve_scalar(&mut self, scalar: &mut Scalar) -> Result<bool> {
+    pub(super) fn resolve_scalar(&mut self, scalar: &mut Scalar) -> Result<bool> {
         let mut is_ready = true;
         for operand in &mut scalar.operands {
             is_ready &= self.resolve_scalar(operand)?;
@@ -292,6 +301,20 @@ impl<'a> Planner<'a> {
         relations.into_iter().try_fold(false, |is_found, input| {
             Ok(is_found || self.reads_withheld_data(input)?)
         })
+    }
+
+    /// Fails if a constant in `relation` is withheld or perturbed, so that no exact plan can hold it.
+    pub(super) fn check_exact_constants(&self, relation: &Relation) -> Result<()> {
+        if self.has_withheld_data && self.reads_withheld_data(relation)? {
+            return refuse_withheld_input("a filter, join or aggregate over a table's rows");
+        }
+        if scans_with_perturbed_value(relation) {
+            bail!(
+                Unsupported,
+                "a join or a selection of rows cannot depend on a subquery with noise"
+            );
+        }
+        Ok(())
     }
 
     fn request_source(

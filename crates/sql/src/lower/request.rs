@@ -77,6 +77,9 @@ impl<'a> RequestBuilder<'a> {
 
     /// Returns why the grant does not allow the plan so far.
     pub(super) fn find_violation(&self) -> Option<PolicyViolation> {
+        if let Some(derivation) = self.lowerer.derivation {
+            return derivation.find_violation(&self.request.plan);
+        }
         let table = self.lowerer.table;
         self.lowerer
             .get_policy()?
@@ -317,7 +320,7 @@ impl<'a> RequestBuilder<'a> {
     }
 }
 
-fn find_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+pub(super) fn find_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     list.iter()
         .position(|other| *other == item)
         .unwrap_or_else(|| {

@@ -18,7 +18,7 @@ use crate::{
     explain::describe_expression,
 };
 
-const OPTION_NAMES: [&str; 19] = [
+const OPTION_NAMES: [&str; 20] = [
     "min_group_size",
     "min_contributors",
     "contributor_column",
@@ -34,6 +34,7 @@ const OPTION_NAMES: [&str; 19] = [
     "arithmetic",
     "identifier_counts",
     "weight_columns",
+    "join_columns",
     "exact",
     "all_options",
     "price",
@@ -248,6 +249,9 @@ fn apply_options(
     if let Some(is_enabled) = options.get_value("all_options")? {
         set_all_options(policy, is_enabled, schema);
         policy.suppression.is_perturbed = rules.has_noise && !is_enabled;
+        let identifiers = (schema.iter_visible_columns())
+            .filter(|(_, column)| column.role == Role::Identifier && is_enabled && rules.has_joins);
+        (policy.extensions.join_columns).extend(identifiers.map(|(index, _)| index));
     }
     for (name, get_field, _) in FLAGS {
         options.update_value(name, get_field(policy))?;
@@ -290,6 +294,16 @@ fn apply_options(
     }
     if let Some(list) = options.get_text("weight_columns") {
         policy.extensions.weight_columns = find_set(list)?;
+    }
+    if let Some(list) = options.get_text("join_columns") {
+        if !rules.has_joins {
+            let version = FormatRules::find_first_version(|rules| rules.has_joins);
+            bail!(
+                Unsupported,
+                "join_columns needs a network of format {version}"
+            );
+        }
+        policy.extensions.join_columns = find_set(list)?;
     }
     if let Some(text) = options.get_text("time_granularity") {
         policy.time_granularity_seconds = parse_granularity(text)?;
@@ -338,6 +352,12 @@ impl GrantStatement {
         items.extend((!weights.is_empty()).then(|| {
             format!("the sums by {weights} within a shown group, however few rows they cover")
         }));
+        let keys = format_column_sets([&policy.extensions.join_columns], schema);
+        items.extend((!keys.is_empty()).then(|| {
+            format!(
+                "which rows have a value of {keys} that the buyer knows, by a join to its own table"
+            )
+        }));
         (!items.is_empty()).then(|| format!("this grant exposes: {}", items.join("; ")))
     }
 }
@@ -356,6 +376,10 @@ pub fn describe_options(policy: &AggregatePolicy, schema: &TableSchema) -> Strin
         (
             "dimension_sets",
             format_column_sets(&policy.dimension_sets, schema),
+        ),
+        (
+            "join_columns",
+            format_column_sets([&policy.extensions.join_columns], schema),
         ),
         ("expressions", Vec::from_iter(expressions).join("; ")),
         (

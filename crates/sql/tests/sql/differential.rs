@@ -1,7 +1,7 @@
 //! Random queries against PostgreSQL. `DIFFERENTIAL_SEEDS=0..200` runs 20,000 of them.
 
 use tallyhouse_testkit::{
-    Postgres, ReferenceDatabase, SqlSystem, User, compare_outputs, list_buyer_cases,
+    JoinWorkload, Postgres, ReferenceDatabase, SqlSystem, User, compare_outputs, list_buyer_cases,
     list_conformance_cases, random::Workload, read_seeds, run_conformance_cases,
     run_differential_test,
 };
@@ -61,4 +61,24 @@ fn deeply_nested_logic_matches_postgresql() {
             run_differential_test(&mut database, &mut oracle, seed..seed + 1, QUERIES_PER_SEED);
         report.unwrap().assert_no_mismatch();
     }
+}
+
+#[test]
+fn random_joins_of_a_buyer_match_postgresql() {
+    let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
+    let mut mismatches = Vec::new();
+    for seed in read_seeds(0..10) {
+        let mut workload = JoinWorkload::new(seed);
+        for sql in workload
+            .generate_setup(60)
+            .into_iter()
+            .chain(workload.generate_grants(1))
+        {
+            database.run_statement(User::Owner, &sql).expect(&sql);
+            oracle.run_statement(User::Owner, &sql).expect(&sql);
+        }
+        let oracle = (&mut oracle as _, User::Owner);
+        mismatches.extend(workload.compare_systems(&mut database, oracle, QUERIES_PER_SEED));
+    }
+    assert!(mismatches.is_empty(), "{}", mismatches.join("\n"));
 }

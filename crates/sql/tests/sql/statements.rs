@@ -332,7 +332,7 @@ fn reading_a_large_table_in_full_is_refused_by_name() {
             "latest row per key",
         ),
         (
-            "SELECT sum(a.v) FROM t a JOIN t b ON a.k = b.k",
+            "SELECT sum(a.v) FROM t a JOIN t b ON a.k < b.k",
             "a join of two large tables",
         ),
     ];
@@ -345,6 +345,7 @@ fn reading_a_large_table_in_full_is_refused_by_name() {
     }
     for sql in [
         "SELECT * FROM t WHERE v = 1",
+        "SELECT sum(a.v) FROM t a JOIN t b ON a.k = b.k",
         "SELECT k, sum(v) FROM (VALUES ('a')) s (k) LEFT JOIN t USING (k) GROUP BY k",
     ] {
         assert!(execute(sql).is_ok(), "{sql}");

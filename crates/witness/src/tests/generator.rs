@@ -161,6 +161,7 @@ impl Generator {
             (self.bounds, self.groups) = (row_bounds, None);
             plan.suppression = outer.suppression;
             plan.outer = Some(Box::new(OuterAggregation {
+                source: Default::default(),
                 filter: outer.filter,
                 group_keys: outer.group_keys,
                 aggregates: outer.aggregates,

@@ -11,6 +11,7 @@ mod fixture;
 mod format3;
 mod gadgets;
 mod generator;
+pub(crate) mod joins;
 mod key_ranges;
 mod large_scans;
 mod merges;

@@ -70,6 +70,7 @@ fn build_nested_plan() -> QueryPlan {
         (Sum, 4),
     ];
     plan.outer = Some(Box::new(OuterAggregation {
+        source: Default::default(),
         filter: test_at_least(5, 2),
         group_keys: Vec::new(),
         aggregates: calls
@@ -131,6 +132,7 @@ fn an_outer_aggregation_is_proved() {
 fn an_inner_group_cannot_be_split_dropped_or_invented() {
     let mut plan = build_plan(PORT_ID, &[]);
     plan.outer = Some(Box::new(OuterAggregation {
+        source: Default::default(),
         filter: Expr::TRUE,
         group_keys: Vec::new(),
         aggregates: vec![Aggregate::COUNT_ROWS],
@@ -262,6 +264,7 @@ fn no_witness_hides_a_key_on_both_sides_of_a_cut() {
 /// Sums `function` of the dwells of each port.
 fn sum_inner_values(function: AggregateFunction) -> QueryPlan {
     let outer = OuterAggregation {
+        source: Default::default(),
         filter: Expr::TRUE,
         group_keys: Vec::new(),
         aggregates: vec![Aggregate::from_column(Sum, 1)],

@@ -188,6 +188,7 @@ fn only_a_finer_plan_over_the_same_rows_can_supply_the_pieces() {
         |x| x.aggregates[0].function = Sum,
         |x| {
             x.outer = Some(Box::new(OuterAggregation {
+                source: Default::default(),
                 filter: Expr::TRUE,
                 group_keys: Vec::new(),
                 aggregates: vec![Aggregate::COUNT_ROWS],
