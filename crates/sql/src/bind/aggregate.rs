@@ -25,13 +25,27 @@ enum Formula {
         is_sample: bool,
         is_root: bool,
     },
+    Bivariate(Statistic),
+    Percentile {
+        is_continuous: bool,
+    },
+}
+
+/// A statistic of the rows in which neither of two arguments is NULL. A regression predicts the first.
+#[derive(Clone, Copy)]
+enum Statistic {
+    Count,
+    /// The mean of the argument with this index.
+    Mean(usize),
+    /// The sum of the products of the deviations of the arguments with these indexes.
+    Deviations(usize, usize),
     Covariance {
         is_sample: bool,
     },
     Correlation,
-    Percentile {
-        is_continuous: bool,
-    },
+    Slope,
+    Intercept,
+    Determination,
 }
 
 /// The clauses that apply to every primitive aggregate of one call.
@@ -58,13 +72,28 @@ fn find_formula(name: &str) -> Option<Formula> {
                 is_root: name.starts_with("stddev"),
             }
         }
-        "covar_samp" | "covar_pop" => Formula::Covariance {
-            is_sample: name == "covar_samp",
-        },
-        "corr" => Formula::Correlation,
         "percentile_cont" | "percentile_disc" => Formula::Percentile {
             is_continuous: name == "percentile_cont",
         },
+        _ => Formula::Bivariate(find_statistic(name)?),
+    })
+}
+
+fn find_statistic(name: &str) -> Option<Statistic> {
+    Some(match name {
+        "covar_samp" | "covar_pop" => Statistic::Covariance {
+            is_sample: name == "covar_samp",
+        },
+        "corr" => Statistic::Correlation,
+        "regr_count" => Statistic::Count,
+        "regr_avgy" => Statistic::Mean(0),
+        "regr_avgx" => Statistic::Mean(1),
+        "regr_syy" => Statistic::Deviations(0, 0),
+        "regr_sxy" => Statistic::Deviations(0, 1),
+        "regr_sxx" => Statistic::Deviations(1, 1),
+        "regr_slope" => Statistic::Slope,
+        "regr_intercept" => Statistic::Intercept,
+        "regr_r2" => Statistic::Determination,
         _ => return None,
     })
 }
@@ -127,9 +156,7 @@ impl<'a> Binder<'a> {
             is_distinct: call.is_distinct,
             null_handling: NullHandling::Skip,
             precision: match formula {
-                Formula::Variance { .. } | Formula::Covariance { .. } | Formula::Correlation => {
-                    Precision::Moment
-                }
+                Formula::Variance { .. } | Formula::Bivariate(_) => Precision::Moment,
                 _ => Precision::Value,
             },
             window,
@@ -235,13 +262,13 @@ impl<'a> Binder<'a> {
                 let has_values = is_positive(add(AggregateKind::Count, value)?);
                 Ok(if target { is_found } else { is_found.negate() }.only_if(has_values))
             }
-            (Formula::Covariance { .. } | Formula::Correlation, [first, second])
+            (Formula::Bivariate(statistic), [first, second])
                 if !call.is_distinct
                     && first.sql_type.is_number()
                     && second.sql_type.is_number() =>
             {
-                self.build_covariance(
-                    formula,
+                self.build_statistic(
+                    statistic,
                     convert_to_numeric(first),
                     convert_to_numeric(second),
                     clauses,
@@ -263,9 +290,9 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn build_covariance(
+    fn build_statistic(
         &mut self,
-        formula: Formula,
+        statistic: Statistic,
         first: Scalar,
         second: Scalar,
         mut clauses: Clauses,
@@ -277,34 +304,67 @@ impl<'a> Binder<'a> {
         let count = self
             .add_primitive(AggregateKind::Count, Scalar::from_boolean(true), &clauses)?
             .cast(SqlType::Numeric);
-        // n * sum(x * y) - sum(x) * sum(y), which is exact until the final cast.
-        let mut compute_comoment = |left: &Scalar, right: &Scalar| -> Result<Scalar> {
-            let mut add_sum =
-                |value: Scalar| self.add_primitive(AggregateKind::Sum, value, &clauses);
-            let products = add_sum(left.clone().combine(Multiply, right.clone()))?;
+        let arguments = [first, second];
+        let mut add_sum = |indexes: &[usize]| {
+            let factors = indexes.iter().map(|index| arguments[*index].clone());
+            let product = factors.reduce(|left, right| left.combine(Multiply, right));
+            self.add_primitive(
+                AggregateKind::Sum,
+                product.expect("there is an index"),
+                &clauses,
+            )
+        };
+        // n * sum(x * y) - sum(x) * sum(y), which is exact.
+        let mut compute_comoment = |left, right| -> Result<Scalar> {
             let operands = [
                 count.clone(),
-                products,
-                add_sum(left.clone())?,
-                add_sum(right.clone())?,
+                add_sum(&[left, right])?,
+                add_sum(&[left])?,
+                add_sum(&[right])?,
             ];
-            Ok(Scalar::call(Function::Comoment, operands, SqlType::Numeric).cast(SqlType::Double))
+            Ok(Scalar::call(Function::Comoment, operands, SqlType::Numeric))
         };
-        let numerator = compute_comoment(&first, &second)?;
-        let denominator = if let Formula::Covariance { is_sample } = formula {
-            let correction = Scalar::from_integer(is_sample.into()).cast(SqlType::Numeric);
-            count
-                .clone()
-                .combine(Multiply, count.clone().combine(Subtract, correction))
-                .cast(SqlType::Double)
-        } else {
-            let product = compute_comoment(&first, &first)?
-                .combine(Multiply, compute_comoment(&second, &second)?);
-            Scalar::call(Function::SquareRoot, [product], SqlType::Double)
+        let to_double = |value: Scalar| value.cast(SqlType::Double);
+        let divide = |numerator, denominator| {
+            let denominator = to_double(denominator);
+            (to_double(numerator).combine(Divide, denominator.clone()))
+                .only_if(is_positive(denominator))
         };
-        Ok(numerator
-            .combine(Divide, denominator.clone())
-            .only_if(is_positive(denominator)))
+        Ok(match statistic {
+            Statistic::Count => count.cast(SqlType::BigInt),
+            Statistic::Mean(index) => divide(add_sum(&[index])?, count),
+            Statistic::Deviations(left, right) => divide(compute_comoment(left, right)?, count),
+            Statistic::Covariance { is_sample } => {
+                let correction = Scalar::from_integer(is_sample.into()).cast(SqlType::Numeric);
+                let corrected = count.clone().combine(Subtract, correction);
+                divide(compute_comoment(0, 1)?, count.combine(Multiply, corrected))
+            }
+            Statistic::Correlation => {
+                let numerator = compute_comoment(0, 1)?;
+                let product = to_double(compute_comoment(0, 0)?)
+                    .combine(Multiply, to_double(compute_comoment(1, 1)?));
+                divide(
+                    numerator,
+                    Scalar::call(Function::SquareRoot, [product], SqlType::Double),
+                )
+            }
+            Statistic::Slope => divide(compute_comoment(0, 1)?, compute_comoment(1, 1)?),
+            Statistic::Intercept => {
+                let (products, squares) = (compute_comoment(0, 1)?, compute_comoment(1, 1)?);
+                let numerator = (add_sum(&[0])?.combine(Multiply, squares.clone()))
+                    .combine(Subtract, add_sum(&[1])?.combine(Multiply, products));
+                divide(numerator, count.combine(Multiply, squares))
+            }
+            Statistic::Determination => {
+                let (products, squares) = (compute_comoment(0, 1)?, compute_comoment(1, 1)?);
+                let denominator = compute_comoment(0, 0)?.combine(Multiply, squares.clone());
+                let quotient = divide(products.clone().combine(Multiply, products), denominator);
+                // A constant first argument is predicted exactly.
+                let operands = [quotient, to_double(Scalar::from_integer(1))];
+                Scalar::new(Operator::Coalesce, operands, SqlType::Double)
+                    .only_if(is_positive(squares))
+            }
+        })
     }
 
     /// Binds one percentile, or an array of them, which is returned as the text of an array.
