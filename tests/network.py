@@ -121,6 +121,9 @@ class Network:
             os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not any(map(is_process_running, pids)))
 
+    def get_operator(self, cluster: int) -> User:
+        return User(self.directory / f"profiles/operator-{cluster}.toml")
+
     def start_nodes(self) -> None:
         run_command("localnet", "up", "--dir", self.directory, "--timeout", TIMEOUT_SECONDS)
 

@@ -67,6 +67,7 @@ def check_membership(network: Network) -> str:
             None if index else cluster["consensus_address"],
             bytes(node["identity"]).hex(),
             bytes(cluster["operator"]).hex(),
+            None,
         ]
         for cluster_id, cluster in enumerate(genesis["clusters"])
         for index, node in enumerate(cluster["nodes"])

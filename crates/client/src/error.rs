@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use tallyhouse_ledger::{CertificateError, ProofError, Rejection};
 use tallyhouse_rpc::{
-    AttemptError, ErrorCause, ErrorClass, ErrorKind as RpcErrorKind, RpcError,
+    AttemptError, ErrorCause, ErrorClass, ErrorKind as RpcErrorKind, RpcError, TrackerError,
     state_file::StateFileError,
 };
 use tallyhouse_sql::{SqlError, SqlState};
@@ -187,6 +187,16 @@ impl From<CertificateError> for ClientError {
         match error {
             CertificateError::UnsupportedVersion(_) => Self::invalid(error),
             _ => Self::verification(error),
+        }
+    }
+}
+
+impl From<TrackerError> for ClientError {
+    fn from(error: TrackerError) -> Self {
+        match error {
+            TrackerError::Call(error) => error.into(),
+            TrackerError::Certificate(error) => error.into(),
+            TrackerError::Proof(error) => error.into(),
         }
     }
 }

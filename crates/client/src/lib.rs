@@ -53,4 +53,5 @@ mod price_limit;
 mod profile;
 
 pub use profile::{Profile, ProfileFile};
+pub use session::membership_changes::MembershipState;
 pub use views::ViewProgress;

@@ -1,10 +1,11 @@
 //! Statements that describe tables, grants and plans from the verified state.
 
 mod lifecycle;
+mod membership;
 
 use std::sync::Arc;
 
-use tallyhouse_ledger::{Grant, Membership, ProvenState, StateQuery, StateReader, Table, TableId};
+use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table, TableId};
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_schema::{Column, Role, TableSchema};
 use tallyhouse_sql::{
@@ -13,7 +14,7 @@ use tallyhouse_sql::{
 use tokio::time::Instant;
 
 use crate::{
-    Advance, Client, ClientError, QueryResponse, StateRead,
+    Advance, Client, ClientError, QueryResponse,
     catalog::{compile_query, compute_plan_id},
     query::{Attempt, RemoteCatalog},
     retry_until,
@@ -34,6 +35,8 @@ pub(crate) enum Listing {
     Account,
     Audit,
     Membership,
+    Proposals,
+    Parameters,
 }
 
 impl Listing {
@@ -127,7 +130,17 @@ impl Listing {
                 ("consensus_address", Text),
                 ("identity", Text),
                 ("operator", Text),
+                ("disk_limit_mib", BigInt),
             ],
+            Self::Proposals => &[
+                ("id", Text),
+                ("change", Text),
+                ("proposer", BigInt),
+                ("approving_clusters", Text),
+                ("missing_approvals", BigInt),
+                ("expires_at", TimestampTz),
+            ],
+            Self::Parameters => &[("name", Text), ("value", BigInt)],
             Self::Plan => &[("QUERY PLAN", Text)],
         };
         columns
@@ -204,31 +217,6 @@ fn describe_allowance(allowance: Option<DimensionAllowance>, schema: &TableSchem
 }
 
 impl Client {
-    /// Returns one row for each node of the verified membership, and that membership.
-    pub async fn show_membership(
-        &self,
-        deadline: Instant,
-    ) -> Result<(QueryResponse, StateRead<Arc<Membership>>), ClientError> {
-        let read = retry_until(deadline, || self.session().read_membership(0)).await?;
-        let membership = &read.value;
-        let rows = membership.list_all_nodes().filter_map(|(id, node)| {
-            let cluster = membership.get_cluster(id.cluster)?;
-            Some(vec![
-                to_integer(u64::from(id.cluster.0)),
-                to_integer(u64::from(id.index)),
-                to_text(membership.get_status(id)?.get_name()),
-                to_text(&node.address),
-                match id.index {
-                    0 => to_text(&cluster.consensus_address),
-                    _ => Datum::Null,
-                },
-                to_text(node.identity),
-                to_text(cluster.operator),
-            ])
-        });
-        Ok((Listing::Membership.build_response(rows), read))
-    }
-
     /// Returns the tables of the default namespace, in order of name.
     pub async fn list_tables(&self, deadline: Instant) -> Result<Vec<Table>, ClientError> {
         let namespace = self.namespace();

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_commit::VerifierKey;
 use tallyhouse_field::Backend;
-use tallyhouse_ledger::{CertifiedHeader, Genesis, StateProof, TableName};
+use tallyhouse_ledger::{
+    CertifiedHeader, EpochChange, EpochHistory, Genesis, StateProof, TableName,
+};
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity, codec};
 use tallyhouse_rpc::{credentials::decode_verifier_key, messages::state::StateEvidence};
@@ -53,6 +55,9 @@ pub struct SavedAnswer {
     pub requester: Identity,
     /// The identity whose tables and views unqualified names refer to.
     pub namespace: Identity,
+    /// From the genesis file's validators to those of `certified`.
+    #[serde(with = "codec::Extension::<4>")]
+    epoch_changes: Vec<EpochChange>,
     certified: Option<CertifiedHeader>,
     tables: BTreeMap<TableName, (StateProof, Dictionaries)>,
     views: BTreeMap<TableName, StateProof>,
@@ -85,7 +90,16 @@ impl SavedAnswer {
                 .iter()
                 .map(|(name, (snapshot, _))| (name.clone(), snapshot))
         };
+        let epochs = client.session().tracker().get_epochs();
+        let epoch = snapshots()
+            .next()
+            .map_or(0, |(_, snapshot)| snapshot.header().epoch);
         Self {
+            epoch_changes: epochs
+                .list_changes()
+                .take(epoch as usize)
+                .cloned()
+                .collect(),
             network_id: *client.session().genesis().network_id(),
             window_scope: bindings.window_scope,
             sql: sql.to_owned(),
@@ -214,7 +228,16 @@ impl SavedAnswer {
             .certified
             .as_ref()
             .ok_or_else(|| ClientError::verification("the answer names no header"))?;
-        certified.verify(genesis)?;
+        let mut epochs = EpochHistory::new(genesis);
+        for (epoch, change) in (0..).zip(&self.epoch_changes) {
+            if change.boundary.header.epoch != epoch {
+                return Err(ClientError::verification(format!(
+                    "the answer lacks the end of epoch {epoch}"
+                )));
+            }
+            epochs.add_change(change)?;
+        }
+        epochs.verify_header(certified)?;
         let Ok(Statement::Query(query)) = parse_statement(&self.sql) else {
             return Err(ClientError::verification(
                 "the saved statement is not a query",

@@ -1,11 +1,12 @@
 //! One identity's connection to a network: verified state reads and transactions.
 
 pub(crate) mod membership;
+pub(crate) mod membership_changes;
 pub(crate) mod statement;
 mod transaction;
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, VecDeque},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -19,7 +20,7 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::{Digest, Identity, NodeId, Signable, Signed, SigningKey, codec};
 use tallyhouse_rpc::{
-    Clock, Failover, Pool, compute_link_time, compute_max_transfer_time,
+    Clock, Failover, MembershipTracker, Pool, compute_link_time, compute_max_transfer_time,
     messages::{
         chain::SubmitRecord,
         state::{HeaderChoice, ReadState, StateEvidence},
@@ -57,13 +58,17 @@ pub struct StateRead<T> {
 /// Share it through an [`Arc`]. Every method may run concurrently.
 pub struct Session {
     genesis: Arc<Genesis>,
-    membership: Mutex<Arc<Membership>>,
+    tracker: Arc<MembershipTracker>,
+    /// Held while a node is asked for the epoch or the membership that its header names.
+    tracker_locks: Mutex<HashMap<NodeId, Arc<tokio::sync::Mutex<()>>>>,
+    /// Held during a search for the current members.
+    search_lock: Arc<tokio::sync::Mutex<()>>,
     pool: Pool,
     key: SigningKey,
     clock: Clock,
     failover: Failover,
-    /// One random node of each of `2f + 2` random clusters.
-    read_nodes: Mutex<Vec<NodeId>>,
+    /// One random node of each of `2f + 2` random clusters, with the version of their membership.
+    read_nodes: Mutex<(u64, Vec<NodeId>)>,
     verified_headers: Mutex<VecDeque<CertifiedHeader>>,
     marks: Arc<HighWaterMarks>,
     holds: Arc<Holds>,
@@ -88,11 +93,15 @@ impl Session {
     pub fn new(genesis: Arc<Genesis>, pool: Pool, key: SigningKey, state_directory: &Path) -> Self {
         let state_directory = state_directory.join(genesis.network_id().to_string());
         let key_directory = state_directory.join(key.identity().to_string());
-        let membership = genesis.initial_membership().clone();
+        let tracker = Arc::new(MembershipTracker::open(genesis.clone(), &state_directory));
+        let membership = tracker.get_membership();
+        pool.update_membership(&membership);
         Self {
             failover: Failover::new(membership.max_faulty_clusters()).with_probes(pool.clone()),
-            read_nodes: Mutex::new(choose_read_nodes(&membership)),
-            membership: Mutex::new(membership),
+            read_nodes: Mutex::new((membership.version, choose_read_nodes(&membership))),
+            tracker,
+            tracker_locks: Mutex::default(),
+            search_lock: Arc::default(),
             verified_headers: Mutex::default(),
             holds: Arc::new(Holds::new(key_directory.join("holds"))),
             marks: Arc::new(HighWaterMarks::new(key_directory)),
@@ -147,9 +156,9 @@ impl Session {
     /// Checks a certificate, or finds it among those checked recently.
     pub fn verify_header(&self, certified: &CertifiedHeader) -> Result<(), ClientError> {
         if self.verified_headers.lock().contains(certified) {
-            return Ok(());
+            return Ok(self.tracker.check_epoch_end(&certified.header)?);
         }
-        certified.verify(&self.genesis)?;
+        self.tracker.verify_header(certified)?;
         let mut headers = self.verified_headers.lock();
         headers.push_front(certified.clone());
         headers.truncate(VERIFIED_HEADER_CAPACITY);
@@ -188,9 +197,24 @@ impl Session {
         hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, ClientError> {
-        let nodes = self.read_nodes.lock().clone();
-        let result = self.call_any(nodes, hedge_delay, attempt).await;
-        result.inspect_err(|_| *self.read_nodes.lock() = choose_read_nodes(&self.get_membership()))
+        let result = self
+            .call_any(self.get_read_nodes(), hedge_delay, attempt)
+            .await;
+        result.inspect_err(|error| {
+            self.read_nodes.lock().1 = choose_read_nodes(&self.get_membership());
+            if error.kind == ErrorKind::Unavailable {
+                self.start_member_search();
+            }
+        })
+    }
+
+    fn get_read_nodes(&self) -> Vec<NodeId> {
+        let (membership, mut read_nodes) = (self.get_membership(), self.read_nodes.lock());
+        if read_nodes.0 < membership.version {
+            self.pool.update_membership(&membership);
+            *read_nodes = (membership.version, choose_read_nodes(&membership));
+        }
+        read_nodes.1.clone()
     }
 
     /// Runs `read` on a verified proof of `queries`. It makes one hedged round of attempts, of a few
@@ -227,6 +251,7 @@ impl Session {
         read: impl Fn(&ProvenState<'_>) -> T,
     ) -> Result<StateRead<T>, ClientError> {
         let evidence = self.pool.call(node, request, CALL_TIMEOUT).await?;
+        self.follow_header(node, &evidence.certified.header).await?;
         let read = self.verify_state(evidence, read)?;
         if !request.header.accepts_header(read.header()) {
             return Err(ClientError::unavailable(format!(
@@ -252,8 +277,7 @@ impl Session {
     /// Returns the node that reads go to first, if a round trip to it is worth background calls.
     pub(crate) fn find_distant_node(&self) -> Option<NodeId> {
         let node = *self
-            .read_nodes
-            .lock()
+            .get_read_nodes()
             .iter()
             .find(|x| !self.failover.is_penalized(**x))?;
         (self.pool.get_round_trip(node)? >= MIN_DISTANT_ROUND_TRIP).then_some(node)
@@ -457,6 +481,8 @@ impl Session {
 
 fn choose_read_nodes(membership: &Membership) -> Vec<NodeId> {
     let mut nodes = Vec::from_iter(membership.list_nodes().map(|(node, _)| node));
+    // A joining node may not have started.
+    nodes.retain(|node| membership.is_active(*node));
     nodes.shuffle(&mut rand::rng());
     let mut clusters = std::collections::HashSet::new();
     nodes

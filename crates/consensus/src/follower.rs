@@ -47,6 +47,8 @@ const MAX_SOURCE_LAG_MS: u64 = 2_000;
 const FAILBACK_INTERVAL: Duration = Duration::from_secs(3);
 /// A voting validator asks a peer for blocks when consensus has finalized none for this long.
 const VALIDATOR_IDLE_TIMEOUT: Duration = Duration::from_millis(700);
+/// Longer than any gap that `f` faulty leaders can cause.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum BatchOutcome {
@@ -179,7 +181,13 @@ impl Fetcher {
                 Ok(BatchOutcome::Imported)
             }
             BlockBatch::Pruned(latest) => {
-                let height = latest.verify(&replica.genesis)?.height;
+                if replica.tracker.is_behind(&latest.header) {
+                    replica
+                        .tracker
+                        .fetch_membership(&self.pool, source, 0)
+                        .await?;
+                }
+                let height = replica.tracker.verify_header(&latest)?.height;
                 ensure!(
                     height > after_height + 1,
                     "height {height} needs no snapshot"
@@ -220,10 +228,9 @@ impl Fetcher {
         let mut delay = HEDGE_DELAY;
         loop {
             sleep(delay).await;
-            let source =
-                std::iter::repeat_with(|| choose_source(&self.replica.get_tip(), self.node))
-                    .find(|source| source.cluster != slow_source.cluster)
-                    .expect("the iterator is infinite");
+            let source = std::iter::repeat_with(|| choose_source(&self.replica.tracker, self.node))
+                .find(|source| source.cluster != slow_source.cluster)
+                .expect("the iterator is infinite");
             let download = download_snapshot(&self.pool, source, after_height, &self.directory);
             match timeout(delay / 4, download).await {
                 Ok(Ok(download)) => return download,
@@ -272,13 +279,28 @@ impl Fetcher {
     }
 }
 
-/// Keeps the keys and addresses of the node's connections current.
-pub(crate) async fn follow_membership(node: Arc<Node>) {
-    let mut tip = node.replica.subscribe();
-    tip.mark_changed();
-    while tip.changed().await.is_ok() {
-        let membership = tip.borrow_and_update().membership().clone();
-        node.config.pool.update_membership(&membership);
+/// Searches for the current members while the tip does not advance, since the known ones may have left.
+pub(crate) async fn search_when_stalled(node: Arc<Node>) {
+    let (config, mut tip) = (&node.config, node.replica.subscribe());
+    let mut is_reported = false;
+    loop {
+        if timeout(SEARCH_INTERVAL, tip.changed()).await.is_ok() {
+            continue;
+        }
+        config
+            .tracker
+            .find_fresh_membership(&config.pool, &config.clock)
+            .await;
+        let own_id = config
+            .tracker
+            .get_membership()
+            .find_node(&config.key.identity());
+        if own_id.is_none() && !std::mem::replace(&mut is_reported, true) {
+            tracing::error!(
+                node = %config.node,
+                "the node has left the network, or its key has been replaced; stop it, or restart it with its new key"
+            );
+        }
     }
 }
 
@@ -287,7 +309,7 @@ pub(crate) async fn follow_chain(node: Arc<Node>) {
     let id = node.config.node;
     let own_validator = get_validator(id.cluster);
     let mut source = match id == own_validator {
-        true => choose_source(&node.replica.get_tip(), id),
+        true => choose_source(&node.replica.tracker, id),
         false => own_validator,
     };
     loop {
@@ -297,7 +319,7 @@ pub(crate) async fn follow_chain(node: Arc<Node>) {
         }
         let polling = poll_until_stale(&node, source);
         source = tokio::select! {
-            () = polling => choose_source(&node.replica.get_tip(), id),
+            () = polling => choose_source(&node.replica.tracker, id),
             () = wait_for_recovery(&node, own_validator),
                 if source != own_validator && id != own_validator => own_validator,
         };
@@ -340,7 +362,7 @@ async fn catch_up_when_idle(node: &Node) {
         .await
         .is_err()
     {
-        let source = choose_validator(&node.config.genesis, node.config.node.cluster);
+        let source = choose_validator(&node.replica.tracker, node.config.node.cluster);
         while node.fetcher.fetch_blocks(source, Duration::ZERO).await > 0 {}
     }
 }

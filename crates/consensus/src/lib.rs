@@ -28,10 +28,10 @@ use std::{
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Genesis, Membership, ValidatorKey};
+use tallyhouse_ledger::{Genesis, ValidatorKey};
 use tallyhouse_primitives::{NodeId, SigningKey};
 use tallyhouse_rpc::{
-    Chain, Clock, MisbehaviorSwitch, Pool, Router,
+    Chain, Clock, MembershipTracker, MisbehaviorSwitch, Pool, Router,
     messages::{
         chain::{GetClock, GetStatus, NodeStatus},
         version::GetVersion,
@@ -51,6 +51,8 @@ const STOPPED_CHAIN_AGE_MS: u64 = 2_500;
 
 pub struct ConsensusConfig {
     pub genesis: Arc<Genesis>,
+    /// Opened in `directory`.
+    pub tracker: Arc<MembershipTracker>,
     pub node: NodeId,
     pub key: SigningKey,
     /// Set if and only if `node.index` is 0.
@@ -91,12 +93,14 @@ impl Consensus {
         router: &Router,
         tasks: &mut JoinSet<anyhow::Result<()>>,
     ) -> anyhow::Result<Self> {
-        let (genesis, pool) = (&config.genesis, &config.pool);
-        let submitter = Arc::new(Submitter::new(genesis.clone(), pool.clone(), config.node));
-        let replica = Replica::new(genesis.clone(), config.clock.clone(), submitter.clone());
+        let (tracker, pool) = (&config.tracker, &config.pool);
+        let submitter = Arc::new(Submitter::new(tracker.clone(), pool.clone(), config.node));
+        let replica = Replica::new(tracker.clone(), config.clock.clone(), submitter.clone());
         let replica = Arc::new(replica);
         let (store, candidates) = Store::open(&config.directory, &replica)
             .with_context(|| format!("cannot open {}", config.directory.display()))?;
+        pool.update_membership(&tracker.get_membership());
+        let updating = tracker.clone().update_pool(pool.clone());
         let height = replica.get_header().height;
         tracing::info!(height, "loaded the stored chain");
         let node = Arc::new(Node {
@@ -117,13 +121,14 @@ impl Consensus {
         sync_server::register_sync_handlers(router, &node.replica, node.config.directory.clone());
         let storing = store::store_blocks(node.store.clone(), node.replica.clone(), height);
         let following = follower::follow_chain(node.clone());
-        let updating = follower::follow_membership(node.clone());
+        let searching = follower::search_when_stalled(node.clone());
         let replica = node.replica.clone();
         tasks.spawn(async move {
             tokio::join!(
                 storing,
                 following,
                 updating,
+                searching,
                 clock::report_clock_offset(&replica)
             );
             Ok(())
@@ -171,11 +176,6 @@ impl Consensus {
         self.0.has_started_services.store(true, Ordering::Relaxed);
     }
 
-    /// Returns the membership at the highest finalized block, even before the node has caught up.
-    pub fn get_membership(&self) -> Arc<Membership> {
-        self.0.replica.get_tip().membership().clone()
-    }
-
     pub fn is_validator(&self) -> bool {
         self.0.config.validator.is_some()
     }
@@ -204,7 +204,7 @@ impl Node {
                 && self
                     .participation
                     .lock()
-                    .is_voting(&self.config.genesis, header.view),
+                    .is_voting(&self.replica.get_validators(), header.view),
             is_chain_stopped: !has_engine
                 || header.height == 0
                 || header_age_ms > STOPPED_CHAIN_AGE_MS,

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use tallyhouse_ledger::Genesis;
+use tallyhouse_ledger::ValidatorSet;
 use tallyhouse_primitives::ClusterId;
 
 /// A validator counts as voting until the tip is this many views past its last vote.
@@ -31,13 +31,17 @@ impl Participation {
     }
 
     /// Returns whether this refusal is the first that must include an honest leader.
-    pub fn record_refused_timestamp(&mut self, genesis: &Genesis, leader: ClusterId) -> bool {
+    pub fn record_refused_timestamp(
+        &mut self,
+        validators: &ValidatorSet,
+        leader: ClusterId,
+    ) -> bool {
         self.refused_leaders.insert(leader)
-            && self.refused_leaders.len() == genesis.validators().max_faulty_clusters() + 1
+            && self.refused_leaders.len() == validators.max_faulty_clusters() + 1
     }
 
-    pub fn is_voting(&self, genesis: &Genesis, tip_view: u64) -> bool {
-        self.refused_leaders.len() <= genesis.validators().max_faulty_clusters()
+    pub fn is_voting(&self, validators: &ValidatorSet, tip_view: u64) -> bool {
+        self.refused_leaders.len() <= validators.max_faulty_clusters()
             && self
                 .voted_view
                 .is_some_and(|view| tip_view <= view + MAX_MISSED_VIEWS)
@@ -52,15 +56,18 @@ mod tests {
 
     #[test]
     fn only_recent_votes_count_and_faulty_leaders_do_not() {
-        let (genesis, mut participation) = (TestChain::new(4, 1).genesis, Participation::new(None));
-        assert!(!participation.is_voting(&genesis, 1));
+        let (validators, mut participation) = (
+            TestChain::new(4, 1).genesis.validators().clone(),
+            Participation::new(None),
+        );
+        assert!(!participation.is_voting(&validators, 1));
         participation.record_vote(2);
-        assert!(!participation.is_voting(&genesis, 3 + MAX_MISSED_VIEWS));
+        assert!(!participation.is_voting(&validators, 3 + MAX_MISSED_VIEWS));
         for (leader, expected) in [(1, true), (1, true), (2, false)] {
-            participation.record_refused_timestamp(&genesis, ClusterId(leader));
-            assert_eq!(participation.is_voting(&genesis, 3), expected);
+            participation.record_refused_timestamp(&validators, ClusterId(leader));
+            assert_eq!(participation.is_voting(&validators, 3), expected);
         }
         participation.record_vote(6);
-        assert!(participation.is_voting(&genesis, 6));
+        assert!(participation.is_voting(&validators, 6));
     }
 }

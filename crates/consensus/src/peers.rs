@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use tallyhouse_ledger::{Genesis, State};
+use tallyhouse_ledger::ValidatorSet;
 use tallyhouse_primitives::{ClusterId, NodeId};
-use tallyhouse_rpc::{MAX_ROUND_TRIP, Pool, messages::chain::GetStatus};
+use tallyhouse_rpc::{MAX_ROUND_TRIP, MembershipTracker, Pool, messages::chain::GetStatus};
 
 /// Covers the TCP handshake, the TLS handshake and one call.
 pub(crate) const FIRST_CALL_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(3);
@@ -21,31 +21,30 @@ pub(crate) fn get_validator(cluster: ClusterId) -> NodeId {
     NodeId { cluster, index: 0 }
 }
 
-/// Returns the validators of all clusters but `excluded`.
-pub(crate) fn list_other_validators(genesis: &Genesis, excluded: ClusterId) -> Vec<NodeId> {
-    let clusters = genesis
-        .validators()
+/// Returns all of `validators` but that of `excluded`.
+pub(crate) fn list_other_validators(validators: &ValidatorSet, excluded: ClusterId) -> Vec<NodeId> {
+    let clusters = validators
         .list_clusters()
         .filter(|cluster| *cluster != excluded);
     clusters.map(get_validator).collect()
 }
 
-/// Returns a random validator of a cluster other than `excluded`.
-pub(crate) fn choose_validator(genesis: &Genesis, excluded: ClusterId) -> NodeId {
-    let validators = list_other_validators(genesis, excluded);
+/// Returns a random validator of the newest known epoch, in a cluster other than `excluded`.
+pub(crate) fn choose_validator(tracker: &MembershipTracker, excluded: ClusterId) -> NodeId {
+    let validators = list_other_validators(tracker.get_epochs().latest(), excluded);
     *validators
         .choose(&mut rand::rng())
         .expect("a network has at least 4 clusters")
 }
 
 /// Returns a random node other than `own`. Three in four are validators, which have blocks first.
-pub(crate) fn choose_source(state: &State, own: NodeId) -> NodeId {
+pub(crate) fn choose_source(tracker: &MembershipTracker, own: NodeId) -> NodeId {
     if rand::random_ratio(3, 4) {
-        return choose_validator(state.genesis(), own.cluster);
+        return choose_validator(tracker, own.cluster);
     }
+    let membership = tracker.get_membership();
     let nodes = Vec::from_iter(
-        state
-            .membership()
+        membership
             .list_nodes()
             .map(|(id, _)| id)
             .filter(|id| *id != own),

@@ -9,10 +9,10 @@ use std::{
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use tallyhouse_ledger::{
-    Block, CertifiedHeader, Genesis, Header, MAX_DESCENDANT_HEADERS, Record, State,
+    Block, CertifiedHeader, Genesis, Header, MAX_DESCENDANT_HEADERS, Record, State, ValidatorSet,
 };
 use tallyhouse_primitives::codec::{self, StreamDecoder};
-use tallyhouse_rpc::{Chain, ChainPublisher, Clock, Finalized, RecordSink};
+use tallyhouse_rpc::{Chain, ChainPublisher, Clock, Finalized, MembershipTracker, RecordSink};
 use tokio::sync::watch;
 
 const SNAPSHOT_BUFFER_BYTES: usize = 256 << 10;
@@ -22,6 +22,8 @@ const MIN_LOGGED_GAP: Duration = Duration::from_millis(2_500);
 /// Holds the latest finalized state, whether it came from consensus, from a peer or from disk.
 pub(crate) struct Replica {
     pub genesis: Arc<Genesis>,
+    /// It may know later epochs than the tip.
+    pub tracker: Arc<MembershipTracker>,
     pub clock: Clock,
     sink: Arc<dyn RecordSink>,
     tip: watch::Sender<Arc<State>>,
@@ -32,8 +34,10 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn new(genesis: Arc<Genesis>, clock: Clock, sink: Arc<dyn RecordSink>) -> Self {
+    pub fn new(tracker: Arc<MembershipTracker>, clock: Clock, sink: Arc<dyn RecordSink>) -> Self {
+        let genesis = tracker.genesis().clone();
         Self {
+            tracker,
             tip: watch::Sender::new(Arc::new(State::from_genesis(genesis.clone()))),
             genesis,
             clock,
@@ -49,6 +53,14 @@ impl Replica {
 
     pub fn get_header(&self) -> Header {
         *self.tip.borrow().header()
+    }
+
+    /// Returns the validators of the block after the tip.
+    pub fn get_validators(&self) -> Arc<ValidatorSet> {
+        let epoch = self.get_header().get_next_epoch();
+        let epochs = self.tracker.get_epochs();
+        (epochs.get_validators(epoch).cloned())
+            .expect("the tracker records a block before it is the tip")
     }
 
     pub fn get_header_age_ms(&self) -> u64 {
@@ -85,6 +97,12 @@ impl Replica {
         if block.height() <= parent.height {
             return;
         }
+        if let Err(error) = self.tracker.record_block(&block) {
+            return tracing::error!(
+                height = block.height(),
+                "refusing a finalized block: {error}"
+            );
+        }
         let gap = published_at
             .replace(Instant::now())
             .map(|time| time.elapsed());
@@ -99,8 +117,8 @@ impl Replica {
         }
         let block = Arc::new(block);
         let publisher = self.publisher.get_or_init(|| {
-            let (genesis, clock) = (self.genesis.clone(), self.clock.clone());
-            ChainPublisher::new(genesis, clock, self.sink.clone(), block.clone())
+            let (tracker, clock) = (self.tracker.clone(), self.clock.clone());
+            ChainPublisher::new(tracker, clock, self.sink.clone(), block.clone())
         });
         publisher.publish_block(block.clone());
         self.tip.send_replace(block.state.clone());
@@ -130,7 +148,15 @@ impl Replica {
     /// Verifies, executes and publishes a peer's consecutive `blocks`, of which `last` certifies
     /// the last one.
     pub fn import_blocks(&self, blocks: Vec<Block>, last: &CertifiedHeader) -> anyhow::Result<()> {
-        let mut digest = last.verify(&self.genesis)?.compute_digest();
+        let mut digest = self.tracker.verify_header(last)?.compute_digest();
+        // The certificate of `last` becomes that of every block.
+        ensure!(
+            blocks
+                .iter()
+                .all(|block| block.header.epoch == last.header.epoch),
+            "the blocks are not all of epoch {}",
+            last.header.epoch
+        );
         for block in blocks.iter().rev() {
             let height = block.header.height;
             ensure!(
@@ -158,7 +184,7 @@ impl Replica {
 
     /// Verifies and publishes the output of [`write_snapshot_to`].
     pub fn import_snapshot_from(&self, reader: impl Read + Seek) -> anyhow::Result<()> {
-        self.publish_block(load_snapshot(&self.get_tip(), reader)?);
+        self.publish_block(load_snapshot(&self.tracker, &self.get_tip(), reader)?);
         Ok(())
     }
 }
@@ -179,13 +205,14 @@ pub(crate) fn write_snapshot_to(block: &Finalized, writer: impl Write) -> io::Re
 /// Reads the output of [`write_snapshot_to`] from the start of `reader`, and verifies its
 /// certificate and its state. The result shares memory with `base` where they are equal.
 pub(crate) fn load_snapshot(
+    tracker: &MembershipTracker,
     base: &State,
     mut reader: impl Read + Seek,
 ) -> anyhow::Result<Finalized> {
     reader.rewind()?;
     let mut decoder = StreamDecoder::new(reader);
     let certified: CertifiedHeader = decoder.decode_value()?;
-    let header = certified.verify(base.genesis())?;
+    let header = tracker.verify_header(&certified)?;
     let records: Vec<Record> = decoder.decode_value()?;
     ensure!(
         header.records_digest == Block::compute_records_digest(&records),

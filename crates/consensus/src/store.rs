@@ -21,7 +21,9 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{Block, CertificateError, CertifiedHeader, Genesis, Record, State};
 use tallyhouse_primitives::{Digest, codec};
-use tallyhouse_rpc::{Clock, Finalized, RecordSink, RpcError, sync_parent_directory};
+use tallyhouse_rpc::{
+    Clock, Finalized, MembershipTracker, RecordSink, RpcError, sync_parent_directory,
+};
 use tokio::sync::watch;
 
 use crate::{
@@ -49,6 +51,10 @@ pub(crate) enum Entry {
 
 pub(crate) struct Store {
     directory: PathBuf,
+    /// Its file has the validators against which the snapshot is verified.
+    tracker: Arc<MembershipTracker>,
+    /// The height up to which finalized blocks have been written, though not synced.
+    written_height: watch::Sender<u64>,
     logs: Mutex<Logs>,
     /// Linux reports a failed write to only one of several concurrent fsyncs of a descriptor.
     sync_lock: Mutex<()>,
@@ -78,6 +84,8 @@ impl Store {
         sync_parent_directory(directory)?;
         let store = Self {
             directory: directory.to_owned(),
+            tracker: replica.tracker.clone(),
+            written_height: watch::Sender::default(),
             logs: Mutex::default(),
             sync_lock: Mutex::default(),
             has_unreadable_snapshot: AtomicBool::new(false),
@@ -181,6 +189,18 @@ impl Store {
             .inspect_err(|_| self.logs.lock().open_log = None)
     }
 
+    /// Returns after `block`, every block before it and their epochs are on stable storage.
+    pub async fn persist_finalized(self: Arc<Self>, block: Arc<Finalized>) -> io::Result<()> {
+        _ = (self.written_height.subscribe())
+            .wait_for(|height| *height >= block.height())
+            .await;
+        run_blocking(move || {
+            self.tracker.save_file()?;
+            self.persist_candidate(&copy_block(&block))
+        })
+        .await
+    }
+
     pub fn append_entry(&self, entry: &Entry) -> io::Result<Arc<File>> {
         let payload = codec::encode(entry);
         let length = (payload.len() as u32).to_le_bytes();
@@ -209,8 +229,9 @@ impl Store {
 
     /// Replaces the snapshot by one that has been read back, and deletes the logs that it covers.
     pub fn write_snapshot(&self, block: &Finalized) -> io::Result<()> {
+        self.tracker.save_file()?;
         let temporary_path = self.directory.join("snapshot.tmp");
-        if let Err(error) = write_verified_snapshot(block, &temporary_path) {
+        if let Err(error) = write_verified_snapshot(&self.tracker, block, &temporary_path) {
             // On a full disk, the partial file would take the space that logs and votes need.
             _ = fs::remove_file(&temporary_path);
             return Err(error);
@@ -270,22 +291,23 @@ impl Entry {
 /// directory without an intact certificate passes.
 pub fn check_stored_network(
     directory: &Path,
-    genesis: &Genesis,
+    genesis: &Arc<Genesis>,
 ) -> io::Result<Result<(), CertificateError>> {
+    let tracker = MembershipTracker::open(genesis.clone(), directory);
     // Logs come first, because only their checksums distinguish a foreign signature from damage.
     for number in list_log_numbers(directory)? {
         let (bytes, _) = read_log(directory, number)?;
         let mut remaining = bytes.as_slice();
         while let Some(entry) = read_frame(&mut remaining) {
             if let Entry::Finalized(_, certified) = entry {
-                return Ok(certified.verify(genesis).map(drop));
+                return Ok(tracker.verify_header(&certified).map(drop));
             }
         }
     }
     if let Some(Ok(file)) = open_stored_file(&directory.join(SNAPSHOT_FILE))?
         && let Some(certified) = read_snapshot_certificate(file)
     {
-        return Ok(certified.verify(genesis).map(drop));
+        return Ok(tracker.verify_header(&certified).map(drop));
     }
     Ok(Ok(()))
 }
@@ -298,7 +320,8 @@ pub fn read_stored_state(directory: &Path, genesis: Arc<Genesis>) -> io::Result<
             Box::pin(async { Ok(()) })
         }
     }
-    let replica = Replica::new(genesis, Clock::default(), Arc::new(NullSink));
+    let tracker = MembershipTracker::open(genesis, directory).into_read_only();
+    let replica = Replica::new(Arc::new(tracker), Clock::default(), Arc::new(NullSink));
     Store::open(directory, &replica)?;
     Ok(replica.get_tip())
 }
@@ -312,6 +335,7 @@ pub(crate) async fn store_blocks(store: Arc<Store>, replica: Arc<Replica>, mut s
         .wait_for(Vec::is_empty)
         .await;
     loop {
+        store.written_height.send_replace(stored_height);
         let chain = replica
             .wait_until(|header| header.height > stored_height)
             .await;
@@ -352,10 +376,14 @@ fn replay_block(replica: &Replica, block: Block, certified: CertifiedHeader) -> 
     Ok(())
 }
 
-fn write_verified_snapshot(block: &Finalized, path: &Path) -> io::Result<()> {
+fn write_verified_snapshot(
+    tracker: &MembershipTracker,
+    block: &Finalized,
+    path: &Path,
+) -> io::Result<()> {
     let file = File::create(path)?;
     write_snapshot_to(block, &file)?;
-    load_snapshot(&block.state, File::open(path)?).map_err(|error| {
+    load_snapshot(tracker, &block.state, File::open(path)?).map_err(|error| {
         io::Error::other(format!("{} does not load: {error:#}", path.display()))
     })?;
     file.sync_all()

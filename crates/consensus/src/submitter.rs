@@ -4,10 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
-use tallyhouse_ledger::{Genesis, Record};
+use tallyhouse_ledger::Record;
 use tallyhouse_primitives::{NodeId, codec};
 use tallyhouse_rpc::{
-    Pool, RecordSink, RpcError, compute_max_transfer_time, messages::sync::ForwardRecord,
+    MembershipTracker, Pool, RecordSink, RpcError, compute_max_transfer_time,
+    messages::sync::ForwardRecord,
 };
 
 use tokio::time::Instant;
@@ -19,7 +20,7 @@ const BYPASS_PERIOD: Duration = Duration::from_secs(5);
 const MAX_FORWARD_ATTEMPTS: usize = 4;
 
 pub(crate) struct Submitter {
-    genesis: Arc<Genesis>,
+    tracker: Arc<MembershipTracker>,
     pool: Pool,
     node: NodeId,
     /// This node's mempool, while it is a voting validator.
@@ -29,9 +30,9 @@ pub(crate) struct Submitter {
 }
 
 impl Submitter {
-    pub fn new(genesis: Arc<Genesis>, pool: Pool, node: NodeId) -> Self {
+    pub fn new(tracker: Arc<MembershipTracker>, pool: Pool, node: NodeId) -> Self {
         Self {
-            genesis,
+            tracker,
             pool,
             node,
             local_sink: RwLock::new(None),
@@ -60,7 +61,7 @@ impl Submitter {
         let transfer_time = compute_max_transfer_time(codec::encode(&request).len());
         let own_cluster = self.node.cluster;
         let mut validator = match Instant::now() < *self.bypass_deadline.read() {
-            true => choose_validator(&self.genesis, own_cluster),
+            true => choose_validator(&self.tracker, own_cluster),
             false => get_validator(own_cluster),
         };
         for _ in 1..MAX_FORWARD_ATTEMPTS {
@@ -73,7 +74,7 @@ impl Submitter {
                     if validator.cluster == own_cluster {
                         *self.bypass_deadline.write() = Instant::now() + BYPASS_PERIOD;
                     }
-                    validator = choose_validator(&self.genesis, own_cluster);
+                    validator = choose_validator(&self.tracker, own_cluster);
                 }
                 result => return result,
             }

@@ -9,6 +9,7 @@ use tallyhouse_rpc::{
     Chain, RETENTION_MS, Router, RpcError,
     messages::{
         chain::MAX_WAIT_MS,
+        membership::GetMembership,
         sync::{
             BlockBatch, GetBlocks, GetSnapshot, MAX_BATCH_BLOCKS, OpenSnapshot, ReadSnapshotChunk,
         },
@@ -43,6 +44,12 @@ pub(crate) fn register_sync_handlers(router: &Router, replica: &Arc<Replica>, di
         &exports,
         |exports, peer, request: ReadSnapshotChunk| async move {
             exports.read_chunk(peer, request).await
+        },
+    );
+    router.register_method(
+        replica,
+        async |replica: Arc<Replica>, _, request: GetMembership| {
+            request.build_response(require_chain(&replica)?)
         },
     );
     let state = (replica.clone(), Arc::default());
@@ -85,7 +92,7 @@ async fn get_blocks(
 }
 
 /// Returns a prefix of `available`, unless it is empty. The records of a batch would fit in one
-/// block, so the caller can decode it within the same limit on memory.
+/// block, so the caller can decode it within the same limit on memory. All its blocks have one epoch.
 fn build_batch(available: impl Iterator<Item = (Block, CertifiedHeader)>) -> Option<BlockBatch> {
     let (mut blocks, mut byte_count, mut last) = (Vec::new(), 0, None);
     for (block, certified) in available.take(MAX_BATCH_BLOCKS) {
@@ -93,8 +100,12 @@ fn build_batch(available: impl Iterator<Item = (Block, CertifiedHeader)>) -> Opt
         if byte_count > MAX_BLOCK_BYTES && !blocks.is_empty() {
             break;
         }
+        let is_epoch_boundary = block.header.is_epoch_boundary();
         blocks.push(block);
         last = Some(certified);
+        if is_epoch_boundary {
+            break;
+        }
     }
     Some(BlockBatch::Blocks(blocks, Box::new(last?)))
 }

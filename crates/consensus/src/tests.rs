@@ -15,7 +15,7 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::{ClusterId, NodeId, codec};
 use tallyhouse_rpc::{
-    Clock, Finalized, Pool, RETENTION_MS, Router, RpcError, Transport,
+    Clock, Finalized, MembershipTracker, Pool, RETENTION_MS, Router, RpcError, Transport,
     messages::sync::MAX_BATCH_BLOCKS,
 };
 use tallyhouse_schema::{Column, DataType, Role, TableSchema};
@@ -49,8 +49,9 @@ impl Transport for RouterTransport {
 
 pub(crate) fn create_replica(chain: &TestChain) -> Arc<Replica> {
     let pool = Pool::from_transport(Arc::new(RouterTransport(Router::default())));
-    let sink = Arc::new(Submitter::new(chain.genesis.clone(), pool, PEER));
-    Arc::new(Replica::new(chain.genesis.clone(), Clock::default(), sink))
+    let tracker = Arc::new(MembershipTracker::new(chain.genesis.clone()));
+    let sink = Arc::new(Submitter::new(tracker.clone(), pool, PEER));
+    Arc::new(Replica::new(tracker, Clock::default(), sink))
 }
 
 /// Appends `count` blocks of one transfer each, and returns them with the last one's certificate.

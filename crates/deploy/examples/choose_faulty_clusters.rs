@@ -18,7 +18,11 @@ fn main() -> anyhow::Result<()> {
     };
     let (genesis, table) = (read_genesis_file(Path::new(path))?, TableId(table.parse()?));
     let views = first_view.parse::<u64>()?..=last_view.parse()?;
-    let leaders = Vec::from_iter(views.clone().map(|view| elect_leader(&genesis, view)));
+    let leaders = Vec::from_iter(
+        views
+            .clone()
+            .map(|view| elect_leader(genesis.validators(), view)),
+    );
     for id in [LaneId::Stream(0), LaneId::Stream(1), LaneId::Late] {
         let lane = Lane::new(&genesis, table, id);
         let nodes = Vec::from_iter(lane.candidates.iter().map(ToString::to_string)).join(",");

@@ -124,7 +124,7 @@ impl Experiment {
         let view = self.wait_for_header(observer, 0).await?.view + 10;
         let views = (view..).take(genesis.initial_membership().max_faulty_clusters());
         let leaders = Vec::from_iter(views.map(|view| NodeId {
-            cluster: elect_leader(genesis, view),
+            cluster: elect_leader(genesis.validators(), view),
             index: 0,
         }));
         let is_honest = |cluster: &ClusterId| leaders.iter().all(|node| node.cluster != *cluster);

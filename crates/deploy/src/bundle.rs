@@ -4,6 +4,7 @@
 //! genesis.json  prover.key
 //! nodes/CLUSTER.INDEX/{node.toml, node.key, data/}
 //! profiles/{owner, writer, buyer, treasury}.{toml, key}
+//! profiles/operator-CLUSTER.toml
 //! ```
 
 use std::{
@@ -124,6 +125,9 @@ pub(crate) fn write_bundle(
         });
     }
     let [owner, writer, buyer, treasury] = write_profiles(&directory.join("profiles"))?;
+    for cluster in (0..options.cluster_count).map(ClusterId) {
+        write_operator_profile(directory, cluster, get_initial_operator_key(cluster))?;
+    }
     let funded = [owner, writer, buyer, treasury.clone()];
     let spec = GenesisSpec {
         treasury,
@@ -136,7 +140,7 @@ pub(crate) fn write_bundle(
     Ok(write_genesis_file(&directory.join(GENESIS_FILE), &genesis)?)
 }
 
-fn write_node(
+pub(crate) fn write_node(
     directory: &Path,
     options: &NetworkOptions,
     placement: &Placement,
@@ -187,4 +191,28 @@ fn write_profiles(directory: &Path) -> anyhow::Result<[String; 4]> {
         profile.save(&directory.join(name).with_extension("toml"))?;
     }
     Ok(identities)
+}
+
+/// Returns the path from `profiles` to the key of node 0, which operates a cluster of the genesis file.
+pub(crate) fn get_initial_operator_key(cluster: ClusterId) -> PathBuf {
+    get_node_directory(Path::new(".."), NodeId { cluster, index: 0 }).join("node.key")
+}
+
+pub(crate) fn get_operator_profile_path(directory: &Path, cluster: ClusterId) -> PathBuf {
+    directory.join(format!("profiles/operator-{cluster}.toml"))
+}
+
+pub(crate) fn write_operator_profile(
+    directory: &Path,
+    cluster: ClusterId,
+    key: PathBuf,
+) -> anyhow::Result<()> {
+    let profile = ProfileFile {
+        genesis: Path::new("..").join(GENESIS_FILE),
+        key,
+        namespace: None,
+        state_dir: None,
+        max_price: None,
+    };
+    Ok(profile.save(&get_operator_profile_path(directory, cluster))?)
 }

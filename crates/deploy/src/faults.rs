@@ -24,7 +24,7 @@ impl LocalNetwork {
     pub fn partition_clusters(&self, side: &[ClusterId]) -> anyhow::Result<()> {
         self.apply_faults(&self.list_nodes(), |node| {
             let is_on_side = side.contains(&node.cluster);
-            let clusters = self.genesis().initial_membership().list_clusters();
+            let clusters = self.get_membership().list_clusters();
             Faults {
                 unreachable_clusters: clusters
                     .filter(|cluster| side.contains(cluster) != is_on_side)

@@ -6,6 +6,7 @@ mod faults;
 mod hosts;
 mod localnet;
 mod process;
+mod requests;
 mod spec;
 mod status;
 mod verifier_key_file;
@@ -14,6 +15,7 @@ pub use bundle::{INITIAL_BALANCE, NetworkOptions};
 pub use hosts::write_deployment;
 pub use localnet::{LocalNetwork, NodeProcess};
 pub use process::is_node_process;
+pub use requests::{build_admission, read_request_file, sign_key_claim, write_request_file};
 pub use spec::{GenesisSpec, generate_key_files};
 pub use status::query_statuses;
 #[cfg(feature = "byzantine")]

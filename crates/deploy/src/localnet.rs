@@ -1,5 +1,7 @@
 //! A network of node processes on this machine.
 
+mod clusters;
+
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -14,10 +16,13 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Signal, kill_process};
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::Genesis;
+use tallyhouse_ledger::{Genesis, Membership};
 use tallyhouse_node::NodeConfig;
 use tallyhouse_primitives::{ClusterId, NodeId};
-use tallyhouse_rpc::{Pool, RpcError, credentials::read_genesis_file, messages::chain::GetStatus};
+use tallyhouse_rpc::{
+    Clock, MembershipTracker, Pool, RpcError, credentials::read_genesis_file,
+    messages::chain::GetStatus,
+};
 
 use crate::{
     bundle::{
@@ -49,7 +54,8 @@ pub struct NodeProcess {
 pub struct LocalNetwork {
     directory: PathBuf,
     executable: PathBuf,
-    genesis: Arc<Genesis>,
+    /// Its file is in `directory`.
+    tracker: MembershipTracker,
     pids: BTreeMap<NodeId, u32>,
     children: BTreeMap<NodeId, Child>,
 }
@@ -113,8 +119,9 @@ impl LocalNetwork {
                 process.pid,
             )
         });
+        let genesis = Arc::new(read_genesis_file(&directory.join(GENESIS_FILE))?);
         Ok(Self {
-            genesis: Arc::new(read_genesis_file(&directory.join(GENESIS_FILE))?),
+            tracker: MembershipTracker::open(genesis, &directory),
             executable: executable.to_owned(),
             pids: pids.collect(),
             children: BTreeMap::new(),
@@ -128,15 +135,36 @@ impl LocalNetwork {
     }
 
     pub fn genesis(&self) -> &Arc<Genesis> {
-        &self.genesis
+        self.tracker.genesis()
     }
 
+    /// Returns the newest membership that a command on this directory has seen.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.tracker.get_membership()
+    }
+
+    /// Returns the members whose files are in this network's directory.
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        self.genesis
-            .initial_membership()
-            .list_nodes()
-            .map(|(node, _)| node)
-            .collect()
+        let (mut nodes, membership) = (self.list_all_nodes(), self.get_membership());
+        nodes.retain(|node| membership.is_authorized(*node));
+        nodes
+    }
+
+    /// Includes the nodes that have left.
+    fn list_all_nodes(&self) -> Vec<NodeId> {
+        let is_local = |node: &NodeId| {
+            self.genesis()
+                .initial_membership()
+                .get_node(*node)
+                .is_some()
+                || self.get_config_path(*node).exists()
+        };
+        Vec::from_iter(
+            self.get_membership()
+                .list_all_nodes()
+                .map(|(node, _)| node)
+                .filter(is_local),
+        )
     }
 
     pub fn list_cluster_nodes(&self, cluster: ClusterId) -> Vec<NodeId> {
@@ -183,6 +211,13 @@ impl LocalNetwork {
 
     /// Starts every node that is down, and waits until all are ready.
     pub async fn start_and_wait(&mut self, timeout: Duration) -> anyhow::Result<()> {
+        // An operator may have added or removed a node with its own commands.
+        if self.pids.keys().any(|node| self.get_pid(*node).is_some()) {
+            let pool = Pool::new(self.genesis().clone(), None);
+            self.tracker
+                .find_fresh_membership(&pool, &Clock::default())
+                .await;
+        }
         let nodes = self.list_nodes();
         self.start_nodes(&nodes)?;
         self.wait_until_ready(&nodes, timeout).await
@@ -191,6 +226,11 @@ impl LocalNetwork {
     /// Starts those of `nodes` that are down, and updates `nodes.json`.
     pub fn start_nodes(&mut self, nodes: &[NodeId]) -> anyhow::Result<()> {
         let result = nodes.iter().try_for_each(|node| self.start_node(*node));
+        self.write_nodes_file()?;
+        result
+    }
+
+    fn write_nodes_file(&self) -> anyhow::Result<()> {
         let processes = self.pids.iter().map(|(node, pid)| NodeProcess {
             cluster: node.cluster.0,
             node: node.index,
@@ -200,8 +240,7 @@ impl LocalNetwork {
         let text = serde_json::to_string_pretty(&Vec::from_iter(processes))?;
         let temporary_path = self.directory.join("nodes.tmp");
         fs::write(&temporary_path, text + "\n")?;
-        fs::rename(temporary_path, self.directory.join(NODES_FILE))?;
-        result
+        Ok(fs::rename(temporary_path, self.directory.join(NODES_FILE))?)
     }
 
     fn start_node(&mut self, node: NodeId) -> anyhow::Result<()> {
@@ -247,22 +286,51 @@ impl LocalNetwork {
         nodes: &[NodeId],
         timeout: Duration,
     ) -> anyhow::Result<()> {
+        let pool = Pool::new(self.genesis().clone(), None);
+        pool.update_membership(&self.get_membership());
+        // An operator may have changed a key or an address, or removed a node, with its own commands.
+        let follow_membership = async {
+            loop {
+                self.tracker
+                    .find_fresh_membership(&pool, &Clock::default())
+                    .await;
+                tokio::time::sleep(STATUS_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            result = self.poll_statuses(&pool, nodes.to_vec(), timeout) => result,
+            never = follow_membership => never,
+        }
+    }
+
+    async fn poll_statuses(
+        &self,
+        pool: &Pool,
+        mut waiting: Vec<NodeId>,
+        timeout: Duration,
+    ) -> anyhow::Result<()> {
         let deadline = Instant::now() + timeout;
-        let pool = Pool::new(self.genesis.clone(), None);
-        let mut waiting = nodes.to_vec();
         loop {
-            let mut statuses = query_statuses(&pool, &waiting, &GetStatus, STATUS_TIMEOUT)
+            let mut statuses = query_statuses(pool, &waiting, &GetStatus, STATUS_TIMEOUT)
                 .await
                 .into_iter();
             waiting.retain(|node| {
                 let status = statuses.next().and_then(Result::ok);
-                !status
-                    .is_some_and(|status| status.is_ready && (status.is_voting || node.index > 0))
+                self.get_membership().is_authorized(*node)
+                    && !status.is_some_and(|status| {
+                        status.is_ready && (status.is_voting || node.index > 0)
+                    })
             });
             let Some(first) = waiting.first() else {
                 return Ok(());
             };
             if let Some(node) = waiting.iter().find(|node| self.get_pid(**node).is_none()) {
+                self.tracker
+                    .find_fresh_membership(pool, &Clock::default())
+                    .await;
+                if !self.get_membership().is_authorized(*node) {
+                    continue;
+                }
                 let log_path = self.get_log_path(*node);
                 let log = fs::read_to_string(&log_path)?;
                 let last_line = log.lines().last().unwrap_or_default();
@@ -327,7 +395,10 @@ impl LocalNetwork {
     /// Sends SIGTERM to every node, also if it is not in `nodes.json`, and SIGKILL to those that do
     /// not exit.
     pub fn stop_nodes(&mut self) -> anyhow::Result<()> {
-        let nodes = self.list_nodes();
+        self.stop_listed_nodes(self.list_all_nodes())
+    }
+
+    fn stop_listed_nodes(&mut self, nodes: Vec<NodeId>) -> anyhow::Result<()> {
         self.signal_nodes(&nodes, Signal::TERM);
         self.resume_nodes(&nodes);
         self.wait_for_exit(&nodes);

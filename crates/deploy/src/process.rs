@@ -4,7 +4,7 @@ use std::{
     ffi::OsStr,
     fs,
     io::ErrorKind,
-    net::{Ipv4Addr, SocketAddr, TcpStream},
+    net::{IpAddr, Ipv4Addr, SocketAddr, TcpStream},
     os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
     time::{Duration, Instant},
@@ -104,14 +104,24 @@ pub(crate) fn is_address_free(address: SocketAddr) -> bool {
 pub(crate) fn find_free_ports(count: usize) -> anyhow::Result<(Ipv4Addr, Vec<u16>)> {
     let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..u8::MAX));
     let ip = Ipv4Addr::new(127, second, third, fourth);
+    Ok((ip, find_ports_except(ip.into(), &[], count)?))
+}
+
+/// Returns `count` ports of `ip` that are free, and not among the `reserved` ones of stopped nodes.
+pub(crate) fn find_ports_except(
+    ip: IpAddr,
+    reserved: &[u16],
+    count: usize,
+) -> anyhow::Result<Vec<u16>> {
     let start = rand::random_range(PORTS);
     let candidates = (start..PORTS.end).chain(PORTS.start..start);
-    let free = candidates.filter(|port| is_address_free((ip, *port).into()));
+    let free =
+        candidates.filter(|port| !reserved.contains(port) && is_address_free((ip, *port).into()));
     let ports = Vec::from_iter(free.take(count));
     ensure!(
         ports.len() == count,
         "{ip} has {} free ports in {PORTS:?}, expected {count}",
         ports.len()
     );
-    Ok((ip, ports))
+    Ok(ports)
 }

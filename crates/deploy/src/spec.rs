@@ -77,7 +77,7 @@ pub fn generate_key_files(path: &Path) -> anyhow::Result<Identity> {
     Ok(key.identity())
 }
 
-fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let parse = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
     parse().with_context(|| format!("cannot read {}", path.display()))
 }
@@ -88,10 +88,7 @@ fn parse_identity(text: &str) -> anyhow::Result<Identity> {
 }
 
 fn check_address(address: &str) -> anyhow::Result<String> {
-    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
-        !host.is_empty() && port.parse::<std::num::NonZeroU16>().is_ok()
-    });
-    ensure!(is_valid, "address is \"{address}\", expected host:port");
+    tallyhouse_ledger::check_address(address)?;
     Ok(address.to_owned())
 }
 

@@ -234,7 +234,8 @@ pub struct Genesis {
     clusters: Vec<ClusterConfig>,
     membership: Arc<Membership>,
     placement: Arc<Placement>,
-    validators: ValidatorSet,
+    validators: Arc<ValidatorSet>,
+    seeds: Vec<String>,
 }
 
 impl GenesisConfig {
@@ -338,12 +339,15 @@ impl Genesis {
             version: 0,
             clusters: config.clusters.iter().cloned().map(Into::into).collect(),
             max_faulty_clusters: config.max_faulty_clusters,
+            parameters: config.parameters.clone(),
         };
         let rules = FormatRules::new(config.version);
+        let network_id = Digest::hash_value("tallyhouse/genesis/v1", &config);
         Ok(Self {
-            network_id: Digest::hash_value("tallyhouse/genesis/v1", &config),
+            network_id,
+            seeds: Vec::new(),
             supported_version: FORMAT_VERSION,
-            validators: ValidatorSet::new(&membership)?,
+            validators: Arc::new(ValidatorSet::new(network_id, &membership)?),
             placement: Arc::new(Placement::new(&membership, &config.parameters, rules)),
             membership: Arc::new(membership),
             clusters: config.clusters,
@@ -390,6 +394,8 @@ impl Genesis {
         &self.config
     }
 
+    /// The initial values. Those that a [`ParameterName`](crate::ParameterName) names can change:
+    /// see [`Membership::parameters`].
     pub fn parameters(&self) -> &Parameters {
         &self.config.parameters
     }
@@ -414,13 +420,17 @@ impl Genesis {
         &self.placement
     }
 
-    /// The validators of consensus epoch 0, which is the only epoch.
-    pub fn validators(&self) -> &ValidatorSet {
+    /// The validators of consensus epoch 0.
+    pub fn validators(&self) -> &Arc<ValidatorSet> {
         &self.validators
     }
 
-    /// Returns the namespace to construct the Simplex signing scheme with.
-    pub fn get_consensus_namespace(&self) -> Vec<u8> {
-        [b"tallyhouse/consensus/v1/".as_slice(), &self.network_id.0].concat()
+    /// Adds the `host:port` of nodes that may have joined later. They are not trusted.
+    pub fn with_seeds(self, seeds: Vec<String>) -> Self {
+        Self { seeds, ..self }
+    }
+
+    pub fn seeds(&self) -> &[String] {
+        &self.seeds
     }
 }

@@ -47,6 +47,7 @@ pub use state::{
     dictionary_quota::DictionaryQuota,
     feeds::{FeedLink, FeedPosition, PositionTag, SessionTip},
     finished_loads::{CompletionCheck, FinishedLoad, LoadFingerprint},
+    governance::{MembershipProposal, Rebalancing, RebalancingPass},
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
     liveness::Liveness,
     quotas::{Quota, QuotaKind},

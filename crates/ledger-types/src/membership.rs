@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{ClusterId, Identity, NodeId};
 
-use crate::{ClusterConfig, NodeConfig, ValidatorPublicKey};
+use crate::{ClusterConfig, NodeConfig, Parameters, ValidatorInfo, ValidatorPublicKey};
 
 /// Ids are indexes, so a cluster or node that leaves keeps its entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,18 +15,24 @@ pub struct Membership {
     pub clusters: Vec<MemberCluster>,
     /// `f`: the number of clusters that may be Byzantine.
     pub max_faulty_clusters: u16,
+    /// Those of the genesis file, with the changes that a quorum has approved.
+    pub parameters: Parameters,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberCluster {
     pub status: MemberStatus,
-    /// The account that receives the cluster's revenue.
+    /// The key that manages the cluster and approves proposals. Its account receives the revenue.
     pub operator: Identity,
     /// Indexed by [`NodeId::index`]. Node 0 is the validator.
     pub nodes: Vec<MemberNode>,
     pub validator_key: ValidatorPublicKey,
     /// The `host:port` of the validator's consensus listener.
     pub consensus_address: String,
+    /// The chain time before which only a quorum can replace the validator's key.
+    pub next_rotation_at_ms: u64,
+    /// The chain time at which the operator's past changes stop counting toward its rate limit.
+    pub changes_expire_at_ms: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +42,8 @@ pub struct MemberNode {
     pub identity: Identity,
     /// The `host:port` of the node's RPC listener.
     pub address: String,
+    /// The limit on the estimated size of the segments of which the node is a holder.
+    pub disk_limit_mib: Option<u64>,
 }
 
 /// Ordered so that a node has the greater of its own status and its cluster's.
@@ -60,6 +68,16 @@ impl MemberStatus {
         }
     }
 
+    /// Returns whether the member's assignments must move to others.
+    pub fn is_departing(self) -> bool {
+        matches!(self, Self::Draining | Self::Expelled)
+    }
+
+    /// Returns whether a cluster with this status has a validator, and a vote on proposals.
+    pub fn is_voting(self) -> bool {
+        matches!(self, Self::Active | Self::Draining)
+    }
+
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Active => "active",
@@ -77,6 +95,7 @@ impl From<ClusterConfig> for MemberCluster {
             status: MemberStatus::Active,
             identity,
             address,
+            disk_limit_mib: None,
         };
         Self {
             status: MemberStatus::Active,
@@ -84,6 +103,8 @@ impl From<ClusterConfig> for MemberCluster {
             nodes: config.nodes.into_iter().map(convert_node).collect(),
             validator_key: config.validator_key,
             consensus_address: config.consensus_address,
+            next_rotation_at_ms: 0,
+            changes_expire_at_ms: 0,
         }
     }
 }
@@ -129,11 +150,36 @@ impl Membership {
         (self.get_status(node)).is_some_and(MemberStatus::is_authorized)
     }
 
+    pub fn is_active(&self, node: NodeId) -> bool {
+        self.get_status(node) == Some(MemberStatus::Active)
+    }
+
+    /// Returns the node of any status whose key is `identity`, by a linear search.
+    pub fn find_any_node(&self, identity: &Identity) -> Option<NodeId> {
+        let mut nodes = self.list_all_nodes();
+        nodes.find_map(|(id, node)| (node.identity == *identity).then_some(id))
+    }
+
+    /// Returns the clusters that have a validator and a vote on proposals, in ascending order.
+    pub fn list_voting_clusters(&self) -> impl Iterator<Item = (ClusterId, &MemberCluster)> {
+        let clusters = self.list_clusters().zip(&self.clusters);
+        clusters.filter(|(_, cluster)| cluster.status.is_voting())
+    }
+
+    pub fn list_validators(&self) -> Vec<ValidatorInfo> {
+        let validators = self.list_voting_clusters().filter_map(|(cluster, entry)| {
+            Some(ValidatorInfo {
+                cluster,
+                identity: entry.nodes.first()?.identity,
+                validator_key: entry.validator_key.clone(),
+            })
+        });
+        validators.collect()
+    }
+
     /// Returns the authorized node whose key is `identity`, by a linear search.
     pub fn find_node(&self, identity: &Identity) -> Option<NodeId> {
-        let mut nodes = self.list_all_nodes();
-        let (id, _) = nodes.find(|(_, node)| node.identity == *identity)?;
-        self.is_authorized(id).then_some(id)
+        (self.find_any_node(identity)).filter(|node| self.is_authorized(*node))
     }
 
     /// Returns the clusters of any status.

@@ -10,9 +10,9 @@ use crate::{Grantee, LaneId, Privilege, SegmentId, TableId};
 pub enum Rejection {
     #[error("invalid signature by {0}")]
     InvalidSignature(Identity),
-    #[error("the genesis file has no node {0}")]
+    #[error("the membership has no node {0}")]
     UnknownNode(NodeId),
-    #[error("the genesis file has no cluster {0}")]
+    #[error("the membership has no cluster {0}")]
     UnknownCluster(ClusterId),
     #[error("the certificate has more than one signature from cluster {0}")]
     DuplicateCluster(ClusterId),

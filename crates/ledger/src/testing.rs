@@ -7,11 +7,12 @@ use tallyhouse_primitives::{ClusterId, Digest, Geometry, NodeId, Signable, Signe
 use tallyhouse_schema::{DayRange, TableSchema};
 
 use crate::{
-    BatchInfo, Block, BlockContext, Certificate, CertifiedHeader, ChunkHeader, ClusterConfig,
-    CompressedPoint, FORMAT_VERSION, Finalization, Genesis, GenesisConfig, Header, Lane,
-    MESSAGE_CIPHERSUITE, Membership, NodeConfig, NodeSigned, Operation, Parameters, Record,
-    Rejection, State, StateReader, TableId, TableName, Transaction, TransactionId, Unit, UnitId,
-    ValidatorKey, list_changed_units,
+    BatchInfo, Block, BlockContext, Certificate, CertifiedHeader, ChunkHeader, ClusterApplication,
+    ClusterConfig, CompressedPoint, EpochHistory, FORMAT_VERSION, Finalization, Genesis,
+    GenesisConfig, Header, KeyClaim, KeyOwner, Lane, MESSAGE_CIPHERSUITE, Membership,
+    MembershipAction, MembershipChange, NewNode, NodeConfig, NodeSigned, Operation, Parameters,
+    Record, Rejection, State, StateReader, TableId, TableName, Transaction, TransactionId, Unit,
+    UnitId, ValidatorKey, ValidatorSet, VersionReport, list_changed_units,
 };
 
 /// The number of users, from index 0, that [`build_genesis_config`] funds.
@@ -88,6 +89,7 @@ pub struct TestChain {
     pub state: State,
     /// The blocks from height 1.
     pub blocks: Vec<Block>,
+    pub epochs: EpochHistory,
     /// The timestamp of the next block. It advances by 100 ms per block; tests may raise it.
     pub next_timestamp_ms: u64,
     transaction_count: u128,
@@ -104,6 +106,7 @@ impl TestChain {
         Self {
             state: State::from_genesis(genesis.clone()),
             blocks: Vec::new(),
+            epochs: EpochHistory::new(&genesis),
             next_timestamp_ms: genesis.config().timestamp_ms + 100,
             transaction_count: 0,
             genesis,
@@ -134,6 +137,13 @@ impl TestChain {
         }
         self.state = proposal.state;
         self.blocks.push(proposal.block);
+        if self.state.header().is_epoch_boundary() {
+            let change = self
+                .epochs
+                .derive_change(self.certify_head(), self.state.membership());
+            (change.and_then(|x| self.epochs.add_trusted_change(&x)))
+                .expect("the block ends the latest epoch");
+        }
         self.next_timestamp_ms += 100;
         results
     }
@@ -143,7 +153,102 @@ impl TestChain {
         self.commit_records(&[record]).remove(0)
     }
 
-    /// Changes the membership in the next block. No record does that, so the block does not replay.
+    /// Returns the consent of the node or operator `key` to belong to `owner`.
+    pub fn sign_key_claim(
+        &self,
+        key: &SigningKey,
+        owner: KeyOwner,
+        validator_key: &ValidatorKey,
+    ) -> Signed<KeyClaim> {
+        let validator_key = validator_key.compute_public_key();
+        key.sign(
+            self.genesis.network_id(),
+            KeyClaim {
+                owner,
+                validator_key,
+            },
+        )
+    }
+
+    /// Returns the admission of a cluster with the derived keys of `cluster`.
+    pub fn build_admission(
+        &self,
+        cluster: ClusterId,
+        addresses: &[String],
+        consensus_address: &str,
+    ) -> MembershipChange {
+        let operator = self.derive_operator_key(cluster);
+        let owner = KeyOwner::Applicant(operator.identity());
+        let build_node = |(index, address): (u16, &String)| NewNode {
+            key: self.sign_key_claim(
+                &derive_node_key(NodeId { cluster, index }),
+                owner,
+                &derive_validator_key(cluster),
+            ),
+            address: address.clone(),
+        };
+        let application = ClusterApplication {
+            nodes: (0..).zip(addresses).map(build_node).collect(),
+            consensus_address: consensus_address.into(),
+        };
+        MembershipChange::Admit(operator.sign(self.genesis.network_id(), application))
+    }
+
+    /// Returns the operator key with which `cluster` started.
+    pub fn derive_operator_key(&self, cluster: ClusterId) -> SigningKey {
+        match self.genesis.initial_membership().get_cluster(cluster) {
+            Some(_) => derive_node_key(NodeId { cluster, index: 0 }),
+            None => SigningKey::from_seed(derive_seed("operator", cluster)),
+        }
+    }
+
+    pub fn execute_as_operator(
+        &mut self,
+        cluster: ClusterId,
+        action: MembershipAction,
+    ) -> Result<(), Rejection> {
+        self.execute_operation(
+            &self.derive_operator_key(cluster),
+            Operation::Membership(action.into()),
+        )
+    }
+
+    /// Makes the last voting clusters propose `change`, until they are a quorum.
+    pub fn approve_change(&mut self, change: &MembershipChange) -> Result<(), Rejection> {
+        let membership = self.state.membership().clone();
+        let clusters = Vec::from_iter(membership.list_voting_clusters().map(|(id, _)| id));
+        let mut quorum = clusters
+            .into_iter()
+            .rev()
+            .take(membership.compute_approval_quorum());
+        quorum.try_for_each(|id| {
+            self.execute_as_operator(id, MembershipAction::Propose(change.clone()))
+        })
+    }
+
+    pub fn sign_heartbeat(&self, node: NodeId) -> Record {
+        let report = VersionReport {
+            version: self.genesis.supported_version(),
+            memory_budget_mib: Some(1 << 20),
+            height: self.state.header().height,
+        };
+        Record::VersionReport(self.sign_as_node(node, report))
+    }
+
+    /// Admits a cluster and activates its nodes. The last block ends an epoch.
+    pub fn admit_cluster(&mut self, node_count: u16) -> ClusterId {
+        let cluster = ClusterId(self.state.membership().cluster_count() as u16);
+        let addresses = vec!["localhost:1".to_owned(); node_count.into()];
+        let change = self.build_admission(cluster, &addresses, &addresses[0]);
+        self.approve_change(&change)
+            .expect("the derived keys are new");
+        let heartbeats =
+            (0..node_count).map(|index| self.sign_heartbeat(NodeId { cluster, index }));
+        self.commit_records(&Vec::from_iter(heartbeats));
+        cluster
+    }
+
+    /// Edits the membership without a record, a new epoch or a rebalancing. The next block does not replay.
     pub fn change_membership(&mut self, change: impl FnOnce(&mut Membership)) {
         let rules = self.state.header().get_rules();
         assert!(rules.has_stored_membership);
@@ -291,20 +396,27 @@ impl TestChain {
 
     /// Returns the last header with a quorum's finalization.
     pub fn certify_head(&self) -> CertifiedHeader {
-        self.certify_header(self.state.header(), self.genesis.validators().quorum())
+        let header = self.state.header();
+        self.certify_header(header, self.get_validators(header).quorum())
     }
 
-    /// Returns any `header` with the signatures of the first `signer_count` validators.
+    fn get_validators(&self, header: &Header) -> &ValidatorSet {
+        (self.epochs.get_validators(header.epoch))
+            .expect("the chain has reached the header's epoch")
+    }
+
+    /// Returns any `header` with the signatures of the first `signer_count` validators of its epoch.
     pub fn certify_header(&self, header: &Header, signer_count: usize) -> CertifiedHeader {
-        let signers = || self.genesis.validators().list_clusters().take(signer_count);
+        let validators = self.get_validators(header);
+        let signers = || validators.list_clusters().take(signer_count);
         let mut finalization = Finalization::new(
-            &self.genesis,
-            header.view,
-            header.parent_view,
+            validators,
+            header.view - validators.view_offset(),
+            header.parent_view - validators.view_offset(),
             signers(),
             [0; 48],
         );
-        let message = finalization.build_message(&self.genesis, &header.compute_digest());
+        let message = finalization.build_message(validators, &header.compute_digest());
         let sign = |cluster| {
             SecretKey::from_bytes(&derive_validator_key(cluster).to_scalar_bytes())
                 .expect("the scalar is a key")

@@ -11,7 +11,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tallyhouse_runtime::MemoryPool;
 
-/// The genesis file holds the addresses at which others reach the node.
+/// The membership holds the addresses at which others reach the node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {

@@ -1,18 +1,25 @@
 //! Starts a node and runs it until a signal or a fatal error.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, Instant},
+};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tallyhouse_commit::ProverKey;
 use tallyhouse_consensus::{Consensus, ConsensusConfig, ValidatorConfig};
 use tallyhouse_field::Backend;
-use tallyhouse_ledger::Genesis;
-use tallyhouse_primitives::{NodeId, SigningKey};
+use tallyhouse_ledger::{Genesis, MemberStatus};
+use tallyhouse_primitives::{Identity, NodeId, SigningKey};
 use tallyhouse_rpc::{
-    Clock, MisbehaviorSwitch, Pool, Router, ServiceContext,
+    Clock, MembershipTracker, MisbehaviorSwitch, Pool, Router, ServiceContext,
     credentials::{decode_verifier_key, read_genesis_file, read_key_file},
     serve_router,
 };
@@ -39,6 +46,9 @@ use crate::{
 /// The time that requests in progress get to finish after a signal.
 const DRAIN_PERIOD: Duration = Duration::from_millis(250);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this time without a reply, a node with an unknown key exits, and its supervisor may restart it.
+const MEMBER_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+const MEMBER_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Empty without the Cargo feature `byzantine`.
 #[derive(Debug, Clone, Default)]
@@ -94,6 +104,36 @@ async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     listener.with_context(|| format!("cannot listen on {address}"))
 }
 
+/// Returns the id of the node with the key `identity`. It asks the network if no stored membership has it.
+async fn find_own_id(
+    tracker: &MembershipTracker,
+    pool: &Pool,
+    clock: &Clock,
+    identity: Identity,
+) -> anyhow::Result<NodeId> {
+    let find_node = || tracker.get_membership().find_any_node(&identity);
+    let deadline = Instant::now() + MEMBER_SEARCH_TIMEOUT;
+    // The other nodes may be starting too, so a search without any reply is repeated.
+    let has_reply = AtomicBool::new(false);
+    while find_node().is_none() && !has_reply.load(Ordering::Relaxed) && Instant::now() < deadline {
+        let search = tracker.search_network(pool, clock, |_| {
+            has_reply.store(true, Ordering::Relaxed);
+            find_node().is_some()
+        });
+        tokio::join!(search, tokio::time::sleep(MEMBER_SEARCH_INTERVAL));
+    }
+    let node = find_node().with_context(|| {
+        format!(
+            "the genesis file has no node {identity}, and neither has the membership that its nodes and seeds reported; add the node or rotate its key first"
+        )
+    })?;
+    ensure!(
+        tracker.get_membership().get_status(node) != Some(MemberStatus::Retired),
+        "node {node} has retired from the network; its data_dir can be deleted"
+    );
+    Ok(node)
+}
+
 fn build_validator_config(
     config: &NodeConfig,
     genesis: &Genesis,
@@ -129,8 +169,10 @@ async fn start_tasks(
     let backend = Backend::get_selected()?;
     let genesis = Arc::new(read_genesis_file(&config.genesis)?);
     let key = read_key_file(&config.key)?;
-    let node = genesis.initial_membership().find_node(&key.identity());
-    let node = node.with_context(|| format!("the genesis file has no node {}", key.identity()))?;
+    let chain_directory = config.data_dir.join(CHAIN_DIRECTORY);
+    let tracker = Arc::new(MembershipTracker::open(genesis.clone(), &chain_directory));
+    let pool = Pool::new(genesis.clone(), Some(&key)).with_faults(misbehavior.clone());
+    let node = find_own_id(&tracker, &pool, &clock, key.identity()).await?;
     let prover_key = ProverKey::load(&config.prover_key, &decode_verifier_key(&genesis)?);
     let prover_key = prover_key.with_context(|| config.prover_key.display().to_string())?;
     bind_data_directory(&config.data_dir, &genesis, node)?;
@@ -138,20 +180,19 @@ async fn start_tasks(
     let listener = bind_listener(config.listen).await?;
     tracing::info!(%node, listen = %config.listen, network = %genesis.network_id(), %backend, "starting");
 
-    let pool = Pool::new(genesis.clone(), Some(&key)).with_faults(misbehavior.clone());
     let consensus_config = ConsensusConfig {
+        tracker: tracker.clone(),
         genesis: genesis.clone(),
         node,
         key: key.clone(),
         validator: build_validator_config(&config, &genesis, node, &key)?,
-        directory: config.data_dir.join(CHAIN_DIRECTORY),
+        directory: chain_directory,
         pool: pool.clone(),
         clock,
         misbehavior: misbehavior.clone(),
     };
     let consensus = Consensus::start(consensus_config, router, tasks)?;
-    let follower = consensus.clone();
-    let get_membership = move || follower.get_membership();
+    let get_membership = move || tracker.get_membership();
     let server = serve_router(listener, get_membership, key.clone(), router.clone());
     tasks.spawn(async { Ok(server.await?) });
     let metrics = Arc::new(Mutex::new(Registry::with_prefix("tallyhouse")));

@@ -139,6 +139,8 @@ define_format_rules! {
         has_stored_membership,
         /// The state has the nodes that were chosen for new segments, lanes and tables.
         has_stored_placement,
+        /// Operators change the membership and the parameters, and consensus has epochs.
+        has_membership_changes,
         /// Validators send their votes through relays.
         has_vote_relays,
         /// Requests and jobs carry a query's weight, and load reports describe the node's machine.

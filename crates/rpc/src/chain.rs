@@ -4,10 +4,12 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
-use tallyhouse_ledger::{CertifiedHeader, Genesis, Header, Membership, Record, State};
+use tallyhouse_ledger::{
+    CertificateError, CertifiedHeader, Genesis, Header, Membership, Record, State,
+};
 use tokio::sync::watch;
 
-use crate::{Clock, RpcError};
+use crate::{Clock, MembershipTracker, RpcError};
 
 /// The span of timestamps for which [`Chain::get_at_height`] keeps states.
 pub const RETENTION_MS: u64 = 60_000;
@@ -37,7 +39,7 @@ pub trait RecordSink: Send + Sync + 'static {
 }
 
 struct Shared {
-    genesis: Arc<Genesis>,
+    tracker: Arc<MembershipTracker>,
     clock: Clock,
     sink: Arc<dyn RecordSink>,
     /// Consecutive heights in ascending order, ending in the value of `latest`.
@@ -56,7 +58,19 @@ pub struct ChainPublisher(Chain);
 
 impl Chain {
     pub fn genesis(&self) -> &Arc<Genesis> {
-        &self.0.genesis
+        self.0.tracker.genesis()
+    }
+
+    pub fn tracker(&self) -> &Arc<MembershipTracker> {
+        &self.0.tracker
+    }
+
+    /// Checks the certificate of a header of any epoch that this node knows.
+    pub fn verify_header<'a>(
+        &self,
+        certified: &'a CertifiedHeader,
+    ) -> Result<&'a Header, CertificateError> {
+        self.0.tracker.verify_header(certified)
     }
 
     /// Returns the membership at the highest finalized block.
@@ -82,7 +96,7 @@ impl Chain {
             .clock
             .now_ms()
             .saturating_sub(latest.header().timestamp_ms);
-        let limit_ms = self.0.genesis.parameters().max_header_age_ms;
+        let limit_ms = self.genesis().parameters().max_header_age_ms;
         if age_ms > limit_ms {
             return Err(self.report_stale_state(format!(
                 "the node's latest header is {age_ms} ms old, expected at most {limit_ms} ms"
@@ -165,13 +179,13 @@ impl Chain {
 
 impl ChainPublisher {
     pub fn new(
-        genesis: Arc<Genesis>,
+        tracker: Arc<MembershipTracker>,
         clock: Clock,
         sink: Arc<dyn RecordSink>,
         first: Arc<Finalized>,
     ) -> Self {
         Self(Chain(Arc::new(Shared {
-            genesis,
+            tracker,
             clock,
             sink,
             recent: RwLock::new(VecDeque::from([first.clone()])),

@@ -3,13 +3,13 @@
 use std::{
     fmt::Display,
     fs::{self, File},
-    io::Write,
+    io::{ErrorKind, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Genesis, GenesisConfig};
+use tallyhouse_ledger::{Genesis, GenesisConfig, check_address};
 use tallyhouse_primitives::{SigningKey, codec};
 
 const KEY_PREFIX: &str = "tallyhouse-secret-key-v1:";
@@ -63,13 +63,35 @@ pub fn write_genesis_file(path: &Path, genesis: &Genesis) -> Result<(), FileErro
     fs::write(path, text + "\n").map_err(FileError::attribute_to(path))
 }
 
-/// Reads a trusted genesis file. The proofs of possession are checked by the command that writes
+/// Returns the path of the optional list of addresses that accompanies the genesis file at `path`.
+pub fn get_seeds_path(genesis_path: &Path) -> PathBuf {
+    genesis_path.with_extension("seeds")
+}
+
+/// Reads one `host:port` from each line. `#` starts a comment, and a missing file is empty.
+fn read_seeds_file(path: &Path) -> Result<Vec<String>, FileError> {
+    let text = match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result.map_err(FileError::attribute_to(path))?,
+    };
+    let lines = text.trim_start_matches('\u{feff}').lines();
+    let addresses = lines
+        .filter_map(|line| line.split('#').next())
+        .map(str::trim);
+    let seeds = addresses
+        .filter(|x| !x.is_empty())
+        .map(|x| check_address(x).map(|()| x.to_owned()));
+    (seeds.collect::<Result<_, _>>()).map_err(FileError::attribute_to(path))
+}
+
+/// Reads a trusted genesis file, and its seeds. The proofs of possession are checked by the command that writes
 /// it and by every validator, and are skipped here because they take 2 ms per cluster.
 pub fn read_genesis_file(path: &Path) -> Result<Genesis, FileError> {
     let bytes = fs::read(path).map_err(FileError::attribute_to(path))?;
     let config: GenesisConfig =
         serde_json::from_slice(&bytes).map_err(FileError::attribute_to(path))?;
     let genesis = Genesis::from_trusted(config).map_err(FileError::attribute_to(path))?;
+    let genesis = genesis.with_seeds(read_seeds_file(&get_seeds_path(path))?);
     // Tests of rolling upgrades imitate a later release.
     #[cfg(feature = "byzantine")]
     if let Ok(Ok(version)) = std::env::var("TALLYHOUSE_TEST_FORMAT").map(|text| text.parse()) {

@@ -21,6 +21,7 @@ mod resolver;
 mod round_trips;
 mod router;
 pub mod state_file;
+mod tracker;
 mod transport;
 
 pub use chain::{Chain, ChainPublisher, Finalized, RETENTION_MS, RecordSink};
@@ -38,4 +39,5 @@ pub use progress::{
 };
 pub use resolver::AddressResolver;
 pub use router::{Router, Rpc};
+pub use tracker::{MembershipTracker, TrackerError};
 pub use transport::{MAX_ROUND_TRIP, serve_router};

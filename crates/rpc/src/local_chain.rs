@@ -32,7 +32,8 @@ impl LocalChain {
         let mut ledger = TestChain::from_config(config);
         let pending = Arc::new(PendingRecords::default());
         let first = commit_block(&mut ledger, &clock, &pending);
-        let publisher = ChainPublisher::new(ledger.genesis.clone(), clock, pending.clone(), first);
+        let tracker = Arc::new(crate::MembershipTracker::new(ledger.genesis.clone()));
+        let publisher = ChainPublisher::new(tracker, clock, pending.clone(), first);
         Self {
             ledger,
             pending,

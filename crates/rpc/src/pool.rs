@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tallyhouse_ledger::{Genesis, Membership};
-use tallyhouse_primitives::{NodeId, SigningKey, codec};
+use tallyhouse_primitives::{ClusterId, NodeId, SigningKey, codec};
 use tokio::time::Instant;
 
 use crate::{
@@ -47,6 +47,11 @@ pub trait Transport: Send + Sync + 'static {
 
     /// See [`Pool::update_membership`]. A transport that needs no keys or addresses ignores it.
     fn update_membership(&self, _membership: &Arc<Membership>) {}
+
+    /// Returns a transport that sends every request to `address`, whatever its key, if this one uses addresses.
+    fn connect_unpinned(&self, _address: &str) -> Option<Arc<dyn Transport>> {
+        None
+    }
 }
 
 /// Connections to the nodes of a network: one per node, opened on first use and reopened after a
@@ -80,6 +85,18 @@ impl Pool {
     /// Adopts the keys and addresses of a verified `membership`, if it is newer than the pool's.
     pub fn update_membership(&self, membership: &Arc<Membership>) {
         self.transport.update_membership(membership);
+    }
+
+    /// Returns a pool for the unauthenticated server at `address`, and a placeholder for its id.
+    pub(crate) fn connect_unpinned(&self, address: &str) -> Option<(Self, NodeId)> {
+        let node = NodeId {
+            cluster: ClusterId(u16::MAX),
+            index: 0,
+        };
+        Some((
+            Self::from_transport(self.transport.connect_unpinned(address)?),
+            node,
+        ))
     }
 
     pub fn transport(&self) -> &Arc<dyn Transport> {

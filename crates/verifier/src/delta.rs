@@ -267,6 +267,8 @@ mod tests {
             .add_type::<tallyhouse_ledger_types::internal::entry::Entry>("Entry")
             .add_type::<tallyhouse_ledger_types::Rejection>("Rejection")
             .add_type::<tallyhouse_plan::QueryPlan>("QueryPlan")
+            .add_type::<tallyhouse_ledger_types::MembershipChange>("MembershipChange")
+            .add_type::<tallyhouse_ledger_types::ParameterName>("ParameterName")
             .check_suite("answers");
     }
 }

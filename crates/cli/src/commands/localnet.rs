@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use tallyhouse_deploy::LocalNetwork;
+use tallyhouse_primitives::ClusterId;
 
 use super::network_arguments::NetworkArguments;
 
@@ -21,6 +22,38 @@ pub enum Arguments {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// Admit and start a new cluster, and wait until it has its share of the rows
+    AddCluster {
+        #[command(flatten)]
+        change: ChangeArguments,
+        /// [default: as many as the first cluster started with]
+        #[arg(long, value_parser = clap::value_parser!(u16).range(1..=64))]
+        nodes: Option<u16>,
+    },
+    /// Make a cluster leave, or expel it if it is down. Wait until it has retired, and stop its nodes
+    RemoveCluster {
+        #[command(flatten)]
+        change: ChangeArguments,
+        cluster: u16,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct ChangeArguments {
+    #[arg(long)]
+    dir: PathBuf,
+    /// Seconds to wait for each step
+    #[arg(long, default_value_t = 1_800)]
+    timeout: u32,
+}
+
+impl ChangeArguments {
+    /// Also returns the lock on the directory, and the timeout.
+    fn open_network(&self) -> anyhow::Result<(LocalNetwork, File, Duration)> {
+        let lock = lock_directory(&self.dir)?;
+        let network = LocalNetwork::open(&self.dir, &env::current_exe()?)?;
+        Ok((network, lock, Duration::from_secs(self.timeout.into())))
+    }
 }
 
 #[derive(clap::Args)]
@@ -67,6 +100,25 @@ impl Arguments {
                 let _lock = lock_directory(&dir)?;
                 LocalNetwork::open(&dir, &env::current_exe()?)?.stop_nodes()
             }
+            Self::AddCluster { change, nodes } => {
+                let (mut network, _lock, timeout) = change.open_network()?;
+                let result = network.add_cluster(nodes, timeout).await;
+                // The nodes of an admitted cluster keep running after a timeout.
+                network.detach();
+                println!("cluster {} is active", result?);
+                Ok(())
+            }
+            Self::RemoveCluster { change, cluster } => {
+                let (mut network, _lock, timeout) = change.open_network()?;
+                let is_expelled = network.remove_cluster(ClusterId(cluster), timeout).await?;
+                let cause = if is_expelled {
+                    " after its expulsion"
+                } else {
+                    ""
+                };
+                println!("cluster {cluster} has retired{cause}");
+                Ok(())
+            }
         }
     }
 }
@@ -78,16 +130,13 @@ impl UpArguments {
             true => LocalNetwork::open(&self.dir, &executable)?,
             false => LocalNetwork::create(&self.dir, &executable, &self.network.to_options())?,
         };
-        let (cluster_count, node_count) = (
-            network.genesis().initial_membership().cluster_count(),
-            network.list_nodes().len(),
-        );
+        let initial = network.genesis().initial_membership().clone();
         for (flag, requested, actual) in [
-            ("--clusters", self.network.clusters, cluster_count),
+            ("--clusters", self.network.clusters, initial.cluster_count()),
             (
                 "--nodes-per-cluster",
                 self.network.nodes_per_cluster,
-                node_count / cluster_count,
+                initial.clusters[0].nodes.len(),
             ),
         ] {
             let requested = requested.map_or(actual, usize::from);
@@ -98,16 +147,19 @@ impl UpArguments {
         }
         #[cfg(feature = "byzantine")]
         for (cluster, faults) in &self.misbehave {
-            let nodes = network.list_cluster_nodes(tallyhouse_primitives::ClusterId(*cluster));
+            let nodes = network.list_cluster_nodes(ClusterId(*cluster));
             ensure!(
                 !nodes.is_empty(),
-                "--misbehave names cluster {cluster}, expected less than {cluster_count}"
+                "--misbehave names cluster {cluster}, expected less than {} and a current member",
+                network.get_membership().cluster_count()
             );
             network.set_faults(&nodes, faults)?;
         }
         network
             .start_and_wait(Duration::from_secs(self.timeout.into()))
             .await?;
+        let node_count = network.list_nodes().len();
+        let cluster_count = network.get_membership().list_voting_clusters().count();
         network.detach();
         let profiles = self.dir.join("profiles");
         println!(

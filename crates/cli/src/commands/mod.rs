@@ -14,6 +14,7 @@ mod line_reader;
 mod load;
 mod load_advice;
 mod localnet;
+mod network;
 mod network_arguments;
 mod node;
 mod proxy;
@@ -49,9 +50,12 @@ pub enum Command {
     Localnet(localnet::Arguments),
     /// Show each node's height and readiness
     Status(status::Arguments),
-    /// Show the network's clusters
+    /// Show the network's clusters, and manage your own
     #[command(subcommand)]
     Cluster(cluster::Arguments),
+    /// Propose and approve admissions, expulsions and parameters
+    #[command(subcommand)]
+    Network(network::Arguments),
     /// Run a node
     Node(node::Arguments),
     /// Create the key of a user or a node
@@ -93,6 +97,7 @@ impl Command {
             Self::Localnet(arguments) => block_on(arguments.run()),
             Self::Status(arguments) => block_on(arguments.run()),
             Self::Cluster(arguments) => block_on(arguments.run()),
+            Self::Network(arguments) => block_on(arguments.run()),
             Self::Node(arguments) => arguments.run(),
             Self::Keygen(arguments) => arguments.run(),
             Self::Ceremony(arguments) => arguments.run(),

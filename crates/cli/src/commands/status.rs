@@ -16,7 +16,7 @@ use tallyhouse_client::Profile;
 use tallyhouse_deploy::query_statuses;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
-    Clock, Pool, Rpc, RpcError,
+    Clock, MembershipTracker, Pool, Rpc, RpcError,
     credentials::read_genesis_file,
     messages::{
         chain::{GetClock, GetStatus, NodeStatus},
@@ -130,17 +130,19 @@ async fn describe_quotas(pool: &Pool, nodes: &[NodeId]) -> Vec<String> {
 impl Arguments {
     /// Prints the nodes' own reports, and fails as unavailable unless every node is ready.
     pub async fn run(self) -> anyhow::Result<()> {
-        let genesis = match self.profile {
-            Some(path) => Profile::load(&path)?.genesis,
-            None => Arc::new(read_genesis_file(&self.genesis.unwrap_or_default())?),
+        let tracker = match self.profile {
+            Some(path) => Profile::load(&path)?.open_session().tracker().clone(),
+            None => Arc::new(MembershipTracker::new(
+                read_genesis_file(&self.genesis.unwrap_or_default())?.into(),
+            )),
         };
-        let nodes = Vec::from_iter(
-            genesis
-                .initial_membership()
-                .list_nodes()
-                .map(|(node, _)| node),
-        );
+        let genesis = tracker.genesis();
         let pool = Pool::new(genesis.clone(), None);
+        tracker
+            .find_fresh_membership(&pool, &Clock::default())
+            .await;
+        let membership = tracker.get_membership();
+        let nodes = Vec::from_iter(membership.list_nodes().map(|(node, _)| node));
         let statuses = query_statuses(&pool, &nodes, &GetStatus, FIRST_CALL_TIMEOUT).await;
         let (storages, avoided_workers, versions) = tokio::join!(
             query_reachable_nodes(&pool, &nodes, &statuses, &GetStorageHealth),
@@ -193,9 +195,7 @@ impl Arguments {
             }
         }
         let reports = statuses.into_iter().zip(storages.iter().zip(&versions));
-        for ((node, config), (status, (storage, version))) in
-            genesis.initial_membership().list_nodes().zip(reports)
-        {
+        for ((node, config), (status, (storage, version))) in membership.list_nodes().zip(reports) {
             let (node, address) = (node.to_string(), &config.address);
             match status {
                 Ok(status) => {

@@ -316,7 +316,10 @@ async fn wiped_validator_does_not_vote_twice_when_a_stopped_chain_restarts() {
             .pool
             .call(first, &GetHeader::default(), TIMEOUT)
             .await;
-        match elect_leader(fixture.network.genesis(), tip.unwrap().header.view + 1) {
+        match elect_leader(
+            fixture.network.genesis().validators(),
+            tip.unwrap().header.view + 1,
+        ) {
             ClusterId(0) => break (first, second),
             ClusterId(1) => break (second, first),
             _ => fixture.network.start_and_wait(TIMEOUT).await.unwrap(),
@@ -475,7 +478,7 @@ async fn restarted_validator_proposes_only_once_it_is_connected_to_a_quorum() {
     fixture.network.partition_clusters(&[]).unwrap();
     loop {
         let view = fixture.transfer_credit().await.view;
-        if elect_leader(fixture.network.genesis(), view) == validator.cluster {
+        if elect_leader(fixture.network.genesis().validators(), view) == validator.cluster {
             return;
         }
         assert!(
@@ -499,7 +502,7 @@ async fn a_large_network_outlives_all_relays_of_a_view_and_a_restart() {
     // Every remaining validator is needed for the quorum of 12.
     let mut killed = std::collections::BTreeSet::new();
     for view in view.. {
-        killed.insert(get_validator(elect_leader(&genesis, view).0));
+        killed.insert(get_validator(elect_leader(genesis.validators(), view).0));
         if killed.len() == 5 {
             break;
         }

@@ -20,6 +20,7 @@ use tallyhouse_rpc::{
 fn encodings_match_their_pins() {
     let pins = tallyhouse_fuzz::pin_calls! {
         CreateNoiseSecret, StoreNoiseSecret, FetchNoiseSecret,
+        tallyhouse_rpc::messages::membership::GetMembership,
         SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion, ListQuotas, SubmitBatches, GetReceipt,
         ProposeChunk, CheckPendingChunk, ProbeLink, FetchObject, AnswerQuery, FetchAnswer,
         ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts, AuditView, LockAccount, PayVoucher,
@@ -34,6 +35,9 @@ fn encodings_match_their_pins() {
         .add_type::<Block>("Block")
         .add_type::<Record>("Record")
         .add_type::<Operation>("Operation")
+        .add_type::<tallyhouse_ledger::MembershipAction>("MembershipAction")
+        .add_type::<tallyhouse_ledger::MembershipChange>("MembershipChange")
+        .add_type::<tallyhouse_ledger::ParameterName>("ParameterName")
         .add_type::<Rejection>("Rejection")
         .add_type::<Entry>("Entry")
         .add_type::<Snapshot>("Snapshot")

@@ -179,8 +179,12 @@ async fn changed_answers_are_rejected() {
         signature,
         ..
     } = certified.finalization;
-    let signers = Vec::from_iter(certified.finalization.list_signers().take(2));
-    certified.finalization = Finalization::new(genesis, view, parent_view, signers, signature);
+    let signers = Vec::from_iter(
+        (certified.finalization.list_signer_indexes().take(2))
+            .map(|index| genesis.validators().as_slice()[index].cluster),
+    );
+    certified.finalization =
+        Finalization::new(genesis.validators(), view, parent_view, signers, signature);
     assert_eq!(
         certified.verify(genesis),
         Err(CertificateError::BelowQuorum {

@@ -98,7 +98,10 @@ impl Prefetcher {
             .as_ref()
             .map(|x| (x.node, x.state.lock().latest.clone()))?;
         let (evidence, _) = latest.filter(|(evidence, expiry)| {
-            Instant::now() < *expiry && choice.accepts_header(&evidence.certified.header)
+            let header = &evidence.certified.header;
+            Instant::now() < *expiry
+                && choice.accepts_header(header)
+                && !session.tracker().is_behind(header)
         })?;
         let read = session.verify_state(evidence, |state| {
             read_table_access(state, name, session.identity())

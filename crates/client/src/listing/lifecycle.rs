@@ -73,7 +73,7 @@ impl Client {
             .find_upgraded_table(name, "SHOW QUOTAS", deadline)
             .await?;
         let quotas = self.read_current_state(vec![StateQuery::Quotas(table)], deadline, |state| {
-            Quota::list_for_table(state, self.session().genesis().parameters(), table)
+            Quota::list_for_table(state, &self.session().get_membership().parameters, table)
         });
         let describe_quota = |Quota {
                                   kind,

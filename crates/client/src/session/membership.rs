@@ -1,18 +1,21 @@
 //! What a client knows of the membership, and of the nodes that serve a table.
 //!
-//! It starts from the genesis file, and reads the membership when a verified entry names a node that
-//! it does not know. Queries and writes therefore need no further call while no node has joined.
+//! It starts from the genesis file or from what an earlier process has stored, and fetches more when a
+//! header names a later epoch or membership. While nothing changes, that takes no call.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{
-    Lane, LaneId, Membership, Replication, StateQuery, StateReader, TableHead, TablePlacement,
+    Header, Lane, LaneId, Membership, Replication, StateQuery, StateReader, TableHead,
+    TablePlacement,
 };
 use tallyhouse_primitives::{Geometry, NodeId};
-use tallyhouse_rpc::messages::state::HeaderChoice;
+use tallyhouse_rpc::{MembershipTracker, messages::state::HeaderChoice};
 
-use super::{Session, StateRead, choose_read_nodes};
+use super::{Session, StateRead};
 use crate::ClientError;
+
+const MEMBER_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The verified entries that determine the coordinators of a table.
 pub(crate) struct Coordinators {
@@ -31,7 +34,47 @@ impl Coordinators {
 impl Session {
     /// Returns the newest membership that this session has verified.
     pub fn get_membership(&self) -> Arc<Membership> {
-        self.membership.lock().clone()
+        self.tracker.get_membership()
+    }
+
+    pub fn tracker(&self) -> &Arc<MembershipTracker> {
+        &self.tracker
+    }
+
+    /// Fetches the epoch and the membership that the unverified `header` of `node` names, unless they
+    /// are known. It precedes [`Self::verify_header`].
+    pub(crate) async fn follow_header(
+        &self,
+        node: NodeId,
+        header: &Header,
+    ) -> Result<(), ClientError> {
+        if !self.tracker.is_behind(header) {
+            return Ok(());
+        }
+        // One lock for all nodes would let a silent node delay the replies of the others.
+        let lock = self.tracker_locks.lock().entry(node).or_default().clone();
+        let _guard = lock.lock().await;
+        if self.tracker.is_behind(header) {
+            Box::pin(self.tracker.fetch_membership(&self.pool, node, 0)).await?;
+        }
+        Ok(())
+    }
+
+    /// Looks for the current members in the background, unless a node has recently shown a fresh header.
+    /// Every node that this session knows may have left or moved.
+    pub(super) fn start_member_search(&self) {
+        let choice = self.choose_recent_header(false, 0);
+        if !(self.verified_headers.lock().iter()).any(|x| choice.accepts_header(&x.header))
+            && let Ok(guard) = self.search_lock.clone().try_lock_owned()
+        {
+            let (tracker, pool, clock) =
+                (self.tracker.clone(), self.pool.clone(), self.clock.clone());
+            tokio::spawn(async move {
+                tracker.find_fresh_membership(&pool, &clock).await;
+                tokio::time::sleep(MEMBER_SEARCH_INTERVAL).await;
+                drop(guard);
+            });
+        }
     }
 
     /// Returns the verified membership at a recent header of at least `min_height`, and adopts it.
@@ -51,12 +94,8 @@ impl Session {
             });
             read = stored.await?;
         }
-        let mut known = self.membership.lock();
-        if read.value.version > known.version {
-            self.pool.update_membership(&read.value);
-            *self.read_nodes.lock() = choose_read_nodes(&read.value);
-            *known = read.value.clone();
-        }
+        self.pool.update_membership(&read.value);
+        self.tracker.adopt_membership(&read.value);
         Ok(read)
     }
 

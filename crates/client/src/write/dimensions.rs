@@ -112,7 +112,7 @@ impl DimensionValues {
         session: &Session,
         schema: &TableSchema,
     ) -> Result<(), ClientError> {
-        let parameters = session.genesis().parameters();
+        let parameters = &session.get_membership().parameters;
         let quota = DictionaryQuota::for_new_table(parameters);
         self.check_quota(quota, parameters, schema, &Dictionaries::new())
     }
@@ -136,7 +136,7 @@ impl DimensionValues {
             return Ok(());
         }
         let quota = read_dictionary_quota(session, snapshot, deadline).await?;
-        let parameters = session.genesis().parameters();
+        let parameters = &session.get_membership().parameters;
         self.check_quota(
             quota,
             parameters,

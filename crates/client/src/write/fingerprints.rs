@@ -72,7 +72,7 @@ impl TableEncoder {
         let columns =
             (values.0.keys()).map(|x| (*x, snapshot.dictionaries.get(x).map_or(0, |x| x.len())));
         let copies = [&reservation; NEAR_LIMIT_FACTOR].map(|x| Arc::new(x.clone()));
-        let parameters = self.client.genesis().parameters();
+        let parameters = &self.client.get_membership().parameters;
         Ok((quota.check_reservations(parameters, columns, &copies, 0, &BTreeMap::new())).is_err())
     }
 

@@ -102,11 +102,11 @@ pub(super) async fn fetch_recent_receipt(
         let (request, has_inexact_receipt) = (&request, &has_inexact_receipt);
         session.call_any_node(hedge_delay, move |node| async move {
             let timeout = Duration::from_millis(request.wait_ms.into()) + CALL_TIMEOUT;
-            let proven = verify_receipt(
-                session,
-                request,
-                session.pool().call(node, request, timeout).await?,
-            )?;
+            let receipt = session.pool().call(node, request, timeout).await?;
+            session
+                .follow_header(node, &receipt.certified.header)
+                .await?;
+            let proven = verify_receipt(session, request, receipt)?;
             let has_new_batches = proven.mark.next_sequence > request.saved_count;
             if proven.header.timestamp_ms < min_timestamp_ms {
                 Err(ClientError::unavailable(format!(

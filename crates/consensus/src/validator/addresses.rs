@@ -6,9 +6,13 @@
 use std::{convert::Infallible, net::SocketAddr, time::Duration};
 
 use anyhow::Context;
+use commonware_codec::DecodeExt;
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Address, Ingress};
 use commonware_utils::Hostname;
-use futures::future;
+use futures::{FutureExt, future};
+use tallyhouse_ledger::Membership;
+use tallyhouse_primitives::{ClusterId, Identity};
 use tallyhouse_rpc::AddressResolver;
 use tokio::{
     net::TcpStream,
@@ -16,12 +20,72 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use crate::replica::Replica;
+
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
 /// A longer lookup leaves too little of a dial's timeout.
 const MAX_DIAL_LOOKUP_TIME: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) struct MeshAddresses {
+#[derive(Clone)]
+pub(super) struct MeshPeer {
+    pub key: PublicKey,
+    pub cluster: ClusterId,
+    pub address: Address,
+}
+
+/// Keeps `peers` equal to the validators of the tip, with their current addresses.
+pub(super) async fn follow_validators(
+    replica: &Replica,
+    peers: &watch::Sender<Vec<MeshPeer>>,
+) -> anyhow::Result<Infallible> {
+    let mut tip = replica.subscribe();
+    loop {
+        let listed = list_consensus_addresses(tip.borrow_and_update().membership());
+        let resolvers = listed
+            .iter()
+            .map(|(.., address)| AddressResolver::new(address.clone()));
+        let addresses = MeshAddresses::new(resolvers.collect())?;
+        let publish_peers = async {
+            let mut receiver = addresses.subscribe();
+            loop {
+                let resolved = receiver.borrow_and_update().clone();
+                let current =
+                    listed
+                        .iter()
+                        .zip(resolved)
+                        .map(|(&(cluster, identity, _), address)| {
+                            let key = PublicKey::decode(identity.0.to_vec())?;
+                            anyhow::Ok(MeshPeer {
+                                key,
+                                cluster,
+                                address,
+                            })
+                        });
+                peers.send_replace(current.collect::<Result<_, _>>()?);
+                receiver.changed().await?;
+            }
+        };
+        let mut version = None;
+        let change = tip.wait_for(|state| {
+            let membership = state.membership();
+            version.replace(membership.version) != Some(membership.version)
+                && list_consensus_addresses(membership) != listed
+        });
+        tokio::select! {
+            result = publish_peers => return result,
+            never = addresses.resolve_names() => match never {},
+            _ = change.map(drop) => {}
+        }
+    }
+}
+
+fn list_consensus_addresses(membership: &Membership) -> Vec<(ClusterId, Identity, String)> {
+    let clusters = membership.list_voting_clusters();
+    (clusters.map(|(id, x)| (id, x.nodes[0].identity, x.consensus_address.clone()))).collect()
+}
+
+struct MeshAddresses {
     resolvers: Vec<AddressResolver>,
     addresses: watch::Sender<Vec<Address>>,
 }

@@ -30,7 +30,7 @@ use tokio::{
 use super::{
     Validator,
     candidates::{BlockId, Candidate, get_parent_id},
-    committee::{Payload, Scheme, SimplexFinalization, SimplexVote},
+    committee::{Committee, Payload, Scheme, SimplexFinalization, SimplexVote},
     elect_leader,
     mesh::Mesh,
     relay::RelayRouter,
@@ -49,6 +49,7 @@ type ProposalContext = Context<Payload, PublicKey>;
 #[derive(Clone)]
 pub(super) struct Application {
     pub validator: Arc<Validator>,
+    pub committee: Arc<Committee>,
     pub mesh: Arc<Mesh>,
     pub relays: Arc<RelayRouter>,
     /// Belongs to the engine's runtime, so that busy services cannot delay a fetch.
@@ -65,11 +66,6 @@ pub(super) struct Application {
     pub timeouts: TimeoutScale,
     /// Whether this is the second engine of a misbehaving validator.
     pub is_twin: bool,
-}
-
-fn build_id(payload: Payload, view: u64) -> BlockId {
-    let digest = Digest(payload.0);
-    BlockId { digest, view }
 }
 
 /// Spawns `work`, and cancels it when the engine drops the receiver. `None` closes the channel.
@@ -93,8 +89,7 @@ impl Application {
     fn is_connecting(&self) -> bool {
         let node = &self.validator.node;
         let elapsed = self.join_time.map_or(Duration::MAX, |time| time.elapsed());
-        let has_quorum =
-            self.connected_clusters.lock().len() >= node.config.genesis.validators().quorum();
+        let has_quorum = self.connected_clusters.lock().len() >= self.committee.validators.quorum();
         let limit = if has_quorum {
             MIN_CONNECTING_TIME
         } else {
@@ -115,8 +110,13 @@ impl Application {
             ..
         } = &*self.validator;
         let (clock, mode) = (&node.config.clock, node.config.misbehavior.get_mode());
-        let parent_id = build_id(context.parent.1, context.parent.0.get());
+        let parent_id = self
+            .committee
+            .build_block_id(context.parent.1, context.parent.0);
         let (_, parent) = candidates.execute_path(&parent_id, &self.pool).await?;
+        if self.committee.is_last_header(parent.header()) {
+            return Some(context.parent.1);
+        }
         let parent_ms = parent.header().timestamp_ms;
         let delay_ms = (parent_ms + BLOCK_INTERVAL_MS).saturating_sub(clock.now_ms());
         sleep(Duration::from_millis(delay_ms.min(BLOCK_INTERVAL_MS))).await;
@@ -124,14 +124,14 @@ impl Application {
             Some(Misbehavior::NeverPropose) => std::future::pending().await,
             Some(Misbehavior::WithholdBlock) => return Some(Payload::from([0; 32])),
             Some(Misbehavior::Slow) => {
-                sleep(self.timeouts.get_leader_timeout(&node.config.genesis) / 2).await
+                sleep(self.timeouts.get_leader_timeout(&self.committee.validators) / 2).await
             }
             _ => {}
         }
         let mut timestamp_ms = clock.now_ms().max(parent_ms + 1);
         let mut offered = mempool
             .lock()
-            .select_records(node.get_uptime_ms(), &node.config.genesis);
+            .select_records(node.get_uptime_ms(), &self.committee.validators);
         match mode {
             Some(Misbehavior::PostDatedHeader) => timestamp_ms += 60_000,
             Some(Misbehavior::Censor) => offered.clear(),
@@ -139,7 +139,7 @@ impl Application {
             _ => {}
         }
         let block_context = BlockContext {
-            view: context.view().get(),
+            view: self.committee.to_header_view(context.view()),
             timestamp_ms,
         };
         let (proposal, rejected) = run_blocking(move || {
@@ -171,10 +171,20 @@ impl Application {
         let Validator {
             node, candidates, ..
         } = &*self.validator;
-        let id = build_id(payload, context.view().get());
+        let id = self.committee.build_block_id(payload, context.view());
+        let expected_parent = self
+            .committee
+            .build_block_id(context.parent.1, context.parent.0);
+        // The last block of an epoch has no child in it. Leaders propose it again until it is final.
+        if payload == context.parent.1 {
+            let parent = candidates
+                .wait_for_block(&expected_parent, &self.pool)
+                .await;
+            return Some(self.committee.is_last_header(&parent.block.header));
+        }
         // The leader chose the timestamp before it executed the block, synced its vote and sent it,
         // and possibly before this validator entered the view.
-        let leader_timeout = self.timeouts.get_leader_timeout(&node.config.genesis);
+        let leader_timeout = self.timeouts.get_leader_timeout(&self.committee.validators);
         let earliest_ms =
             (node.config.clock.now_ms()).saturating_sub(leader_timeout.as_millis() as u64);
         let candidate = candidates.wait_for_block(&id, &self.pool).await;
@@ -182,7 +192,8 @@ impl Application {
         let (parent, now_ms) = (get_parent_id(&header), node.config.clock.now_ms());
         let skew_ms = node.config.genesis.parameters().max_clock_skew_ms;
         let is_in_context = header.view == id.view
-            && (parent.view, parent.digest.0) == (context.parent.0.get(), context.parent.1.0);
+            && header.epoch == self.committee.validators.epoch()
+            && (parent.view, parent.digest) == (expected_parent.view, expected_parent.digest);
         let timestamps_ms = earliest_ms.saturating_sub(skew_ms)..=now_ms + skew_ms;
         if !is_in_context || !timestamps_ms.contains(&header.timestamp_ms) {
             tracing::warn!(
@@ -191,13 +202,13 @@ impl Application {
                 now_ms,
                 "refusing a proposal's context or time"
             );
-            let genesis = &node.config.genesis;
-            let leader = elect_leader(genesis, id.view);
+            let validators = &self.committee.validators;
+            let leader = elect_leader(validators, id.view);
             if is_in_context
                 && node
                     .participation
                     .lock()
-                    .record_refused_timestamp(genesis, leader)
+                    .record_refused_timestamp(validators, leader)
             {
                 log_clock_offset((now_ms as i64).saturating_sub_unsigned(header.timestamp_ms));
             }
@@ -254,11 +265,14 @@ impl Application {
 
     /// The engine reports a peer's vote only if the authenticated sender is `signer`.
     fn record_vote(&self, signer: Participant, vote: SimplexVote) {
-        let cluster = self.validator.committee.members[usize::from(signer)].1;
+        let cluster = self.committee.members[usize::from(signer)].1;
         self.connected_clusters.lock().insert(cluster);
-        let (node, view) = (&self.validator.node, vote.view().get());
+        let (node, view) = (
+            &self.validator.node,
+            self.committee.to_header_view(vote.view()),
+        );
         if matches!(vote, Vote::Notarize(_)) {
-            if cluster == elect_leader(&node.config.genesis, view) {
+            if cluster == elect_leader(&self.committee.validators, view) {
                 let scale = self
                     .view_monitor
                     .lock()
@@ -268,28 +282,27 @@ impl Application {
                 node.participation.lock().record_vote(view);
             }
         }
-        self.relays.record_vote(cluster, view);
+        self.relays.record_vote(cluster, vote.view().get());
         self.validator.peer_votes.insert_vote(cluster, &vote);
     }
 
     /// Publishes the blocks that the engine finalizes.
     pub async fn publish_finalized_blocks(self) {
         let Validator {
-            node,
-            candidates,
-            committee,
-            ..
+            node, candidates, ..
         } = &*self.validator;
         let mut finalizations = self.finalizations.subscribe();
         loop {
             let latest = finalizations.borrow_and_update().clone();
             if let Some(latest) = latest {
-                let id = build_id(latest.proposal.payload, latest.view().get());
+                let id = self
+                    .committee
+                    .build_block_id(latest.proposal.payload, latest.view());
                 if let Some((path, state)) = candidates.execute_path(&id, &self.pool).await {
                     let certified = CertifiedHeader {
                         header: *state.header(),
                         descendants: Vec::new(),
-                        finalization: committee.export_finalization(&node.config.genesis, &latest),
+                        finalization: self.committee.export_finalization(&latest),
                     };
                     let blocks = path.iter().map_while(|candidate| {
                         Some((
@@ -313,7 +326,8 @@ impl Application {
             peer_votes,
             ..
         } = &*self.validator;
-        let mut height = node.replica.get_header().height;
+        // The previous epoch may have ended before its last block was pruned.
+        let mut height = node.replica.get_header().height.saturating_sub(1);
         loop {
             let blocks = node
                 .replica
@@ -327,7 +341,7 @@ impl Application {
                 .remove_finalized(&finalized, node.get_uptime_ms());
             if let Some(last) = blocks.last() {
                 candidates.prune_blocks(last.header().view);
-                peer_votes.prune_votes(last.header().view);
+                peer_votes.prune_votes(self.committee.get_finalized_view(last.header()));
                 self.relays.set_format_version(last.header().version);
                 height = last.height();
             }
@@ -356,7 +370,7 @@ impl CertifiableAutomaton for Application {
     async fn certify(&mut self, round: Round, payload: Payload) -> oneshot::Receiver<bool> {
         spawn_request(
             self.clone()
-                .certify_block(build_id(payload, round.view().get())),
+                .certify_block(self.committee.build_block_id(payload, round.view())),
         )
     }
 }
@@ -382,7 +396,10 @@ impl Reporter for Application {
     type Activity = Activity<Scheme, Payload>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let (view, peer_votes) = (activity.view().get(), &self.validator.peer_votes);
+        let (view, peer_votes) = (
+            self.committee.to_header_view(activity.view()),
+            &self.validator.peer_votes,
+        );
         match activity {
             Activity::Finalization(finalization) => {
                 self.record_outcome(view, ViewOutcome::Finalized);

@@ -109,7 +109,7 @@ impl Candidates {
 
     /// Keeps a block that `sender` has broadcast, if it leads the block's view.
     pub fn offer_block(&self, sender: ClusterId, block: Block) {
-        if elect_leader(&self.replica.genesis, block.header.view) != sender
+        if elect_leader(&self.replica.get_validators(), block.header.view) != sender
             || !block.has_matching_records()
         {
             return;
@@ -131,9 +131,14 @@ impl Candidates {
             return Some(candidate.block.clone());
         }
         let recent = self.replica.get_chain()?.list_after(0);
-        let index = recent
-            .binary_search_by_key(&id.view, |block| block.header().view)
-            .ok()?;
+        // The last block of an epoch is proposed again in later views.
+        let index = (recent.iter().map(|block| block.header()))
+            .position(|header| header.is_epoch_boundary() && header.compute_digest() == id.digest)
+            .or_else(|| {
+                recent
+                    .binary_search_by_key(&id.view, |block| block.header().view)
+                    .ok()
+            })?;
         Some(copy_block(&recent[index]))
     }
 
@@ -159,7 +164,7 @@ impl Candidates {
         if let Some(candidate) = self.get_named(&id.digest) {
             return candidate;
         }
-        let leader = elect_leader(&self.replica.genesis, id.view);
+        let leader = elect_leader(&self.replica.get_validators(), id.view);
         let broadcast = async {
             loop {
                 let arrival = self.arrival.notified();
@@ -205,7 +210,7 @@ impl Candidates {
             let start_time = Instant::now();
             let peer = known_source.take().unwrap_or_else(|| match index {
                 0 => get_validator(leader),
-                _ => choose_validator(&self.replica.genesis, leader),
+                _ => choose_validator(&self.replica.tracker, leader),
             });
             if let Ok(Some(block)) = pool.call(peer, id, fetch_timeout).await
                 && block.header.compute_digest() == id.digest

@@ -1,10 +1,13 @@
 //! The validator set, and conversions between the ledger's and commonware's types.
 
-use anyhow::{Context, anyhow, ensure};
+use std::{cmp::Ordering, sync::Arc};
+
+use anyhow::anyhow;
 use commonware_codec::{DecodeExt, Encode, types::lazy::Lazy};
 use commonware_consensus::{
     Viewable,
     simplex::{
+        Floor,
         scheme::bls12381_multisig,
         types::{self, Proposal},
     },
@@ -23,11 +26,12 @@ use commonware_cryptography::{
     ed25519::PublicKey,
 };
 use commonware_utils::{Participant, ordered::BiMap};
-use tallyhouse_ledger::{CertifiedHeader, Finalization, Genesis, ValidatorKey};
-use tallyhouse_primitives::ClusterId;
-use tallyhouse_rpc::AddressResolver;
+use tallyhouse_ledger::{CertifiedHeader, Finalization, Header, ValidatorKey, ValidatorSet};
+use tallyhouse_primitives::{ClusterId, Digest};
+use tallyhouse_rpc::Chain;
 
-use super::addresses::MeshAddresses;
+use super::candidates::BlockId;
+use crate::replica::Replica;
 
 pub(super) type Scheme = bls12381_multisig::Scheme<PublicKey, MinSig>;
 /// Only a container: a payload is the BLAKE3 digest of a header.
@@ -37,62 +41,82 @@ pub(super) type SimplexCertificate = types::Certificate<Scheme, Payload>;
 pub(super) type SimplexArtifact = types::Artifact<Scheme, Payload>;
 pub(super) type SimplexFinalization = types::Finalization<Scheme, Payload>;
 
-/// The validator set is fixed.
-pub(super) const EPOCH: Epoch = Epoch::zero();
-
+/// The validators of one epoch, as one of them sees them.
 pub(super) struct Committee {
+    pub validators: Arc<ValidatorSet>,
     pub scheme: Scheme,
     /// The validators in commonware's participant order, which is by ascending node key.
     pub members: Vec<(PublicKey, ClusterId)>,
-    /// In participant order.
-    pub addresses: MeshAddresses,
 }
 
 impl Committee {
-    /// `genesis` comes from `Genesis::new`, which checks the proofs of possession.
-    pub fn new(genesis: &Genesis, own: ClusterId, key: &ValidatorKey) -> anyhow::Result<Self> {
+    /// Returns `None` if `key` is not among `validators`, whose proofs of possession were checked.
+    pub fn new(validators: &Arc<ValidatorSet>, key: &ValidatorKey) -> anyhow::Result<Option<Self>> {
         let (mut members, mut signing_keys) = (Vec::new(), Vec::new());
-        let validators = genesis.validators().as_slice();
-        for config in validators {
-            let cluster = config.cluster;
-            let node_key = PublicKey::decode(config.identity.0.to_vec())?;
+        for validator in validators.as_slice() {
+            let node_key = PublicKey::decode(validator.identity.0.to_vec())?;
             signing_keys.push((
                 node_key.clone(),
-                G2::decode(config.validator_key.key.to_vec())?,
+                G2::decode(validator.validator_key.key.to_vec())?,
             ));
-            members.push((node_key, cluster));
-            ensure!(
-                cluster != own || config.validator_key.key == key.compute_public_key().key,
-                "the validator key is not that of cluster {own} in the genesis file"
-            );
+            members.push((node_key, validator.cluster));
         }
         members.sort();
         let participants = BiMap::try_from(signing_keys).map_err(|error| anyhow!("{error}"))?;
         let private_key = Private::decode(key.to_scalar_bytes().to_vec())?;
         let scheme = Scheme::signer(
-            &genesis.get_consensus_namespace(),
+            &validators.get_consensus_namespace(),
             participants,
             private_key,
         );
-        let scheme = scheme.context("the validator key is not in the genesis file")?;
-        let addresses = members.iter().map(|(_, cluster)| {
-            let config = &validators[usize::from(cluster.0)];
-            AddressResolver::new(config.consensus_address.clone())
-        });
-        let addresses = MeshAddresses::new(addresses.collect())?;
-        Ok(Self {
+        Ok(scheme.map(|scheme| Self {
+            validators: validators.clone(),
             scheme,
             members,
-            addresses,
-        })
+        }))
     }
 
-    pub fn find_cluster(&self, node_key: &PublicKey) -> Option<ClusterId> {
-        let index = self
-            .members
-            .binary_search_by_key(&node_key, |(key, _)| key)
-            .ok()?;
-        Some(self.members[index].1)
+    pub fn get_epoch(&self) -> Epoch {
+        Epoch::new(self.validators.epoch())
+    }
+
+    /// Converts a view of Simplex to that of a header.
+    pub fn to_header_view(&self, view: View) -> u64 {
+        self.validators.view_offset().saturating_add(view.get())
+    }
+
+    /// Returns the view of Simplex up to which `tip` makes the votes of this epoch obsolete.
+    pub fn get_finalized_view(&self, tip: &Header) -> u64 {
+        match tip.get_next_epoch() > self.validators.epoch() {
+            true => u64::MAX,
+            false => tip.view.saturating_sub(self.validators.view_offset()),
+        }
+    }
+
+    pub fn build_block_id(&self, payload: Payload, view: View) -> BlockId {
+        BlockId {
+            digest: Digest(payload.0),
+            view: self.to_header_view(view),
+        }
+    }
+
+    /// Returns whether `header` is the last one of this epoch.
+    pub fn is_last_header(&self, header: &Header) -> bool {
+        header.is_epoch_boundary() && header.epoch == self.validators.epoch()
+    }
+
+    /// Returns the root from which an engine starts, or `None` if the tip is in a later epoch.
+    pub fn find_floor(&self, replica: &Replica) -> Option<Floor<Scheme, Payload>> {
+        let initial = replica.get_header();
+        let latest = replica.get_chain().map(Chain::get_latest);
+        let header = latest.as_ref().map_or(&initial, |block| block.header());
+        match (&latest, header.epoch.cmp(&self.validators.epoch())) {
+            (_, Ordering::Greater) => None,
+            (Some(block), Ordering::Equal) => {
+                Some(Floor::Finalized(self.import_finalization(&block.certified)))
+            }
+            _ => Some(Floor::Genesis(Payload::from(header.compute_digest().0))),
+        }
     }
 
     /// Returns the participants' clusters, in participant order.
@@ -101,11 +125,7 @@ impl Committee {
     }
 
     /// Converts a finalization that the engine has verified.
-    pub fn export_finalization(
-        &self,
-        genesis: &Genesis,
-        source: &SimplexFinalization,
-    ) -> Finalization {
+    pub fn export_finalization(&self, source: &SimplexFinalization) -> Finalization {
         let Certificate { signers, signature } = &source.certificate;
         let clusters = signers
             .iter()
@@ -114,7 +134,7 @@ impl Committee {
             .try_into()
             .expect("a G1 point has 48 bytes");
         let (view, parent_view) = (source.view().get(), source.proposal.parent.get());
-        Finalization::new(genesis, view, parent_view, clusters, signature)
+        Finalization::new(&self.validators, view, parent_view, clusters, signature)
     }
 
     /// Converts the finalization of a verified header, which may sign one of its descendants.
@@ -125,8 +145,12 @@ impl Committee {
             .last()
             .unwrap_or(&certified.header)
             .compute_digest();
-        let round = Round::new(EPOCH, View::new(source.view));
-        let clusters = Vec::from_iter(source.list_signers());
+        let round = Round::new(self.get_epoch(), View::new(source.view));
+        let clusters = Vec::from_iter(
+            source
+                .list_signer_indexes()
+                .map(|x| self.validators.as_slice()[x].cluster),
+        );
         let participants = (0..).map(Participant::new).zip(&self.members);
         let signers = participants.filter(|(_, (_, cluster))| clusters.contains(cluster));
         let signers = Signers::new(self.members.len() as u32, signers.map(|(index, _)| index));
@@ -152,6 +176,8 @@ pub(super) mod tests {
 
     use super::*;
 
+    pub const EPOCH: Epoch = Epoch::zero();
+
     pub fn create_committee(own: ClusterId) -> (TestChain, Committee) {
         create_sized_committee(10, own)
     }
@@ -162,8 +188,8 @@ pub(super) mod tests {
             cluster.consensus_address = "localhost:1".into();
         }
         let chain = TestChain::from_config(config);
-        let committee = Committee::new(&chain.genesis, own, &derive_validator_key(own)).unwrap();
-        (chain, committee)
+        let committee = Committee::new(chain.genesis.validators(), &derive_validator_key(own));
+        (chain, committee.unwrap().unwrap())
     }
 
     pub fn sign_nullify(signer: ClusterId, view: u64) -> SimplexVote {
@@ -185,7 +211,7 @@ pub(super) mod tests {
         let imported = committee.import_finalization(&certified);
         assert!(verify(&imported));
         assert_eq!(
-            committee.export_finalization(&chain.genesis, &imported),
+            committee.export_finalization(&imported),
             certified.finalization
         );
         certified.header.timestamp_ms += 1;

@@ -3,7 +3,7 @@
 //! commonware refuses a peer's connection while it dials that peer. If both redial sooner than one
 //! round trip, they refuse each other without end. It dials only the peers tracked as primary.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{AddressableManager, AddressableTrackedPeers, authenticated::lookup::Oracle};
@@ -25,9 +25,14 @@ fn is_designated_dialer(own: ClusterId, peer: ClusterId) -> bool {
 }
 
 /// Keeps the mesh's peers and their addresses current. Only a changed address closes a connection.
-pub(super) async fn track_peers(validator: Arc<Validator>, mut oracle: Oracle<PublicKey>) {
-    let (committee, own) = (&validator.committee, validator.node.config.node.cluster);
-    let mut addresses = committee.addresses.subscribe();
+/// Returns when there are more than `max_peer_count` validators, on which the mesh would panic.
+pub(super) async fn track_peers(
+    validator: &Validator,
+    mut oracle: Oracle<PublicKey>,
+    max_peer_count: usize,
+) {
+    let own = validator.node.config.node.cluster;
+    let mut peers = validator.peers.subscribe();
     let (mut is_fallback, mut deadline) = (true, Instant::now());
     for set_index in 0.. {
         if Instant::now() >= deadline {
@@ -39,15 +44,19 @@ pub(super) async fn track_peers(validator: Arc<Validator>, mut oracle: Oracle<Pu
             deadline = Instant::now() + duration;
         }
         let (mut primary, mut secondary) = (Vec::new(), Vec::new());
-        let current = addresses.borrow_and_update().clone();
-        for ((key, cluster), address) in committee.members.iter().zip(current) {
-            match is_fallback || is_designated_dialer(own, *cluster) {
-                true => primary.push((key.clone(), address)),
-                false => secondary.push((key.clone(), address)),
+        let current = peers.borrow_and_update().clone();
+        // The mesh counts its own key, which a validator that is leaving no longer finds in the list.
+        if current.len() + 1 > max_peer_count {
+            return;
+        }
+        for peer in current {
+            match is_fallback || is_designated_dialer(own, peer.cluster) {
+                true => primary.push((peer.key, peer.address)),
+                false => secondary.push((peer.key, peer.address)),
             }
         }
         let [primary, secondary] = [primary, secondary].map(Map::from_iter_dedup);
         oracle.track(set_index, AddressableTrackedPeers::new(primary, secondary));
-        _ = timeout_at(deadline, addresses.changed()).await;
+        _ = timeout_at(deadline, peers.changed()).await;
     }
 }

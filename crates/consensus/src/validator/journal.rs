@@ -26,10 +26,10 @@ use commonware_storage::journal::{
     segmented::variable::{Config, Journal},
 };
 use commonware_utils::NZUsize;
-use tallyhouse_ledger::Genesis;
+use tallyhouse_ledger::ValidatorSet;
 
 use super::{
-    committee::{EPOCH, Payload, Scheme, SimplexArtifact, SimplexVote},
+    committee::{Committee, Payload, Scheme, SimplexArtifact, SimplexVote},
     peer_votes::get_vote_key,
 };
 use crate::store::{check_resource_error, has_read_error};
@@ -38,17 +38,41 @@ pub(super) const REPLAY_BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
 pub(super) const WRITE_BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
 /// Part of the journal's format: commonware truncates a journal written with another page size.
 const PAGE_BYTES: u32 = 4_096;
+const EPOCH_SEPARATOR: &str = "-epoch-";
 
-pub(super) fn get_partition_name(genesis: &Genesis, is_twin: bool) -> String {
-    format!("v1-{}-{}", genesis.network_id(), u8::from(is_twin))
+pub(super) fn get_partition_name(validators: &ValidatorSet, is_twin: bool) -> String {
+    let name = format!("v1-{}-{}", validators.network_id(), u8::from(is_twin));
+    match validators.epoch() {
+        0 => name,
+        epoch => format!("{name}{EPOCH_SEPARATOR}{epoch}"),
+    }
+}
+
+/// Deletes the journals of the epochs before `end_epoch`. It keeps `directory`, which may be a mount
+/// point or a link.
+pub(super) fn remove_journals(directory: &Path, committee: &Committee, end_epoch: u64) {
+    let prefix = format!("v1-{}-", committee.validators.network_id());
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let epoch = name
+            .split_once(EPOCH_SEPARATOR)
+            .map_or(Ok(0), |(_, epoch)| epoch.parse::<u64>());
+        if name.starts_with(&prefix)
+            && epoch.is_ok_and(|epoch| epoch < end_epoch)
+            && let Err(error) = fs::remove_dir_all(entry.path())
+        {
+            tracing::warn!(path = %entry.path().display(), %error, "cannot remove obsolete votes");
+        }
+    }
 }
 
 pub(super) fn create_page_cache() -> CacheRef {
     CacheRef::new(page_size(PAGE_BYTES), NZUsize!(64))
 }
 
-/// Returns the vote in `bytes` if the signer of `scheme` signed it.
-fn decode_own_vote(scheme: &Scheme, bytes: Bytes) -> Option<SimplexVote> {
+/// Returns the vote in `bytes` if this validator signed it in the epoch of `committee`.
+fn decode_own_vote(committee: &Committee, bytes: Bytes) -> Option<SimplexVote> {
+    let scheme = &committee.scheme;
     let (vote, rng) = (SimplexVote::decode(bytes).ok()?, &mut rand::rng());
     let (signer, is_valid) = match &vote {
         Vote::Notarize(vote) => (vote.signer(), vote.verify(rng, scheme, &Sequential)),
@@ -58,7 +82,8 @@ fn decode_own_vote(scheme: &Scheme, bytes: Bytes) -> Option<SimplexVote> {
             vote.verify::<_, Payload>(rng, scheme, &Sequential),
         ),
     };
-    (is_valid && signer == scheme.me()?.index() && vote.epoch() == EPOCH).then_some(vote)
+    (is_valid && signer == scheme.me()?.index() && vote.epoch() == committee.get_epoch())
+        .then_some(vote)
 }
 
 type VoteJournal = Journal<Context, SimplexArtifact>;
@@ -86,12 +111,14 @@ async fn open_journal(
 }
 
 /// Returns whether an engine still has the journal open.
-pub(super) async fn is_open(
-    context: Context,
-    genesis: &Genesis,
-    scheme: &Scheme,
-) -> Result<bool, Error> {
-    match open_journal(context, get_partition_name(genesis, false), scheme).await {
+pub(super) async fn is_open(context: Context, committee: &Committee) -> Result<bool, Error> {
+    match open_journal(
+        context,
+        get_partition_name(&committee.validators, false),
+        &committee.scheme,
+    )
+    .await
+    {
         Err(Error::Runtime(RuntimeError::BlobAlreadyOpen(..))) => Ok(true),
         result => result.map(|_| false),
     }
@@ -101,13 +128,16 @@ pub(super) async fn is_open(
 /// journal lacks, and returns their number.
 pub(super) async fn restore_votes(
     context: Context,
-    genesis: &Genesis,
-    scheme: &Scheme,
+    committee: &Committee,
     reported_votes: BTreeSet<Bytes>,
     finalized_view: u64,
 ) -> Result<usize, Error> {
-    let (mut journal, artifacts) =
-        open_journal(context, get_partition_name(genesis, false), scheme).await?;
+    let (mut journal, artifacts) = open_journal(
+        context,
+        get_partition_name(&committee.validators, false),
+        &committee.scheme,
+    )
+    .await?;
     let (mut keys, mut restored_count) = (HashSet::new(), 0);
     for artifact in artifacts {
         let vote = match artifact {
@@ -119,7 +149,7 @@ pub(super) async fn restore_votes(
         keys.insert(get_vote_key(&vote));
     }
     let votes = reported_votes.into_iter();
-    for vote in votes.filter_map(|bytes| decode_own_vote(scheme, bytes)) {
+    for vote in votes.filter_map(|bytes| decode_own_vote(committee, bytes)) {
         let key @ (view, _) = get_vote_key(&vote);
         // The engine panics on a journal with both a nullify and a finalize of one view.
         if view > finalized_view && keys.insert(key) {
@@ -134,10 +164,14 @@ pub(super) async fn restore_votes(
 /// Returns the highest view with a finalize vote, unless a replay would take the engine past it.
 pub(super) async fn find_unfinished_view(
     context: Context,
-    genesis: &Genesis,
-    scheme: &Scheme,
+    committee: &Committee,
 ) -> Result<Option<u64>, Error> {
-    let (_, artifacts) = open_journal(context, get_partition_name(genesis, false), scheme).await?;
+    let (_, artifacts) = open_journal(
+        context,
+        get_partition_name(&committee.validators, false),
+        &committee.scheme,
+    )
+    .await?;
     let (mut voted_view, mut finished_view) = (0, 0);
     for artifact in artifacts {
         match artifact {
@@ -155,12 +189,15 @@ pub(super) async fn find_unfinished_view(
 
 pub(super) async fn append_artifacts(
     context: Context,
-    genesis: &Genesis,
-    scheme: &Scheme,
+    committee: &Committee,
     artifacts: &[SimplexArtifact],
 ) -> Result<(), Error> {
-    let (mut journal, _) =
-        open_journal(context, get_partition_name(genesis, false), scheme).await?;
+    let (mut journal, _) = open_journal(
+        context,
+        get_partition_name(&committee.validators, false),
+        &committee.scheme,
+    )
+    .await?;
     for artifact in artifacts {
         (journal, ..) = journal.append(artifact.view().get(), artifact).await?;
     }
@@ -168,9 +205,9 @@ pub(super) async fn append_artifacts(
 }
 
 /// Returns the files of the journal in `directory` that fail with an I/O error.
-pub(super) fn list_unreadable_files(directory: &Path, genesis: &Genesis) -> Vec<PathBuf> {
+pub(super) fn list_unreadable_files(directory: &Path, validators: &ValidatorSet) -> Vec<PathBuf> {
     // If the partition cannot be listed, the engine does not start.
-    let entries = fs::read_dir(directory.join(get_partition_name(genesis, false)));
+    let entries = fs::read_dir(directory.join(get_partition_name(validators, false)));
     let paths = entries
         .into_iter()
         .flatten()
@@ -185,11 +222,13 @@ pub(super) fn list_unreadable_files(directory: &Path, genesis: &Genesis) -> Vec<
 pub(super) async fn remove_damaged_views(
     context: Context,
     directory: &Path,
-    genesis: &Genesis,
-    scheme: &Scheme,
+    committee: &Committee,
     removes_unreadable_files: bool,
 ) -> anyhow::Result<()> {
-    let partition = get_partition_name(genesis, false);
+    let (partition, scheme) = (
+        get_partition_name(&committee.validators, false),
+        &committee.scheme,
+    );
     if open_journal(context.child("journal"), partition.clone(), scheme)
         .await
         .is_ok()
@@ -269,21 +308,14 @@ mod tests {
 
     #[test]
     fn only_own_missing_votes_above_the_finalized_view_are_restored() {
-        let (directory, (chain, committee)) = (tempfile::tempdir().unwrap(), create_committee(OWN));
+        let (directory, (_, committee)) = (tempfile::tempdir().unwrap(), create_committee(OWN));
         let restore = |votes: &[(ClusterId, u64)]| {
             let votes = votes
                 .iter()
                 .map(|(id, view)| sign_nullify(*id, *view).encode());
             let config = runtime::Config::new().with_storage_directory(directory.path());
-            runtime::Runner::new(config).start(|context| {
-                restore_votes(
-                    context,
-                    &chain.genesis,
-                    &committee.scheme,
-                    votes.collect(),
-                    5,
-                )
-            })
+            runtime::Runner::new(config)
+                .start(|context| restore_votes(context, &committee, votes.collect(), 5))
         };
         assert_eq!(
             restore(&[(OWN, 5), (OWN, 6), (ClusterId(2), 7)]).unwrap(),
@@ -295,13 +327,10 @@ mod tests {
 
     #[test]
     fn changed_votes_are_refused() {
-        let (scheme, vote) = (
-            create_committee(OWN).1.scheme,
-            sign_nullify(OWN, 6).encode(),
-        );
-        assert!(decode_own_vote(&scheme, vote.clone()).is_some());
+        let (committee, vote) = (create_committee(OWN).1, sign_nullify(OWN, 6).encode());
+        assert!(decode_own_vote(&committee, vote.clone()).is_some());
         fuzz_decoder(&vote, |bytes| {
-            let decoded = decode_own_vote(&scheme, Bytes::copy_from_slice(bytes));
+            let decoded = decode_own_vote(&committee, Bytes::copy_from_slice(bytes));
             assert!(decoded.is_none() || bytes == vote);
         });
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::seq::IteratorRandom;
-use tallyhouse_ledger::{Genesis, MAX_BLOCK_RECORDS, Membership, Record, RecordSource};
+use tallyhouse_ledger::{MAX_BLOCK_RECORDS, Membership, Record, RecordSource, ValidatorSet};
 use tallyhouse_primitives::{ClusterId, Digest, codec};
 use tallyhouse_rpc::RpcError;
 
@@ -213,11 +213,12 @@ impl Mempool {
     /// Returns the records to offer to a block, round robin over the sources: every source's first
     /// record precedes any second one. Users and nodes get equal numbers when both have enough.
     /// A record is left out until its broadcast can have finished, or until peers have fetched it.
-    pub fn select_records(&self, now_ms: u64, genesis: &Genesis) -> Vec<Arc<CheckedRecord>> {
-        let (validator_count, quorum) = (
-            genesis.validators().cluster_count(),
-            genesis.validators().quorum(),
-        );
+    pub fn select_records(
+        &self,
+        now_ms: u64,
+        validators: &ValidatorSet,
+    ) -> Vec<Arc<CheckedRecord>> {
+        let (validator_count, quorum) = (validators.cluster_count(), validators.quorum());
         let get_received_at_ms = |entry: &CheckedRecord| self.pending[&entry.digest].received_at_ms;
         let is_broadcast = |entry: &CheckedRecord| {
             if entry.is_announced {
@@ -320,7 +321,7 @@ pub(super) mod tests {
     }
 
     fn select_records(mempool: &Mempool) -> Vec<Arc<CheckedRecord>> {
-        mempool.select_records(1, TestChain::new(4, 1).state.genesis())
+        mempool.select_records(1, TestChain::new(4, 1).genesis.validators())
     }
 
     #[test]

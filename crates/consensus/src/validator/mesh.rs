@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    num::NonZeroUsize,
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -13,10 +13,10 @@ use commonware_cryptography::{
     ed25519::{PrivateKey, PublicKey},
 };
 use commonware_p2p::{
-    Blocker as _, Message, Receiver as _, Recipients, Sender as _,
+    Blocker as _, Receiver as _, Recipients, Sender as _,
     authenticated::lookup::{self, Network},
 };
-use commonware_runtime::{Handle, Quota, tokio::Context};
+use commonware_runtime::{Handle, Quota, Supervisor, tokio::Context};
 use commonware_stream::{
     Upgrader,
     cups::{self, Cups},
@@ -25,13 +25,16 @@ use commonware_stream::{
 use commonware_utils::{NZU32, NZUsize};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Block, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, Record, Rejection};
+use tallyhouse_ledger::{
+    Block, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, Record, Rejection, ValidatorSet,
+};
 use tallyhouse_primitives::{ClusterId, Digest, codec};
 use tallyhouse_rpc::{MAX_ROUND_TRIP, RecordSink, RpcError};
 use tokio::{task::JoinSet, time::timeout};
 
 use super::{
     Validator,
+    channels::EpochChannels,
     compact_block::CompactBlock,
     mempool::{CheckedRecord, is_user_source},
 };
@@ -47,38 +50,12 @@ const BLOCK_EXPANSION_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_EXPANSIONS_PER_PEER: usize = 4;
 pub(super) const PING_INTERVAL: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT_SECONDS: u32 = 5;
+/// The validators that can join before the mesh must restart. Each takes preallocated slots. The
+/// number is random, so that validators restart at different times.
+const SPARE_PEER_COUNTS: Range<usize> = 3..7;
 
 pub(super) type Sender = lookup::Sender<PublicKey, Context>;
-type Receiver = lookup::Receiver<PublicKey>;
-
-/// A channel of the mesh that successive engines read, one at a time.
-#[derive(Debug, Clone)]
-pub(super) struct SharedReceiver {
-    inner: Arc<tokio::sync::Mutex<Receiver>>,
-    capacity: NonZeroUsize,
-}
-
-impl SharedReceiver {
-    fn new(receiver: Receiver) -> Self {
-        Self {
-            capacity: receiver.capacity(),
-            inner: Arc::new(receiver.into()),
-        }
-    }
-}
-
-impl commonware_p2p::Receiver for SharedReceiver {
-    type Error = <Receiver as commonware_p2p::Receiver>::Error;
-    type PublicKey = PublicKey;
-
-    async fn recv(&mut self) -> Result<Message<PublicKey>, Self::Error> {
-        self.inner.lock().await.recv().await
-    }
-
-    fn capacity(&self) -> NonZeroUsize {
-        self.capacity
-    }
-}
+pub(super) type Receiver = lookup::Receiver<PublicKey>;
 
 pub(super) struct Mesh {
     validator: Arc<Validator>,
@@ -90,15 +67,15 @@ pub(super) struct Mesh {
 
 pub(super) struct Connections {
     pub mesh: Arc<Mesh>,
-    /// For votes, certificates and the resolver.
-    pub engine_channels: [(Sender, SharedReceiver); 3],
+    pub engine_channels: EpochChannels,
+    pub max_peer_count: usize,
     pub blocker: lookup::Oracle<PublicKey>,
 }
 
-/// Adapts commonware's production settings to a fixed set of validators that must reconnect within
+/// Adapts commonware's production settings to a known set of validators that must reconnect within
 /// seconds.
 fn adapt_config(config: &mut lookup::Config<impl Upgrader>, validator_count: u32) {
-    // Addresses come only from the genesis file, which may name a private network.
+    // Addresses come only from the membership, which may name a private network.
     config.allow_private_ips = true;
     config.bypass_ip_check = true;
     // Every further set would multiply the preallocated slots.
@@ -128,6 +105,7 @@ fn adapt_config(config: &mut lookup::Config<impl Upgrader>, validator_count: u32
 pub(super) fn connect_validators(
     context: Context,
     validator: &Arc<Validator>,
+    validators: &ValidatorSet,
 ) -> (Connections, Handle<()>) {
     let node = &validator.node.config;
     let signer = PrivateKey::decode(node.key.to_seed().to_vec());
@@ -137,26 +115,21 @@ pub(super) fn connect_validators(
         max_handshake_age: Duration::from_secs(30),
         version: sake::Version::V1,
     };
+    let max_peer_count = validators.cluster_count() + rand::random_range(SPARE_PEER_COUNTS);
     // Quotas are per peer, and commonware preallocates two slots per peer and message of a burst.
-    let burst = (CHANNEL_CAPACITY / node.genesis.validators().cluster_count() as u32).max(64);
+    let burst = (CHANNEL_CAPACITY / max_peer_count as u32).max(64);
     let mut config = lookup::Config::recommended(
         Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
-        &[node.genesis.get_consensus_namespace().as_slice(), b"/mesh"].concat(),
+        &[validators.get_consensus_namespace().as_slice(), b"/mesh"].concat(),
         validator.config().listen_address,
-        NZUsize!(node.genesis.validators().cluster_count()),
+        NZUsize!(max_peer_count),
         MAX_MESSAGE_BYTES as u32,
         NZUsize!(burst as usize),
     );
-    adapt_config(
-        &mut config,
-        node.genesis.validators().cluster_count() as u32,
-    );
-    let (mut network, oracle) = Network::new(context, config);
+    adapt_config(&mut config, validators.cluster_count() as u32);
+    let (mut network, oracle) = Network::new(context.child("network"), config);
     let quota = Quota::per_second(NZU32!(1_024)).allow_burst(NZU32!(burst));
-    let engine_channels = [0, 1, 2].map(|id| {
-        let (sender, receiver) = network.register(id, quota);
-        (sender, SharedReceiver::new(receiver))
-    });
+    let engine_channels = EpochChannels::new(&context, |id| network.register(id, quota));
     let (block_sender, blocks) =
         network.register(3, Quota::per_second(NZU32!(16)).allow_burst(NZU32!(4)));
     let record_channels = [4, 5].map(|id| network.register(id, quota));
@@ -176,6 +149,7 @@ pub(super) fn connect_validators(
     let connections = Connections {
         mesh,
         engine_channels,
+        max_peer_count,
         blocker: oracle,
     };
     (connections, network.start())
@@ -240,11 +214,19 @@ async fn receive_records(
         }
         let validator = validator.clone();
         let result = run_blocking(move || {
-            let record = codec::decode(message.as_ref()).map_err(RpcError::invalid)?;
+            let record: Record = codec::decode(message.as_ref()).map_err(RpcError::invalid)?;
+            let may_have_other_key = !is_user_source(&record.get_source())
+                && validator
+                    .node
+                    .replica
+                    .get_header()
+                    .get_rules()
+                    .has_membership_changes;
             // The sender's membership, state and mempool may differ, so it is not at fault for an
-            // unknown signer or a refused admission.
+            // unknown signer, a replaced key or a refused admission.
             match check_record(&validator, record) {
                 Err(Rejection::UnknownNode(_)) => {}
+                Err(Rejection::InvalidSignature(_)) if may_have_other_key => {}
                 result => _ = admit_record(&validator, result?),
             }
             Ok::<_, RpcError>(())

@@ -4,6 +4,7 @@ mod addresses;
 mod announcements;
 mod application;
 mod candidates;
+mod channels;
 mod committee;
 mod compact_block;
 mod dialing;
@@ -32,7 +33,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -48,14 +49,17 @@ use tallyhouse_rpc::{
         RecoveryReport,
     },
 };
-use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot, watch};
 
 use self::{
+    addresses::MeshPeer,
     candidates::{BlockId, Candidates},
     committee::Committee,
+    engine::{EngineExit, EngineStart},
     mempool::Mempool,
     peer_votes::PeerVotes,
     recovery::Resumption,
+    timeouts::TimeoutScale,
 };
 use crate::{Node, ValidatorConfig, run_blocking};
 pub use elector::elect_leader;
@@ -64,10 +68,14 @@ const WRITE_PROBE_BYTES: usize = 256 << 10;
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(600);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
+/// The epoch in which a validator may vote, why, and the votes that its peers have reported.
+type Recovery = (Arc<Committee>, Resumption, BTreeSet<Bytes>);
+
 /// The state of a validator that outlives a run of the engine.
 pub(crate) struct Validator {
     node: Arc<Node>,
-    committee: Committee,
+    /// The validators of the block after the tip.
+    peers: watch::Sender<Vec<MeshPeer>>,
     candidates: Candidates,
     mempool: Mutex<Mempool>,
     /// Wakes all waiters when a record enters the mempool.
@@ -91,7 +99,7 @@ impl Validator {
         std::net::TcpListener::bind(config.listen_address)
             .with_context(|| format!("cannot listen on {}", config.listen_address))?;
         let validator = Arc::new(Self {
-            committee: Committee::new(&node.config.genesis, node.config.node.cluster, &config.key)?,
+            peers: watch::Sender::default(),
             candidates: Candidates::new(node.replica.clone(), stored),
             mempool: Mutex::default(),
             record_arrival: Notify::new(),
@@ -151,7 +159,8 @@ impl Validator {
 
     /// Returns the cluster of `peer`, unless a simulated partition drops its messages.
     fn identify_peer(&self, peer: &PublicKey) -> Option<ClusterId> {
-        let cluster = self.committee.find_cluster(peer);
+        let cluster =
+            (self.peers.borrow().iter()).find_map(|x| (x.key == *peer).then_some(x.cluster));
         cluster.filter(|cluster| !self.node.config.misbehavior.is_unreachable(*cluster))
     }
 
@@ -183,17 +192,32 @@ impl Validator {
         self.node.config.directory.join("votes")
     }
 
-    /// Keeps the journal's directory, which may be a mount point or a link.
-    async fn discard_journal(&self) {
-        for is_twin in [false, true] {
-            let partition = journal::get_partition_name(&self.node.config.genesis, is_twin);
-            let path = self.get_journal_directory().join(partition);
-            if let Err(error) = tokio::fs::remove_dir_all(&path).await
-                && error.kind() != io::ErrorKind::NotFound
-            {
-                tracing::warn!(path = %path.display(), %error, "cannot remove obsolete votes");
-            }
+    /// Returns the validators of the block after the tip, if this is one of them.
+    fn find_committee(&self) -> anyhow::Result<Option<Arc<Committee>>> {
+        let committee = Committee::new(&self.node.replica.get_validators(), &self.config().key)?;
+        Ok(committee.map(Arc::new))
+    }
+
+    /// Makes the start of the epoch of `committee` durable, and then discards earlier votes. After a
+    /// power loss, the validators that could finalize the previous epoch again may be gone.
+    async fn enter_epoch(&self, committee: &Arc<Committee>) -> io::Result<()> {
+        let (node, epoch) = (&self.node, committee.validators.epoch());
+        if let Some(chain) = node.replica.get_chain().filter(|_| epoch > 0) {
+            node.store
+                .clone()
+                .persist_finalized(chain.get_latest())
+                .await?;
+            self.peer_votes.start_epoch(committee.get_epoch());
+            self.remove_journals(committee, epoch).await;
+            let validator_count = committee.members.len();
+            tracing::info!(epoch, validator_count, "entering an epoch");
         }
+        Ok(())
+    }
+
+    async fn remove_journals(&self, committee: &Arc<Committee>, end_epoch: u64) {
+        let (directory, committee) = (self.get_journal_directory(), committee.clone());
+        run_blocking(move || journal::remove_journals(&directory, &committee, end_epoch)).await
     }
 
     /// Returns once the disk accepts a write, and reports the cause until then. commonware's
@@ -227,7 +251,7 @@ impl Validator {
         let mut paths = store.list_unreadable_files();
         paths.extend(journal::list_unreadable_files(
             &self.get_journal_directory(),
-            &replica.genesis,
+            &replica.get_validators(),
         ));
         let was_reported = self
             .has_unreadable_files
@@ -242,7 +266,7 @@ impl Validator {
     }
 
     /// Waits until this validator may vote, and retries its unreadable files meanwhile.
-    async fn recover_state(self: &Arc<Self>) -> io::Result<(Resumption, BTreeSet<Bytes>)> {
+    async fn recover_state(self: &Arc<Self>, start_time: Instant) -> anyhow::Result<Recovery> {
         let (node, outcome) = (&self.node, SetOnce::new());
         let recovery = async {
             if node.store.has_unreadable_snapshot() && node.replica.get_chain().is_none() {
@@ -253,7 +277,7 @@ impl Validator {
                 node.replica.wait_until(|_| true).await;
             }
             self.wait_until_writable().await;
-            _ = outcome.set(recovery::wait_until_safe_to_vote(node).await);
+            _ = outcome.set(self.wait_for_own_epoch(start_time).await?);
             Ok(())
         };
         // It is not cancelled, since a reload must end before the first write.
@@ -265,17 +289,37 @@ impl Validator {
                 let validator = self.clone();
                 run_blocking(move || validator.check_stored_files()).await?;
             }
-            io::Result::Ok(())
+            anyhow::Ok(())
         };
         tokio::try_join!(recovery, retries)?;
         node.store.discard_unreadable_files();
         Ok(outcome.into_inner().expect("the recovery has ended"))
     }
 
+    /// Follows the epochs until one includes this validator, and it is safe to vote in that one.
+    async fn wait_for_own_epoch(&self, start_time: Instant) -> anyhow::Result<Recovery> {
+        loop {
+            let validators = self.node.replica.get_validators();
+            let next_epoch =
+                (self.node.replica).wait_until(|tip| tip.get_next_epoch() > validators.epoch());
+            let Some(committee) = Committee::new(&validators, &self.config().key)? else {
+                next_epoch.await;
+                continue;
+            };
+            tokio::select! {
+                biased;
+                _ = next_epoch => {}
+                (resumption, votes) = recovery::wait_until_safe_to_vote(&self.node, &validators, start_time) => {
+                    return Ok((Arc::new(committee), resumption, votes));
+                }
+            }
+        }
+    }
+
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         tokio::select! {
             result = self.clone().supervise_engine() => result,
-            never = self.committee.addresses.resolve_names() => match never {},
+            Err(error) = addresses::follow_validators(&self.node.replica, &self.peers) => Err(error),
             () = self.peer_votes.write_changes() => Ok(()),
         }
     }
@@ -283,32 +327,47 @@ impl Validator {
     /// Runs the engine, and recovers again whenever it stops. commonware panics on a corrupt
     /// journal and on a failed write, and the node keeps following the chain meanwhile.
     async fn supervise_engine(self: Arc<Self>) -> anyhow::Result<()> {
+        let mut recovery_time = self.node.start_time;
         loop {
-            let (resumption, votes) = self.recover_state().await?;
-            let directory = self.get_journal_directory();
+            let (committee, resumption, votes) = self.recover_state(recovery_time).await?;
+            if let Err(error) = self.enter_epoch(&committee).await {
+                tracing::error!(%error, "cannot vote until the start of the epoch is stored");
+                tokio::time::sleep(RESTART_DELAY).await;
+                continue;
+            }
             let is_chain_running = resumption == Resumption::AfterNewFinalization;
             if is_chain_running {
                 // Every earlier vote is for a view at or below the tip, where the engine starts.
-                self.discard_journal().await;
+                self.remove_journals(&committee, committee.validators.epoch() + 1)
+                    .await;
             }
             let height = self.node.replica.get_header().height;
             tracing::info!(?resumption, height, "starting to vote");
+            let start = EngineStart {
+                committee,
+                recovery_time,
+                is_chain_running,
+                timeouts: TimeoutScale::INITIAL,
+            };
             // Dropping either sender, by cancellation or by a panic, wakes the other side.
             let (_stop_guard, stop) = oneshot::channel::<()>();
-            let (exit_guard, exit) = oneshot::channel::<()>();
+            let (exit_sender, exit) = oneshot::channel();
             let validator = self.clone();
             std::thread::Builder::new()
                 .name("validator".into())
                 .spawn(move || {
-                    let _exit_guard = exit_guard;
-                    engine::run_engine(&validator, is_chain_running, votes, stop);
+                    _ = exit_sender.send(engine::run_engine(&validator, start, votes, stop))
                 })?;
-            _ = exit.await;
+            let exit = exit.await;
             let validator = self.clone();
             run_blocking(move || validator.check_stored_files()).await?;
             self.node.submitter.set_local_sink(None);
-            tracing::error!(journal = %directory.display(), "the consensus engine stopped");
-            tokio::time::sleep(RESTART_DELAY).await;
+            if !matches!(exit, Ok(EngineExit::EpochEnded)) {
+                let directory = self.get_journal_directory();
+                tracing::error!(journal = %directory.display(), "the consensus engine stopped");
+                tokio::time::sleep(RESTART_DELAY).await;
+                recovery_time = Instant::now();
+            }
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, fs, io, os::unix::fs::FileExt, path::PathBuf, time::Duration};
 
 use bytes::Bytes;
-use commonware_codec::Encode;
-use commonware_consensus::{Viewable, simplex::types::Vote};
+use commonware_codec::{DecodeExt, Encode};
+use commonware_consensus::{Epochable, Viewable, simplex::types::Vote, types::Epoch};
 use parking_lot::Mutex;
 use tallyhouse_primitives::{ClusterId, codec};
 use tallyhouse_rpc::messages::sync::{MAX_REPORTED_VOTES, ViewEvidence};
@@ -85,6 +85,18 @@ impl PeerVotes {
             certificate: self.certificate.lock().as_ref().map(Encode::encode),
             notarize_votes: notarize_votes.cloned().collect(),
         }
+    }
+
+    /// Forgets the votes and the certificate of epochs before `epoch`, whose views would collide with its own.
+    pub fn start_epoch(&self, epoch: Epoch) {
+        for signer_votes in self.votes.lock().values_mut() {
+            signer_votes.retain(|_, bytes| {
+                SimplexVote::decode(bytes.clone()).is_ok_and(|x| x.epoch() >= epoch)
+            });
+        }
+        self.certificate
+            .lock()
+            .take_if(|certificate| certificate.epoch() < epoch);
     }
 
     pub fn prune_votes(&self, finalized_view: u64) {

@@ -10,6 +10,7 @@ use std::{
 use bytes::Bytes;
 use futures::future;
 use rand::seq::IteratorRandom;
+use tallyhouse_ledger::{Header, ValidatorSet};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
     MAX_ROUND_TRIP,
@@ -40,20 +41,27 @@ pub(super) enum Resumption {
     AfterStoppedChain,
 }
 
-/// Also returns the unverified votes that peers attribute to this validator.
-pub(super) async fn wait_until_safe_to_vote(node: &Node) -> (Resumption, BTreeSet<Bytes>) {
+/// Returns whether the final `header` proves that no view after it had started at `start_time`.
+pub(super) fn is_notarized_after(node: &Node, header: &Header, start_time: Instant) -> bool {
     // A header's timestamp is at most one skew ahead of its voters' clocks, which are at most one
     // skew ahead of this clock.
     let skew_ms = node.config.genesis.parameters().max_clock_skew_ms;
-    let start_time = Instant::now();
-    let get_min_timestamp_ms =
-        || convert_to_wall_time_ms(&node.config.clock, start_time) + 2 * skew_ms;
+    header.timestamp_ms > convert_to_wall_time_ms(&node.config.clock, start_time) + 2 * skew_ms
+}
+
+/// Waits until this validator may vote among `validators`. It has cast no vote in their epoch since
+/// `start_time`. Also returns the unverified votes that peers attribute to it.
+pub(super) async fn wait_until_safe_to_vote(
+    node: &Node,
+    validators: &ValidatorSet,
+    start_time: Instant,
+) -> (Resumption, BTreeSet<Bytes>) {
     tokio::select! {
         biased;
-        _ = node.replica.wait_until(|header| header.timestamp_ms > get_min_timestamp_ms()) => {
+        _ = node.replica.wait_until(|header| is_notarized_after(node, header, start_time)) => {
             (Resumption::AfterNewFinalization, BTreeSet::new())
         }
-        votes = wait_for_stopped_chain(node) => (Resumption::AfterStoppedChain, votes),
+        votes = wait_for_stopped_chain(node, validators) => (Resumption::AfterStoppedChain, votes),
     }
 }
 
@@ -71,16 +79,16 @@ type PeerReports = watch::Sender<BTreeMap<NodeId, PeerReport>>;
 /// Returns the reported votes once a quorum, this validator included, reports a stopped chain at or
 /// below the tip. A peer that claims a greater height counts only once its blocks are imported, so
 /// a false claim removes nobody but that peer from the quorum.
-async fn wait_for_stopped_chain(node: &Node) -> BTreeSet<Bytes> {
-    let (genesis, reports) = (&node.config.genesis, PeerReports::default());
-    let peers = list_other_validators(genesis, node.config.node.cluster);
+async fn wait_for_stopped_chain(node: &Node, validators: &ValidatorSet) -> BTreeSet<Bytes> {
+    let reports = PeerReports::default();
+    let peers = list_other_validators(validators, node.config.node.cluster);
     let polls = peers
         .iter()
         .map(|peer| Box::pin(poll_reports(node, *peer, &reports)));
     let has_quorum = |reports: &BTreeMap<NodeId, PeerReport>| {
         let tip_height = node.replica.get_header().height;
         let heights = reports.values().filter_map(|report| report.stopped_height);
-        1 + heights.filter(|height| *height <= tip_height).count() >= genesis.validators().quorum()
+        1 + heights.filter(|height| *height <= tip_height).count() >= validators.quorum()
     };
     let mut receiver = reports.subscribe();
     let quorum = async {

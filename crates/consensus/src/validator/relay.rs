@@ -21,7 +21,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients, Sender};
 use commonware_runtime::IoBufs;
 use parking_lot::Mutex;
-use tallyhouse_ledger::Genesis;
+use tallyhouse_ledger::ValidatorSet;
 use tallyhouse_primitives::{ClusterId, FormatRules};
 
 use super::{
@@ -55,13 +55,13 @@ pub(super) enum Channel {
 }
 
 pub(super) struct RelayRouter {
-    genesis: Arc<Genesis>,
+    validators: Arc<ValidatorSet>,
     own_cluster: ClusterId,
     keys: HashMap<ClusterId, PublicKey>,
     progress: Mutex<Progress>,
 }
 
-/// The highest views and the newest format that this validator has seen.
+/// The highest views of Simplex and the newest format that this validator has seen.
 #[derive(Default)]
 struct Progress {
     format_version: u16,
@@ -86,12 +86,12 @@ pub(super) struct PendingSend<'a, S> {
 
 impl RelayRouter {
     pub fn new(
-        genesis: Arc<Genesis>,
+        validators: Arc<ValidatorSet>,
         own_cluster: ClusterId,
         members: &[(PublicKey, ClusterId)],
     ) -> Arc<Self> {
         Arc::new(Self {
-            genesis,
+            validators,
             own_cluster,
             keys: (members.iter().map(|(key, cluster)| (*cluster, key.clone()))).collect(),
             progress: Mutex::default(),
@@ -140,8 +140,8 @@ impl RelayRouter {
         if !is_vote {
             progress.notarized_view = progress.notarized_view.max(view);
         }
-        let views = view..view + RELAY_COUNT;
-        let relays = Vec::from_iter(views.map(|view| elect_leader(&self.genesis, view)));
+        let views = (self.validators.view_offset() + view..).take(RELAY_COUNT as usize);
+        let relays = Vec::from_iter(views.map(|view| elect_leader(&self.validators, view)));
         // Simplex skips a silent leader only if it has recently heard from a quorum of the others.
         let is_next_leader_silent =
             (progress.voted_views.get(&relays[1])).is_none_or(|voted| voted + 1 < view);
@@ -245,8 +245,8 @@ mod tests {
 
     use super::{
         super::committee::{
-            EPOCH, SimplexFinalization,
-            tests::{create_sized_committee, sign_nullify},
+            SimplexFinalization,
+            tests::{EPOCH, create_sized_committee, sign_nullify},
         },
         *,
     };
@@ -297,9 +297,16 @@ mod tests {
         fn new(own_view: u64, voted_view: u64) -> Self {
             let (mut chain, committee) = create_sized_committee(CLUSTER_COUNT as u16, ClusterId(0));
             chain.commit_records(&[]);
-            let own_cluster = elect_leader(&chain.genesis, own_view);
-            let router = RelayRouter::new(chain.genesis.clone(), own_cluster, &committee.members);
-            router.record_vote(elect_leader(&chain.genesis, VIEW + 1), voted_view);
+            let own_cluster = elect_leader(chain.genesis.validators(), own_view);
+            let router = RelayRouter::new(
+                chain.genesis.validators().clone(),
+                own_cluster,
+                &committee.members,
+            );
+            router.record_vote(
+                elect_leader(chain.genesis.validators(), VIEW + 1),
+                voted_view,
+            );
             router.set_format_version(chain.state.header().version);
             Self {
                 router,
@@ -367,7 +374,7 @@ mod tests {
     async fn a_running_chain_sends_votes_only_to_relays() {
         let fixture = Fixture::new(VIEW + 9, VIEW - 1);
         for view in VIEW..VIEW + 4 {
-            let next_leader = elect_leader(&fixture.router.genesis, view + 1);
+            let next_leader = elect_leader(&fixture.router.validators, view + 1);
             fixture.router.record_vote(next_leader, view - 1);
             fixture.send_messages(view, 4);
         }

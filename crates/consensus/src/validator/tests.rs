@@ -1,5 +1,7 @@
 //! Quorums of real engines in one process, which start from prepared journals and logs.
 
+mod handover;
+
 use std::{fs, net::Ipv4Addr, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use commonware_consensus::{
@@ -16,12 +18,12 @@ use tallyhouse_ledger::{
     },
 };
 use tallyhouse_primitives::{ClusterId, Identity};
-use tallyhouse_rpc::{Clock, Pool, Router, serve_router};
+use tallyhouse_rpc::{Clock, MembershipTracker, Pool, Router, serve_router};
 use tempfile::TempDir;
 use tokio::{net::TcpListener, task::JoinSet, time::timeout};
 
 use super::{
-    committee::{Committee, EPOCH, Payload, Scheme, SimplexArtifact, SimplexVote},
+    committee::{Committee, Payload, Scheme, SimplexArtifact, SimplexVote},
     journal::{append_artifacts, get_partition_name},
     peer_votes::PeerVotes,
 };
@@ -36,25 +38,39 @@ use crate::{
 const TIMEOUT: Duration = Duration::from_secs(120);
 const RECIPIENT: Identity = Identity([7; 32]);
 
-/// A stopped network of `3f + 1` validators, whose blocks are not final. The first has a transfer.
+/// A stopped network. The blocks of `chain` are not final, and the first of them has a transfer.
 struct Fixture {
     chain: TestChain,
-    schemes: Vec<Scheme>,
+    /// The blocks before those of `chain`.
+    final_blocks: Vec<Block>,
+    /// Of the epoch of the last block.
+    committees: Vec<Committee>,
     directory: TempDir,
 }
 
-fn build_proposal(block: &Block) -> Proposal<Payload> {
-    let header = &block.header;
-    Proposal::new(
-        Round::new(EPOCH, View::new(header.view)),
-        View::new(header.parent_view),
-        Payload::from(header.compute_digest().0),
-    )
-}
-
 impl Fixture {
+    /// Returns a network of `3f + 1` validators.
     fn new(max_faulty_clusters: u16, block_count: usize) -> Self {
-        let mut config = build_genesis_config(3 * max_faulty_clusters + 1, 1);
+        let mut fixture = Self::from_chain(Self::create_chain(
+            3 * max_faulty_clusters + 1,
+            max_faulty_clusters,
+        ));
+        (1..block_count).for_each(|_| drop(fixture.chain.commit_records(&[])));
+        fixture
+    }
+
+    fn build_proposal(&self, block: &Block) -> Proposal<Payload> {
+        let (header, committee) = (&block.header, &self.committees[0]);
+        let view_offset = committee.validators.view_offset();
+        Proposal::new(
+            Round::new(committee.get_epoch(), View::new(header.view - view_offset)),
+            View::new(header.parent_view - view_offset),
+            Payload::from(header.compute_digest().0),
+        )
+    }
+
+    fn create_chain(cluster_count: u16, max_faulty_clusters: u16) -> TestChain {
+        let mut config = build_genesis_config(cluster_count, 1);
         config.max_faulty_clusters = max_faulty_clusters;
         // A loopback address of its own keeps the ports free after these listeners close.
         let host = Ipv4Addr::new(
@@ -74,7 +90,12 @@ impl Fixture {
                 listeners.push(listener);
             }
         }
-        let mut chain = TestChain::from_config(config);
+        TestChain::from_config(config)
+    }
+
+    /// Makes the blocks of `chain` final, and adds that of the transfer.
+    fn from_chain(mut chain: TestChain) -> Self {
+        let final_blocks = std::mem::take(&mut chain.blocks);
         let transfer = Operation::Transfer {
             recipient: RECIPIENT,
             amount: 1,
@@ -82,27 +103,21 @@ impl Fixture {
         chain
             .execute_operation(&derive_user_key(0), transfer)
             .unwrap();
-        (1..block_count).for_each(|_| drop(chain.commit_records(&[])));
-        let create_scheme = |id| {
-            Committee::new(&chain.genesis, id, &derive_validator_key(id))
-                .unwrap()
-                .scheme
-        };
-        let schemes = chain
-            .genesis
-            .validators()
-            .list_clusters()
-            .map(create_scheme)
-            .collect();
+        let validators = chain.epochs.latest();
+        let create_committee = |id| Committee::new(validators, &derive_validator_key(id)).unwrap();
         Self {
+            committees: validators
+                .list_clusters()
+                .filter_map(create_committee)
+                .collect(),
             chain,
-            schemes,
+            final_blocks,
             directory: TempDir::new().unwrap(),
         }
     }
 
     fn list_quorum(&self) -> Range<usize> {
-        0..self.chain.genesis.validators().quorum()
+        0..self.committees[0].validators.quorum()
     }
 
     fn get_directory(&self, index: usize) -> PathBuf {
@@ -110,28 +125,41 @@ impl Fixture {
     }
 
     fn sign_notarize(&self, index: usize, block: &Block) -> Notarize<Scheme, Payload> {
-        Notarize::sign(&self.schemes[index], build_proposal(block)).unwrap()
+        Notarize::sign(&self.committees[index].scheme, self.build_proposal(block)).unwrap()
     }
 
     fn sign_nullify(&self, index: usize, block: &Block) -> SimplexArtifact {
         Artifact::Nullify(
-            Nullify::sign::<Payload>(&self.schemes[index], build_proposal(block).round).unwrap(),
+            Nullify::sign::<Payload>(
+                &self.committees[index].scheme,
+                self.build_proposal(block).round,
+            )
+            .unwrap(),
         )
     }
 
     fn certify_block(&self, signers: Range<usize>, block: &Block) -> [SimplexArtifact; 2] {
         let votes = Vec::from_iter(signers.map(|index| self.sign_notarize(index, block)));
-        let notarization =
-            Notarization::from_notarizes(&self.schemes[0], non_empty![@votes.iter()], &Sequential);
+        let notarization = Notarization::from_notarizes(
+            &self.committees[0].scheme,
+            non_empty![@votes.iter()],
+            &Sequential,
+        );
         [
             Artifact::Notarization(notarization.unwrap()),
-            Artifact::Certification(build_proposal(block).round, true),
+            Artifact::Certification(self.build_proposal(block).round, true),
         ]
     }
 
     fn store_blocks(&self, index: usize) {
         let (store, _) =
             Store::open(&self.get_directory(index), &create_replica(&self.chain)).unwrap();
+        for block in &self.final_blocks {
+            let certified = self.chain.certify_header(&block.header, usize::MAX);
+            store
+                .append_entry(&Entry::Finalized(block.clone(), certified.into()))
+                .unwrap();
+        }
         for block in &self.chain.blocks {
             store
                 .append_entry(&Entry::Candidate(block.clone()))
@@ -143,14 +171,7 @@ impl Fixture {
         let config =
             runtime::Config::new().with_storage_directory(self.get_directory(index).join("votes"));
         runtime::Runner::new(config)
-            .start(|context| {
-                append_artifacts(
-                    context,
-                    &self.chain.genesis,
-                    &self.schemes[index],
-                    artifacts,
-                )
-            })
+            .start(|context| append_artifacts(context, &self.committees[index], artifacts))
             .unwrap();
     }
 
@@ -158,8 +179,9 @@ impl Fixture {
     /// and the notarize votes of `notarizers`. Returns the finalize vote.
     fn store_lost_finalize_vote(&self, notarizers: Range<usize>) -> SimplexVote {
         let block = &self.chain.blocks[0];
-        let finalize =
-            Vote::Finalize(Finalize::sign(&self.schemes[0], build_proposal(block)).unwrap());
+        let finalize = Vote::Finalize(
+            Finalize::sign(&self.committees[0].scheme, self.build_proposal(block)).unwrap(),
+        );
         for index in self.list_quorum().skip(1) {
             self.store_blocks(index);
             self.store_journal(
@@ -204,7 +226,10 @@ impl Fixture {
                 .expect("the chain resumes");
             assert_eq!(chain.get_latest().state.get_account(RECIPIENT).balance, 1);
             assert!(chain.get_latest().height() > self.chain.state.header().height);
-            chain.list_after(0)[0].certified.verify(genesis).unwrap();
+            let blocks = chain.list_after(0);
+            for block in [&blocks[0], &blocks[blocks.len() - 1]] {
+                self.chain.epochs.verify_header(&block.certified).unwrap();
+            }
         }
     }
 }
@@ -223,15 +248,17 @@ async fn start_validator(
     let listener = TcpListener::bind(&addresses.nodes[0].address)
         .await
         .unwrap();
-    let membership = genesis.initial_membership().clone();
+    let tracker = Arc::new(MembershipTracker::open(genesis.clone(), &directory));
+    let memberships = tracker.subscribe();
     tokio::spawn(serve_router(
         listener,
-        move || membership.clone(),
+        move || memberships.borrow().clone(),
         key.clone(),
         router.clone(),
     ));
     let config = ConsensusConfig {
         genesis: genesis.clone(),
+        tracker,
         node,
         pool: Pool::new(genesis.clone(), Some(&key)),
         key,
@@ -316,7 +343,7 @@ fn damaged_journal_files_do_not_keep_a_needed_validator_out() {
         fixture.store_blocks(index);
         fixture.store_journal(index, &certificates);
     }
-    let partition = get_partition_name(&fixture.chain.genesis, false);
+    let partition = get_partition_name(fixture.chain.genesis.validators(), false);
     let entries = fs::read_dir(fixture.get_directory(0).join("votes").join(partition)).unwrap();
     let mut paths = Vec::from_iter(entries.map(|entry| entry.unwrap().path()));
     paths.sort();
@@ -332,6 +359,9 @@ fn encodings_match_their_pins() {
         .add_type::<Entry>("LogEntry")
         .add_type::<super::compact_block::CompactBlock>("CompactBlock")
         .add_type::<tallyhouse_ledger::Operation>("Operation")
+        .add_type::<tallyhouse_ledger::MembershipAction>("MembershipAction")
+        .add_type::<tallyhouse_ledger::MembershipChange>("MembershipChange")
+        .add_type::<tallyhouse_ledger::ParameterName>("ParameterName")
         .add_type::<tallyhouse_plan::QueryPlan>("QueryPlan")
         .check_suite("consensus");
 }

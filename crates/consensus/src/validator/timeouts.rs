@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tallyhouse_ledger::Genesis;
+use tallyhouse_ledger::ValidatorSet;
 use tallyhouse_primitives::ClusterId;
 
 use super::elect_leader;
@@ -49,14 +49,14 @@ impl TimeoutScale {
     };
 
     /// Returns the wait for a proposal, from the start of a view.
-    pub fn get_leader_timeout(self, genesis: &Genesis) -> Duration {
-        let view_timeout = Self::INITIAL.get_view_timeout(genesis);
+    pub fn get_leader_timeout(self, validators: &ValidatorSet) -> Duration {
+        let view_timeout = Self::INITIAL.get_view_timeout(validators);
         MAX_LEADER_TIMEOUT.min(view_timeout - MIN_VOTING_TIME) * self.leader_factor
     }
 
     /// Returns the wait for a certified notarization, from the start of a view.
-    pub fn get_view_timeout(self, genesis: &Genesis) -> Duration {
-        let share = FAULTY_LEADER_BUDGET / genesis.validators().max_faulty_clusters() as u32;
+    pub fn get_view_timeout(self, validators: &ValidatorSet) -> Duration {
+        let share = FAULTY_LEADER_BUDGET / validators.max_faulty_clusters() as u32;
         share.clamp(MIN_VIEW_TIMEOUT, MAX_VIEW_TIMEOUT) * self.view_factor
     }
 
@@ -73,38 +73,41 @@ impl TimeoutScale {
     }
 
     /// Keeps the view timeout if possible, since it bounds the delay that a faulty leader causes.
-    fn double_leader_timeout(self, genesis: &Genesis) -> Option<Self> {
+    fn double_leader_timeout(self, validators: &ValidatorSet) -> Option<Self> {
         let next = Self {
             leader_factor: 2 * self.leader_factor,
             ..self
         };
-        match next.has_voting_time(genesis) {
+        match next.has_voting_time(validators) {
             true => Some(next),
             false => self.double_timeouts(),
         }
     }
 
     /// Keeps the proposal timeout if possible.
-    fn halve_timeouts(self, genesis: &Genesis) -> Self {
+    fn halve_timeouts(self, validators: &ValidatorSet) -> Self {
         let mut next = Self {
             view_factor: self.view_factor.div_ceil(2),
             ..self
         };
-        if next == self || !next.has_voting_time(genesis) {
+        if next == self || !next.has_voting_time(validators) {
             next.leader_factor = self.leader_factor.div_ceil(2);
         }
         next
     }
 
-    fn has_voting_time(self, genesis: &Genesis) -> bool {
-        self.get_leader_timeout(genesis) < self.get_view_timeout(genesis)
+    fn has_voting_time(self, validators: &ValidatorSet) -> bool {
+        self.get_leader_timeout(validators) < self.get_view_timeout(validators)
     }
 
     /// Returns the largest share of its timeout that a step of `timing` takes.
-    fn compute_utilization(self, genesis: &Genesis, timing: &ViewTiming) -> f64 {
+    fn compute_utilization(self, validators: &ValidatorSet, timing: &ViewTiming) -> f64 {
         let steps = [
-            (timing.proposal_delay, self.get_leader_timeout(genesis)),
-            (timing.certification_delay, self.get_view_timeout(genesis)),
+            (timing.proposal_delay, self.get_leader_timeout(validators)),
+            (
+                timing.certification_delay,
+                self.get_view_timeout(validators),
+            ),
         ];
         let [proposal, certification] =
             steps.map(|(delay, timeout)| delay.unwrap_or_default().div_duration_f64(timeout));
@@ -134,7 +137,7 @@ pub(super) enum ViewOutcome {
 /// Derives the scale that an engine needs from the outcomes and durations of its views.
 pub(super) struct ViewMonitor {
     scale: TimeoutScale,
-    genesis: Arc<Genesis>,
+    validators: Arc<ValidatorSet>,
     /// Large enough that faulty clusters lead fewer than half of the views of a sample.
     sample_size: usize,
     decay_time: Instant,
@@ -154,16 +157,16 @@ pub(super) struct ViewMonitor {
 }
 
 impl ViewMonitor {
-    pub fn new(scale: TimeoutScale, genesis: &Arc<Genesis>, now: Instant) -> Self {
+    pub fn new(scale: TimeoutScale, validators: &Arc<ValidatorSet>, now: Instant) -> Self {
         Self {
             scale,
-            genesis: genesis.clone(),
-            sample_size: MIN_SAMPLE_VIEWS.max(6 * genesis.validators().max_faulty_clusters() + 2),
+            validators: validators.clone(),
+            sample_size: MIN_SAMPLE_VIEWS.max(6 * validators.max_faulty_clusters() + 2),
             decay_time: draw_decay_time(now),
-            last_view: 0,
+            last_view: validators.view_offset(),
             last_view_time: now,
             proposal_delay: None,
-            finalized_view: 0,
+            finalized_view: validators.view_offset(),
             stall_duration: Duration::ZERO,
             late_leaders: HashSet::new(),
             sample: VecDeque::new(),
@@ -178,10 +181,10 @@ impl ViewMonitor {
         }
         let delay = now - self.last_view_time;
         self.proposal_delay = Some(delay);
-        if delay > self.scale.get_leader_timeout(&self.genesis)
+        if delay > self.scale.get_leader_timeout(&self.validators)
             && (self.record_late_view(view) || self.is_leader_required(view))
         {
-            return self.scale.double_leader_timeout(&self.genesis);
+            return self.scale.double_leader_timeout(&self.validators);
         }
         None
     }
@@ -204,7 +207,7 @@ impl ViewMonitor {
             self.stall_duration += duration.min(stall_period / MIN_STALLED_VIEWS);
             tracing::debug!(view, ?outcome, ?duration, proposal_delay = ?self.proposal_delay, "a view ended");
             self.sample.push_front(ViewTiming {
-                leader: elect_leader(&self.genesis, view),
+                leader: elect_leader(&self.validators, view),
                 proposal_delay: self.proposal_delay.take(),
                 certification_delay: (outcome != ViewOutcome::Nullified).then_some(duration),
                 duration,
@@ -212,23 +215,23 @@ impl ViewMonitor {
             self.sample.truncate(self.sample_size);
             is_honest_view_late = is_current
                 && outcome == ViewOutcome::Certified
-                && duration > scale.get_view_timeout(&self.genesis)
+                && duration > scale.get_view_timeout(&self.validators)
                 && self.record_late_view(view);
         }
         if outcome == ViewOutcome::Finalized && view > self.finalized_view {
             (self.finalized_view, self.stall_duration) = (view, Duration::ZERO);
             // In a bare quorum, views whose proposal one validator misses alternate with timely ones.
-            let leader_timeout = Some(scale.get_leader_timeout(&self.genesis));
+            let leader_timeout = Some(scale.get_leader_timeout(&self.validators));
             let missed = (self.sample.iter())
                 .filter(|x| x.certification_delay.is_none() && x.proposal_delay > leader_timeout);
             self.late_leaders = missed.map(|timing| timing.leader).collect();
         }
-        let halved = scale.halve_timeouts(&self.genesis);
+        let halved = scale.halve_timeouts(&self.validators);
         let is_slow =
-            self.is_typical(|timing| scale.compute_utilization(&self.genesis, timing) > 1.0);
+            self.is_typical(|timing| scale.compute_utilization(&self.validators, timing) > 1.0);
         let is_fast = self.is_typical(|timing| {
             timing.certification_delay.is_some()
-                && halved.compute_utilization(&self.genesis, timing) < DECAY_MARGIN
+                && halved.compute_utilization(&self.validators, timing) < DECAY_MARGIN
         });
         if is_honest_view_late || is_slow || self.stall_duration >= stall_period {
             return scale.double_timeouts();
@@ -245,10 +248,10 @@ impl ViewMonitor {
     fn is_honest_leader_late(&self, scale: TimeoutScale) -> bool {
         let failed = self.sample.iter().filter(|timing| {
             timing.certification_delay.is_none()
-                || scale.compute_utilization(&self.genesis, timing) > 1.0
+                || scale.compute_utilization(&self.validators, timing) > 1.0
         });
         failed.clone().any(|x| x.certification_delay.is_some())
-            && count_leaders(failed) > self.genesis.validators().max_faulty_clusters()
+            && count_leaders(failed) > self.validators.max_faulty_clusters()
     }
 
     /// Returns the lowest scale with a shorter view timeout, if a slowdown has ended and a few
@@ -256,12 +259,9 @@ impl ViewMonitor {
     /// stop the chain in each rotation. Without such leaders the scale stays, because growing again
     /// in the next slowdown takes several failed views.
     fn find_recovered_scale(&self) -> Option<TimeoutScale> {
-        let (genesis, max_faulty) = (
-            &*self.genesis,
-            self.genesis.validators().max_faulty_clusters(),
-        );
+        let (validators, max_faulty) = (&*self.validators, self.validators.max_faulty_clusters());
         let is_sufficient = |scale: &TimeoutScale| {
-            let leader_timeout = scale.get_leader_timeout(genesis);
+            let leader_timeout = scale.get_leader_timeout(validators);
             let is_fast = |timing: &&ViewTiming| {
                 timing.proposal_delay.is_some()
                     && (timing.certification_delay).is_some_and(|x| x < leader_timeout)
@@ -269,14 +269,14 @@ impl ViewMonitor {
             let fast = self.sample.iter().take(3 * max_faulty + 1).filter(is_fast);
             // The views before the first fast one belong to the slowdown.
             let slow = (self.sample.iter().rev().skip_while(|x| !is_fast(x)))
-                .filter(|x| x.duration > scale.get_view_timeout(genesis));
+                .filter(|x| x.duration > scale.get_view_timeout(validators));
             let slow_leader_count = count_leaders(slow.clone());
             count_leaders(fast) > 2 * max_faulty
                 && slow_leader_count <= max_faulty
                 && slow.count() > slow_leader_count
         };
         let halve =
-            |x: &TimeoutScale| (*x != TimeoutScale::INITIAL).then(|| x.halve_timeouts(genesis));
+            |x: &TimeoutScale| (*x != TimeoutScale::INITIAL).then(|| x.halve_timeouts(validators));
         successors(Some(self.scale), halve)
             .filter(|scale| scale.view_factor < self.scale.view_factor)
             .filter(is_sufficient)
@@ -285,17 +285,17 @@ impl ViewMonitor {
 
     /// Returns whether an honest leader must have been late.
     fn record_late_view(&mut self, view: u64) -> bool {
-        self.late_leaders.insert(elect_leader(&self.genesis, view));
-        self.late_leaders.len() > self.genesis.validators().max_faulty_clusters()
+        self.late_leaders
+            .insert(elect_leader(&self.validators, view));
+        self.late_leaders.len() > self.validators.max_faulty_clusters()
     }
 
     /// Returns whether so many other leaders are absent that every quorum includes that of `view`.
     fn is_leader_required(&self, view: u64) -> bool {
-        let (genesis, leader) = (&self.genesis, elect_leader(&self.genesis, view));
+        let (validators, leader) = (&self.validators, elect_leader(&self.validators, view));
         let absent = (self.sample.iter())
             .filter(|x| x.leader != leader && x.proposal_delay.or(x.certification_delay).is_none());
-        count_leaders(absent) + genesis.validators().quorum()
-            >= genesis.validators().cluster_count()
+        count_leaders(absent) + validators.quorum() >= validators.cluster_count()
     }
 
     /// Returns whether the sample is complete, and most of its views satisfy `predicate`.
@@ -324,10 +324,13 @@ mod tests {
         scale: TimeoutScale,
         get_view: impl Fn(ClusterId) -> (u64, ViewOutcome),
     ) -> Option<(TimeoutScale, u64)> {
-        let (genesis, mut now) = (TestChain::new(4, 1).genesis, Instant::now());
-        let mut monitor = ViewMonitor::new(scale, &genesis, now);
+        let (validators, mut now) = (
+            TestChain::new(4, 1).genesis.validators().clone(),
+            Instant::now(),
+        );
+        let mut monitor = ViewMonitor::new(scale, &validators, now);
         (1..=500).find_map(|view| {
-            let (delay_ms, outcome) = get_view(elect_leader(&genesis, view));
+            let (delay_ms, outcome) = get_view(elect_leader(&validators, view));
             let delay = Duration::from_millis(delay_ms);
             now += 2 * delay;
             let next = monitor.record_proposal(view, now - delay);
@@ -338,9 +341,12 @@ mod tests {
     /// Repeats `views`, which are durations in ms with outcomes, for ten minutes with `f` = 6.
     /// Returns the first new factor, and the seconds until then.
     fn simulate_views(factor: u32, views: &[(u64, ViewOutcome)]) -> Option<(u32, u64)> {
-        let (genesis, start_time) = (TestChain::new(60, 1).genesis, Instant::now());
-        assert_eq!(genesis.validators().max_faulty_clusters(), 6);
-        let mut monitor = ViewMonitor::new(build_scale(factor, factor), &genesis, start_time);
+        let (validators, start_time) = (
+            TestChain::new(60, 1).genesis.validators().clone(),
+            Instant::now(),
+        );
+        assert_eq!(validators.max_faulty_clusters(), 6);
+        let mut monitor = ViewMonitor::new(build_scale(factor, factor), &validators, start_time);
         let mut elapsed = Duration::ZERO;
         for (view, (duration_ms, outcome)) in (1..).zip(views.iter().cycle()) {
             elapsed += Duration::from_millis(*duration_ms);
@@ -413,9 +419,12 @@ mod tests {
 
     impl SimulatedValidator {
         fn new() -> Self {
-            let (genesis, now) = (TestChain::new(4, 1).genesis, Instant::now());
+            let (validators, now) = (
+                TestChain::new(4, 1).genesis.validators().clone(),
+                Instant::now(),
+            );
             Self {
-                monitor: ViewMonitor::new(TimeoutScale::INITIAL, &genesis, now),
+                monitor: ViewMonitor::new(TimeoutScale::INITIAL, &validators, now),
                 now,
                 view: 0,
             }
@@ -432,12 +441,12 @@ mod tests {
             while self.now < end_time {
                 self.view += 1;
                 let (monitor, view) = (&mut self.monitor, self.view);
-                let (genesis, scale) = (monitor.genesis.clone(), monitor.scale);
+                let (validators, scale) = (monitor.validators.clone(), monitor.scale);
                 let (proposal_ms, certification_ms) =
-                    get_delays_ms([view - 1, view].map(|x| elect_leader(&genesis, x).0));
+                    get_delays_ms([view - 1, view].map(|x| elect_leader(&validators, x).0));
                 let (leader_timeout, view_timeout) = (
-                    scale.get_leader_timeout(&genesis),
-                    scale.get_view_timeout(&genesis),
+                    scale.get_leader_timeout(&validators),
+                    scale.get_view_timeout(&validators),
                 );
                 let proposal = proposal_ms.map(Duration::from_millis);
                 let (duration, outcome) = match (proposal, Duration::from_millis(certification_ms))
@@ -451,7 +460,7 @@ mod tests {
                 let next = proposal.and_then(|x| monitor.record_proposal(view, self.now + x));
                 self.now += duration.max(proposal.unwrap_or_default());
                 if let Some(next) = next.or(monitor.record_outcome(view, outcome, self.now)) {
-                    *monitor = ViewMonitor::new(next, &genesis, self.now);
+                    *monitor = ViewMonitor::new(next, &validators, self.now);
                     scales.push(next);
                 }
             }

@@ -16,8 +16,8 @@ use tokio::sync::mpsc;
 use super::{
     Validator,
     application::Application,
-    engine::start_simplex,
-    mesh::{Sender, SharedReceiver},
+    channels::{EngineChannels, EpochSender, SharedReceiver},
+    engine::run_simplex,
 };
 
 const QUEUE_CAPACITY: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
@@ -25,28 +25,27 @@ const MODE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone)]
 struct FilteredSender {
-    inner: Sender,
+    inner: EpochSender,
     application: Application,
 }
 
 impl LimitedSender for FilteredSender {
     type PublicKey = PublicKey;
-    type Checked<'a> = <Sender as LimitedSender>::Checked<'a>;
+    type Checked<'a> = <EpochSender as LimitedSender>::Checked<'a>;
 
     fn check(
         &mut self,
         recipients: Recipients<PublicKey>,
     ) -> Result<Self::Checked<'_>, SystemTime> {
         let Application {
-            validator, is_twin, ..
+            validator,
+            committee,
+            is_twin,
+            ..
         } = &self.application;
         let recipients = match (validator.node.config.misbehavior.get_mode(), recipients) {
             (Some(Misbehavior::SharedKey), Recipients::All) => {
-                let members = validator
-                    .committee
-                    .members
-                    .iter()
-                    .skip(usize::from(*is_twin));
+                let members = committee.members.iter().skip(usize::from(*is_twin));
                 Recipients::Some(members.step_by(2).map(|(key, _)| key.clone()).collect())
             }
             (Some(Misbehavior::SharedKey | Misbehavior::Equivocate), recipients) => recipients,
@@ -102,7 +101,7 @@ pub(super) async fn run_engines(
     context: &Context,
     application: &Application,
     blocker: Oracle<PublicKey>,
-    channels: [(Sender, SharedReceiver); 3],
+    channels: EngineChannels,
 ) {
     let twin = Application {
         is_twin: true,
@@ -125,7 +124,7 @@ pub(super) async fn run_engines(
         )
     });
     let channels = [votes, certificates, resolver];
-    let engine = start_simplex(
+    let engine = run_simplex(
         context.child("simplex"),
         application.clone(),
         blocker.clone(),
@@ -141,7 +140,7 @@ pub(super) async fn run_engines(
             while twin_votes.1.0.try_recv().is_ok() {}
         }
         let channels = [twin_votes, twin_certificates, twin_resolver];
-        start_simplex(context.child("twin"), twin, blocker, channels).await
+        run_simplex(context.child("twin"), twin, blocker, channels).await
     };
     tokio::select! {
         _ = engine => {}

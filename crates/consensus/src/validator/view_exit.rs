@@ -18,7 +18,7 @@ use commonware_cryptography::certificate::Verifier as _;
 use commonware_parallel::Sequential;
 use commonware_utils::{Participant, non_empty};
 use futures::{StreamExt, future, stream};
-use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
     Pool,
     messages::sync::{GetViewEvidence, ViewEvidence},
@@ -26,8 +26,7 @@ use tallyhouse_rpc::{
 
 use super::{
     Validator,
-    candidates::BlockId,
-    committee::{EPOCH, Payload, Scheme, SimplexArtifact, SimplexCertificate, SimplexVote},
+    committee::{Committee, Payload, Scheme, SimplexArtifact, SimplexCertificate, SimplexVote},
 };
 use crate::peers::list_other_validators;
 
@@ -37,25 +36,26 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Waits for the journal entries that take the engine past `view`.
 pub(super) async fn fetch_exit_artifacts(
     validator: &Validator,
+    committee: &Committee,
     pool: &Pool,
     view: u64,
 ) -> Vec<SimplexArtifact> {
     let config = &validator.node.config;
-    let peers = list_other_validators(&config.genesis, config.node.cluster);
+    let peers = list_other_validators(&committee.validators, config.node.cluster);
     let responses = peers.into_iter().map(|peer| {
         stream::repeat(peer)
             .filter_map(move |peer| poll_evidence(pool, peer, view))
             .boxed()
     });
     let mut collector = EvidenceCollector {
-        validator,
+        committee,
         view,
         notarize_votes: HashMap::new(),
         certified_views: HashSet::new(),
     };
     let mut artifacts = stream::select_all(responses)
         .flat_map(|evidence| stream::iter(collector.add_evidence(evidence)))
-        .map(|certificate| build_artifacts(validator, pool, certificate))
+        .map(|certificate| build_artifacts(validator, committee, pool, certificate))
         // One notarized block may be unavailable while a later certificate is usable.
         .buffer_unordered(usize::MAX)
         .filter_map(future::ready)
@@ -76,16 +76,14 @@ async fn poll_evidence(pool: &Pool, peer: NodeId, view: u64) -> Option<ViewEvide
 /// A notarization ends its view only once it is certified, which promises that its block is durable.
 async fn build_artifacts(
     validator: &Validator,
+    committee: &Committee,
     pool: &Pool,
     certificate: SimplexCertificate,
 ) -> Option<Vec<SimplexArtifact>> {
     match &certificate {
         Certificate::Nullification(_) => Some(vec![certificate.into()]),
         Certificate::Notarization(Notarization { proposal, .. }) => {
-            let id = BlockId {
-                digest: Digest(proposal.payload.0),
-                view: proposal.view().get(),
-            };
+            let id = committee.build_block_id(proposal.payload, proposal.view());
             validator.certify_block(&id, pool).await;
             let certification = Artifact::Certification(proposal.round, true);
             Some(vec![certificate.into(), certification])
@@ -96,7 +94,7 @@ async fn build_artifacts(
 }
 
 struct EvidenceCollector<'a> {
-    validator: &'a Validator,
+    committee: &'a Committee,
     view: u64,
     /// The verified votes in `view`. The lost journal may have had their only notarization.
     notarize_votes: HashMap<Proposal<Payload>, BTreeMap<Participant, Notarize<Scheme, Payload>>>,
@@ -107,7 +105,7 @@ struct EvidenceCollector<'a> {
 impl EvidenceCollector<'_> {
     /// Returns the new, verified certificates of `view` or above.
     fn add_evidence(&mut self, evidence: ViewEvidence) -> Vec<SimplexCertificate> {
-        let committee = &self.validator.committee;
+        let committee = self.committee;
         let config = committee.scheme.certificate_codec_config();
         let received = evidence
             .certificate
@@ -127,7 +125,7 @@ impl EvidenceCollector<'_> {
                 matches!(certificate, Certificate::Notarization(_)),
             );
             view >= self.view
-                && certificate.epoch() == EPOCH
+                && certificate.epoch() == committee.get_epoch()
                 && !self.certified_views.contains(&key)
                 && certificate.verify(&mut rand::rng(), &committee.scheme, &Sequential)
                 && self.certified_views.insert(key)
@@ -137,9 +135,7 @@ impl EvidenceCollector<'_> {
 
     /// Returns the notarization that the vote in `bytes` completes.
     fn add_vote(&mut self, bytes: Bytes) -> Option<SimplexCertificate> {
-        let Validator {
-            node, committee, ..
-        } = self.validator;
+        let committee = self.committee;
         let Vote::Notarize(vote) = SimplexVote::decode(bytes).ok()? else {
             return None;
         };
@@ -149,6 +145,7 @@ impl EvidenceCollector<'_> {
             .is_some_and(|votes| votes.contains_key(&vote.signer()));
         if is_known
             || vote.view().get() != self.view
+            || vote.epoch() != committee.get_epoch()
             || !vote.verify(&mut rand::rng(), &committee.scheme, &Sequential)
         {
             return None;
@@ -158,7 +155,7 @@ impl EvidenceCollector<'_> {
             .entry(vote.proposal.clone())
             .or_default();
         votes.insert(vote.signer(), vote);
-        if votes.len() < node.config.genesis.validators().quorum() {
+        if votes.len() < committee.validators.quorum() {
             return None;
         }
         let notarization = Notarization::from_notarizes(

@@ -167,6 +167,11 @@ impl Maintainer {
             [&*self.previous, state].map(|state| state.list_table_ids().collect());
         let created_tables = new_tables.difference(&old_tables);
         segments.extend(created_tables.flat_map(|table| list_table_segments(state, *table)));
+        if self.previous.get_rebalancing() != state.get_rebalancing() {
+            let list_reassigned =
+                |table: &TableId| state.list_reassigned_segments(*table, &self.previous);
+            segments.extend(new_tables.iter().flat_map(list_reassigned));
+        }
 
         let has_skipped_blocks = blocks.len() as u64 != new_header.height - old_header.height;
         let old_silent_peers = std::mem::replace(
@@ -176,6 +181,7 @@ impl Maintainer {
         if has_skipped_blocks
             || old_silent_peers != self.silent_peers
             || old_header.version != new_header.version
+            || old_header.membership_version != new_header.membership_version
             || self.previous.get_liveness() != state.get_liveness()
             || !old_tables.is_subset(&new_tables)
             || (new_tables.iter()).any(|table| state.has_ended_segments(&self.previous, *table))

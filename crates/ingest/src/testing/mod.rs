@@ -195,7 +195,7 @@ impl TestNetwork {
             process: Some((id, self.run_count)),
         });
         let publisher = ChainPublisher::new(
-            genesis.clone(),
+            tallyhouse_rpc::MembershipTracker::new(genesis.clone()).into(),
             self.clock.clone(),
             endpoint.clone(),
             self.latest.clone(),

@@ -1,7 +1,7 @@
 //! Headers and blocks.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Digest, FormatRules};
+use tallyhouse_primitives::{Digest, FormatRules, codec::Extension};
 
 use crate::{Genesis, MAX_BLOCK_WORK, Membership, Record, Rejection};
 
@@ -17,12 +17,22 @@ pub struct Header {
     pub height: u64,
     /// The digest of the previous header; at height 0, the network id.
     pub parent: Digest,
-    /// The consensus view in which the block was proposed.
+    /// The consensus epoch, whose validators finalize the block.
+    #[serde(with = "Extension::<4>")]
+    pub epoch: u64,
+    /// The consensus view in which the block was proposed. Views keep increasing across epochs.
     pub view: u64,
     /// The view of the previous header.
     pub parent_view: u64,
+    /// The [`Membership::version`] after the latest block in which a member or a parameter changed,
+    /// or 0. It tells a client when to read the membership.
+    #[serde(with = "Extension::<4>")]
+    pub membership_version: u64,
     /// Milliseconds since the Unix epoch. Strictly increasing with the height.
     pub timestamp_ms: u64,
+    /// The digest of a [`ValidatorUpdate`](crate::ValidatorUpdate), in the last header of an epoch.
+    #[serde(with = "Extension::<4>")]
+    pub validator_update: Option<Digest>,
     /// The height of the latest release point, which may be this header.
     pub release_height: u64,
     pub records_digest: Digest,
@@ -77,6 +87,16 @@ impl Header {
 
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("tallyhouse/header/v1", self)
+    }
+
+    /// Returns whether this is the last header of its epoch.
+    pub fn is_epoch_boundary(&self) -> bool {
+        self.validator_update.is_some()
+    }
+
+    /// Returns the epoch of the next header.
+    pub fn get_next_epoch(&self) -> u64 {
+        self.epoch.saturating_add(self.is_epoch_boundary().into())
     }
 
     /// Returns whether this is the first header of its release interval. Holders of an AGGREGATE

@@ -5,20 +5,18 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{ClusterId, Digest, codec};
 
 use super::validator_key::{MESSAGE_CIPHERSUITE, prefix_namespace};
-use crate::{FORMAT_VERSION, Genesis, Header};
+use crate::{EpochHistory, FORMAT_VERSION, Genesis, Header, ValidatorSet};
 
 /// The limit on [`CertifiedHeader::descendants`].
 pub const MAX_DESCENDANT_HEADERS: usize = 1_024;
 
-/// The validator set is fixed, so consensus has one epoch.
-const CONSENSUS_EPOCH: u64 = 0;
-
-/// A quorum's aggregate signature on `Finalize(epoch 0, view, parent_view, header digest)`.
+/// A quorum's aggregate signature on `Finalize(epoch, view, parent_view, header digest)`. The views
+/// are those of Simplex, without [`ValidatorSet::view_offset`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finalization {
     pub view: u64,
     pub parent_view: u64,
-    /// Bit `c % 8` of byte `c / 8` is set if the validator of cluster `c` signed.
+    /// Bit `i % 8` of byte `i / 8` is set if the validator at index `i` of its set signed.
     #[serde(with = "serde_bytes")]
     pub signers: Vec<u8>,
     #[serde(with = "serde_bytes")]
@@ -53,21 +51,37 @@ pub enum CertificateError {
     TooManyDescendants(usize),
     #[error("a descendant header names parent {actual}, expected {expected}")]
     WrongParent { expected: Digest, actual: Digest },
+    #[error(
+        "the header has epoch {epoch}, but the validators are known only up to epoch {known_epoch}"
+    )]
+    UnknownEpoch { epoch: u64, known_epoch: u64 },
+    #[error(
+        "the header is signed by the retired validators of epoch {epoch}, which ended at height {last_height}"
+    )]
+    EndedEpoch { epoch: u64, last_height: u64 },
+    #[error(
+        "the validators of epoch {0} have signed two different last headers; a quorum of their keys is compromised"
+    )]
+    ConflictingEpochs(u64),
+    #[error("the validator update is not the one that the last header of epoch {0} names")]
+    InvalidValidatorUpdate(u64),
 }
 
 impl Finalization {
-    /// Builds a finalization from its parts. Signers that `genesis` does not list are omitted.
+    /// Builds a finalization from its parts. Signers that are not among `validators` are omitted.
     pub fn new(
-        genesis: &Genesis,
+        validators: &ValidatorSet,
         view: u64,
         parent_view: u64,
         signing_clusters: impl IntoIterator<Item = ClusterId>,
         signature: [u8; 48],
     ) -> Self {
-        let mut signers = vec![0; genesis.validators().cluster_count().div_ceil(8)];
-        for ClusterId(cluster) in signing_clusters {
-            if let Some(byte) = signers.get_mut(usize::from(cluster / 8)) {
-                *byte |= 1 << (cluster % 8);
+        let mut signers = vec![0; validators.cluster_count().div_ceil(8)];
+        for cluster in signing_clusters {
+            if let Ok(index) = (validators.as_slice()).binary_search_by_key(&cluster, |x| x.cluster)
+                && let Some(byte) = signers.get_mut(index / 8)
+            {
+                *byte |= 1 << (index % 8);
             }
         }
         Self {
@@ -78,41 +92,45 @@ impl Finalization {
         }
     }
 
-    /// Returns the signing clusters in ascending order.
-    pub fn list_signers(&self) -> impl Iterator<Item = ClusterId> {
+    /// Returns the indexes of the signers in their validator set, in ascending order.
+    pub fn list_signer_indexes(&self) -> impl Iterator<Item = usize> {
         let bits = self
             .signers
             .iter()
             .flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1));
-        (0..=u16::MAX)
-            .zip(bits)
-            .filter(|(_, bit)| *bit == 1)
-            .map(|(index, _)| ClusterId(index))
+        (bits.enumerate()).filter_map(|(index, bit)| (bit == 1).then_some(index))
     }
 
     /// Returns the bytes that each validator signs. commonware encodes the three integers as
     /// LEB128, as postcard does.
-    pub fn build_message(&self, genesis: &Genesis, header_digest: &Digest) -> Vec<u8> {
-        let namespace = [genesis.get_consensus_namespace().as_slice(), b"_FINALIZE"].concat();
-        let proposal = (CONSENSUS_EPOCH, self.view, self.parent_view, header_digest);
+    pub fn build_message(&self, validators: &ValidatorSet, header_digest: &Digest) -> Vec<u8> {
+        let namespace = [
+            validators.get_consensus_namespace().as_slice(),
+            b"_FINALIZE",
+        ]
+        .concat();
+        let proposal = (
+            validators.epoch(),
+            self.view,
+            self.parent_view,
+            header_digest,
+        );
         prefix_namespace(&namespace, &codec::encode(&proposal))
     }
 
-    /// Checks that a quorum of the validators of `genesis` finalized `header_digest`.
+    /// Checks that a quorum of `validators` finalized `header_digest`.
     pub fn verify(
         &self,
-        genesis: &Genesis,
+        validators: &ValidatorSet,
         header_digest: &Digest,
     ) -> Result<(), CertificateError> {
-        let validators = genesis.validators();
         let invalid_signers = CertificateError::InvalidSigners(validators.cluster_count());
         if self.signers.len() != validators.cluster_count().div_ceil(8) {
             return Err(invalid_signers);
         }
         let keys = self
-            .list_signers()
-            .map(|cluster| validators.as_slice().get(usize::from(cluster.0)))
-            .map(|validator| Some(&validator?.decompressed_key))
+            .list_signer_indexes()
+            .map(|index| validators.get_decompressed_key(index))
             .collect::<Option<Vec<_>>>()
             .ok_or(invalid_signers)?;
         if keys.len() < validators.quorum() {
@@ -121,7 +139,7 @@ impl Finalization {
                 actual: keys.len(),
             });
         }
-        let message = self.build_message(genesis, header_digest);
+        let message = self.build_message(validators, header_digest);
         match min_sig::Signature::uncompress(&self.signature).map(|signature| {
             signature.fast_aggregate_verify(true, &message, MESSAGE_CIPHERSUITE, &keys)
         }) {
@@ -132,12 +150,15 @@ impl Finalization {
 }
 
 impl CertifiedHeader {
-    /// Checks that the header is final on the network of `genesis`, and returns it.
-    ///
-    /// # Soundness
-    ///
-    /// The caller checks the header's age, and that it is not older than one seen before.
+    /// Runs [`EpochHistory::verify_header`] for a network whose validators have never changed.
     pub fn verify(&self, genesis: &Genesis) -> Result<&Header, CertificateError> {
+        EpochHistory::new(genesis).verify_header(self)
+    }
+
+    pub(crate) fn verify_signature(
+        &self,
+        validators: &ValidatorSet,
+    ) -> Result<(), CertificateError> {
         if self.descendants.len() > MAX_DESCENDANT_HEADERS {
             return Err(CertificateError::TooManyDescendants(self.descendants.len()));
         }
@@ -151,10 +172,6 @@ impl CertifiedHeader {
             }
             digest = descendant.compute_digest();
         }
-        self.finalization.verify(genesis, &digest)?;
-        if self.header.version > genesis.supported_version() {
-            return Err(CertificateError::UnsupportedVersion(self.header.version));
-        }
-        Ok(&self.header)
+        self.finalization.verify(validators, &digest)
     }
 }

@@ -55,11 +55,16 @@ impl ValidatorKey {
 }
 
 impl ValidatorPublicKey {
-    /// Checks the proof, and that `key`, the decompressed `self.key`, is a non-zero group element.
-    pub(crate) fn verify_possession(&self, key: &min_sig::PublicKey) -> bool {
+    pub(crate) fn decompress_key(&self) -> Option<min_sig::PublicKey> {
+        min_sig::PublicKey::uncompress(&self.key).ok()
+    }
+
+    /// Checks the proof, and that the key is a non-zero group element.
+    pub(crate) fn verify_possession(&self) -> bool {
         let message = prefix_namespace(POSSESSION_NAMESPACE, &self.key);
-        min_sig::Signature::uncompress(&self.proof_of_possession).is_ok_and(|proof| {
-            proof.verify(true, &message, POSSESSION_CIPHERSUITE, &[], key, true)
+        let proof = min_sig::Signature::uncompress(&self.proof_of_possession).ok();
+        (proof.zip(self.decompress_key())).is_some_and(|(proof, key)| {
+            proof.verify(true, &message, POSSESSION_CIPHERSUITE, &[], &key, true)
                 == BLST_ERROR::BLST_SUCCESS
         })
     }

@@ -87,6 +87,8 @@ pub enum StateQuery {
     Quotas(TableId),
     /// `list_index_runs`. From format 4 on.
     IndexRuns(TableId),
+    /// `list_proposals` and `get_rebalancing`. From format 4 on.
+    PendingMembershipChanges,
 }
 
 impl StateQuery {
@@ -158,6 +160,9 @@ impl StateQuery {
             Self::DroppedTables(namespace) => _ = state.list_dropped_tables(namespace),
             Self::Generations { table, view } => _ = state.read_generations(table, view),
             Self::IndexRuns(table) => _ = state.list_index_runs(table),
+            Self::PendingMembershipChanges => {
+                _ = (state.list_proposals(0), state.get_rebalancing())
+            }
             Self::Membership => _ = state.find_membership(),
             Self::TablePlacement(table) => _ = state.get::<TablePlacements>(&(), &table),
             Self::Escrow(id) => _ = state.get_escrow(id),

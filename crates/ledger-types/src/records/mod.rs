@@ -1,6 +1,7 @@
 //! The records that blocks contain, and the checks that need only the membership.
 
 mod append;
+mod membership_change;
 mod node_signed;
 mod noise;
 mod repair;
@@ -16,6 +17,10 @@ use tallyhouse_primitives::{Digest, Identity, Signed, codec};
 pub use append::{
     BatchInfo, ChunkHeader, MAX_CHUNK_BATCHES, MAX_CHUNK_SEGMENTS, MAX_SESSION_LIFETIME_MS, Unit,
     ViewAttestation, ViewBackfill,
+};
+pub use membership_change::{
+    ClusterApplication, KeyClaim, KeyOwner, MembershipAction, MembershipChange, NewNode,
+    ParameterName, check_address,
 };
 pub use node_signed::{Certificate, NodeSigned};
 pub use noise::NoiseCommitment;
@@ -58,6 +63,11 @@ pub enum Record {
     ViewSelection(
         #[serde(serialize_with = "codec::Extension::<4>::serialize_variant")]
         Certificate<ViewSelection>,
+    ),
+    /// A coordinator's statement that it has stored the noise secret of a table.
+    NoiseAttestation(
+        #[serde(serialize_with = "codec::Extension::<4>::serialize_variant")]
+        NodeSigned<NoiseCommitment>,
     ),
 }
 
@@ -105,6 +115,7 @@ impl Record {
             Self::Complaint(NodeSigned { node, .. })
             | Self::HolderAttestation(NodeSigned { node, .. })
             | Self::LossReport(NodeSigned { node, .. })
+            | Self::NoiseAttestation(NodeSigned { node, .. })
             | Self::VersionReport(NodeSigned { node, .. }) => RecordSource::Node(*node),
         }
     }
@@ -132,6 +143,7 @@ impl Record {
             Self::Complaint(signed) => signed.verify(genesis, membership),
             Self::HolderAttestation(signed) => signed.verify(genesis, membership),
             Self::LossReport(signed) => signed.verify(genesis, membership),
+            Self::NoiseAttestation(signed) => signed.verify(genesis, membership),
             Self::VersionReport(signed) => signed.verify(genesis, membership),
         }
     }

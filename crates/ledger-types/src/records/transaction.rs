@@ -8,7 +8,7 @@ use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed, codec
 use tallyhouse_schema::{ColumnChange, DayRange, TableSchema, Value};
 
 use crate::{
-    Certificate, DictionaryUsage, FingerprintPage, NoiseCommitment, Replication,
+    Certificate, DictionaryUsage, FingerprintPage, MembershipAction, NoiseCommitment, Replication,
     ReservationOverlap, SessionId, TableId,
 };
 
@@ -209,6 +209,10 @@ pub enum Operation {
         table: TableId,
         version: u16,
     },
+    /// Operators only.
+    Membership(
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")] Box<MembershipAction>,
+    ),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

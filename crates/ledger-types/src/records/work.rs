@@ -37,6 +37,8 @@ impl Operation {
                 TABLE_WORK
             }
             Self::SetRetention { .. } | Self::ChangeColumns { .. } => ALTERATION_WORK,
+            // It may verify the keys of a whole cluster.
+            Self::Membership(_) => ALTERATION_WORK,
             Self::ConsentToRetention { .. } => TABLE_WORK,
             Self::FundEscrows { clusters, .. } => clusters.len() * ESCROW_WORK,
             Self::CloseEscrows { .. } | Self::WithdrawEscrows { .. } => {
@@ -83,6 +85,7 @@ impl Record {
             | Self::HolderAttestation(_)
             | Self::LossReport(_)
             | Self::ViewBackfill(_)
+            | Self::NoiseAttestation(_)
             | Self::Settlement(_)
             | Self::VersionReport(_) => 0,
         };

@@ -4,7 +4,7 @@
 //! the collection and group followed by the hash of the key, so a group is one subtree, which can
 //! be listed with a proof of completeness or deleted in logarithmic time.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
@@ -12,6 +12,7 @@ use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
 use tallyhouse_schema::CohortId;
 
 use super::{
+    governance::{MembershipProposal, Rebalancing},
     runs::{PendingNumbering, RunAllocator},
     tables::DictionaryUsage,
     value_reservation::{FingerprintPage, ValueReservation, ValueReservationId},
@@ -154,6 +155,15 @@ define_collections! {
     FinishedLoads: TableId, (Identity, u16) => Vec<FinishedLoad>;
     /// The runs that have indexes of their own, in ascending order. From format 4 on.
     IndexRuns: (), TableId => Vec<SegmentInterval>;
+    /// Keyed by id. Expired ones remain until the next proposal. From format 4 on, as are the next three.
+    Proposals: (), Digest => Arc<MembershipProposal>;
+    /// The digests of the node, validator and operator keys that have been replaced.
+    ReplacedKeys: (), Digest => ();
+    /// Absent while no assignment has to move.
+    Rebalancings: (), () => Arc<Rebalancing>;
+    /// The departing coordinators of a table with a noise key, and those that have since attested its
+    /// secret. Deleted once `f + 2` active clusters have.
+    NoiseHandovers: (), TableId => BTreeSet<NodeId>;
 }
 
 /// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.

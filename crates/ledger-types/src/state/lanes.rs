@@ -225,7 +225,7 @@ impl SegmentHolders {
 
     /// Returns the replicas whose copies count toward the `f + 2` that `segment` needs. From format 3
     /// on, a lost node counts for a full segment only if there are too few others, because it can
-    /// attest a copy that it withholds.
+    /// attest a copy that it withholds. An expelled node never counts.
     pub fn select_counted_replicas(
         &self,
         genesis: &Genesis,
@@ -235,6 +235,7 @@ impl SegmentHolders {
         format_version: u16,
     ) -> Vec<NodeId> {
         let mut replicas = self.select_replica_set(genesis, lane, segment, format_version);
+        replicas.retain(|node| membership.is_authorized(*node));
         if FormatRules::new(format_version).has_complete_repair
             && lane.get_open_segment(genesis.geometry()) != segment
         {

@@ -22,7 +22,6 @@ pub struct Liveness {
 impl Membership {
     /// Returns the blocks between a node's heartbeats. All nodes together send at most one a block.
     pub fn compute_heartbeat_interval(&self) -> u64 {
-        let node_counts = self.clusters.iter().map(|x| x.nodes.len() as u64);
-        MIN_HEARTBEAT_INTERVAL_BLOCKS.max(node_counts.sum())
+        MIN_HEARTBEAT_INTERVAL_BLOCKS.max(self.list_nodes().count() as u64)
     }
 }

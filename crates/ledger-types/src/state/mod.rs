@@ -6,6 +6,7 @@ pub mod dictionary_quota;
 pub mod entry;
 pub mod feeds;
 pub mod finished_loads;
+pub mod governance;
 pub mod lanes;
 pub mod liveness;
 pub mod manifest;

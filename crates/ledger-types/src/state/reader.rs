@@ -7,7 +7,10 @@ use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
 use tallyhouse_schema::CohortId;
 
-use super::entry::*;
+use super::{
+    entry::*,
+    governance::{MembershipProposal, Rebalancing},
+};
 use crate::{
     Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId,
     FingerprintPage, FinishedLoad, Generation, GenerationId, Genesis, Grant, Grantee, Lane, LaneId,
@@ -68,6 +71,18 @@ pub trait StateReader: EntrySource {
     /// `None` means [`Genesis::initial_membership`].
     fn find_membership(&self) -> Option<&Arc<Membership>> {
         self.get::<Memberships>(&(), &())
+    }
+
+    /// Returns the proposals that have not expired at `timestamp_ms`, oldest first.
+    fn list_proposals(&self, timestamp_ms: u64) -> Vec<Arc<MembershipProposal>> {
+        let proposals = self.list::<Proposals>(&()).into_iter().map(|(_, x)| x);
+        let mut proposals = Vec::from_iter(proposals.filter(|x| x.expires_at_ms > timestamp_ms));
+        proposals.sort_by_key(|proposal| proposal.expires_at_ms);
+        proposals
+    }
+
+    fn get_rebalancing(&self) -> Option<&Arc<Rebalancing>> {
+        self.get::<Rebalancings>(&(), &())
     }
 
     fn get_table_placement(&self, genesis: &Genesis, table: TableId) -> Cow<'_, TablePlacement> {

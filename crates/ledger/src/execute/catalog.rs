@@ -37,7 +37,7 @@ impl Executor {
         if added_bytes <= removed_bytes && self.get_rules().has_memory_limits {
             return Ok(());
         }
-        usage.check_metadata_bytes(self.genesis.parameters())
+        usage.check_metadata_bytes(self.state.parameters())
     }
 
     pub(super) fn load_definition(
@@ -90,7 +90,7 @@ impl Executor {
                 "a new table cannot have added or dropped columns",
             ));
         }
-        let parameters = self.genesis.parameters();
+        let parameters = self.state.parameters();
         let deposit = parameters.table_deposit;
         let table_count = u64::from(self.state.get_account(owner).table_count) + 1;
         check_limit(
@@ -208,7 +208,7 @@ impl Executor {
         check_limit(
             "the table's view count",
             view_count,
-            self.genesis.parameters().max_views_per_table,
+            self.state.parameters().max_views_per_table,
         )?;
         self.insert_view(signer, table, name, definition)
     }
@@ -314,7 +314,7 @@ impl Executor {
             check_limit(
                 "the table's grant count",
                 grant_count + 1,
-                self.genesis.parameters().max_grants_per_table,
+                self.state.parameters().max_grants_per_table,
             )?;
             self.state
                 .update::<TableUsages>((), table, |usage| usage.grant_count += 1);
@@ -422,7 +422,7 @@ impl Executor {
         let old_length = dictionary.len();
         let mut quota = self.state.get_dictionary_quota(table, writer)?;
         quota.add_values(
-            self.genesis.parameters(),
+            self.state.parameters(),
             (index, column),
             &mut dictionary,
             values,

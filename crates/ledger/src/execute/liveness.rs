@@ -9,7 +9,7 @@ use tallyhouse_primitives::{FormatRules, NodeId};
 
 use super::Executor;
 use crate::{
-    LaneId, Liveness, State, StateReader, TableId,
+    LaneId, Liveness, MemberStatus, State, StateReader, TableId,
     state::entry::{NodeLiveness, NodeVersions, RunAllocators},
 };
 
@@ -30,9 +30,11 @@ impl State {
 
     /// Returns whether a heartbeat that `node` signs at `height` would be accepted.
     pub fn is_heartbeat_due(&self, node: NodeId, height: u64) -> bool {
-        self.header.get_rules().has_heartbeats
-            && height
-                >= self.get_heartbeat_height(node) + self.membership().compute_heartbeat_interval()
+        let membership = self.membership();
+        (membership.get_node(node)).is_some_and(|x| x.status == MemberStatus::Joining)
+            || self.header.get_rules().has_heartbeats
+                && height
+                    >= self.get_heartbeat_height(node) + membership.compute_heartbeat_interval()
     }
 
     /// Returns the height of the last heartbeat of `node`, or else that at which heartbeats began.
@@ -61,11 +63,7 @@ impl Executor {
 
     fn list_inactive_nodes(&self) -> BTreeSet<NodeId> {
         let timeout = TIMEOUT_INTERVALS * self.state.membership().compute_heartbeat_interval();
-        let nodes = self
-            .state
-            .membership()
-            .list_all_nodes()
-            .map(|(node, _)| node);
+        let nodes = self.state.membership().list_nodes().map(|(node, _)| node);
         nodes
             .filter(|node| self.state.get_heartbeat_height(*node) + timeout < self.height)
             .collect()
@@ -92,19 +90,23 @@ impl Executor {
         }
     }
 
-    /// Replaces inactive candidates in each lane of `table` that a write can use without a new
-    /// reservation. Returns the number of those lanes.
-    pub(super) fn scan_lanes(&mut self, table: TableId) -> usize {
+    /// Returns the lanes of `table` that a write can use without a new reservation.
+    pub(super) fn list_writable_lanes(&self, table: TableId) -> Vec<LaneId> {
         let parameters = self.genesis.parameters();
         let run_count = (self.state.get::<RunAllocators>(&(), &table)).map_or(0, |x| x.run_count);
         let number_count = run_count.saturating_mul(parameters.run_length.into());
         let bulk_count = number_count.min(parameters.bulk_lane_count.into()) as u16;
         let streams = (0..parameters.stream_lane_count).map(LaneId::Stream);
-        let lanes = Vec::from_iter(
+        Vec::from_iter(
             streams
                 .chain([LaneId::Late])
                 .chain((0..bulk_count).map(LaneId::Bulk)),
-        );
+        )
+    }
+
+    /// Replaces inactive candidates in each writable lane of `table`, and returns their number.
+    pub(super) fn scan_lanes(&mut self, table: TableId) -> usize {
+        let lanes = self.list_writable_lanes(table);
         for lane in &lanes {
             self.replace_inactive_candidates(table, *lane);
         }

@@ -10,12 +10,15 @@ mod finished_loads;
 mod generations;
 mod isolated_rows;
 mod liveness;
+mod membership;
 mod metadata_recount;
 mod metadata_size;
 mod noise;
 mod numbering;
 mod payments;
 mod placement;
+mod proposals;
+mod rebalancing;
 mod repair;
 mod reservation;
 mod retention;
@@ -38,8 +41,8 @@ use self::{
     state_memory::MemoryUsage,
 };
 use crate::{
-    Block, BlockContext, BlockError, Genesis, Header, MAX_BLOCK_RECORDS, Record, Rejection,
-    Reservation, State, StateReader, TableId,
+    Block, BlockContext, BlockError, Genesis, Header, MAX_BLOCK_RECORDS, Membership, Record,
+    Rejection, Reservation, State, StateReader, TableId, ValidatorUpdate,
     state::{
         content::TableContent,
         entry::{Contributions, Entry, NetworkTotals, ReservationCounts, TableHeads},
@@ -72,6 +75,8 @@ struct Executor {
     changed_tables: imbl::OrdSet<TableId>,
     memory: MemoryUsage,
     deleted_session_count: usize,
+    /// The membership before the block, if a member or a parameter has changed since.
+    previous_membership: Option<Arc<Membership>>,
 }
 
 impl State {
@@ -178,6 +183,7 @@ impl Executor {
             changed_tables: imbl::OrdSet::new(),
             memory: MemoryUsage::new(parent),
             deleted_session_count: 0,
+            previous_membership: None,
         }
     }
 
@@ -278,6 +284,9 @@ impl Executor {
             Record::ViewSelection(certificate) => executor.apply_view_selection(certificate),
             Record::GenerationChange(certificate) => executor.apply_generation_change(certificate),
             Record::Settlement(signed) => executor.settle_voucher(signed.signer, &signed.message),
+            Record::NoiseAttestation(signed) => {
+                executor.apply_noise_attestation(signed.node, &signed.message)
+            }
             Record::VersionReport(signed) => {
                 executor.apply_version_report(signed.node, signed.message)
             }
@@ -308,6 +317,7 @@ impl Executor {
             self.continue_expiries();
         }
         self.continue_numberings();
+        self.continue_rebalancing();
         let (rules, mut state) = (self.get_rules(), self.state);
         for table in self.changed_tables {
             if let (Ok(content), Some(head)) =
@@ -332,10 +342,23 @@ impl Executor {
         let is_release_point = parent.height == 0
             || self.version != parent.version
             || self.timestamp_ms / interval_ms > parent.timestamp_ms / interval_ms;
+        let (membership_version, validator_update) = match self.previous_membership {
+            Some(previous) => (
+                state.membership().version,
+                ValidatorUpdate::compute(
+                    &previous.list_validators(),
+                    &state.membership().list_validators(),
+                ),
+            ),
+            None => (parent.membership_version, None),
+        };
         state.header = Header {
             version: self.version,
             height: self.height,
             parent: parent.compute_digest(),
+            epoch: parent.get_next_epoch(),
+            membership_version,
+            validator_update: validator_update.map(|update| update.compute_digest()),
             view,
             parent_view: parent.view,
             timestamp_ms: self.timestamp_ms,

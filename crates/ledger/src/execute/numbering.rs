@@ -26,8 +26,8 @@ const LOAD_QUIET_PERIOD_MS: u64 = 5_000;
 const MAX_NUMBERING_DELAY_MS: u64 = 600_000;
 
 /// Equal for the segments that were placed together.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum RunKey {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+pub(super) enum RunKey {
     Streamed(u64),
     /// A group of bulk lanes, and the index of a segment in each.
     Loaded(LaneId, u64),
@@ -113,8 +113,15 @@ impl Executor {
 
     fn get_run_key(&self, table: TableId, unit: &Unit) -> RunKey {
         let segment = unit.id.get_segment(self.genesis.geometry(), table);
+        self.compute_run_key(
+            segment,
+            self.state.get_holders(segment).and_then(|x| x.number),
+        )
+    }
+
+    /// `number` is that of [`SegmentHolders`](crate::SegmentHolders).
+    pub(super) fn compute_run_key(&self, segment: crate::SegmentId, number: Option<u64>) -> RunKey {
         let run_length = u64::from(self.genesis.parameters().run_length);
-        let number = self.state.get_holders(segment).and_then(|x| x.number);
         match (number, segment.lane.get_stream_set()) {
             (Some(number), _) => RunKey::Streamed(number / run_length),
             (None, None) => {

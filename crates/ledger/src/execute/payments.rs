@@ -140,10 +140,10 @@ impl Executor {
             ));
         }
         for &cluster in clusters {
-            self.state
-                .membership()
-                .get_cluster(cluster)
-                .ok_or(Rejection::UnknownCluster(cluster))?;
+            let member = self.state.membership().get_cluster(cluster);
+            if !(member.ok_or(Rejection::UnknownCluster(cluster))?.status).is_authorized() {
+                continue;
+            }
             let mut escrow = self.state.get_escrow(EscrowId {
                 table,
                 buyer,
@@ -169,7 +169,7 @@ impl Executor {
     }
 
     pub(super) fn close_escrows(&mut self, buyer: Identity, table: TableId) {
-        let delay_ms = self.genesis.parameters().escrow_withdrawal_delay_ms;
+        let delay_ms = self.state.parameters().escrow_withdrawal_delay_ms;
         for (cluster, mut escrow) in self.state.list_escrows(table, buyer) {
             escrow
                 .withdrawable_at_ms
@@ -251,7 +251,7 @@ impl Executor {
         check_limit("the settled amount", amount, u64::MAX - revenue.total)?;
 
         // Rounding the cumulative share makes the split independent of how often operators settle.
-        let percent = u128::from(self.genesis.parameters().operator_share_percent);
+        let percent = u128::from(self.state.parameters().operator_share_percent);
         let compute_share = |total: u64| (u128::from(total) * percent / 100) as u64;
         let operator_share =
             compute_share(escrow.settled_amount + amount) - compute_share(escrow.settled_amount);

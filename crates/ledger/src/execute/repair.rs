@@ -32,7 +32,12 @@ impl Executor {
         {
             return Err(Rejection::NoEffect);
         }
-        votes.retain(|other| other.expires_at_height >= self.height && !is_same_voter(other));
+        votes.retain(|other| {
+            let voter = self.state.membership().get_cluster(other.voter);
+            other.expires_at_height >= self.height
+                && !is_same_voter(other)
+                && voter.is_some_and(|x| x.status.is_authorized())
+        });
         votes.push(vote);
         let vote_count = votes
             .iter()
@@ -117,12 +122,23 @@ impl Executor {
         Ok(())
     }
 
-    /// Removes the other holders once the counted replicas have enough copies by themselves.
-    fn release_holders(&self, holders: &mut SegmentHolders, lane: &Lane, segment: SegmentId) {
+    /// Removes the other holders once the counted, active replicas have enough copies by themselves.
+    pub(super) fn release_holders(
+        &self,
+        holders: &mut SegmentHolders,
+        lane: &Lane,
+        segment: SegmentId,
+    ) {
         let (version, membership) = (self.state.header.version, self.state.membership());
         let replicas =
             holders.select_counted_replicas(&self.genesis, membership, lane, segment, version);
-        if holders.compute_deficit(membership, &replicas) == 0 {
+        let active = Vec::from_iter(
+            replicas
+                .iter()
+                .copied()
+                .filter(|x| membership.is_active(*x)),
+        );
+        if holders.compute_deficit(membership, &active) == 0 {
             holders.nodes.retain(|holder| replicas.contains(holder));
         }
     }
@@ -203,12 +219,16 @@ impl Executor {
                     nodes.split_at(nodes.partition_point(|node| get_index(node) < start_index));
                 after.iter().chain(before).copied()
             });
-            let mut eligible = rotated.filter(|node| {
+            let is_eligible = |node: &NodeId| {
                 *node != lost
                     && (lane.candidates.iter()).all(|x| *x == lost || x.cluster != node.cluster)
-            });
+            };
+            let mut eligible = rotated.filter(is_eligible);
+            // A departing member cannot retire until it is replaced, even if by an inactive node.
+            let is_departing = !self.state.membership().is_active(lost);
             let replacement = (eligible.clone().find(|node| !all_lost.contains(node)))
-                .or_else(|| eligible.next());
+                .or_else(|| eligible.next())
+                .or_else(|| is_departing.then(|| order.iter().copied().find(is_eligible))?);
             // A working sequencer stays, since the next one may be faulty.
             let is_sequencer_lost = lane.get_sequencer() == lost;
             let candidate = lane

@@ -40,7 +40,7 @@ impl Executor {
             .grantee_usage;
         let grantee = grantee_usage.map_or(Grantee::Key(writer), |(grantee, _)| grantee);
         // A reservation has up to two sessions, which have the same limit.
-        let threshold = u64::from(self.genesis.parameters().max_sessions_per_writer / 4);
+        let threshold = u64::from(self.state.parameters().max_sessions_per_writer / 4);
         if self.get_rules().has_finished_loads
             && self.state.count_reservations(table, grantee) > threshold
         {

@@ -125,6 +125,10 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::NodeVersions(..)
         | Entry::Upgrades(..)
         | Entry::Memberships(..)
+        | Entry::Proposals(..)
+        | Entry::ReplacedKeys(..)
+        | Entry::Rebalancings(..)
+        | Entry::NoiseHandovers(..)
         | Entry::ReservationCounts(..)
         | Entry::DroppedTables(..)
         | Entry::NodeLiveness(..)
@@ -231,7 +235,7 @@ impl State {
             ),
         ];
         let quotas = (self.list_table_ids())
-            .flat_map(|table| Quota::list_for_table(self, self.genesis.parameters(), table))
+            .flat_map(|table| Quota::list_for_table(self, self.parameters(), table))
             .chain(
                 network_quotas
                     .map(|(kind, used, limit)| kind.with_usage("the network", used, limit)),

@@ -52,6 +52,10 @@ impl Executor {
                 alterations.count(),
                 2,
             )?;
+            let actions = operations
+                .iter()
+                .filter(|x| matches!(x, Operation::Membership(_)));
+            check_limit("the transaction's membership actions", actions.count(), 1)?;
             executor.apply_within_memory_limit(signed.signer, operations)
         });
         self.state.put::<Outcomes>(
@@ -92,7 +96,7 @@ impl Executor {
     fn reserve_outcome(&mut self, signed: &Signed<Transaction>) -> Result<(), Rejection> {
         let account = self.state.get_account(signed.signer);
         let credits = account.balance + account.deposited + account.escrowed;
-        let base_limit = u64::from(self.genesis.parameters().max_unfunded_outcomes);
+        let base_limit = u64::from(self.state.parameters().max_unfunded_outcomes);
         // An empty transaction is a read barrier, which a client can replace by waiting.
         let limit = match signed.message.operations.is_empty() && self.get_rules().has_read_barriers
         {
@@ -237,6 +241,7 @@ impl Executor {
             Operation::RequireSchemaVersion { table, version } => {
                 self.check_schema_version(table, version)
             }
+            Operation::Membership(ref action) => self.apply_membership_action(signer, action),
             Operation::ClaimRevenue { table } => self.claim_revenue(signer, table),
             Operation::ClaimDimension { table, requested } => {
                 self.claim_dimension(signer, table, requested)

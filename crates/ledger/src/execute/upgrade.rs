@@ -88,6 +88,7 @@ impl Executor {
             return Err(Rejection::NoEffect);
         }
         self.state.put::<NodeVersions>((), node, report);
+        self.activate_node(node, report);
         if !is_repeated {
             self.schedule_upgrade();
         }

@@ -215,7 +215,7 @@ impl Executor {
             .collect();
         let check_capacity = |reservations: &[_]| {
             quota.check_reservations(
-                self.genesis.parameters(),
+                self.state.parameters(),
                 columns.clone(),
                 reservations,
                 self.timestamp_ms,

@@ -3,12 +3,19 @@
 use std::sync::Arc;
 
 use super::entry::Memberships;
-use crate::{FormatRules, Membership, Placement, Record, Rejection, State, StateReader};
+use crate::{
+    FormatRules, Membership, Parameters, Placement, Record, Rejection, State, StateReader,
+};
 
 impl State {
     /// Returns the stored membership, or before format 4 that of the genesis file.
     pub fn membership(&self) -> &Arc<Membership> {
         &self.membership
+    }
+
+    /// Returns the current parameters.
+    pub fn parameters(&self) -> &Parameters {
+        &self.membership.parameters
     }
 
     /// Returns the placement of new segments, lanes and tables. It does not locate existing ones.

@@ -74,6 +74,9 @@ impl State {
             version: genesis.config().version,
             height: 0,
             parent: *genesis.network_id(),
+            epoch: 0,
+            membership_version: 0,
+            validator_update: None,
             view: 0,
             parent_view: 0,
             timestamp_ms: genesis.config().timestamp_ms,
@@ -217,6 +220,16 @@ impl State {
         let prefix = Lanes::compute_prefix(&table);
         let leaves = self.entries.list_unshared_items(&earlier.entries, &prefix);
         Vec::from_iter(leaves.filter_map(|leaf| Some(Lanes::match_entry(&leaf.entry)?.1.clone())))
+    }
+
+    /// As [`Self::list_changed_lanes`], for the segments whose holders or replicas differ.
+    pub fn list_reassigned_segments(&self, table: TableId, earlier: &Self) -> Vec<SegmentId> {
+        let prefix = Holders::compute_prefix(&table);
+        let leaves = self.entries.list_unshared_items(&earlier.entries, &prefix);
+        let stored = (leaves.filter_map(|leaf| Holders::match_entry(&leaf.entry)))
+            .map(|(&(lane, index), _)| SegmentId { table, lane, index });
+        let lanes = self.list_changed_lanes(table, earlier).into_iter();
+        Vec::from_iter(stored.chain(lanes.map(|x| x.get_open_segment(self.genesis.geometry()))))
     }
 
     /// Returns the ids of the reservations of `writer` that include `lane`.
@@ -366,9 +379,9 @@ impl State {
 
     /// Checks the expiry of `id`, and returns how many such sessions one writer may have.
     pub(crate) fn get_session_limit(&self, id: SessionId) -> Result<u64, Rejection> {
-        let limit = u64::from(self.genesis.parameters().max_sessions_per_writer);
+        let limit = u64::from(self.parameters().max_sessions_per_writer);
         if id.expires_at_ms == SessionId::NEVER_EXPIRES {
-            return Ok(self.genesis.parameters().compute_load_session_limit());
+            return Ok(self.parameters().compute_load_session_limit());
         }
         check_expiry(
             "the session's lifetime in ms",
@@ -401,7 +414,7 @@ impl State {
                 current: self.header.version,
             });
         }
-        let parameters = self.genesis.parameters();
+        let parameters = self.parameters();
         let max_session_count = self.get_session_limit(batch.session)?;
         if self
             .get_session(table, batch.writer, batch.session)

@@ -302,7 +302,7 @@ fn few_holders_of_a_run_share_a_cluster_with_the_stream_if_the_genesis_has_forma
 #[test]
 fn signed_message_has_the_simplex_layout() {
     let genesis = Genesis::from_trusted(build_genesis_config(4, 1)).unwrap();
-    let finalization = Finalization::new(&genesis, 300, 5, [], [0; 48]);
+    let finalization = Finalization::new(genesis.validators(), 300, 5, [], [0; 48]);
     let expected: [&[u8]; 6] = [
         &[65],
         b"tallyhouse/consensus/v1/",
@@ -312,7 +312,7 @@ fn signed_message_has_the_simplex_layout() {
         &[0xee; 32],
     ];
     assert_eq!(
-        finalization.build_message(&genesis, &Digest([0xee; 32])),
+        finalization.build_message(genesis.validators(), &Digest([0xee; 32])),
         expected.concat()
     );
 }

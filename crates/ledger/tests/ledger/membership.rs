@@ -16,7 +16,7 @@ use crate::{
 /// Pairs of the cluster count and `f`. The last two have spread holders.
 const NETWORK_SIZES: [(u16, u16); 5] = [(4, 1), (13, 1), (7, 2), (19, 2), (26, 3)];
 
-fn start_network(version: u16, (cluster_count, max_faulty_clusters): (u16, u16)) -> Fixture {
+pub fn start_network(version: u16, (cluster_count, max_faulty_clusters): (u16, u16)) -> Fixture {
     let mut config = GenesisConfig {
         version,
         max_faulty_clusters,
@@ -26,7 +26,7 @@ fn start_network(version: u16, (cluster_count, max_faulty_clusters): (u16, u16))
     Fixture::from_config(config)
 }
 
-fn upgrade_network(fixture: &mut Fixture) {
+pub fn upgrade_network(fixture: &mut Fixture) {
     while fixture.chain.state.header().version < FORMAT_VERSION {
         prepare_upgrade(&mut fixture.chain);
         fixture.chain.commit_records(&[]);
@@ -48,7 +48,7 @@ fn reserve_segment(fixture: &mut Fixture) -> LaneId {
 }
 
 /// Streams and loads `count` segments each.
-fn write_segments(fixture: &mut Fixture, count: usize) {
+pub fn write_segments(fixture: &mut Fixture, count: usize) {
     for _ in 0..count {
         fixture.append_rows(STREAM, SEGMENT_ROWS);
         let lane = reserve_segment(fixture);
@@ -70,7 +70,7 @@ fn list_serving_nodes(fixture: &Fixture) -> [Vec<NodeId>; 2] {
     ]
 }
 
-fn report_loss(chain: &mut TestChain, segment: SegmentId, node: NodeId) {
+pub fn report_loss(chain: &mut TestChain, segment: SegmentId, node: NodeId) {
     let report = LossReport {
         segment,
         node,

@@ -19,7 +19,7 @@ pub fn install_release(chain: &mut TestChain, version: u16) -> Result<(), BlockE
     Ok(())
 }
 
-fn reload_snapshot(state: &State) -> State {
+pub fn reload_snapshot(state: &State) -> State {
     let snapshot = codec::decode(&codec::encode(&state.to_snapshot())).unwrap();
     State::from_snapshot(state.genesis().clone(), snapshot).unwrap()
 }

@@ -9,7 +9,9 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tallyhouse_commit::Commitment;
-use tallyhouse_ledger::{Certificate, NoiseCommitment, Rejection, State, StateReader, TableId};
+use tallyhouse_ledger::{
+    Certificate, NodeSigned, NoiseCommitment, Record, Rejection, State, StateReader, TableId,
+};
 use tallyhouse_primitives::{Digest, NodeId, Signature};
 use tallyhouse_rpc::{RpcError, ServiceContext, messages::noise::CreateNoiseSecret};
 use tallyhouse_verifier::CompiledQuery;
@@ -228,6 +230,26 @@ impl NoiseSecrets {
         )))
     }
 
+    /// Reports that this node has the secret of `table`, if a former coordinator is waiting to retire.
+    async fn attest_secret(&self, state: &State, table: TableId) {
+        let context = &self.context;
+        if let Some(key) = state.get_table_head(table).and_then(|head| head.noise_key)
+            && state.is_noise_attestation_due(table, context.node)
+            && self.store.get_secret(table, key.commitment).is_some()
+        {
+            let message = NoiseCommitment {
+                table,
+                commitment: key.commitment,
+            };
+            let signed = NodeSigned::sign(&context.genesis, context.node, &context.key, message);
+            // The next round submits it again.
+            _ = context
+                .chain
+                .submit_record(Record::NoiseAttestation(signed))
+                .await;
+        }
+    }
+
     async fn replicate_secrets(self: Arc<Self>) {
         loop {
             tokio::time::sleep(REPLICATION_INTERVAL).await;
@@ -240,6 +262,7 @@ impl NoiseSecrets {
                 {
                     tracing::warn!(%error, "cannot fetch a noise secret");
                 }
+                self.attest_secret(&state, table).await;
             }
             let is_obsolete = |table, commitment| match state.get_table_head(table) {
                 Some(head) => head

@@ -4,6 +4,7 @@ pub mod audit;
 pub mod chain;
 pub mod health;
 pub mod ingest;
+pub mod membership;
 pub mod noise;
 pub mod payment;
 pub mod query;

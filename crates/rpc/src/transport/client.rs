@@ -7,8 +7,8 @@ use futures::{FutureExt, future::BoxFuture};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::{pki_types::ServerName, sign::CertifiedKey};
-use tallyhouse_ledger::{MemberNode, Membership};
-use tallyhouse_primitives::{NodeId, SigningKey};
+use tallyhouse_ledger::Membership;
+use tallyhouse_primitives::{Identity, NodeId, SigningKey};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tonic::{
@@ -33,6 +33,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) struct TlsTransport {
     key: Arc<CertifiedKey>,
     peers: Mutex<Peers>,
+    /// Replaces the channel of every node.
+    unpinned_channel: Option<Channel>,
 }
 
 struct Peers {
@@ -45,6 +47,7 @@ impl TlsTransport {
     pub(crate) fn new(membership: Arc<Membership>, node_key: Option<&SigningKey>) -> Self {
         Self {
             key: tls::convert_key(&node_key.cloned().unwrap_or_else(SigningKey::generate)),
+            unpinned_channel: None,
             peers: Mutex::new(Peers {
                 membership,
                 channels: HashMap::new(),
@@ -53,19 +56,22 @@ impl TlsTransport {
     }
 
     fn get_channel(&self, node: NodeId) -> Result<Channel, RpcError> {
+        if let Some(channel) = &self.unpinned_channel {
+            return Ok(channel.clone());
+        }
         let peers = &mut *self.peers.lock();
         let member = (peers.membership.get_node(node))
-            .ok_or_else(|| RpcError::invalid(format!("the membership has no node {node}")))?;
+            .ok_or_else(|| RpcError::unavailable(format!("the membership has no node {node}")))?;
         let channel = peers.channels.entry(node);
         Ok(channel
-            .or_insert_with(|| self.build_channel(member))
+            .or_insert_with(|| self.build_channel(Some(member.identity), &member.address))
             .clone())
     }
 
-    fn build_channel(&self, node: &MemberNode) -> Channel {
-        let config = tls::build_client_config(node.identity, self.key.clone());
+    fn build_channel(&self, identity: Option<Identity>, address: &str) -> Channel {
+        let config = tls::build_client_config(identity, self.key.clone());
         let connector = TlsConnector::from(Arc::new(config));
-        let resolver = AddressResolver::new(node.address.clone());
+        let resolver = AddressResolver::new(address.to_owned());
         let connect = tower::service_fn(move |_| {
             let (connector, resolver) = (connector.clone(), resolver.clone());
             async move {
@@ -89,6 +95,12 @@ impl TlsTransport {
 }
 
 impl Transport for TlsTransport {
+    fn connect_unpinned(&self, address: &str) -> Option<Arc<dyn Transport>> {
+        let mut transport = Self::new(self.peers.lock().membership.clone(), None);
+        transport.unpinned_channel = Some(transport.build_channel(None, address));
+        Some(Arc::new(transport))
+    }
+
     fn update_membership(&self, membership: &Arc<Membership>) {
         let peers = &mut *self.peers.lock();
         if membership.version <= peers.membership.version {

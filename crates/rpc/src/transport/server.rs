@@ -25,7 +25,9 @@ use tonic::{Status, Streaming, body::Body, codegen::http, server::Grpc, transpor
 
 use super::{
     BODY_BYTES_KEY, BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES,
-    STREAM_WINDOW_BYTES, configure_socket, connection::Connection, observe_body, tls,
+    STREAM_WINDOW_BYTES, configure_socket,
+    connection::{Caller, Connection},
+    observe_body, tls,
 };
 use crate::{
     BodyObserver, Router, RpcError, budget::Reservation, error::legacy, progress::TransferMeter,
@@ -60,34 +62,31 @@ impl ConnectionLimits {
         membership: &Membership,
     ) -> Option<Connection> {
         let identity = tls::parse_identity(stream.get_ref().1.peer_certificates()?.first()?)?;
-        let (peer, _permit): (_, Box<dyn Send + Sync>) = match membership.find_node(&identity) {
+        let _permit: Box<dyn Send + Sync> = match membership.find_node(&identity) {
             Some(node) => {
                 let create_permits = || Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_NODE));
                 let permits = self.nodes.entry(node).or_insert_with(create_permits);
-                (
-                    Some(node),
-                    Box::new(permits.clone().try_acquire_owned().ok()?),
-                )
+                Box::new(permits.clone().try_acquire_owned().ok()?)
             }
             None => {
                 let reservation =
                     (self.memory).try_reserve(Consumer::UserConnections, CONNECTION_BYTES);
-                (None, Box::new(reservation.ok()?))
+                Box::new(reservation.ok()?)
             }
         };
         Some(Connection {
             stream,
-            peer,
+            caller: Caller::new(identity, membership),
             _permit,
         })
     }
 }
 
 /// Answers calls on `listener` as the node `key`, until the future is dropped. A caller is a node
-/// if `get_membership` authorizes its key when it connects.
+/// if `get_membership` authorizes its key at the time of the call.
 pub async fn serve_router(
     listener: TcpListener,
-    get_membership: impl Fn() -> Arc<Membership>,
+    get_membership: impl Fn() -> Arc<Membership> + Clone + Send + Sync + 'static,
     key: SigningKey,
     router: Router,
 ) -> Result<(), RpcError> {
@@ -99,6 +98,7 @@ pub async fn serve_router(
         nodes: HashMap::new(),
         memory: router.memory().clone(),
     };
+    let get_current_membership = get_membership.clone();
     let incoming = connections
         .map(move |stream| timeout(CONNECT_TIMEOUT, acceptor.accept(stream)))
         .buffer_unordered(MAX_CONCURRENT_HANDSHAKES)
@@ -110,11 +110,8 @@ pub async fn serve_router(
         })
         .map(io::Result::Ok);
     let service = tower::service_fn(move |request: http::Request<Body>| {
-        let peer = request
-            .extensions()
-            .get::<Option<NodeId>>()
-            .copied()
-            .flatten();
+        let peer = (request.extensions().get::<Caller>())
+            .and_then(|x| x.identify_node(&get_current_membership(), request.uri().path()));
         let body_bytes = parse_body_bytes(&request).unwrap_or(0);
         let admission = router.admit_request(peer, request.uri().path(), body_bytes);
         let request = request.map(|body| observe_body(body, router.observe_request(peer)));

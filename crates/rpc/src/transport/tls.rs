@@ -38,9 +38,12 @@ pub(super) fn convert_key(key: &SigningKey) -> Arc<CertifiedKey> {
     Arc::new(CertifiedKey::new(vec![public_key.into()], signer))
 }
 
-/// Accepts only the server `expected`, and authenticates as `key`.
-pub(super) fn build_client_config(expected: Identity, key: Arc<CertifiedKey>) -> ClientConfig {
-    let verifier = KeyVerifier::new(Some(expected));
+/// Accepts only the server `expected` if it is set, and authenticates as `key`.
+pub(super) fn build_client_config(
+    expected: Option<Identity>,
+    key: Arc<CertifiedKey>,
+) -> ClientConfig {
+    let verifier = KeyVerifier::new(expected);
     let mut config = ClientConfig::builder_with_provider(verifier.provider.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("aws-lc supports TLS 1.3")
@@ -83,7 +86,7 @@ impl KeyVerifier {
         let actual = parse_identity(public_key).ok_or(CertificateError::BadEncoding)?;
         match self.expected {
             Some(expected) if expected != actual => Err(Error::General(format!(
-                "the server's key is {actual}, expected {expected} from the genesis file"
+                "the server's key is {actual}, expected {expected} from the genesis file or a later membership"
             ))),
             _ => Ok(()),
         }

@@ -1,0 +1,186 @@
+//! `tallyhouse network`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use tallyhouse_deploy::read_request_file;
+use tallyhouse_ledger::{MembershipAction, MembershipChange};
+use tallyhouse_primitives::{ClusterId, Digest, Identity};
+
+use super::cluster::ConnectionArguments;
+use crate::output::{OutputArguments, print_note};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Propose a change, approve it and print its id
+    #[command(subcommand)]
+    Propose(Proposal),
+    /// Approve a proposal. The approval that completes a quorum executes it
+    Approve(ApprovalArguments),
+    /// Withdraw your approval of a proposal
+    Withdraw(ApprovalArguments),
+    /// Print the open proposals
+    Proposals(ListingArguments),
+    /// Print the parameters that a proposal can change
+    Parameters(ListingArguments),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Proposal {
+    /// Admit a new cluster
+    Admit {
+        /// The file that its operator wrote with `tallyhouse cluster apply`
+        request: PathBuf,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+    /// End a cluster's vote and its access to rows at once
+    Expel {
+        cluster: u16,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+    /// Change a parameter
+    Set {
+        #[arg(value_name = "NAME=VALUE")]
+        assignment: String,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+    /// Make a change of one cluster that its operator cannot, such as the replacement of a lost operator key
+    Change {
+        /// The file that `tallyhouse cluster` wrote with --request
+        request: PathBuf,
+        #[command(flatten)]
+        connection: ConnectionArguments,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct ApprovalArguments {
+    /// The digest of the proposed change
+    #[arg(value_parser = parse_proposal_id)]
+    id: Digest,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ListingArguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+fn parse_proposal_id(text: &str) -> anyhow::Result<Digest> {
+    let Identity(bytes) = text
+        .parse()
+        .ok()
+        .context("expected 64 hexadecimal digits")?;
+    Ok(Digest(bytes))
+}
+
+impl Proposal {
+    fn build_change(self) -> anyhow::Result<(MembershipChange, ConnectionArguments)> {
+        Ok(match self {
+            Self::Admit {
+                request,
+                connection,
+            } => {
+                let change = read_request_file(&request)?;
+                ensure!(
+                    matches!(change, MembershipChange::Admit(_)),
+                    "{} requests to {}, expected an admission",
+                    request.display(),
+                    change.to_string().escape_debug()
+                );
+                (change, connection)
+            }
+            Self::Expel {
+                cluster,
+                connection,
+            } => (MembershipChange::Expel(ClusterId(cluster)), connection),
+            Self::Set {
+                assignment,
+                connection,
+            } => {
+                let parts = assignment
+                    .split_once('=')
+                    .and_then(|(name, value)| Some((name, value.trim().parse().ok()?)));
+                let (name, value) = parts.with_context(|| {
+                    format!("{assignment:?} is not NAME=VALUE with an unsigned integer")
+                })?;
+                (
+                    MembershipChange::SetParameter {
+                        name: name.trim().parse()?,
+                        value,
+                    },
+                    connection,
+                )
+            }
+            Self::Change {
+                request,
+                connection,
+            } => (read_request_file(&request)?, connection),
+        })
+    }
+}
+
+/// Executes `action`, which approves the proposal `id`, and prints how far that is.
+async fn approve_proposal(
+    connection: &ConnectionArguments,
+    action: MembershipAction,
+    id: Digest,
+) -> anyhow::Result<()> {
+    let session = connection.open_session()?;
+    let state = session
+        .execute_membership_action(action, connection.get_deadline())
+        .await?;
+    print_note(
+        match state.proposals.iter().find(|x| x.change.compute_id() == id) {
+            Some(proposal) => format!(
+                "{} of {} approvals to {}",
+                proposal.list_approving_clusters(&state.membership).len(),
+                state.membership.compute_approval_quorum(),
+                proposal.change
+            ),
+            None => format!("the proposal was executed by height {}", state.height),
+        },
+    );
+    Ok(())
+}
+
+impl Arguments {
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Propose(proposal) => {
+                let (change, connection) = proposal.build_change()?;
+                let id = change.compute_id();
+                approve_proposal(&connection, MembershipAction::Propose(change), id).await?;
+                println!("{id}");
+            }
+            Self::Approve(ApprovalArguments { id, connection }) => {
+                approve_proposal(&connection, MembershipAction::Approve(id), id).await?
+            }
+            Self::Withdraw(ApprovalArguments { id, connection }) => {
+                let (session, action) = (
+                    connection.open_session()?,
+                    MembershipAction::WithdrawApproval(id),
+                );
+                session
+                    .execute_membership_action(action, connection.get_deadline())
+                    .await?;
+            }
+            Self::Proposals(ListingArguments { connection, output }) => {
+                let client = connection.profile.open_client()?;
+                output.print_response(&client.show_proposals(connection.get_deadline()).await?)?;
+            }
+            Self::Parameters(ListingArguments { connection, output }) => {
+                let client = connection.profile.open_client()?;
+                output.print_response(&client.show_parameters(connection.get_deadline()).await?)?;
+            }
+        }
+        Ok(())
+    }
+}

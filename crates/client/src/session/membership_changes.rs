@@ -1,0 +1,132 @@
+//! An operator's changes of the membership, and the waits for their effects.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyhouse_ledger::{
+    MemberStatus, Membership, MembershipAction, MembershipProposal, Operation, Rebalancing,
+    StateQuery, StateReader,
+};
+use tokio::time::Instant;
+
+use crate::{ClientError, Session, retry_until};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The verified membership at one height, with its unfinished changes.
+pub struct MembershipState {
+    pub height: u64,
+    pub membership: Arc<Membership>,
+    pub proposals: Vec<Arc<MembershipProposal>>,
+    pub rebalancing: Option<Arc<Rebalancing>>,
+}
+
+impl MembershipState {
+    /// Returns one line for each kind of change that is in progress.
+    pub fn describe_progress(&self) -> Vec<String> {
+        let membership = &self.membership;
+        let describe_status = |status: MemberStatus| {
+            let nodes = membership
+                .list_all_nodes()
+                .filter(|(x, _)| membership.get_status(*x) == Some(status));
+            let names = Vec::from_iter(nodes.map(|(node, _)| node.to_string()));
+            (!names.is_empty())
+                .then(|| format!("{} nodes: {}", status.get_name(), names.join(", ")))
+        };
+        let statuses = [
+            MemberStatus::Joining,
+            MemberStatus::Draining,
+            MemberStatus::Expelled,
+        ];
+        let rebalancing = self.rebalancing.iter().filter(|x| !x.is_settled).map(|cursor| {
+            format!(
+                "rebalancing: {} segments are being copied, and the last pass found {} segments, lanes or noise secrets that await new nodes",
+                cursor.copying_segments.len(),
+                cursor.previous_pending_count.unwrap_or(cursor.pass.pending_count)
+            )
+        });
+        (statuses
+            .into_iter()
+            .filter_map(describe_status)
+            .chain(rebalancing))
+        .collect()
+    }
+}
+
+impl Session {
+    /// Returns a state of at least `min_height` that includes this client's earlier changes. Fails if
+    /// the network's format has no changes of the membership.
+    pub async fn read_membership_state(
+        &self,
+        min_height: u64,
+        deadline: Instant,
+    ) -> Result<MembershipState, ClientError> {
+        let min_height = min_height.max(self.get_write_height()?);
+        let header = *retry_until(deadline, || self.read_membership(min_height))
+            .await?
+            .header();
+        if !header.get_rules().has_membership_changes {
+            return Err(ClientError::invalid(format!(
+                "the network runs format {}, whose membership is fixed; upgrade its nodes first",
+                header.version
+            )));
+        }
+        let read = retry_until(deadline, || {
+            let queries = vec![StateQuery::Membership, StateQuery::PendingMembershipChanges];
+            self.read_state(
+                self.choose_recent_header(false, header.height),
+                queries,
+                |state| {
+                    (
+                        state
+                            .find_membership()
+                            .unwrap_or(self.genesis().initial_membership())
+                            .clone(),
+                        state.list_proposals(header.timestamp_ms),
+                        state.get_rebalancing().cloned(),
+                    )
+                },
+            )
+        });
+        let read = read.await?;
+        let (height, (membership, proposals, rebalancing)) = (read.header().height, read.value);
+        Ok(MembershipState {
+            height,
+            membership,
+            proposals,
+            rebalancing,
+        })
+    }
+
+    /// Executes `action` with the session's key as the operator key, and returns a state after it.
+    pub async fn execute_membership_action(
+        &self,
+        action: MembershipAction,
+        deadline: Instant,
+    ) -> Result<MembershipState, ClientError> {
+        self.read_membership_state(0, deadline).await?;
+        let header = self
+            .execute_transaction(vec![Operation::Membership(action.into())], deadline)
+            .await?;
+        self.advance_write_height(header.height)?;
+        self.read_membership_state(header.height, deadline).await
+    }
+
+    /// Polls the state until `is_done` accepts it. `timeout` limits each read, and not the wait.
+    pub async fn wait_for_membership(
+        &self,
+        timeout: Duration,
+        mut is_done: impl FnMut(&MembershipState) -> bool,
+    ) -> Result<MembershipState, ClientError> {
+        let mut height = 0;
+        loop {
+            let state = self
+                .read_membership_state(height, Instant::now() + timeout)
+                .await?;
+            if is_done(&state) {
+                return Ok(state);
+            }
+            height = state.height;
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}

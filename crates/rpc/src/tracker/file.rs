@@ -1,0 +1,64 @@
+//! The file of a tracker: a checksum, the epoch changes and the membership. Its content was verified
+//! before it was written.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+    sync::Arc,
+};
+
+use tallyhouse_ledger::{EpochChange, Membership};
+use tallyhouse_primitives::{Digest, codec};
+
+use super::MembershipTracker;
+use crate::sync_parent_directory;
+
+fn compute_checksum(body: &[u8]) -> Digest {
+    Digest::hash_bytes("tallyhouse/membership-file/v1", body)
+}
+
+fn read_file(path: &Path) -> io::Result<(Vec<EpochChange>, Arc<Membership>)> {
+    match fs::read(path)?.split_first_chunk() {
+        Some((checksum, body)) if compute_checksum(body).0 == *checksum => {
+            codec::decode(body).map_err(io::Error::other)
+        }
+        _ => Err(io::Error::other("it fails its checksum")),
+    }
+}
+
+impl MembershipTracker {
+    pub(super) fn merge_file(&self, path: &Path) {
+        let result = read_file(path).and_then(|(changes, membership)| {
+            self.extend_epochs(|epochs| {
+                changes
+                    .iter()
+                    .try_for_each(|x| epochs.add_trusted_change(x))
+            })
+            .map_err(io::Error::other)?;
+            self.adopt_membership(&membership);
+            Ok(())
+        });
+        if let Err(error) = result
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(path = %path.display(), %error, "ignoring the stored membership");
+        }
+    }
+
+    pub(super) fn write_file(&self, path: &Path) -> io::Result<()> {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let lock = File::create(path.with_extension("lock"))?;
+        lock.lock()?;
+        // Another process may have stored later epochs.
+        self.merge_file(path);
+        let (epochs, membership) = (self.get_epochs(), self.get_membership());
+        let body = codec::encode(&(Vec::from_iter(epochs.list_changes()), membership));
+        let temporary_path = path.with_extension("tmp");
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&[compute_checksum(&body).0.as_slice(), &body].concat())?;
+        file.sync_all()?;
+        fs::rename(temporary_path, path)?;
+        sync_parent_directory(path)
+    }
+}

@@ -1,0 +1,178 @@
+//! What a node or a client has verified of the validator sets and the membership.
+
+mod discovery;
+mod file;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+};
+
+use parking_lot::Mutex;
+use tallyhouse_ledger::{
+    CertificateError, CertifiedHeader, EpochHistory, Genesis, Header, Membership,
+};
+use tokio::sync::watch;
+
+use crate::{Finalized, Pool};
+pub use discovery::TrackerError;
+
+/// It starts from the genesis file, and only advances.
+pub struct MembershipTracker {
+    genesis: Arc<Genesis>,
+    epochs: Mutex<Arc<EpochHistory>>,
+    membership: watch::Sender<Arc<Membership>>,
+    /// Set once two sources have extended the history differently. No header is accepted from then on.
+    /// A header that contradicts a known epoch is only rejected, so retired keys stop nobody who knows it.
+    conflict: OnceLock<CertificateError>,
+    path: Option<PathBuf>,
+    /// The epoch and the membership version that the file is known to have.
+    saved_position: Mutex<(u64, u64)>,
+}
+
+impl MembershipTracker {
+    /// Returns a tracker without a file.
+    pub fn new(genesis: Arc<Genesis>) -> Self {
+        Self {
+            epochs: Mutex::new(Arc::new(EpochHistory::new(&genesis))),
+            membership: watch::Sender::new(genesis.initial_membership().clone()),
+            conflict: OnceLock::new(),
+            path: None,
+            saved_position: Mutex::default(),
+            genesis,
+        }
+    }
+
+    /// Returns a tracker that shares a file in `directory` with earlier and concurrent processes. It
+    /// writes nothing until the membership has changed. Nodes supply what a damaged file has lost.
+    pub fn open(genesis: Arc<Genesis>, directory: &Path) -> Self {
+        let path = directory.join(format!("membership-{}.v1", genesis.network_id()));
+        let tracker = Self {
+            path: Some(path.clone()),
+            ..Self::new(genesis)
+        };
+        tracker.merge_file(&path);
+        *tracker.saved_position.lock() = tracker.get_position();
+        tracker
+    }
+
+    /// Returns a tracker that never writes its file.
+    pub fn into_read_only(self) -> Self {
+        Self { path: None, ..self }
+    }
+
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    pub fn get_epochs(&self) -> Arc<EpochHistory> {
+        self.epochs.lock().clone()
+    }
+
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.membership.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<Membership>> {
+        self.membership.subscribe()
+    }
+
+    fn get_position(&self) -> (u64, u64) {
+        let epoch = self.epochs.lock().latest().epoch();
+        (epoch, self.membership.borrow().version)
+    }
+
+    /// Returns whether the unverified `header` names a later epoch or membership.
+    pub fn is_behind(&self, header: &Header) -> bool {
+        let (epoch, version) = self.get_position();
+        epoch < header.get_next_epoch() || version < header.membership_version
+    }
+
+    /// See [`EpochHistory::verify_header`].
+    pub fn verify_header<'a>(
+        &self,
+        certified: &'a CertifiedHeader,
+    ) -> Result<&'a Header, CertificateError> {
+        self.check_conflict()?;
+        self.get_epochs().verify_header(certified)
+    }
+
+    /// Repeats the checks of a verified `header` that depend on later epochs.
+    pub fn check_epoch_end(&self, header: &Header) -> Result<(), CertificateError> {
+        self.check_conflict()?;
+        self.get_epochs().check_epoch_end(header)
+    }
+
+    fn check_conflict(&self) -> Result<(), CertificateError> {
+        self.conflict.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// The history keeps what `extend` has added, even if it fails.
+    fn extend_epochs(
+        &self,
+        extend: impl FnOnce(&mut EpochHistory) -> Result<(), CertificateError>,
+    ) -> Result<(), CertificateError> {
+        let mut epochs = self.epochs.lock();
+        extend(Arc::make_mut(&mut epochs)).inspect_err(|error| {
+            if matches!(error, CertificateError::ConflictingEpochs(_)) {
+                _ = self.conflict.set(error.clone());
+            }
+        })
+    }
+
+    /// Makes the verified `membership` the current one, if it is newer.
+    pub fn adopt_membership(&self, membership: &Arc<Membership>) {
+        self.membership.send_if_modified(|known| {
+            let is_newer = membership.version > known.version;
+            if is_newer {
+                *known = membership.clone();
+            }
+            is_newer
+        });
+    }
+
+    /// Adopts the membership of a verified `block`, and the next validators if it ends an epoch.
+    pub fn record_block(&self, block: &Finalized) -> Result<(), CertificateError> {
+        let (position, membership) = (self.get_position(), block.state.membership());
+        if block.header().is_epoch_boundary() {
+            self.extend_epochs(|epochs| {
+                epochs
+                    .add_trusted_change(&epochs.derive_change(block.certified.clone(), membership)?)
+            })?;
+        }
+        self.adopt_membership(membership);
+        if self.get_position() != position {
+            self.save_or_warn();
+        }
+        Ok(())
+    }
+
+    /// Returns once everything that this tracker knows is on stable storage.
+    pub fn save_file(&self) -> io::Result<()> {
+        let mut saved_position = self.saved_position.lock();
+        let position = self.get_position();
+        if let Some(path) = self.path.as_ref().filter(|_| *saved_position != position) {
+            self.write_file(path)?;
+            *saved_position = position;
+        }
+        Ok(())
+    }
+
+    fn save_or_warn(&self) {
+        if let Err(error) = self.save_file() {
+            tracing::warn!(path = ?self.path, %error, "cannot store the membership");
+        }
+    }
+
+    /// Keeps the keys and addresses of `pool` current, until the future is dropped.
+    pub async fn update_pool(self: Arc<Self>, pool: Pool) {
+        let mut memberships = self.subscribe();
+        memberships.mark_changed();
+        while memberships.changed().await.is_ok() {
+            pool.update_membership(&memberships.borrow_and_update().clone());
+        }
+    }
+}
