@@ -138,4 +138,8 @@ async fn runs_are_indexed_while_two_of_their_holders_send_the_same_forgeries() {
     fixture
         .assert_complete_audit("calls_port_default_idx")
         .await;
+    fixture.set_misbehavior(faulty, tallyhouse_rpc::Misbehavior::NeverAnswer);
+    fixture
+        .assert_complete_audit("calls_port_default_idx")
+        .await;
 }

@@ -1,10 +1,12 @@
 //! `AUDIT VIEW`: has holders prove each attested unit of a view against the unit's own commitments.
 
 mod generations;
+mod latencies;
 mod state;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use futures::{TryFutureExt, future::join_all};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tallyhouse_commit::Commitment;
@@ -19,6 +21,7 @@ use tokio::time::Instant;
 
 use self::{
     generations::GenerationAudit,
+    latencies::{CallKind, Latencies},
     state::{AuditedState, ProvedUnits, report_unknown_view},
 };
 use crate::{
@@ -26,15 +29,17 @@ use crate::{
     delivery::Delivery, error::NODE_OVERLOADED_SQLSTATE, retry_until,
 };
 
-const HEDGE_DELAY: Duration = Duration::from_secs(10);
+/// The units and shards that are audited at once.
+const MAX_CONCURRENT_UNITS: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The calls of one `AUDIT VIEW` statement.
 struct Auditor<'a> {
     client: &'a Client,
     deadline: Instant,
-    /// The nodes whose last request was abandoned. They are asked last.
+    /// The nodes whose last request is pending, or was abandoned. They are asked last.
     unanswered_nodes: Mutex<BTreeSet<NodeId>>,
+    latencies: Mutex<Latencies>,
 }
 
 /// The node that has proved an audit, and the fingerprint if one was requested.
@@ -59,6 +64,7 @@ impl Client {
             client: self,
             deadline,
             unanswered_nodes: Mutex::default(),
+            latencies: Mutex::default(),
         };
         let mut generations = None;
         let (mut proved_units, delivery) = (
@@ -87,7 +93,7 @@ impl Client {
                 Ok(false) => continue,
                 Err(error)
                     if error.kind == ErrorKind::Unavailable
-                        && Instant::now() + HEDGE_DELAY < deadline =>
+                        && Instant::now() + 2 * RETRY_DELAY < deadline =>
                 {
                     tokio::time::sleep(RETRY_DELAY).await;
                     continue;
@@ -137,31 +143,33 @@ impl Auditor<'_> {
                 result.map_err(|error| add_subject(format!("generation {id}"), error))?;
             }
         }
-        for unit in &state.units {
-            let is_unproved = |root: &Digest| !proved_units.contains(&(unit.id, *root));
-            let Some(root) = state.find_root(unit).filter(is_unproved) else {
-                continue;
-            };
-            if Instant::now() > state.expires_at {
-                return Ok(false);
-            }
-            let build_audit = |state: &AuditedState| state.build_unit_audit(unit.id, Some(root));
+        let roots = (state.units.iter()).filter_map(|unit| Some((unit.id, state.find_root(unit)?)));
+        let unproved = Vec::from_iter(roots.filter(|x| !proved_units.contains(x)));
+        let audit_unit = async |(id, root): (UnitId, Digest)| {
+            let build_audit = |state: &AuditedState| state.build_unit_audit(id, Some(root));
             let result = self
-                .audit_unit(state, unit.id, &BTreeSet::new(), build_audit)
+                .audit_unit(state, id, &BTreeSet::new(), build_audit)
                 .await;
             let UnitId {
                 level,
                 first_row,
                 lane,
-            } = unit.id;
+            } = id;
             let subject = format!("the {level:?} at row {first_row} of lane {lane:?}");
-            if result
-                .map_err(|error| add_subject(subject, error))?
-                .is_none()
-            {
-                return Ok(false);
+            result.map_err(|error| add_subject(subject, error))
+        };
+        for units in unproved.chunks(MAX_CONCURRENT_UNITS) {
+            let results = join_all(units.iter().copied().map(&audit_unit)).await;
+            let proved = units
+                .iter()
+                .zip(&results)
+                .filter(|x| matches!(x.1, Ok(Some(_))));
+            proved_units.extend(proved.map(|(unit, _)| *unit));
+            for result in results {
+                if result?.is_none() {
+                    return Ok(false);
+                }
             }
-            proved_units.insert((unit.id, root));
         }
         Ok(true)
     }
@@ -197,13 +205,18 @@ impl Auditor<'_> {
                 (tokio::task::spawn_blocking(verify).await).map_err(ClientError::unavailable)?;
             Ok(Some((node, verdict.map_err(ClientError::verification)?)))
         };
-        self.call_any_node(last_clusters, attempt).await
+        let kind = match unit.is_shard() {
+            true => CallKind::Shard,
+            false => CallKind::Unit(unit.level),
+        };
+        self.call_any_node(kind, last_clusters, attempt).await
     }
 
     /// Returns the first success of `attempt`. A client does not know the holders of a unit or shard,
     /// but the other nodes refuse at once.
     async fn call_any_node<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
+        kind: CallKind,
         last_clusters: &BTreeSet<ClusterId>,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, ClientError> {
@@ -214,7 +227,12 @@ impl Auditor<'_> {
         nodes.sort_by_cached_key(|node| {
             last_clusters.contains(&node.cluster) || self.unanswered_nodes.lock().contains(node)
         });
-        let call = (session.failover()).call_with_retries(nodes, HEDGE_DELAY, None, attempt);
+        let timed_attempt = |node| {
+            let (start, result) = (Instant::now(), attempt(node));
+            result.inspect_ok(move |_| self.latencies.lock().record_latency(kind, start.elapsed()))
+        };
+        let hedge_delay = self.latencies.lock().compute_hedge_delay(kind);
+        let call = (session.failover()).call_with_retries(nodes, hedge_delay, None, timed_attempt);
         (call.await)
             .map_err(|errors| ClientError::from_attempts(errors, membership.max_faulty_clusters()))
     }

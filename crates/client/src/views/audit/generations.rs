@@ -5,9 +5,10 @@ use std::{
     sync::Arc,
 };
 
+use futures::future::join_all;
 use rand::seq::IteratorRandom;
 use tallyhouse_commit::Commitment;
-use tallyhouse_ledger::Generation;
+use tallyhouse_ledger::{Generation, UnitId};
 use tallyhouse_primitives::{ClusterId, Digest, Level, NodeId, Signed};
 use tallyhouse_rpc::{
     RpcError,
@@ -18,7 +19,7 @@ use tallyhouse_rpc::{
 use tallyhouse_verifier::{UnitAudit, verify_fingerprints, verify_shard_trees};
 use tallyhouse_views::{KeyRange, ShardRoot};
 
-use super::{AuditedState, Auditor, ProvedUnits, convert_error};
+use super::{AuditedState, Auditor, CallKind, MAX_CONCURRENT_UNITS, ProvedUnits, convert_error};
 use crate::ClientError;
 
 /// The indexes of the fingerprints that each merge node reports as unopened. No report is trusted.
@@ -38,6 +39,13 @@ struct Shards {
     roots: Vec<(ShardRoot, KeyRange)>,
 }
 
+struct ProvedFingerprint {
+    prover: NodeId,
+    commitment: Commitment,
+    /// The unit or shard and the root of its view, if the proof has audited one.
+    view: Option<(UnitId, Digest)>,
+}
+
 #[derive(Default)]
 struct Fingerprints {
     /// With their provers. The indexes count the segments by number, and then the shards.
@@ -50,6 +58,12 @@ struct Fingerprints {
 }
 
 impl Fingerprints {
+    /// Returns whether `reports` include an honest one, and that of the node that is followed.
+    fn has_enough_reports(&self, reports: &Reports, max_faulty_clusters: usize) -> bool {
+        BTreeSet::from_iter(reports.keys().map(|node| node.cluster)).len() > max_faulty_clusters
+            && self.reporter.is_none_or(|node| reports.contains_key(&node))
+    }
+
     /// Removes the fingerprints that one merge node could not open, so that other clusters prove them.
     ///
     /// An honest node names at most `max_faulty_clusters` before it succeeds. Following the reports of
@@ -99,7 +113,7 @@ impl GenerationAudit {
 }
 
 impl Auditor<'_> {
-    /// Makes the next call of `audit`. It succeeds without progress only if `state` has expired.
+    /// Makes the next calls of `audit`. It succeeds without progress only if `state` has expired.
     /// In a merged view, a segment's proof is also the audit of its own view.
     pub(super) async fn advance_generation_audit(
         &self,
@@ -113,11 +127,44 @@ impl Auditor<'_> {
             audit.fingerprints = Fingerprints::default();
             return Ok(());
         };
-        let (id, segment_count) = (audit.generation.id, audit.count_segments());
-        let mut indexes = 0..segment_count + shards.roots.len();
-        let Some(index) = indexes.find(|x| !audit.fingerprints.commitments.contains_key(x)) else {
+        let indexes = (0..audit.count_segments() + shards.roots.len())
+            .filter(|x| !audit.fingerprints.commitments.contains_key(x));
+        let indexes = Vec::from_iter(indexes.take(MAX_CONCURRENT_UNITS));
+        if indexes.is_empty() {
             return self.compare_fingerprints(state, audit).await;
-        };
+        }
+        let requests = Vec::from_iter(
+            indexes
+                .iter()
+                .map(|x| self.request_fingerprint(state, audit, shards, *x)),
+        );
+        let (results, mut first_error) = (join_all(requests).await, None);
+        for (index, result) in indexes.into_iter().zip(results) {
+            match result {
+                Ok(Some(ProvedFingerprint {
+                    prover,
+                    commitment,
+                    view,
+                })) => {
+                    (audit.fingerprints.commitments).insert(index, (prover, commitment));
+                    proved_units.extend(view);
+                }
+                Ok(None) => {}
+                Err(error) => _ = first_error.get_or_insert(error),
+            }
+        }
+        first_error.map_or(Ok(()), Err)
+    }
+
+    /// `index` is a key of [`Fingerprints::commitments`]. Returns `None` as [`Self::audit_unit`] does.
+    async fn request_fingerprint(
+        &self,
+        state: &Arc<AuditedState<'_>>,
+        audit: &GenerationAudit,
+        shards: &Shards,
+        index: usize,
+    ) -> Result<Option<ProvedFingerprint>, ClientError> {
+        let (id, segment_count) = (audit.generation.id, audit.count_segments());
         let (unit, root, shard_range) = match index.checked_sub(segment_count) {
             Some(index) => {
                 let (ShardRoot { index, root }, range) = shards.roots[index];
@@ -150,15 +197,14 @@ impl Auditor<'_> {
             })
         };
         let last_clusters = &audit.fingerprints.suspected_clusters;
-        if let Some((prover, fingerprint)) = self
+        let evidence = self
             .audit_unit(state, unit, last_clusters, build_audit)
-            .await?
-        {
-            let commitment = fingerprint.expect("an audit with a challenge has a fingerprint");
-            (audit.fingerprints.commitments).insert(index, (prover, commitment));
-            proved_units.extend(root.map(|root| (unit, root)));
-        }
-        Ok(())
+            .await?;
+        Ok(evidence.map(|(prover, fingerprint)| ProvedFingerprint {
+            prover,
+            commitment: fingerprint.expect("an audit with a challenge has a fingerprint"),
+            view: root.map(|root| (unit, root)),
+        }))
     }
 
     fn sign_generation_request(
@@ -188,7 +234,8 @@ impl Auditor<'_> {
                     .map_err(ClientError::verification)?;
             Ok(Shards { key_count, roots })
         };
-        self.call_any_node(&BTreeSet::new(), attempt).await
+        self.call_any_node(CallKind::Disclosure, &BTreeSet::new(), attempt)
+            .await
     }
 
     async fn compare_fingerprints(
@@ -200,6 +247,7 @@ impl Auditor<'_> {
         let commitments = Vec::from_iter(fingerprints.iter().map(|(_, commitment)| *commitment));
         let (segments, shards) = commitments.split_at(audit.count_segments());
         let latest_state = tokio::sync::Mutex::new(state.clone());
+        let max_faulty_clusters = self.client.session().get_membership().max_faulty_clusters();
         let reports = parking_lot::Mutex::new(Reports::new());
         let attempt = async |node| {
             let state = self.refresh_state(&latest_state).await?;
@@ -215,16 +263,28 @@ impl Auditor<'_> {
                     shards,
                     &blinder,
                 )
+                .map(Ok)
                 .map_err(ClientError::verification),
                 FingerprintComparison::Unopened(indexes) => {
                     let message = format!("node {node} cannot open {} fingerprints", indexes.len());
-                    reports.lock().insert(node, indexes);
-                    Err(convert_error(RpcError::not_found(message)))
+                    let (error, mut reports) =
+                        (convert_error(RpcError::not_found(message)), reports.lock());
+                    reports.insert(node, indexes);
+                    // Each further node would wait for the same provers.
+                    match audit
+                        .fingerprints
+                        .has_enough_reports(&reports, max_faulty_clusters)
+                    {
+                        true => Ok(Err(error)),
+                        false => Err(error),
+                    }
                 }
             }
         };
-        let result = self.call_any_node(&BTreeSet::new(), attempt).await;
-        let max_faulty_clusters = self.client.session().get_membership().max_faulty_clusters();
+        let result = self
+            .call_any_node(CallKind::Comparison, &BTreeSet::new(), attempt)
+            .await
+            .flatten();
         match result {
             Ok(()) => audit.is_proved = true,
             Err(_) => {
