@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tallyhouse_ledger::{ManifestQuery, ManifestUnit, SegmentId, Unit, UnitId};
+use tallyhouse_ledger::{ManifestQuery, ManifestUnit, SegmentId, State, TableId, Unit, UnitId};
 use tallyhouse_primitives::{Geometry, Level, NodeId};
 use tallyhouse_rpc::RpcError;
 
@@ -25,6 +25,18 @@ pub fn get_lifetime(id: UnitId) -> Level {
         Some(_) => id.level,
         None => Level::Segment,
     }
+}
+
+/// Returns the nodes that store the rows of the unit `id`, besides the coordinators.
+fn list_unit_holders(state: &State, table: TableId, id: UnitId) -> Vec<NodeId> {
+    let segment = id.get_segment(state.genesis().geometry(), table);
+    let holders = match get_lifetime(id) {
+        Level::Segment => state.get_holders(segment).map(|x| x.nodes.clone()),
+        // Every candidate gets every chunk, and the signers are just the fastest. A closed
+        // segment keeps its replica set when the lane's candidates change.
+        Level::Page | Level::Block => state.list_replica_set(segment).ok(),
+    };
+    holders.unwrap_or_default()
 }
 
 impl PieceUnits {
@@ -103,13 +115,7 @@ impl QueryService {
         let replicated = state.list_replicated_segments(table).unwrap_or_default();
         let describe_unit = |unit: &Arc<Unit>| {
             let (segment, units) = (query.get_segment(unit.id), vec![unit.clone()]);
-            let holders = match get_lifetime(unit.id) {
-                Level::Segment => state.get_holders(segment).map(|x| x.nodes.clone()),
-                // Every candidate gets every chunk, and the signers are just the fastest. A closed
-                // segment keeps its replica set when the lane's candidates change.
-                _ => state.list_replica_set(segment).ok(),
-            };
-            let mut holders = BTreeSet::from_iter(holders.unwrap_or_default());
+            let mut holders = BTreeSet::from_iter(list_unit_holders(state, table, unit.id));
             // The coordinators copy a segment at about the same time.
             if replicated.contains(&segment) && self.can_read_unit(query, unit) {
                 holders.extend(&coordinators);
@@ -158,5 +164,68 @@ impl AdmittedQuery {
 
     pub fn get_geometry(&self) -> Geometry {
         self.compiled.circuit().geometry()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger::{
+        BatchInfo, LaneId, LossReport, Operation, Record, SessionId,
+        testing::{TestChain, derive_user_key},
+    };
+    use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
+
+    use super::*;
+
+    #[test]
+    fn the_pages_of_a_closed_segment_go_to_no_later_candidate() {
+        let (mut chain, owner) = (TestChain::new(10, 1), derive_user_key(0));
+        let schema = TableSchema::new(vec![Column {
+            is_nullable: false,
+            ..Column::new("day", DataType::Date, Role::Time)
+        }]);
+        let table = chain.create_table(&owner, "events", schema.unwrap());
+        let batch = BatchInfo {
+            writer: owner.identity(),
+            session: SessionId {
+                expires_at_ms: SessionId::NEVER_EXPIRES,
+                nonce: [0; 16],
+            },
+            sequence: 0,
+            feed: None,
+            content_digest: Default::default(),
+            row_count: 5,
+        };
+        let today = DayRange::from_day((chain.next_timestamp_ms / 86_400_000) as i32);
+        let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
+        let chunk = chain.build_synthetic_chunk(&mut lane, vec![batch], |_| today);
+        let page = chunk.units[0].id;
+        chain.commit_record(chain.certify_chunk(chunk)).unwrap();
+        let operation = Operation::SetRetention {
+            name: "events".into(),
+            retention_days: 30,
+        };
+        chain.execute_operation(&owner, operation).unwrap();
+        for reporter in &lane.candidates[2..] {
+            let segment = SegmentId {
+                table,
+                lane: lane.id,
+                index: 1,
+            };
+            let report = LossReport {
+                segment,
+                node: lane.candidates[0],
+                expires_at_height: 1_000,
+            };
+            chain
+                .commit_record(Record::LossReport(chain.sign_as_node(*reporter, report)))
+                .unwrap();
+        }
+        let candidates = chain.state.get_lane(table, lane.id).unwrap().candidates;
+        assert!(candidates.iter().any(|x| !lane.candidates.contains(x)));
+        assert_eq!(
+            list_unit_holders(&chain.state, table, page),
+            lane.candidates
+        );
     }
 }
