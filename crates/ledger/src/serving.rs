@@ -4,13 +4,14 @@
 //! table has *read replicas*. Both kinds are *coordinators*: they keep a copy of the newest segments,
 //! for which they sign nothing, see partial results before suppression, and bill buyers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use tallyhouse_primitives::NodeId;
 use tallyhouse_schema::{ColumnDays, DayRange};
 
 use crate::{
     LaneId, MemberStatus, Rejection, SegmentId, SegmentInterval, State, StateReader, TableId, Unit,
+    state::manifest_tree::get_last_day,
 };
 
 /// All merge nodes of a table follow each other's reports, which takes a quadratic number of calls.
@@ -46,26 +47,50 @@ impl State {
         Ok(self.list_coordinators(table)?.contains(&node))
     }
 
-    /// Returns the segments that every coordinator of `table` copies: the open ones of the first
-    /// stream set, which may have no rows yet, and then those with the latest days, newest first.
+    /// Returns whether coordinators copy each unit of `lane` as soon as it is saved.
+    pub fn is_tail_replicated(&self, lane: LaneId) -> bool {
+        let has_all_lanes = self.header().get_rules().has_all_stream_copies;
+        (lane.get_stream_set()).is_some_and(|set| set == 0 || has_all_lanes)
+    }
+
+    /// Returns the segments that every coordinator of `table` copies: the open ones of the streams, and
+    /// then those with the latest days, newest first. Those of the first stream set may have no rows yet.
     pub fn list_replicated_segments(&self, table: TableId) -> Result<Vec<SegmentId>, Rejection> {
-        let geometry = self.genesis().geometry();
-        let lanes = (0..LaneId::STREAM_SET_SIZE)
+        let (geometry, content) = (self.genesis().geometry(), self.get_content(table)?);
+        let ids = (0..self.genesis().parameters().stream_lane_count)
             .map(LaneId::Stream)
-            .chain([LaneId::Late]);
-        let lanes = lanes.filter_map(|lane| self.get_lane(table, lane).ok());
-        let mut segments = Vec::from_iter(lanes.map(|lane| lane.get_open_segment(geometry)));
-        let max_count =
-            segments.len() + usize::from(self.get_replication(table).replicated_segments);
-        let mut units = self.get_content(table)?.iter_units_by_day().rev();
-        while segments.len() < max_count
-            && let Some(unit) = units.next()
-        {
-            let segment = unit.id.get_segment(geometry, table);
-            if !segments.contains(&segment) {
-                segments.push(segment);
-            }
+            .chain([LaneId::Late])
+            .filter(|id| self.is_tail_replicated(*id));
+        let lanes = ids.filter_map(|id| match id.get_stream_set() {
+            Some(0) => Some(self.get_lane(table, id).ok()?.get_open_segment(geometry)),
+            _ => (self.find_lane(table, id).filter(|lane| lane.row_count > 0))
+                .map(|lane| lane.get_open_segment(geometry)),
+        });
+        let mut segments = Vec::from_iter(lanes);
+        let (open_count, count) = (
+            segments.len(),
+            self.get_replication(table).replicated_segments.into(),
+        );
+        let get_segment = |unit: &Arc<Unit>| unit.id.get_segment(geometry, table);
+        let mut is_new = |unit: &&Arc<Unit>| {
+            let is_new = !segments.contains(&get_segment(unit));
+            segments.extend(is_new.then(|| get_segment(unit)));
+            is_new
+        };
+        let mut units = Vec::from_iter(
+            content
+                .iter_units_by_day()
+                .rev()
+                .filter(&mut is_new)
+                .take(count),
+        );
+        // The units of one day are ordered by lane, so only their numbers tell which are the newest.
+        if self.header().get_rules().has_all_stream_copies {
+            let last_ids = content.numbered_segments.values().rev().take(count);
+            units.extend(last_ids.map(|id| &content.units[id]).filter(is_new));
+            units.sort_by_cached_key(|x| Reverse((get_last_day(x), x.number.unwrap_or(u32::MAX))));
         }
+        segments.splice(open_count.., units.into_iter().take(count).map(get_segment));
         Ok(segments)
     }
 

@@ -129,6 +129,10 @@ define_format_rules! {
         has_generations,
         /// Runs grow with their table, and an index that is not merged has one generation for each.
         has_run_indexes,
+        /// A node sends the commitments of a view with hints that speed up their check.
+        has_view_hints,
+        /// Coordinators copy the newest rows of all stream lanes alike.
+        has_all_stream_copies,
         /// Indexes can have measures as keys and `INCLUDE` columns, and tables get such by default.
         has_measure_indexes,
         /// The operation that creates a table can set its replication.

@@ -22,11 +22,17 @@ impl Fixture {
 
 #[test]
 fn coordinators_have_the_tail_soon_after_a_release_point_even_if_a_holder_is_silent() {
+    assert_copied_tail(LaneId::Stream(0));
+}
+
+#[test]
+fn coordinators_copy_the_tail_of_another_stream_set_as_soon() {
+    assert_copied_tail(LaneId::Stream(2));
+}
+
+fn assert_copied_tail(lane: LaneId) {
     run_simulated(async {
-        let (mut fixture, writer) = (
-            Fixture::start(6, 1, 1, 0).await,
-            Writer::new(0, LaneId::Stream(0), 0),
-        );
+        let (mut fixture, writer) = (Fixture::start(6, 1, 1, 0).await, Writer::new(0, lane, 0));
         fixture.save_batch(&writer, 0..1_024).await;
         fixture.save_batch(&writer, 0..1_024).await;
         fixture.wait_for_seconds(2).await;

@@ -12,6 +12,7 @@ use crate::{
     state::{
         entry::{Collection, IndexRuns, PendingNumberings, Views},
         manifest::VIEW_COLUMN_COUNT,
+        manifest_tree::get_last_day,
         reader::EntrySource,
         runs::PendingNumbering,
     },
@@ -33,12 +34,6 @@ pub(super) enum RunKey {
     Loaded(LaneId, u64),
     /// A stream lane whose segments have no placement number, and the index of a run in it.
     Unnumbered(LaneId, u64),
-}
-
-/// Returns the last day of the time column, or else of the first other column with day bounds.
-fn get_last_day(unit: &Unit) -> i32 {
-    let other_days = unit.column_days.iter().find(|_| unit.days.is_empty());
-    other_days.map_or(unit.days, |(_, days)| days).last
 }
 
 impl Executor {

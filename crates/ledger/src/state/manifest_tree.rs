@@ -36,6 +36,12 @@ pub(crate) struct CachedSummary {
     column_digests: OnceLock<Box<[Digest]>>,
 }
 
+/// Returns the last day of the time column, or else of the first other column with day bounds.
+pub(crate) fn get_last_day(unit: &Unit) -> i32 {
+    let other_days = unit.column_days.iter().find(|_| unit.days.is_empty());
+    other_days.map_or(unit.days, |(_, days)| days).last
+}
+
 pub(crate) fn compute_day_key(unit: &Unit) -> DayKey {
     let (lane_kind, lane_index) = match unit.id.lane {
         LaneId::Stream(index) => (0, index.into()),
@@ -43,15 +49,8 @@ pub(crate) fn compute_day_key(unit: &Unit) -> DayKey {
         LaneId::Bulk(index) => (2, index),
         LaneId::Generation(_) => (3, 0),
     };
-    // Without a time column, the first other date orders the units.
-    let other_days = unit
-        .column_days
-        .iter()
-        .next()
-        .filter(|_| unit.days.is_empty());
-    let days = other_days.map_or(unit.days, |(_, days)| days);
     let mut key = [0; 15];
-    key[..4].copy_from_slice(&days.last.abs_diff(i32::MIN).to_be_bytes());
+    key[..4].copy_from_slice(&get_last_day(unit).abs_diff(i32::MIN).to_be_bytes());
     key[4] = lane_kind;
     key[5..7].copy_from_slice(&u16::to_be_bytes(lane_index));
     key[7..].copy_from_slice(&unit.id.first_row.to_be_bytes());

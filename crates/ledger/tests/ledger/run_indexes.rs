@@ -30,10 +30,12 @@ impl Fixture {
     }
 
     fn load_segment(&mut self, lane: u16, day: i32) {
+        self.append_segment(LaneId::Bulk(lane), day);
+    }
+
+    fn append_segment(&mut self, lane: LaneId, day: i32) {
         let batch = self.build_batch(self.owner.identity(), SEGMENT_ROWS);
-        let (mut lane, get_days) = (self.get_lane(LaneId::Bulk(lane)), |_| {
-            DayRange::from_day(day)
-        });
+        let (mut lane, get_days) = (self.get_lane(lane), |_| DayRange::from_day(day));
         let chunk = (self.chain).build_synthetic_chunk(&mut lane, vec![batch], get_days);
         self.commit_chunk(chunk).unwrap();
     }
@@ -201,4 +203,21 @@ fn the_replicas_of_a_whole_run_add_its_generation_in_place_of_attestations() {
             .len(),
         2
     );
+}
+
+#[test]
+fn the_replicated_segments_of_one_day_are_the_newest_of_all_streams() {
+    let mut fixture = Fixture::with_index_runs();
+    fixture.end_load();
+    fixture.set_replicated_segments(3);
+    for lane in [2, 2, 2, 0, 2, 0] {
+        fixture.append_segment(LaneId::Stream(lane), 40);
+    }
+    let segments = fixture.chain.state.list_replicated_segments(fixture.table);
+    let actual = segments.unwrap().into_iter().filter_map(|x| match x.lane {
+        LaneId::Stream(lane) => Some((lane, x.index)),
+        _ => None,
+    });
+    let (open, full) = ([(0, 2), (1, 0), (2, 4)], [(0, 1), (2, 3), (0, 0)]);
+    assert_eq!(Vec::from_iter(actual), [open, full].concat());
 }

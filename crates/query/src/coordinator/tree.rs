@@ -60,9 +60,10 @@ pub fn split_outputs(trees: &[Subtree]) -> (Vec<Arc<VerifiedPiece>>, Vec<&PieceS
 
 impl QueryService {
     /// A read replica starts to copy the newest rows when it sees the header that a query names.
-    async fn wait_for_tail(&self, units: &[Arc<Unit>]) {
-        let is_copied =
-            |id: UnitId| id.lane.get_stream_set() == Some(0) && id.level != Level::Segment;
+    async fn wait_for_tail(&self, query: &AdmittedQuery, units: &[Arc<Unit>]) {
+        let is_copied = |id: UnitId| {
+            query.block.state.is_tail_replicated(id.lane) && id.level != Level::Segment
+        };
         let wait_for_units = async {
             for unit in units.iter().filter(|unit| is_copied(unit.id)) {
                 while !self.store.has_unit(unit.content) {
@@ -81,7 +82,7 @@ impl QueryService {
         units: Arc<[Arc<Unit>]>,
     ) -> Result<ProvedAnswer, RpcError> {
         let (ticket, version) = (&query.ticket, query.compiled.table().head.version);
-        self.wait_for_tail(&units).await;
+        self.wait_for_tail(&query, &units).await;
         ticket.end_stage("tail");
         let history_key = (query.stable_plan_id, query.views.compute_digest());
         let history = self.histories.get(&history_key).unwrap_or_default();
