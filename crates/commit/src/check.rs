@@ -4,10 +4,12 @@
 //! MSM. A block's commitment is the sum of its pages' times their secrets, and its term of a segment
 //! is the block's times one more secret, so pairings check both without reading a row.
 
+pub(crate) mod grid;
+
 use rand::{Rng, RngExt};
 use tallyhouse_curve::{
-    CurveBackend, G1Affine, Msm, Window, are_torsion_free, compute_msms, decompress_points,
-    normalize_points,
+    CurveBackend, G1Affine, Msm, RootHint, Window, are_torsion_free, compute_msms,
+    decompress_points, normalize_points, recover_points,
 };
 use tallyhouse_field::{Field, Scalar, ScalarExt};
 use tallyhouse_opening::{count_secrets, get_secret_range};
@@ -21,7 +23,7 @@ const LIMB_BITS: u32 = 32;
 const WIDE_LIMB_COUNT: usize = 8;
 
 /// Collects claimed commitments. If [`Self::verify`] accepts, each is exactly the point that
-/// [`ProverKey::commit_runs`] returns, with its blinder, except with a probability of about `2^-63`.
+/// [`ProverKey::commit_runs`] returns, with its blinder, except with a probability of about `2^-62`.
 ///
 /// The weights are fresh secrets of the checking node, so a forger cannot search for a false claim
 /// that passes: each attempt takes a request.
@@ -29,6 +31,8 @@ pub struct CommitmentCheck<'a> {
     key: &'a ProverKey,
     /// The weighted sum of all pages, as the sums of the values' 32-bit limbs.
     limb_sums: Vec<Vec<i128>>,
+    /// A further term of that sum. It may be empty.
+    values: Vec<Scalar>,
     /// The weighted points to pair with each secret, and last the claims.
     terms: Vec<WeightedPoints>,
 }
@@ -61,11 +65,27 @@ impl From<UnblindedCommitment> for ClaimedPoint {
 impl ClaimedPoint {
     /// Decodes pairs of a commitment and its blinder. Returns `None` unless each commitment is the
     /// canonical encoding of a point of the curve. The points may lie outside G1.
-    pub fn decode_commitments(commitments: &[(Commitment, Scalar)]) -> Option<Vec<Self>> {
+    ///
+    /// Right `hints` for the leading groups of commitments save their square roots. They are not trusted.
+    pub fn decode_commitments(
+        commitments: &[(Commitment, Scalar)],
+        hints: &[RootHint],
+    ) -> Option<Vec<Self>> {
         let (encodings, blinders): (Vec<_>, Vec<_>) = commitments.iter().copied().unzip();
-        let points = decompress_points(&encodings).ok()?;
-        let is_canonical = points.iter().map(|x| Commitment::from(*x)).eq(encodings);
-        let pairs = points.into_iter().zip(blinders);
+        let groups = encodings.as_chunks().0.iter().copied();
+        let mut recovered = recover_points(&Vec::from_iter(groups.zip(hints.iter().copied())));
+        let pairs = recovered.iter().zip(&encodings);
+        recovered.truncate(
+            pairs
+                .take_while(|((x, _), expected)| x == *expected)
+                .count(),
+        );
+        let other_encodings = &encodings[recovered.len()..];
+        let others = decompress_points(other_encodings).ok()?;
+        let is_canonical =
+            (others.iter().zip(other_encodings)).all(|(x, y)| Commitment::from(*x) == *y);
+        let points = recovered.into_iter().map(|(_, point)| point).chain(others);
+        let pairs = points.zip(blinders);
         is_canonical.then(|| {
             pairs
                 .map(|(point, blinder)| Self { point, blinder })
@@ -87,6 +107,7 @@ impl<'a> CommitmentCheck<'a> {
         Self {
             key,
             limb_sums: Vec::new(),
+            values: Vec::new(),
             terms: vec![Default::default(); count_secrets(key.geometry()) + 1],
         }
     }
@@ -155,6 +176,7 @@ impl<'a> CommitmentCheck<'a> {
             let sums = self.get_limb_sums(limb).iter_mut();
             sums.zip(other_sums).for_each(|(sum, other)| *sum += other);
         }
+        self.add_values(other.values.into_iter());
         for (terms, other) in self.terms.iter_mut().zip(other.terms) {
             terms.points.extend(other.points);
             terms.weights.extend(other.weights);
@@ -173,9 +195,10 @@ impl<'a> CommitmentCheck<'a> {
         let radix = Scalar::from(1 << LIMB_BITS);
         let values = Vec::from_iter((0..page_rows).map(|row| {
             let limbs = self.limb_sums.iter().rev().map(|sums| sums[row]);
-            limbs.fold(Scalar::ZERO, |value, limb| {
+            let value = limbs.fold(Scalar::ZERO, |value, limb| {
                 value * radix + Scalar::from_i256(limb.into())
-            })
+            });
+            value + self.values.get(row).unwrap_or(&Scalar::ZERO)
         }));
         let page_bases = self.key.get_bases(Level::Page, 0..page_rows);
         let msms = (self.terms.iter())
@@ -195,9 +218,18 @@ impl<'a> CommitmentCheck<'a> {
     /// Returns the claim's weight.
     fn add_claim(&mut self, claim: ClaimedPoint) -> u64 {
         let weight = rand::random();
-        let claims = self.terms.last_mut().expect("there are terms");
-        claims.add_point(claim, Scalar::from(weight));
+        self.get_claims().add_point(claim, Scalar::from(weight));
         weight
+    }
+
+    fn get_claims(&mut self) -> &mut WeightedPoints {
+        self.terms.last_mut().expect("there are terms")
+    }
+
+    fn add_values(&mut self, values: impl ExactSizeIterator<Item = Scalar>) {
+        let row_count = self.values.len().max(values.len());
+        self.values.resize(row_count, Scalar::ZERO);
+        (self.values.iter_mut().zip(values)).for_each(|(sum, value)| *sum += value);
     }
 
     fn get_limb_sums(&mut self, limb: usize) -> &mut [i128] {
@@ -227,7 +259,7 @@ impl ProverKey {
         &self,
         commitments: &[(Commitment, Scalar)],
     ) -> Option<Vec<UnblindedCommitment>> {
-        let claims = ClaimedPoint::decode_commitments(commitments)?;
+        let claims = ClaimedPoint::decode_commitments(commitments, &[])?;
         let masks = self.compute_masks(&Vec::from_iter(claims.iter().map(|x| x.blinder)));
         let sums = Vec::from_iter(claims.iter().zip(masks).map(|(x, mask)| -mask + x.point));
         let points = normalize_points(&sums).into_iter();
@@ -304,12 +336,29 @@ mod tests {
             if let Some(index) = changed_index {
                 commitments[index].1 += Scalar::ONE;
             }
-            let claims = ClaimedPoint::decode_commitments(&commitments).unwrap();
+            let claims = ClaimedPoint::decode_commitments(&commitments, &[]).unwrap();
             let [mut pages, mut block] = [(); 2].map(|()| CommitmentCheck::new(&key));
             pages.add_pages(IntSlice::U16(&values), &claims[..2]);
             block.add_parts(Level::Block, 0, &claims[..2], claims[2]);
             assert_eq!(pages.merge(block).verify(), changed_index.is_none());
         }
+    }
+
+    #[test]
+    fn no_hint_changes_a_decoded_point() {
+        let key = ProverKey::generate(Geometry::SMALLEST).unwrap();
+        let pairs = Vec::from_iter((1..=14).map(|x| (Default::default(), Scalar::from(x))));
+        let (commitments, hints) = key.blind_with_hints(&pairs);
+        assert_eq!(commitments, key.blind_commitments(&pairs));
+        let mut pairs = Vec::from_iter(commitments.iter().map(|x| (*x, Scalar::ZERO)));
+        for indexes in [&[0, 1, 2][..], &[], &[0], &[0, 0, 2], &[1, 1, 2, 2, 2]] {
+            let hints = Vec::from_iter(indexes.iter().map(|index| hints[*index]));
+            let claims = ClaimedPoint::decode_commitments(&pairs, &hints).unwrap();
+            let actual = Vec::from_iter(claims.iter().map(|claim| claim.point));
+            assert_eq!(Ok(actual), decompress_points(&commitments));
+        }
+        pairs[5].0 = CompressedPoint([0xff; 48]);
+        assert!(ClaimedPoint::decode_commitments(&pairs, &hints).is_none());
     }
 
     #[test]

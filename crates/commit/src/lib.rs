@@ -15,10 +15,13 @@ mod reference_string;
 mod trapdoor;
 mod units;
 
-pub use check::{ClaimedPoint, CommitmentCheck};
+pub use check::{
+    ClaimedPoint, CommitmentCheck,
+    grid::{CombinedRows, GridSum, PageGrid},
+};
 pub use prover_key::{KeyError, ProverKey};
 pub use random_prefixes::RandomPrefix;
-pub use tallyhouse_curve::{CompressedPoint, Scalars};
+pub use tallyhouse_curve::{CompressedPoint, POINTS_PER_HINT, RootHint, Scalars};
 pub use tallyhouse_opening::{
     BatchVerifier, Commitment, MAX_PUBLIC_VALUE_COUNT, OpeningProof, OpeningStep, OpeningTerm,
     VerifierKey, VerifyError,

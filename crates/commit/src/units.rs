@@ -9,15 +9,22 @@ use std::{
 
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-use tallyhouse_curve::{G1Affine, G1Projective, Group, decompress_points, normalize_points};
+use tallyhouse_curve::{
+    CurveBackend, G1Affine, G1Projective, Group, RootHint, decompress_points, normalize_points,
+};
 use tallyhouse_field::{Scalar, ScalarExt};
 use tallyhouse_opening::LEVELS;
 use tallyhouse_primitives::{IntSlice, Level, codec};
 
-use crate::{Commitment, ProverKey, Scalars, msm::compute_joint_msms};
+use crate::{
+    Commitment, ProverKey, Scalars,
+    msm::{compute_joint_msms, compute_tabled_msms},
+};
 
 /// Bounds the memory of one joint MSM. More runs than this would save almost nothing.
 const MAX_JOINT_RUNS: usize = 64;
+/// This many runs at one position have enough bit planes to repay tables of the sums of their bases.
+const MIN_TABLED_RUNS: usize = 1_024;
 
 /// A commitment without a blinder. As secret as the rows, since it can test a guess about them.
 ///
@@ -159,12 +166,21 @@ impl ProverKey {
         let mut order = Vec::from_iter(0..runs.len());
         order.sort_by_key(get_position);
         let groups = order.chunk_by(|left, right| get_position(left) == get_position(right));
-        let tasks = Vec::from_iter(groups.flat_map(|group| group.chunks(MAX_JOINT_RUNS)));
+        let tasks = Vec::from_iter(groups.flat_map(|group| match group.len() {
+            MIN_TABLED_RUNS.. => group.chunks(group.len()),
+            _ => group.chunks(MAX_JOINT_RUNS),
+        }));
         let commit_task = |indexes: &[usize]| {
             let (level, offset) = get_position(&indexes[0]);
             let vectors = Vec::from_iter(indexes.iter().map(|index| runs[*index].values));
             let row_count = vectors.iter().fold(0, |max, values| values.len().max(max));
-            compute_joint_msms(self.get_bases(level, offset..offset + row_count), &vectors)
+            let bases = self.get_bases(level, offset..offset + row_count);
+            match vectors.len() {
+                MIN_TABLED_RUNS.. => {
+                    compute_tabled_msms(CurveBackend::default(), bases.as_slice(), &vectors)
+                }
+                _ => compute_joint_msms(bases, &vectors),
+            }
         };
         let sums: Vec<_> = tasks.into_par_iter().flat_map_iter(commit_task).collect();
         let mut commitments = vec![UnblindedCommitment::default(); runs.len()];
@@ -184,6 +200,18 @@ impl ProverKey {
             .map(|(point, blinder)| (G1Projective::from(point.0), *blinder));
         let (points, blinders): (Vec<_>, Vec<_>) = pairs.unzip();
         self.blind_points(points, &blinders)
+    }
+
+    /// As [`Self::blind_commitments`], with the hints for [`ClaimedPoint::decode_commitments`](crate::ClaimedPoint::decode_commitments).
+    pub fn blind_with_hints(
+        &self,
+        commitments: &[(UnblindedCommitment, Scalar)],
+    ) -> (Vec<Commitment>, Vec<RootHint>) {
+        let mut sums = self.compute_masks(&Vec::from_iter(commitments.iter().map(|x| x.1)));
+        (sums.iter_mut().zip(commitments)).for_each(|(sum, (point, _))| *sum += point.0);
+        let points = normalize_points(&sums);
+        let hints = points.as_chunks().0.iter().map(RootHint::new).collect();
+        (points.into_iter().map(Into::into).collect(), hints)
     }
 
     /// Commits to `values`, zero-extended to a unit of `level`, and computes the unit's hint.

@@ -3,10 +3,11 @@
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tallyhouse_commit::{
-    ClaimedPoint, Commitment, CommitmentCheck, ProverKey, RowRun, UnblindedCommitment,
+    ClaimedPoint, Commitment, CommitmentCheck, GridSum, POINTS_PER_HINT, PageGrid, ProverKey,
+    RootHint, RowRun, UnblindedCommitment,
 };
 use tallyhouse_field::Scalar;
-use tallyhouse_primitives::{IntVector, Level};
+use tallyhouse_primitives::{IntVector, Level, codec::Extension};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_storage::StorageError;
 use tallyhouse_views::PartId;
@@ -14,11 +15,16 @@ use tallyhouse_views::PartId;
 use crate::{ViewData, data::derive_part_blinder, memory::count_vector_bytes};
 
 /// Bounds the values that are in memory at once. Their commitments share point additions.
-const MAX_JOINT_VECTORS: usize = 32;
+const MAX_JOINT_VECTORS: usize = 64;
 
 /// The commitments of a view, by vector and then by part. As secret as the unit's rows.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct ViewCommitments(pub Vec<Commitment>);
+pub struct ViewCommitments {
+    /// Empty, or for each vector one for every [`POINTS_PER_HINT`] parts. They only speed up a check.
+    #[serde(with = "Extension::<4>")]
+    pub hints: Vec<RootHint>,
+    pub points: Vec<Commitment>,
+}
 
 /// The parts of one view of one unit, with a source of their values.
 pub(crate) struct PartCommitter<'a> {
@@ -29,6 +35,8 @@ pub(crate) struct PartCommitter<'a> {
     pub vectors: &'a [VectorIndex],
     /// Returns the values of a vector in the order of the view.
     pub read_vector: &'a (dyn Fn(VectorIndex) -> Result<IntVector, StorageError> + Sync),
+    /// If it is set, a check takes this sum of all pages, and reads no vector.
+    pub page_sum: Option<(&'a PageGrid, &'a GridSum)>,
     /// No further vectors join a batch of this size.
     pub max_batch_bytes: usize,
 }
@@ -38,7 +46,10 @@ impl ViewData {
         let parts = || self.parts.values();
         let positions = 0..parts().next().map_or(0, |part| part.commitments.len());
         let commitments = positions.flat_map(|x| parts().map(move |part| part.commitments[x]));
-        ViewCommitments(commitments.collect())
+        ViewCommitments {
+            hints: self.hints.clone(),
+            points: commitments.collect(),
+        }
     }
 }
 
@@ -82,29 +93,40 @@ impl PartCommitter<'_> {
         }
         let blind_vector = |(points, vector): (&[UnblindedCommitment], &VectorIndex)| {
             let pairs = points.iter().copied().zip(self.list_blinders(*vector));
-            self.key.blind_commitments(&Vec::from_iter(pairs))
+            self.key.blind_with_hints(&Vec::from_iter(pairs))
         };
         let columns = unblinded.par_chunks(self.parts.len()).zip(self.vectors);
-        Ok(ViewCommitments(
-            columns.flat_map_iter(blind_vector).collect(),
-        ))
+        let (points, hints): (Vec<_>, Vec<_>) = columns.map(blind_vector).unzip();
+        Ok(ViewCommitments {
+            hints: hints.concat(),
+            points: points.concat(),
+        })
     }
 
     /// Fails unless `claims` is what [`Self::compute_commitments`] returns.
     pub fn check_commitments(&self, claims: &ViewCommitments) -> Result<(), StorageError> {
         let geometry = self.key.geometry();
-        if claims.0.len() != self.parts.len() * self.vectors.len() {
+        if claims.points.len() != self.parts.len() * self.vectors.len() {
             return Err(StorageError::WrongCommitments);
         }
         let create_check = || CommitmentCheck::new(self.key);
-        let columns = claims.0.par_chunks(self.parts.len()).zip(self.vectors);
-        let checks = columns.try_fold(create_check, |mut check, (commitments, vector)| {
-            let pairs = commitments.iter().copied().zip(self.list_blinders(*vector));
-            let points = ClaimedPoint::decode_commitments(&Vec::from_iter(pairs))
-                .ok_or(StorageError::WrongCommitments)?;
-            let values = (self.read_vector)(*vector)?;
-            let (pages, blocks) = points.split_at(values.len() >> geometry.page_bits);
-            check.add_pages(values.as_slice(), pages);
+        let page_count = self.parts.partition_point(|part| part.level == Level::Page);
+        let hint_count = self.parts.len() / POINTS_PER_HINT;
+        let columns = claims.points.par_chunks(self.parts.len()).enumerate();
+        let checks = columns.try_fold(create_check, |mut check, (position, commitments)| {
+            let (vector, hints) = (
+                self.vectors[position],
+                claims.hints.get(position * hint_count..),
+            );
+            let pairs = commitments.iter().copied().zip(self.list_blinders(vector));
+            let points =
+                ClaimedPoint::decode_commitments(&Vec::from_iter(pairs), hints.unwrap_or_default())
+                    .ok_or(StorageError::WrongCommitments)?;
+            let (pages, blocks) = points.split_at(page_count);
+            match self.page_sum {
+                Some((grid, _)) => check.add_grid_pages(grid, position, pages),
+                None => check.add_pages((self.read_vector)(vector)?.as_slice(), pages),
+            }
             for (part, point) in self.parts[pages.len()..].iter().zip(blocks) {
                 let children = match part.level {
                     Level::Segment => &blocks[..geometry.fanout()],
@@ -114,7 +136,10 @@ impl PartCommitter<'_> {
             }
             Ok::<_, StorageError>(check)
         });
-        let check = checks.try_reduce(create_check, |left, right| Ok(left.merge(right)))?;
+        let mut check = checks.try_reduce(create_check, |left, right| Ok(left.merge(right)))?;
+        if let Some((_, sum)) = self.page_sum {
+            check.add_grid_sum(sum);
+        }
         (check.verify().then_some(())).ok_or(StorageError::WrongCommitments)
     }
 }

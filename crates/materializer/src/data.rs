@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tallyhouse_commit::{Commitment, UnitHint, derive_blinder};
+use tallyhouse_commit::{Commitment, RootHint, UnitHint, derive_blinder};
 use tallyhouse_field::Scalar;
 use tallyhouse_primitives::{Geometry, IntVector, Level};
 use tallyhouse_schema::VectorIndex;
@@ -18,6 +18,9 @@ use crate::{PartTree, PreparedView, row_list::RowList};
 pub struct ViewData {
     pub tree: PartTree,
     pub(crate) parts: BTreeMap<PartId, StoredPart>,
+    /// See [`ViewCommitments::hints`](crate::ViewCommitments::hints). No file or copy has them.
+    #[serde(skip)]
+    pub(crate) hints: Vec<RootHint>,
 }
 
 /// A block has no rows of its own, and an index of a unit or run has no values of its own.

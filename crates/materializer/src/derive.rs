@@ -11,10 +11,11 @@ use tallyhouse_storage::{PackedVector, StorageError, UnitReader, concatenate_vec
 
 use crate::{
     PreparedView, ViewCommitments, ViewData,
+    index_sums::sum_index_pages,
     memory::MemoryLimit,
     parts::PartBuilder,
     rows::{compact_groups, group_rows, pad_groups},
-    sorting::SortedRows,
+    sorting::{SortedRows, sort_pages},
 };
 
 /// The groups of a block are held packed, unpacked and concatenated, and may all remain after a merge.
@@ -107,7 +108,7 @@ impl Derivation<'_> {
         claims: Option<ViewCommitments>,
     ) -> Result<ViewData, StorageError> {
         let (geometry, view, unit) = (self.key.geometry(), self.view, self.unit);
-        let (page_rows, unit_rows) = (geometry.row_capacity(Level::Page), unit.info().row_count);
+        let unit_rows = unit.info().row_count;
         let row_count = (groups.as_ref()).map_or(unit_rows as usize, |groups| groups[0].len());
         if row_count > self.count_max_rows() {
             return Ok(ViewData::default());
@@ -119,8 +120,7 @@ impl Derivation<'_> {
         let sorted = SortedRows::from_vectors(view, self.dictionaries, row_count, read_source)?;
         let (separators, mut order) = (sorted.list_separators(geometry), sorted.into_order());
         if groups.is_none() {
-            // No query depends on the order within a page, and this one is the shortest to store.
-            (order.par_chunks_mut(page_rows)).for_each(<[u32]>::sort_unstable);
+            sort_pages(geometry, &mut order);
         }
         let selection = LazyLock::new(|| unit.select_rows(order.clone()));
         let read_vector = |vector: VectorIndex| match &groups {
@@ -134,7 +134,14 @@ impl Derivation<'_> {
             None => Ok(unit.gather_vector(vector, &[&selection])?.remove(0)),
         };
         let unit_rows = groups.is_none().then_some(&order[..]);
-        (self.create_builder()).build_view(separators, &read_vector, unit_rows, claims)
+        let checked_rows = unit_rows.filter(|_| claims.is_some());
+        let sum_pages = |rows| sum_index_pages(geometry, unit, &view.vectors, &[rows]);
+        let page_sums = checked_rows.map(sum_pages).transpose()?;
+        let builder = PartBuilder {
+            page_sum: page_sums.as_ref().map(|(grid, sums)| (grid, &sums[0])),
+            ..self.create_builder()
+        };
+        builder.build_view(separators, &read_vector, unit_rows, claims)
     }
 
     /// Returns the same as [`Self::derive_view`] from another node's untrusted `copy`, at the cost of
@@ -161,6 +168,7 @@ impl Derivation<'_> {
             seed: self.unit.derive_seed(self.view.layout_digest),
             pack_page: PackedVector::new,
             run_bounds: None,
+            page_sum: None,
             max_batch_bytes: self.max_vector_bytes / 2,
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use tallyhouse_commit::ProverKey;
+use tallyhouse_commit::{GridSum, PageGrid, ProverKey};
 use tallyhouse_primitives::{Digest, IntSlice, IntVector, Level, codec};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_storage::{PackedVector, StorageError};
@@ -23,6 +23,8 @@ pub(crate) struct PartBuilder<'a> {
     pub pack_page: fn(IntSlice<'_>) -> PackedVector,
     /// Set for a shard of a run: prefixes of the keys of its first and its last row.
     pub run_bounds: Option<[Separator; 2]>,
+    /// See [`PartCommitter::page_sum`].
+    pub page_sum: Option<(&'a PageGrid, &'a GridSum)>,
     /// See [`PartCommitter::max_batch_bytes`].
     pub max_batch_bytes: usize,
 }
@@ -47,14 +49,15 @@ impl PartBuilder<'_> {
             parts: &ids,
             vectors: &self.view.vectors,
             read_vector,
+            page_sum: self.page_sum,
             max_batch_bytes: self.max_batch_bytes,
         };
-        let ViewCommitments(commitments) = match claims {
+        let ViewCommitments { hints, points } = match claims {
             Some(claims) => committer.check_commitments(&claims).map(|()| claims)?,
             None => committer.compute_commitments()?,
         };
         let mut parts = Vec::from_iter((0..ids.len()).map(|index| StoredPart {
-            commitments: Vec::from_iter(commitments[index..].iter().step_by(ids.len()).copied()),
+            commitments: Vec::from_iter(points[index..].iter().step_by(ids.len()).copied()),
             ..StoredPart::default()
         }));
         for (part, rows) in parts
@@ -81,7 +84,8 @@ impl PartBuilder<'_> {
         {
             (parts.iter_mut().zip(pages)).for_each(|(part, values)| part.values.push(values));
         }
-        Ok(self.build_tree(separators, ids.into_iter().zip(parts).collect()))
+        let data = self.build_tree(separators, ids.into_iter().zip(parts).collect());
+        Ok(ViewData { hints, ..data })
     }
 
     pub fn build_tree(
@@ -110,7 +114,11 @@ impl PartBuilder<'_> {
             self.run_bounds.clone().unwrap_or_default(),
             vector_trees,
         );
-        ViewData { tree, parts }
+        ViewData {
+            tree,
+            parts,
+            hints: Vec::new(),
+        }
     }
 
     /// Returns every page, and then the blocks and the segment that a query is likely to read whole. Each adds

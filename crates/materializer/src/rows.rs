@@ -31,6 +31,9 @@ pub(crate) fn sort_by_bucket(
     get_bucket: impl Fn(u32) -> usize,
 ) {
     let buckets = Vec::from_iter(rows.iter().map(|row| get_bucket(*row) as u32));
+    if buckets.is_sorted() {
+        return;
+    }
     let mut offsets = vec![0u32; bucket_count];
     buckets.iter().for_each(|x| offsets[*x as usize] += 1);
     let mut total = 0;

@@ -11,7 +11,7 @@ use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_schema::Dictionaries;
 use tallyhouse_views::{KeyRange, NULL_KEY, Separator, SortKey};
 
-use crate::{PreparedView, UsableView, ViewFile, ViewReader, sorting::compute_key_values};
+use crate::{PreparedView, UsableView, ViewFile, ViewReader, sort_keys::KeyDecoder};
 
 /// The rows of a unit that share one separator.
 struct SharedRows {
@@ -90,7 +90,8 @@ impl ViewReader<'_> {
             let block = self.units.open_unit(*block).ok()?;
             let read_column = |key: &SortKey| {
                 let read_vector = |vector| block.read_dense_vector(vector);
-                compute_key_values(*key, &view.table_layout, dictionaries, read_vector).ok()
+                let decoder = KeyDecoder::new(*key, &view.table_layout, dictionaries);
+                decoder.compute_values(read_vector).ok()
             };
             let columns = keys.iter().chain(&contributor_key).map(read_column);
             let columns: Vec<_> = columns.collect::<Option<_>>()?;

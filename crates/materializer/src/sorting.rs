@@ -1,67 +1,49 @@
 //! The order of a view's rows, and the separators between its pages.
 
 use rayon::prelude::*;
-use tallyhouse_primitives::{Geometry, I256, IntVector, Level, match_int_slice};
-use tallyhouse_schema::{Dictionaries, Encoding, Layout, Value, VectorIndex};
+use tallyhouse_primitives::{Geometry, IntVector, Level};
+use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_storage::StorageError;
-use tallyhouse_views::{KeyRange, NULL_KEY, Separator, SortKey};
+use tallyhouse_views::{KeyRange, Separator};
 
 use crate::{
     PreparedView,
-    rows::{MAX_COUNTED_SPAN, sort_by_bucket},
+    rows::sort_by_bucket,
+    sort_keys::{KeyDecoder, KeyRanks},
 };
+
+/// One pass sorts by this many bits of a rank.
+const RADIX_BITS: u32 = 16;
 
 /// The rows of a view in the order of its keys.
 pub(crate) struct SortedRows {
     /// Indexes of the source's rows. Those with equal keys keep their order.
     pub order: Vec<u32>,
     /// For each key, its value in each of the source's rows.
-    keys: Vec<Vec<i128>>,
+    keys: Vec<KeyRanks>,
 }
 
-/// Returns the value of `key` in each row. `dictionaries` must have every code of the rows.
-pub(crate) fn compute_key_values(
-    key: SortKey,
-    table: &Layout,
-    dictionaries: &Dictionaries,
-    read_vector: impl Fn(VectorIndex) -> Result<IntVector, StorageError>,
-) -> Result<Vec<i128>, StorageError> {
-    fn add_digits<T: Copy + Into<I256>>(sums: &mut Vec<i128>, digits: &[T], weight: i128) {
-        sums.resize(digits.len(), 0);
-        for (sum, digit) in sums.iter_mut().zip(digits) {
-            *sum += (*digit).into().as_i128() * weight;
+/// Sorts the rows of each page of `order`. No query depends on their order, and this one is the
+/// shortest to store.
+pub(crate) fn sort_pages(geometry: Geometry, order: &mut [u32]) {
+    let mut pages = vec![
+        u32::MAX;
+        order
+            .iter()
+            .copied()
+            .max()
+            .map_or(0, |row| row as usize + 1)
+    ];
+    for (index, row) in (0u32..).zip(&*order) {
+        pages[*row as usize] = index >> geometry.page_bits;
+    }
+    let mut ends = Vec::from_iter((0..order.len()).step_by(geometry.row_capacity(Level::Page)));
+    for (row, page) in (0..).zip(pages) {
+        if let Some(end) = ends.get_mut(page as usize) {
+            order[*end] = row;
+            *end += 1;
         }
     }
-    let (column, mut values) = (&table.columns()[usize::from(key.column)], Vec::new());
-    let mut add_vector = |vector, weight| {
-        let digits = read_vector(vector)?;
-        match_int_slice!(digits.as_slice(), x => add_digits(&mut values, x, weight));
-        Ok::<_, StorageError>(())
-    };
-    if let Encoding::Code(vector) = column.encoding {
-        add_vector(vector, 1)?;
-        let entries = (dictionaries.get(&key.column).into_iter()).flat_map(|x| x.iter_values());
-        let entries = (1..).zip(entries).map(|(code, entry)| match entry {
-            Value::Integer(value) => *value,
-            _ => code,
-        });
-        let decoded = Vec::from_iter([NULL_KEY].into_iter().chain(entries));
-        values.iter_mut().for_each(|x| *x = decoded[*x as usize]);
-        return Ok(values);
-    }
-    for digit in key.list_digits(column) {
-        add_vector(digit.vector, digit.weight)?;
-    }
-    let validity = column.validity.map(&read_vector).transpose()?;
-    for (row, value) in values.iter_mut().enumerate() {
-        *value = match validity.as_ref().map(|x| x.as_slice().get_padded(row)) {
-            Some(I256::ZERO) => NULL_KEY,
-            _ if key.divisor == 1 => *value,
-            // Timestamps fit in 64 bits, where division is faster.
-            _ => (*value as i64).div_euclid(key.divisor as i64).into(),
-        };
-    }
-    Ok(values)
 }
 
 impl SortedRows {
@@ -72,29 +54,32 @@ impl SortedRows {
         row_count: usize,
         read_vector: impl Fn(VectorIndex) -> Result<IntVector, StorageError> + Sync,
     ) -> Result<Self, StorageError> {
-        let compute_key =
-            |x: &SortKey| compute_key_values(*x, &view.table_layout, dictionaries, &read_vector);
-        let keys = view.layout.get_keys().par_iter().map(compute_key);
-        Ok(Self::new(row_count, keys.collect::<Result<_, _>>()?))
+        Self::new(
+            &KeyDecoder::for_view(view, dictionaries),
+            row_count,
+            read_vector,
+        )
     }
 
-    fn new(row_count: usize, keys: Vec<Vec<i128>>) -> Self {
+    pub fn new(
+        decoders: &[KeyDecoder],
+        row_count: usize,
+        read_vector: impl Fn(VectorIndex) -> Result<IntVector, StorageError> + Sync,
+    ) -> Result<Self, StorageError> {
+        let keys = decoders.par_iter().map(|x| x.compute_ranks(&read_vector));
+        let keys: Vec<_> = keys.collect::<Result<_, _>>()?;
         let mut order = Vec::from_iter(0..row_count as u32);
-        for values in keys.iter().rev() {
-            let others = values.iter().copied().filter(|value| *value != NULL_KEY);
-            let (min, max) = (others.clone().min().zip(others.max())).unwrap_or((0, 0));
-            let get_bucket = |row: u32| match values[row as usize] {
-                NULL_KEY => 0,
-                value => value.abs_diff(min) as usize + 1,
-            };
-            match max.abs_diff(min) {
-                span if span <= u128::from(MAX_COUNTED_SPAN) => {
-                    sort_by_bucket(&mut order, span as usize + 2, get_bucket);
+        for key in keys.iter().rev() {
+            for shift in [0, RADIX_BITS] {
+                let bucket_count = key.rank_count.div_ceil(1 << shift).min(1 << RADIX_BITS);
+                let get_bucket =
+                    |row| (key.ranks[row as usize] >> shift) as usize % (1 << RADIX_BITS);
+                if bucket_count > 1 {
+                    sort_by_bucket(&mut order, bucket_count, get_bucket);
                 }
-                _ => order.sort_by_cached_key(|row| values[*row as usize]),
             }
         }
-        Self { order, keys }
+        Ok(Self { order, keys })
     }
 
     /// Releases the memory of the keys.
@@ -103,22 +88,22 @@ impl SortedRows {
     }
 
     /// Returns the keys of a row of the source.
-    pub fn iter_keys(&self, row: u32) -> impl Iterator<Item = &i128> {
-        self.keys.iter().map(move |values| &values[row as usize])
+    pub fn iter_keys(&self, row: u32) -> impl Iterator<Item = i128> {
+        self.keys.iter().map(move |key| key.get_value(row))
     }
 
     /// Returns the longest prefix of the keys of `order[index]` that many rows share.
     pub fn find_separator(&self, geometry: Geometry, index: usize) -> Separator {
         let is_shared = |KeyRange { low, high }: &KeyRange| {
-            let [low, high] = [low, high].map(|bound| &bound[..self.keys.len()]);
+            let [low, high] = [low, high].map(|bound| bound[..self.keys.len()].iter().copied());
             let start = self
                 .order
-                .partition_point(|row| self.iter_keys(*row).lt(low));
+                .partition_point(|row| self.iter_keys(*row).lt(low.clone()));
             let last_row = (self.order).get(start + Separator::get_min_row_count(geometry) - 1);
             last_row.is_some_and(|row| self.iter_keys(*row).le(high))
         };
         Separator::from_row(
-            &Vec::from_iter(self.iter_keys(self.order[index]).copied()),
+            &Vec::from_iter(self.iter_keys(self.order[index])),
             is_shared,
         )
     }

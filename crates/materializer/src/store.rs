@@ -19,7 +19,7 @@ use moka::sync::Cache;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyhouse_commit::Commitment;
+use tallyhouse_commit::{Commitment, RootHint};
 use tallyhouse_plan::Suppression;
 use tallyhouse_primitives::{Digest, Geometry, codec};
 use tallyhouse_runtime::{Consumer, MemoryPool};
@@ -32,16 +32,19 @@ use crate::{LoadedPart, PartTree, PreparedView, ViewData, data::StoredPart};
 const CACHED_BYTES_PER_PART: usize = 256;
 const CACHED_BYTES_PER_FILE: usize = 1_024;
 /// The division of [`Consumer::ViewCache`].
-const FILE_CACHE_PERCENT: u64 = 50;
+const FILE_CACHE_PERCENT: u64 = 45;
+const HINT_CACHE_PERCENT: u64 = 5;
 const BLOCK_CACHE_PERCENT: u64 = 10;
 pub(crate) const RUN_CACHE_PERCENT: u64 = 15;
 pub(crate) const DIRECTORY_CACHE_PERCENT: u64 =
-    100 - FILE_CACHE_PERCENT - BLOCK_CACHE_PERCENT - RUN_CACHE_PERCENT;
+    100 - FILE_CACHE_PERCENT - HINT_CACHE_PERCENT - BLOCK_CACHE_PERCENT - RUN_CACHE_PERCENT;
 
 pub struct ViewStore {
     directory: PathBuf,
     files: Mutex<HashMap<Digest, FileEntry>>,
     cache: Cache<Digest, Arc<ViewFile>>,
+    /// Those of the newest files, which other nodes may have yet to check.
+    hints: Cache<Digest, Arc<[RootHint]>>,
     /// For the segments with inherited attestations that queries have read, by content.
     pub(crate) blocks: Cache<Digest, Arc<SegmentBlocks>>,
     pub(crate) stored_bytes: Gauge,
@@ -104,7 +107,7 @@ fn append_section(bytes: &mut Vec<u8>, id: Digest, value: &impl Serialize) -> Ra
 /// Returns the content of the file `id`.
 pub(crate) fn encode_view(
     id: Digest,
-    ViewData { tree, parts }: ViewData,
+    ViewData { tree, parts, .. }: ViewData,
     shard: Option<ShardOrigin>,
 ) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -145,6 +148,11 @@ impl ViewStore {
             directory,
             files: Mutex::default(),
             cache: memory.build_partial_cache(Consumer::ViewCache, FILE_CACHE_PERCENT, count_bytes),
+            hints: memory.build_partial_cache(
+                Consumer::ViewCache,
+                HINT_CACHE_PERCENT,
+                |_, hints: &Arc<[RootHint]>| CACHED_BYTES_PER_FILE + size_of_val(&**hints),
+            ),
             blocks: memory.build_partial_cache(
                 Consumer::ViewCache,
                 BLOCK_CACHE_PERCENT,
@@ -221,7 +229,8 @@ impl ViewStore {
             view.sections.keys().map(read_part).collect()
         })?;
         let tree = view.tree.clone();
-        Some(ViewData { tree, parts })
+        let hints = self.hints.get(&id).map_or(Vec::new(), |x| x.to_vec());
+        Some(ViewData { tree, parts, hints })
     }
 
     /// Checks every section, one at a time.
@@ -244,6 +253,7 @@ impl ViewStore {
     }
 
     pub fn write_view(&self, id: Digest, data: ViewData) -> io::Result<()> {
+        self.hints.insert(id, data.hints[..].into());
         self.write_bytes(id, &encode_view(id, data, None))
     }
 
@@ -315,6 +325,7 @@ mod tests {
         let pages = [0, 1].map(PartId::from_page);
         let data = ViewData {
             tree: PartTree::default(),
+            hints: Vec::new(),
             parts: pages.map(|id| (id, StoredPart::default())).into(),
         };
         let [intact, misplaced] = [1, 2].map(|byte| Digest([byte; 32]));

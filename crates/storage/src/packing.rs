@@ -193,7 +193,11 @@ impl Packing {
             Format::Offset => (self.min, self.get_offset_width()),
             Format::Array => (I256::ZERO, self.get_array_width()),
         };
-        let read_wide = |row: usize| read_integer(&bytes[width * row..][..width]);
+        let mask = read_integer(&[u8::MAX; WIDE_BYTES][..width]);
+        let read_wide = |row: usize| match bytes[width * row..].first_chunk() {
+            Some(word) => I256::from_le_bytes(*word) & mask,
+            None => read_integer(&bytes[width * row..][..width]),
+        };
         let add_base = |value: I256| cast(base.wrapping_add(value));
         match (self.format, width) {
             (_, 1) => fill(output, rows, |row| add_base(bytes[row].into())),

@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_commit::{UnblindedCommitment, UnitHint, derive_blinder};
-use tallyhouse_primitives::{Digest, Identity, IntSlice, IntVector, Level, codec};
+use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, IntVector, Level, codec};
 use tallyhouse_schema::{UnitInfo, VectorIndex};
 
 use crate::{
@@ -122,6 +122,19 @@ impl UnitReader<'_> {
         self.info
     }
 
+    /// Returns a reader of each block of a segment or run, or else one of the whole unit.
+    pub fn list_blocks(&self) -> Result<Vec<Self>, StorageError> {
+        let open_block = |block: &Arc<Object>| {
+            Ok(Self {
+                store: self.store,
+                root: block.clone(),
+                info: block.get_info()?,
+                parts: vec![block.clone()],
+            })
+        };
+        self.parts.iter().map(open_block).collect()
+    }
+
     fn has_vector(&self, vector: VectorIndex) -> bool {
         let count_vectors = |part: &Arc<Object>| Some(part.get_rows().ok()?.1.len());
         (self.parts.first().and_then(count_vectors)).is_none_or(|count| usize::from(vector) < count)
@@ -141,6 +154,16 @@ impl UnitReader<'_> {
             first_row += part.get_info()?.row_count as usize;
         }
         Ok(UnitVector { parts })
+    }
+
+    /// Returns bounds of the values of `vector` that include 0, without reading those values.
+    pub fn get_bounds(&self, vector: VectorIndex) -> Result<(I256, I256), StorageError> {
+        let (mut min, mut max) = (I256::ZERO, I256::ZERO);
+        for part in self.parts.iter().filter(|_| self.has_vector(vector)) {
+            let packing = part.get_packing(vector)?;
+            (min, max) = (min.min(packing.min), max.max(packing.max));
+        }
+        Ok((min, max))
     }
 
     /// Returns all values of `vector` as one array.

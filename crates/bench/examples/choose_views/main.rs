@@ -17,7 +17,8 @@ use tallyhouse_advisor::{
     Feature, TableProfile, Traffic, TrafficReport, estimate_scanned_rows, select_views,
 };
 use tallyhouse_bench::workload::WorkloadName;
-use tallyhouse_primitives::{Geometry, Level};
+use tallyhouse_plan::QueryPlan;
+use tallyhouse_primitives::{Geometry, Level, codec};
 use tallyhouse_schema::Layout;
 
 const MAX_FAULTY_COUNT: usize = 6;
@@ -60,6 +61,9 @@ struct Options {
     /// The limit on the groups of one run, in segments.
     #[arg(long, value_delimiter = ',', default_value = "1")]
     max_run_groups: Vec<usize>,
+    /// Saves the plans of the last choice in this file, for `time_views`.
+    #[arg(long)]
+    output: Option<PathBuf>,
 }
 
 fn parse_table(text: &str) -> anyhow::Result<(String, PathBuf)> {
@@ -108,15 +112,23 @@ fn main() -> anyhow::Result<()> {
                     budget_values: row_count * Layout::new(schema).vector_count() as u64 * percent
                         / 100,
                 };
-                compare_capabilities(&table, &training, &test);
+                let plans = compare_capabilities(&table, &training, &test);
+                if let Some(path) = &options.output {
+                    fs::write(path, codec::encode(&plans))?;
+                }
             }
         }
     }
     Ok(())
 }
 
-/// Each line adds one kind of feature to those that views can have.
-fn compare_capabilities(table: &TableProfile, training: &[Observation], test: &[Observation]) {
+/// Each line adds one kind of feature to those that views can have. Returns the views of the last.
+fn compare_capabilities(
+    table: &TableProfile,
+    training: &[Observation],
+    test: &[Observation],
+) -> Vec<QueryPlan> {
+    let mut views = Vec::new();
     let get_level = |feature: &Feature| match feature {
         Feature::Column(..) | Feature::Validity(_) | Feature::Sum(_) => 1,
         Feature::Threshold(..) => 2,
@@ -159,7 +171,8 @@ fn compare_capabilities(table: &TableProfile, training: &[Observation], test: &[
             MAX_FAULTY_COUNT,
             |_| true,
         );
-        let (views, elapsed) = (select_views(table, &traffic, &[]).added, start.elapsed());
+        views = select_views(table, &traffic, &[]).added;
+        let elapsed = start.elapsed();
         let queries = Vec::from_iter(test.iter().filter_map(|x| x.query.clone()));
         let mut costs = estimate_scanned_rows(table, &traffic, &views, &queries);
         let others = test.iter().filter(|x| x.query.is_none());
@@ -182,4 +195,5 @@ fn compare_capabilities(table: &TableProfile, training: &[Observation], test: &[
             compute_mean(&mut costs.iter()),
         );
     }
+    views
 }

@@ -42,6 +42,9 @@ struct Options {
     /// The rows of the table that the piece covers. Figures are for one of these rows.
     #[arg(long, default_value_t = 1 << 22, value_parser = clap::value_parser!(u32).range(1 << 12..=1 << 25))]
     rows: u32,
+    /// The rows of the whole table, which decide over how many days `--rows` have arrived.
+    #[arg(long, default_value_t = 50_000_000)]
+    table_rows: u64,
     #[arg(long, default_value_t = 24)]
     query_count: usize,
     /// Draws queries that restrict a dimension in place of the others, and indexes the dimensions too.
@@ -103,7 +106,7 @@ fn main() -> anyhow::Result<()> {
     let generator = Generator::new(Dataset {
         workload: options.workload,
         seed: options.seed,
-        row_count: 50_000_000,
+        row_count: options.table_rows,
         end_time_ms: TODAY * 86_400_000,
         history_days: 730,
     });
@@ -128,6 +131,8 @@ fn main() -> anyhow::Result<()> {
         &indexed_columns,
         options.one_run,
     )?;
+    let views = table.define_views(generator.table().views)?;
+    std::fs::write(directory.join("declared-views"), codec::encode(&views))?;
     eprintln!("set up in {:.1?}", start.elapsed());
 
     let columns = [&["total"][..], &STAGES, &EXTRA_COLUMNS].concat();

@@ -16,32 +16,20 @@ pub fn measure_cpu_time<T>(work: impl FnOnce() -> T) -> (T, f64) {
     (work(), read_clock() - start)
 }
 
-/// Derives and stores the shards of `segments`, and prints their mean costs.
+/// Derives and stores the shards of `segments`.
 pub fn derive_shards(
     run: &RunDerivation,
     segments: &[Unit],
     files: &ViewStore,
 ) -> anyhow::Result<Vec<Unit>> {
-    let (buckets, partition_seconds) = measure_cpu_time(|| run.partition_rows());
-    let (buckets, shard_count) = (buckets?, segments.len() as u32);
-    let (mut summaries, mut totals) = (Vec::new(), [partition_seconds, 0.0, 0.0, 0.0]);
+    let (buckets, shard_count) = (run.partition_rows()?, segments.len() as u32);
+    let mut summaries = Vec::new();
     for index in 0..shard_count {
-        let (shard, compute_seconds) = measure_cpu_time(|| run.derive_shard(index, &buckets, None));
-        let claims = Some(shard?.commitments);
-        let (shard, check_seconds) = measure_cpu_time(|| run.derive_shard(index, &buckets, claims));
-        let shard = shard?;
+        let shard = run.compute_shard(index, &buckets)?;
         let (id, bytes) = shard.file.expect("a shard of a run has rows");
         files.write_bytes(id, &bytes)?;
         summaries.push(shard.summary);
-        totals[1] += compute_seconds;
-        totals[2] += check_seconds;
-        totals[3] += bytes.len() as f64 / 1e6;
     }
-    let means = totals.map(|total| total / f64::from(shard_count));
-    eprintln!(
-        "index {}, core-seconds to partition, compute and check a shard, and its MB: {means:.2?}",
-        run.view.id.0
-    );
     let generation = tallyhouse_ledger::Generation {
         id: GenerationId {
             segments: SegmentInterval {

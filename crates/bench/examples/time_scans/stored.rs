@@ -94,6 +94,12 @@ impl StoredTable {
             store.insert_objects(&built.objects)?;
             units.extend(built.units);
         }
+        // `time_views` reads this file.
+        let contents = Vec::from_iter(units.iter().map(|unit: &Unit| unit.content));
+        fs::write(
+            directory.join("table"),
+            codec::encode(&(schema, dictionaries, contents)),
+        )?;
         table.head.days = units
             .iter()
             .fold(table.head.days, |days, unit| days.union(unit.days));

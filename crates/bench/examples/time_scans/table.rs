@@ -10,10 +10,10 @@ use tallyhouse_bench::{
     driver::format_grant_terms,
     workload::{BULK_BATCH_ROWS, Generator, Rows},
 };
-use tallyhouse_plan::QueryPlan;
+use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Geometry, Level};
 use tallyhouse_schema::EncodedRows;
-use tallyhouse_sql::{Catalog, TableInfo, TableName};
+use tallyhouse_sql::{Catalog, Statement, TableInfo, TableName, parse_statement};
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
 pub struct Table {
@@ -71,6 +71,21 @@ impl Table {
             info,
             rows,
         })
+    }
+
+    /// Returns the definitions of the views that `statements` create.
+    pub fn define_views(&mut self, statements: &str) -> anyhow::Result<Vec<ViewDefinition>> {
+        let (catalog, mut definitions) = (self.database.get_catalog(User::Owner), Vec::new());
+        for sql in statements.split(';').filter(|sql| !sql.trim().is_empty()) {
+            definitions.push(match parse_statement(sql)? {
+                Statement::CreateView { query, .. } => block_on(query.define_view(&catalog))?.1,
+                Statement::CreateIndex { definition, .. } => {
+                    definition.define_view(&self.info.schema, sql.into())?
+                }
+                _ => anyhow::bail!("expected a view or an index, found: {sql}"),
+            });
+        }
+        Ok(definitions)
     }
 
     /// Returns the plan that a buyer's client derives from `sql`.

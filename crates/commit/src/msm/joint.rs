@@ -4,7 +4,7 @@
 //! 10 to 13 bits, however narrow each vector is. `journal/msm.md` has the measurements.
 
 use rayon::prelude::*;
-use tallyhouse_curve::{Bases, BitTerms, CurveBackend, G1Affine, G1Projective, Window};
+use tallyhouse_curve::{Bases, CurveBackend, G1Affine, G1Projective, Window};
 use tallyhouse_primitives::IntSlice;
 
 use super::planes::Planes;
@@ -29,7 +29,11 @@ pub(super) fn compute_joint_msms_on(
     let planes = Planes::new(&vectors, points.len());
     let mut ranges = planes.list_windows();
     // The constants multiply the sum of all bases, which is one more bit of the first window.
-    let has_constants = planes.constants.iter().any(|constant| *constant != 0);
+    let has_constants = planes
+        .layout
+        .constants
+        .iter()
+        .any(|constant| *constant != 0);
     if has_constants && ranges.is_empty() {
         ranges.push(0..0);
     }
@@ -51,14 +55,6 @@ pub(super) fn compute_joint_msms_on(
     let sums: Vec<G1Affine> = tasks.flat_map_iter(sum_windows).collect();
 
     let (ones, plane_sums) = sums.split_at(has_constants.into());
-    let apply_sign = |point: G1Affine, is_negative| if is_negative { -point } else { point };
-    let mut terms = Vec::from_iter(planes.constants.iter().map(|constant| {
-        let magnitude = constant.unsigned_abs();
-        let bits = (0..256 - magnitude.leading_zeros()).filter(|bit| magnitude >> bit & 1 == 1);
-        BitTerms::from_iter(bits.map(|bit| (bit as usize, apply_sign(ones[0], *constant < 0))))
-    }));
-    for (plane, sum) in planes.planes.iter().zip(plane_sums) {
-        terms[plane.vector].push((plane.bit, apply_sign(*sum, plane.is_flipped)));
-    }
-    (backend.sum_bit_terms(&terms)).expect("every bit has a bucket")
+    let base_sum = ones.first().copied().unwrap_or_default();
+    planes.layout.combine_sums(backend, plane_sums, base_sum)
 }

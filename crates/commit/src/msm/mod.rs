@@ -4,6 +4,7 @@ mod comb;
 mod joint;
 mod parallel;
 mod planes;
+mod subset_sums;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -11,4 +12,5 @@ mod tests;
 pub use comb::CombTable;
 pub use joint::compute_joint_msms;
 pub use parallel::compute_parallel_msms;
+pub(crate) use subset_sums::compute_tabled_msms;
 pub use table::WindowTable;

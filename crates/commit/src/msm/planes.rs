@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use tallyhouse_curve::{BitTerms, CurveBackend, G1Affine, G1Projective};
 use tallyhouse_primitives::{I256, IntSlice, match_int_slice};
 
 /// The weights of a window are `u16`, and its buckets should stay in the L2 cache.
@@ -13,24 +14,49 @@ const SAMPLE_ROW_COUNT: usize = 128;
 /// One bit of one vector that is not the same in all rows.
 #[derive(Clone, Copy)]
 pub(super) struct Plane {
-    pub vector: usize,
-    pub bit: usize,
+    vector: usize,
+    bit: usize,
     /// Set if the plane stores the complement, because most rows have the bit.
-    pub is_flipped: bool,
+    is_flipped: bool,
     /// An index into [`Planes::limbs`].
     limb: usize,
     /// The estimated share of the rows in which the stored bit is set.
-    density: f32,
+    pub density: f32,
 }
 
 /// Row `i` of vector `v` is `constants[v]` plus `2^bit` for each of its planes that is set in row
 /// `i`, with a negative sign if the plane is flipped.
-pub(super) struct Planes {
+pub(super) struct PlaneLayout {
     pub constants: Vec<I256>,
     /// Dense limbs first, so that the sparse ones share windows that are zero in most rows.
     pub planes: Vec<Plane>,
+}
+
+pub(super) struct Planes {
+    pub layout: PlaneLayout,
     limbs: Vec<Vec<u16>>,
     row_count: usize,
+}
+
+impl PlaneLayout {
+    /// Returns the MSM of each vector, given the sum of the bases that each plane selects, and of all.
+    pub fn combine_sums(
+        &self,
+        backend: CurveBackend,
+        plane_sums: &[G1Affine],
+        base_sum: G1Affine,
+    ) -> Vec<G1Projective> {
+        let apply_sign = |point: G1Affine, is_negative| if is_negative { -point } else { point };
+        let mut terms = Vec::from_iter(self.constants.iter().map(|constant| {
+            let magnitude = constant.unsigned_abs();
+            let bits = (0..256 - magnitude.leading_zeros()).filter(|bit| magnitude >> bit & 1 == 1);
+            BitTerms::from_iter(bits.map(|bit| (bit as usize, apply_sign(base_sum, *constant < 0))))
+        }));
+        for (plane, sum) in self.planes.iter().zip(plane_sums) {
+            terms[plane.vector].push((plane.bit, apply_sign(*sum, plane.is_flipped)));
+        }
+        (backend.sum_bit_terms(&terms)).expect("every bit has a bucket")
+    }
 }
 
 impl Planes {
@@ -57,8 +83,10 @@ impl Planes {
         let get_density = |group: &[Plane]| group.iter().map(|x| x.density).fold(0.0, f32::max);
         groups.sort_by(|left, right| get_density(right).total_cmp(&get_density(left)));
         Self {
-            constants,
-            planes: groups.concat(),
+            layout: PlaneLayout {
+                constants,
+                planes: groups.concat(),
+            },
             limbs,
             row_count,
         }
@@ -68,11 +96,11 @@ impl Planes {
     pub fn list_windows(&self) -> Vec<Range<usize>> {
         // For each end, the cost of the planes before it and the start of their last window.
         let mut best = vec![(0.0, 0)];
-        for end in 1..=self.planes.len() {
+        for end in 1..=self.layout.planes.len() {
             let (mut zero_share, mut support) = (1.0, 1.0);
             let starts = (end.saturating_sub(MAX_WINDOW_BITS)..end).rev();
             let choices = starts.map(|start| {
-                let density = self.planes[start].density;
+                let density = self.layout.planes[start].density;
                 zero_share *= 1.0 - density;
                 support *= 1.0 + 2.0 * (density * (1.0 - density)).sqrt();
                 let term_count = self.row_count as f32 * (1.0 - zero_share);
@@ -86,11 +114,31 @@ impl Planes {
             let choice = choices.min_by(|left, right| left.0.total_cmp(&right.0));
             best.extend(choice);
         }
-        let ends = std::iter::successors(Some(self.planes.len()), |end| Some(best[*end].1));
+        let ends = std::iter::successors(Some(self.layout.planes.len()), |end| Some(best[*end].1));
         let windows = ends.take_while(|end| *end > 0).map(|end| best[end].1..end);
         let mut windows = Vec::from_iter(windows);
         windows.reverse();
         windows
+    }
+
+    /// Returns, for each 16 rows and then each plane, a word with the stored bits of those rows.
+    pub fn transpose_bits(&self) -> Vec<Vec<u16>> {
+        let planes = &self.layout.planes;
+        let mut words = vec![vec![0; planes.len()]; self.row_count.div_ceil(LIMB_BITS)];
+        let mut first_plane = 0;
+        for group in planes.chunk_by(|left, right| left.limb == right.limb) {
+            let (squares, rest) = self.limbs[group[0].limb].as_chunks();
+            let last = std::array::from_fn(|row| rest.get(row).copied().unwrap_or(0));
+            for (words, rows) in words.iter_mut().zip(squares.iter().chain([&last])) {
+                let bits = transpose_square(rows);
+                for (word, plane) in words[first_plane..].iter_mut().zip(group) {
+                    *word =
+                        bits[plane.bit % LIMB_BITS] ^ u16::from(plane.is_flipped).wrapping_neg();
+                }
+            }
+            first_plane += group.len();
+        }
+        words
     }
 
     /// Returns, for each row, the integer whose bit `j` is that of plane `window.start + j`.
@@ -100,7 +148,7 @@ impl Planes {
         // One pass copies a run of adjacent bits.
         let are_adjacent =
             |low: &Plane, high: &Plane| low.limb == high.limb && low.bit + 1 == high.bit;
-        for run in self.planes[window].chunk_by(are_adjacent) {
+        for run in self.layout.planes[window].chunk_by(are_adjacent) {
             let (shift, mask) = (run[0].bit % LIMB_BITS, u16::MAX >> (LIMB_BITS - run.len()));
             let flips = run
                 .iter()
@@ -112,6 +160,18 @@ impl Planes {
         }
         weights
     }
+}
+
+/// Exchanges bit `j` of row `i` with bit `i` of row `j`.
+fn transpose_square(rows: &[u16; LIMB_BITS]) -> [u16; LIMB_BITS] {
+    fn exchange_blocks<const SIZE: usize>(rows: [u16; LIMB_BITS], mask: u16) -> [u16; LIMB_BITS] {
+        std::array::from_fn(|row| match row & SIZE {
+            0 => rows[row] & mask | rows[row ^ SIZE] << SIZE & !mask,
+            _ => rows[row] & !mask | rows[row ^ SIZE] >> SIZE & mask,
+        })
+    }
+    let rows = exchange_blocks::<4>(exchange_blocks::<8>(*rows, 0x00ff), 0x0f0f);
+    exchange_blocks::<1>(exchange_blocks::<2>(rows, 0x3333), 0x5555)
 }
 
 /// Returns a minimum that is at most 0, and the limbs of each row's distance from it.

@@ -9,7 +9,7 @@ use tallyhouse_curve::{
 use tallyhouse_field::{Field, Scalar, ScalarExt};
 use tallyhouse_primitives::{I256, IntVector};
 
-use super::{CombTable, WindowTable, joint::compute_joint_msms_on};
+use super::{CombTable, WindowTable, compute_tabled_msms, joint::compute_joint_msms_on};
 
 fn generate_points(count: usize, rng: &mut ChaCha8Rng) -> Vec<G1Affine> {
     let (start, step) = (G1Projective::random(&mut *rng), G1Projective::random(rng));
@@ -202,10 +202,27 @@ fn joint_msms_match_separate_ones() {
                 let expected = Vec::from_iter(msms.iter().map(compute_msm));
                 for backend in CurveBackend::list_supported() {
                     assert_eq!(backend.compute_msms(&msms), expected, "{backend:?}");
-                    let actual = compute_joint_msms_on(backend, &points, vectors);
-                    assert_eq!(actual, expected, "{backend:?}");
+                    for compute_msms in [compute_joint_msms_on, compute_tabled_msms] {
+                        let actual = compute_msms(backend, &points, vectors);
+                        assert_eq!(actual, expected, "{backend:?}");
+                    }
                 }
             }
         }
+    }
+}
+
+#[test]
+fn tables_of_every_size_give_the_joint_msms() {
+    let mut rng = ChaCha8Rng::seed_from_u64(9);
+    let (points, backend) = (generate_points(45, &mut rng), CurveBackend::default());
+    for (vector_count, thread_count) in [(1, 1), (5, 2), (20, 9), (70, 3), (600, 2)] {
+        let vectors =
+            Vec::from_iter((0..vector_count).map(|_| generate_integers(45, 200, &mut rng)));
+        let vectors = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+        let actual =
+            (pool.build().unwrap()).install(|| compute_tabled_msms(backend, &points, &vectors));
+        assert_eq!(actual, compute_joint_msms_on(backend, &points, &vectors));
     }
 }

@@ -12,7 +12,7 @@ use super::PointRef;
 use crate::{CurveBackend, packed::MAX_LANE_COUNT};
 
 /// Additions per inversion. The scratch space of a batch takes up to 264 bytes per addition.
-const BATCH_SIZE: usize = 1024;
+pub(super) const BATCH_SIZE: usize = 1024;
 
 pub(super) struct Buckets<'a> {
     backend: CurveBackend,
@@ -121,7 +121,7 @@ impl<'a> Buckets<'a> {
 }
 
 /// Returns the first `length` of `items`, extended to whole groups with copies of the first.
-fn fill_spare_lanes<T: Copy>(items: &mut [T], length: usize) -> Option<&[T]> {
+pub(super) fn fill_spare_lanes<T: Copy>(items: &mut [T], length: usize) -> Option<&[T]> {
     let first = *items.first()?;
     let items = items.get_mut(..length.next_multiple_of(MAX_LANE_COUNT))?;
     items.get_mut(length..)?.fill(first);

@@ -3,6 +3,7 @@
 mod adder;
 mod buckets;
 mod horner;
+mod lookups;
 mod pippenger;
 mod point_ref;
 pub mod reference;

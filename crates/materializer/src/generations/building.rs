@@ -8,9 +8,10 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use tallyhouse_circuit::Rollup;
 use tallyhouse_ledger::{Generation, Rejection, State, TableId};
-use tallyhouse_primitives::{Digest, Level, NodeId, codec};
+use tallyhouse_primitives::{Digest, Geometry, Level, NodeId, codec};
 use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_schema::Dictionaries;
 use tallyhouse_storage::StorageError;
@@ -20,14 +21,16 @@ use super::{
     ShardDerivation, SourceOutline,
     certification::SignedShard,
     directory::{MergeFile, hash_file},
+    run::MAX_CONCURRENT_SORTS,
     run_on_pool,
     schedule::{ScheduledMerge, Source},
     transfer::ReadMergeFile,
 };
 use crate::{Materializer, PreparedView, ViewCommitments};
 
-const MAX_CONCURRENT_DOWNLOADS: usize = 4;
-const MAX_COMMITMENT_BYTES: usize = 32 << 20;
+const MAX_CONCURRENT_DOWNLOADS: usize = 8;
+/// For each vector and each page of a segment. It suffices for a shard of four segments.
+const MAX_CLAIM_BYTES_PER_PAGE: usize = 288;
 /// The memory of a derivation for an input row: by its weight, and for each sum and sort key.
 const BYTES_PER_WEIGHT: usize = 3;
 const BYTES_PER_SUM: usize = 6;
@@ -35,6 +38,13 @@ const BYTES_PER_KEY: usize = 20;
 
 /// The memory for a row of a shard of a run: as for the index of a segment, and its share of the buckets.
 const BYTES_PER_RUN_ROW: usize = 224;
+/// The same in a check: for its order and its commitments, and further while it is sorted.
+const BYTES_PER_CHECKED_ROW: usize = 6;
+const BYTES_PER_SORTED_ROW: usize = 16;
+/// For the hash tables of an automatic view, and the decoded columns of two segments.
+const BYTES_PER_GROUPED_ROW: usize = 160;
+/// The rows of a run are then read about twice for each index.
+const MAX_CHECKED_SHARDS: usize = 16;
 
 /// What a shard is derived from.
 enum ShardRows {
@@ -107,6 +117,22 @@ impl Merge {
             buckets_digest: Default::default(),
             progress: Mutex::default(),
         })
+    }
+
+    /// Returns how many shards one task checks within `max_bytes`, if this is the index of a run.
+    pub fn count_checked_shards(&self, geometry: Geometry, max_bytes: usize) -> Option<usize> {
+        let fits = |count: &usize| self.estimate_check_bytes(geometry, *count) <= max_bytes;
+        (matches!(self.sources[0], Source::Rows(_)) && !self.view.is_automatic())
+            .then(|| (1..=MAX_CHECKED_SHARDS).rfind(fits).unwrap_or(1))
+    }
+
+    fn estimate_check_bytes(&self, geometry: Geometry, shard_count: usize) -> usize {
+        let sort_bytes =
+            BYTES_PER_SORTED_ROW + size_of::<u32>() * self.view.layout.get_keys().len();
+        let row_bytes = self.sources.len()
+            + BYTES_PER_CHECKED_ROW * shard_count
+            + sort_bytes * shard_count.min(MAX_CONCURRENT_SORTS);
+        row_bytes * geometry.row_capacity(Level::Segment)
     }
 
     pub fn get_plan(&self) -> &MergePlan {
@@ -281,7 +307,9 @@ impl Materializer {
         };
         let signers =
             (self.generations.inventory).list_nodes(merge_id, |x| x.signed_shards.contains(&index));
-        let download = |node| self.download_file(node, request, MAX_COMMITMENT_BYTES);
+        let page_count = self.context.genesis.geometry().fanout().pow(2);
+        let max_bytes = MAX_CLAIM_BYTES_PER_PAGE * page_count * merge.view.vectors.len();
+        let download = |node| self.download_file(node, request, max_bytes);
         codec::decode(&self.try_sources(merge, signers, download).await.ok()?).ok()
     }
 
@@ -308,6 +336,13 @@ impl Materializer {
             segments: &Vec::from_iter(segments),
         };
         derive(derivation).map_err(RpcError::internal)
+    }
+
+    /// Checks those of `segments` against their digests that no other shard has checked recently.
+    fn audit_segments(&self, segments: &[Digest]) -> Result<(), StorageError> {
+        let audited = &self.generations.audited_segments;
+        let others = segments.par_iter().filter(|x| !audited.contains_key(*x));
+        others.try_for_each(|x| self.units.audit_unit(*x).map(|()| audited.insert(*x, ())))
     }
 
     /// Reads the buckets of a run from their file, or else computes and writes them.
@@ -342,7 +377,10 @@ impl Materializer {
     ) -> Result<DerivedShard, RpcError> {
         match rows {
             ShardRows::Run(buckets) => {
-                self.with_run_derivation(merge, |run| run.derive_shard(index, &buckets, claims))
+                self.with_run_derivation(merge, |run| {
+                    self.audit_segments(run.segments)?;
+                    run.compute_shard(index, &buckets)
+                })
             }
             ShardRows::RunGroups(rollup) => self.with_run_derivation(merge, |run| {
                 run.derive_groups(&rollup, claims).inspect_err(|error| {
@@ -380,10 +418,8 @@ impl Materializer {
             + BYTES_PER_SUM * sum_count
             + BYTES_PER_KEY * (view.layout.get_keys().len() + 1);
         let byte_count = match is_run {
-            // Each row of the run has the index of its group.
             true if view.is_automatic() => {
-                (row_bytes + size_of::<u32>() * merge.sources.len())
-                    * geometry.row_capacity(Level::Segment)
+                (row_bytes + BYTES_PER_GROUPED_ROW) * geometry.row_capacity(Level::Segment)
             }
             true => BYTES_PER_RUN_ROW * geometry.row_capacity(Level::Segment),
             false => row_bytes * (input_pages << geometry.page_bits),
@@ -399,38 +435,89 @@ impl Materializer {
             true => ShardRows::Run(self.load_buckets(&merge).await?),
             false => ShardRows::Pages(self.read_shard_inputs(&merge, index).await?),
         };
-        let (service, claims) = (self.clone(), self.download_claims(&merge, index).await);
-        let (input_time, has_claims) = (start.elapsed(), claims.is_some());
-        run_on_pool(&self.generations.derivation_threads, move || {
-            let merge_id = merge.generation.merge_id;
-            let shard = service.derive_shard(&merge, index, rows, claims)?;
-            let claims_id = MergeFile::Commitments(index).compute_file_id(merge_id, &merge.view);
-            for (id, bytes) in [(claims_id, codec::encode(&shard.commitments))]
-                .into_iter()
-                .chain(shard.file)
-            {
-                service
-                    .files
-                    .write_bytes(id, &bytes)
-                    .map_err(RpcError::internal)?;
+        let claims = match rows {
+            ShardRows::Run(_) => None,
+            ShardRows::Pages(_) | ShardRows::RunGroups(_) => {
+                self.download_claims(&merge, index).await
             }
-            tracing::debug!(
-                generation = %merge.generation.id,
-                index,
-                input_pages,
-                output_pages = shard.summary.page_count,
-                byte_count = shard.summary.byte_count,
-                has_claims,
-                ?input_time,
-                elapsed = ?start.elapsed(),
-                "derived a shard"
-            );
-            let signed = service.sign_shard(&merge, index, shard.summary);
-            merge.progress.lock().signed_shards.insert(index, signed);
-            service.generations.derived_shards.inc();
-            *service.generations.last_derivation_time.lock() = start.elapsed();
-            Ok(())
+        };
+        let service = self.clone();
+        run_on_pool(&self.generations.derivation_threads, move || {
+            let has_claims = claims.is_some();
+            let shard = service.derive_shard(&merge, index, rows, claims)?;
+            service.store_shard(&merge, index, shard, has_claims, start)
         })
         .await
+    }
+
+    /// As [`Self::build_shard`], for shards of the index of a run that other nodes have signed. It computes
+    /// only those whose commitments are wrong or missing.
+    pub(super) async fn check_shards(
+        self: &Arc<Self>,
+        merge: Arc<Merge>,
+        mut indexes: Vec<u32>,
+    ) -> Result<(), RpcError> {
+        let byte_count = merge.estimate_check_bytes(self.context.genesis.geometry(), indexes.len());
+        let reservation = (self.generations.task_memory.reserve_memory(byte_count)).await?;
+        let start = Instant::now();
+        let downloads = Vec::from_iter(indexes.iter().map(|x| self.download_claims(&merge, *x)));
+        let downloads = stream::iter(downloads).buffered(MAX_CONCURRENT_DOWNLOADS);
+        let (claims, buckets) =
+            tokio::join!(downloads.collect::<Vec<_>>(), self.load_buckets(&merge));
+        let claims = (indexes.iter().zip(claims)).filter_map(|(index, x)| Some((*index, x?)));
+        let (claims, service, checked_merge) =
+            (Vec::from_iter(claims), self.clone(), merge.clone());
+        run_on_pool(&self.generations.derivation_threads, move || {
+            let (merge, buckets) = (&checked_merge, &buckets?);
+            let indexes = Vec::from_iter(claims.iter().map(|(index, _)| *index));
+            let shards =
+                service.with_run_derivation(merge, |run| run.check_shards(claims, buckets))?;
+            (indexes.into_iter().zip(shards)).try_for_each(|(index, shard)| {
+                shard.map_or(Ok(()), |x| {
+                    service.store_shard(merge, index, x, true, start)
+                })
+            })
+        })
+        .await?;
+        drop(reservation);
+        indexes.retain(|index| !merge.progress.lock().signed_shards.contains_key(index));
+        // Damage to this node's own rows makes right commitments fail too.
+        if !indexes.is_empty() {
+            self.generations.audited_segments.invalidate_all();
+        }
+        for index in indexes {
+            self.build_shard(merge.clone(), index).await?;
+        }
+        Ok(())
+    }
+
+    fn store_shard(
+        &self,
+        merge: &Merge,
+        index: u32,
+        shard: DerivedShard,
+        has_claims: bool,
+        start: Instant,
+    ) -> Result<(), RpcError> {
+        let claims_id =
+            MergeFile::Commitments(index).compute_file_id(merge.generation.merge_id, &merge.view);
+        let claims_file = (claims_id, codec::encode(&shard.commitments));
+        for (id, bytes) in [claims_file].into_iter().chain(shard.file) {
+            (self.files.write_bytes(id, &bytes)).map_err(RpcError::internal)?;
+        }
+        tracing::debug!(
+            generation = %merge.generation.id,
+            index,
+            page_count = shard.summary.page_count,
+            byte_count = shard.summary.byte_count,
+            has_claims,
+            elapsed = ?start.elapsed(),
+            "derived a shard"
+        );
+        let signed = self.sign_shard(merge, index, shard.summary);
+        merge.progress.lock().signed_shards.insert(index, signed);
+        self.generations.derived_shards.inc();
+        *self.generations.last_derivation_time.lock() = start.elapsed();
+        Ok(())
     }
 }

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::FutureExt;
 use tallyhouse_ledger::{GenerationAction, MIN_RUN_SEGMENTS, StateReader, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
@@ -40,6 +41,8 @@ pub(super) enum Task {
         merge: Arc<Merge>,
         index: u32,
         rank: usize,
+        /// Whether another node reports its commitments.
+        is_signed: bool,
     },
     CollectShards(Arc<Merge>),
     LoadDirectory(RecordedGeneration),
@@ -59,7 +62,7 @@ pub(super) struct Compactor {
     watchers: HashMap<NodeId, AbortHandle>,
     jobs: JoinSet<()>,
     /// With their start times.
-    running_tasks: HashMap<tokio::task::Id, (TaskKey, Instant)>,
+    running_tasks: HashMap<tokio::task::Id, (Vec<TaskKey>, Instant)>,
     /// The tasks that have just ended, and until when each pauses.
     paused_tasks: HashMap<TaskKey, Instant>,
 }
@@ -80,11 +83,23 @@ impl Task {
         (std::mem::discriminant(self), subject, index)
     }
 
+    fn find_signed_merge(&self) -> Option<&Arc<Merge>> {
+        match self {
+            Self::BuildShard {
+                merge,
+                is_signed: true,
+                ..
+            } => Some(merge),
+            _ => None,
+        }
+    }
+
     /// Returns how many tasks of this kind run at once.
     fn get_max_concurrency(&self) -> usize {
         match self {
-            // One downloads while the other computes.
-            Self::BuildShard { .. } | Self::CopyShard(..) => 2,
+            // One downloads while the others compute. Their memory can limit them further.
+            Self::BuildShard { .. } => rayon::current_num_threads() + 1,
+            Self::CopyShard(..) => 2,
             _ => 4,
         }
     }
@@ -164,12 +179,10 @@ impl Compactor {
                 let task = self
                     .running_tasks
                     .remove(&result.map_or_else(|x| x.id(), |(id, ())| id));
-                self.paused_tasks.extend(task.map(|(key, start)| {
-                    (
-                        key,
-                        Instant::now() + start.elapsed().clamp(MIN_PASS_INTERVAL, MAX_PAUSE),
-                    )
-                }));
+                if let Some((keys, start)) = task {
+                    let end = Instant::now() + start.elapsed().clamp(MIN_PASS_INTERVAL, MAX_PAUSE);
+                    (self.paused_tasks).extend(keys.into_iter().map(|key| (key, end)));
+                }
             }
         }
     }
@@ -281,33 +294,65 @@ impl Compactor {
 
     fn start_tasks(&mut self) {
         self.paused_tasks.retain(|_, end| *end > Instant::now());
-        let mut running = Vec::from_iter(self.running_tasks.values().map(|(key, _)| *key));
         let last_scan_time = *self.service.generations.last_scan_time.lock();
         let is_serving = last_scan_time.is_some_and(|time| time.elapsed() < MAX_PAUSE);
         for task in &self.duties.tasks {
             let key = task.get_key();
-            let running_count = running.iter().filter(|other| other.0 == key.0).count();
+            let running_count = (self
+                .running_tasks
+                .values()
+                .filter(|(keys, _)| keys[0].0 == key.0))
+            .count();
             // Thread priorities do not protect queries from a merge's traffic. So a large merge
             // derives one shard at a time, for half of the time.
             let is_deferred = is_serving
                 && matches!(task, Task::BuildShard { merge, .. } if merge.is_deferrable)
                 && (running_count > 0 || self.paused_tasks.keys().any(|other| other.0 == key.0));
-            if is_deferred
-                || running_count >= task.get_max_concurrency()
-                || running.contains(&key)
-                || self.paused_tasks.contains_key(&key)
-            {
+            let is_due = |key: &TaskKey| {
+                !self.paused_tasks.contains_key(key)
+                    && (self.running_tasks.values()).all(|(keys, _)| !keys.contains(key))
+            };
+            if is_deferred || running_count >= task.get_max_concurrency() || !is_due(&key) {
                 continue;
             }
-            let result = task.clone().run_task(self.service.clone());
+            let service = self.service.clone();
+            let (keys, result) = match self.list_checked_shards(task, is_due) {
+                Some((merge, keys)) => {
+                    let indexes = keys.iter().map(|(.., index)| *index).collect();
+                    (
+                        keys,
+                        async move { service.check_shards(merge, indexes).await }.boxed(),
+                    )
+                }
+                None => (vec![key], task.clone().run_task(service).boxed()),
+            };
             let job = self.jobs.spawn(async move {
                 if let Err(error) = result.await {
                     tracing::debug!(task = ?key, %error, "a task of a merge failed");
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
             });
-            running.push(key);
-            self.running_tasks.insert(job.id(), (key, Instant::now()));
+            self.running_tasks.insert(job.id(), (keys, Instant::now()));
         }
+    }
+
+    /// If `task` checks a shard of the index of a run, returns the tasks that run together with it.
+    fn list_checked_shards(
+        &self,
+        task: &Task,
+        is_due: impl Fn(&TaskKey) -> bool,
+    ) -> Option<(Arc<Merge>, Vec<TaskKey>)> {
+        let merge = task.find_signed_merge()?;
+        let max_bytes = self.service.generations.task_memory.get_max_bytes();
+        let count =
+            merge.count_checked_shards(self.service.context.genesis.geometry(), max_bytes)?;
+        let is_in_merge = |x: &&Task| x.find_signed_merge().is_some_and(|x| Arc::ptr_eq(x, merge));
+        let keys = self
+            .duties
+            .tasks
+            .iter()
+            .filter(is_in_merge)
+            .map(Task::get_key);
+        Some((merge.clone(), keys.filter(is_due).take(count).collect()))
     }
 }

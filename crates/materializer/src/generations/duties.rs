@@ -409,6 +409,7 @@ impl ViewPass<'_> {
                     merge,
                     index,
                     rank,
+                    is_signed: *signer_count > 0,
                 }));
                 is_building = true;
             }

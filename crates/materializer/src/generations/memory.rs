@@ -97,6 +97,10 @@ impl TaskMemory {
         }
     }
 
+    pub fn get_max_bytes(&self) -> usize {
+        self.max_kib as usize * 1_024
+    }
+
     /// Waits for the memory of one task. One that needs more than all tasks have runs alone.
     pub async fn reserve_memory(
         &self,

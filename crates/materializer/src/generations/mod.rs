@@ -38,6 +38,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use moka::sync::Cache;
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use rayon::ThreadPool;
@@ -64,6 +65,9 @@ use crate::Materializer;
 
 /// How long a node that has sent a false proof or false data does not count as a holder.
 const FORGERY_BACKOFF: Duration = Duration::from_secs(600);
+/// The indexes of a run share one check of its rows against their digests for this long.
+const AUDIT_LIFETIME: Duration = Duration::from_secs(60);
+const MAX_AUDITED_SEGMENTS: u64 = 1_024;
 
 /// A node's part in the generations of all tables.
 pub(crate) struct Generations {
@@ -77,6 +81,7 @@ pub(crate) struct Generations {
     approved_actions: Mutex<Vec<(TableId, GenerationAction)>>,
     /// The first and the last time that no holder served a shard, by merge id and shard index.
     read_failures: Mutex<HashMap<(Digest, u32), [Instant; 2]>>,
+    audited_segments: Cache<Digest, ()>,
     /// The wall time of the last shard that this node derived.
     last_derivation_time: Mutex<Duration>,
     /// When this node last read rows for a query.
@@ -107,6 +112,10 @@ impl Generations {
             pending_merges: Mutex::default(),
             approved_actions: Mutex::default(),
             read_failures: Mutex::default(),
+            audited_segments: Cache::builder()
+                .max_capacity(MAX_AUDITED_SEGMENTS)
+                .time_to_live(AUDIT_LIFETIME)
+                .build(),
             last_derivation_time: Mutex::default(),
             last_scan_time: Mutex::default(),
             derivation_threads: build_pool()?,

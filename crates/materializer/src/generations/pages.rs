@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tallyhouse_commit::{Commitment, CommitmentCheck, ProverKey};
+use tallyhouse_commit::{ClaimedPoint, Commitment, CommitmentCheck, ProverKey};
 use tallyhouse_field::Scalar;
 use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::{Digest, I256, Level};
@@ -102,7 +102,7 @@ impl OpenedPages {
         (self.pages.len() == run.pages.len() && self.has_attested_tree(&run.unit, view))
             .then_some(())?;
         let pairs = (self.pages.iter().flatten()).map(|(point, blinder, _)| (*point, *blinder));
-        let mut points = key.unblind_commitments(&Vec::from_iter(pairs))?.into_iter();
+        let mut points = ClaimedPoint::decode_commitments(&Vec::from_iter(pairs), &[])?.into_iter();
         let (mut pages, mut check) = (Vec::new(), CommitmentCheck::new(key));
         for (index, page) in run.pages.clone().zip(&self.pages) {
             let commitments = Vec::from_iter(page.iter().map(|(commitment, ..)| *commitment));

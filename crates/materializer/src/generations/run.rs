@@ -5,28 +5,36 @@
 //! many as a segment. So that no step needs the memory of more rows, one pass divides them into buckets
 //! of that order, and a shard sorts only the buckets that it overlaps.
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::Rollup;
-use tallyhouse_commit::ProverKey;
-use tallyhouse_primitives::{Digest, IntVector, Level};
-use tallyhouse_schema::{Dictionaries, VectorIndex};
-use tallyhouse_storage::{PackedVector, StorageError, Store};
+use tallyhouse_commit::{GridSum, PageGrid, ProverKey};
+use tallyhouse_primitives::{Digest, Level};
+use tallyhouse_schema::Dictionaries;
+use tallyhouse_storage::{PackedVector, StorageError, Store, UnitReader};
 use tallyhouse_views::Separator;
 
 use super::{DerivedShard, MergePlan, ShardDerivation, shard::MAX_BATCH_BYTES};
 use crate::{
     PreparedView, ViewCommitments,
+    index_sums::sum_index_pages,
     parts::PartBuilder,
     run_groups::RunGrouping,
-    sorting::{SortedRows, compute_key_values},
+    sort_keys::KeyDecoder,
+    sorting::{SortedRows, sort_pages},
     store::ShardOrigin,
 };
 
 /// Automatic views are chosen with an estimate of at most one segment of groups for each run.
 const MAX_GROUPED_SEGMENTS: usize = 2;
+/// Limits the memory of a check of many shards.
+pub(super) const MAX_CONCURRENT_SORTS: usize = 4;
 const BUCKET_COUNT: usize = 1 << u8::BITS;
+/// Moves the lowest bit of each byte of a word to the word's highest byte.
+const FLAG_PACKING_FACTOR: u64 = 0x0102_0408_1020_4080;
 const SAMPLES_PER_BUCKET: usize = 64;
 
 /// The inputs from which the shards of one run are derived, on the current Rayon pool.
@@ -50,20 +58,30 @@ pub struct RowBuckets {
     buckets: Bytes,
 }
 
+/// The rows of one shard, and the prefixes of their keys.
+struct ShardOrder {
+    index: u32,
+    rows: Vec<u32>,
+    first_separator: Separator,
+    separators: Vec<Separator>,
+    bounds: [Separator; 2],
+}
+
 impl RowBuckets {
     /// Returns the rows of the buckets that have the `row_count` ranks from `first_rank`, and how many
     /// of those rows have a lower rank.
     fn select_rows(&self, first_rank: usize, row_count: usize) -> (Vec<u32>, usize) {
         let [first, last] = [first_rank, first_rank + row_count - 1]
             .map(|rank| (self.starts.partition_point(|start| *start <= rank) - 1) as u8);
-        let mut rows = Vec::with_capacity(row_count + row_count / 4);
+        let (mut rows, span) = (Vec::with_capacity(row_count + row_count / 4), last - first);
         for (first_row, chunk) in (0..).step_by(64).zip(self.buckets.chunks(64)) {
-            let flags = chunk
-                .iter()
-                .map(|x| u64::from(x.wrapping_sub(first) <= last - first));
-            let mut mask = flags
-                .enumerate()
-                .fold(0, |mask, (bit, flag)| mask | flag << bit);
+            let mut flags = [0; 64];
+            (flags.iter_mut().zip(chunk))
+                .for_each(|(flag, x)| *flag = u8::from(x.wrapping_sub(first) <= span));
+            let words = flags.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+            let mut mask = words.rfold(0, |mask, x| {
+                mask << 8 | x.wrapping_mul(FLAG_PACKING_FACTOR) >> 56
+            });
             while mask != 0 {
                 rows.push(first_row + mask.trailing_zeros());
                 mask &= mask - 1;
@@ -73,30 +91,45 @@ impl RowBuckets {
     }
 }
 
+/// Returns the keys and the position of the last row of each bucket but the last.
+fn sample_bounds(
+    run: &UnitReader,
+    decoders: &[KeyDecoder],
+) -> Result<Vec<(Vec<i128>, u32)>, StorageError> {
+    let draw_row = |_| rand::random_range(0..run.info().row_count);
+    let mut rows = Vec::from_iter((0..BUCKET_COUNT * SAMPLES_PER_BUCKET).map(draw_row));
+    rows.sort_unstable();
+    let selection = run.select_rows(rows.clone());
+    let read_vector = |x| Ok(run.gather_vector(x, &[&selection])?.remove(0));
+    let sorted = SortedRows::new(decoders, rows.len(), read_vector)?;
+    let samples = sorted.order.iter().step_by(SAMPLES_PER_BUCKET).skip(1);
+    Ok(Vec::from_iter(samples.map(|x| {
+        (sorted.iter_keys(*x).collect(), rows[*x as usize])
+    })))
+}
+
 impl RunDerivation<'_> {
-    /// Also checks the rows against their digests.
     pub fn partition_rows(&self) -> Result<RowBuckets, StorageError> {
-        (self.segments.par_iter()).try_for_each(|content| self.units.audit_unit(*content))?;
-        let segment_rows = self.key.geometry().row_capacity(Level::Segment);
-        let bounds = self.sample_bounds(self.segments.len() * segment_rows)?;
-        let mut buckets = Vec::with_capacity(self.segments.len() * segment_rows);
-        for content in self.segments {
-            let (segment, first_row) = (self.units.open_unit(*content)?, buckets.len());
-            let keys = self.compute_keys(|vector| segment.read_dense_vector(vector))?;
-            let find_bucket = |row: usize| {
-                let values = keys.iter().map(|values| values[row]);
-                let mut range = 0..BUCKET_COUNT - 1;
-                for (value, bounds) in values.chain([(first_row + row) as i128]).zip(&bounds) {
-                    range.start += bounds[range.clone()].partition_point(|(x, _)| *x < value);
-                    match bounds[range.clone()].first() {
-                        Some((bound, end)) if *bound == value => range.end = *end,
-                        _ => break,
-                    }
-                }
-                range.start as u8
-            };
-            buckets.par_extend((0..segment_rows).into_par_iter().map(find_bucket));
-        }
+        let run = self.units.open_run(self.segments)?;
+        let decoders = KeyDecoder::for_view(self.view, self.dictionaries);
+        let bounds = sample_bounds(&run, &decoders)?;
+        let partition_block = |(index, (block, buckets)): (usize, (UnitReader, &mut [u8]))| {
+            let sorted = SortedRows::new(&decoders, buckets.len(), |x| block.read_dense_vector(x))?;
+            let (first_row, mut rows) = ((index * buckets.len()) as u32, &sorted.order[..]);
+            for (bucket, (keys, last_row)) in bounds.iter().enumerate() {
+                let count = rows.partition_point(|row| {
+                    let order = sorted.iter_keys(*row).cmp(keys.iter().copied());
+                    order.then((first_row + row).cmp(last_row)).is_le()
+                });
+                (rows[..count].iter()).for_each(|row| buckets[*row as usize] = bucket as u8);
+                rows = &rows[count..];
+            }
+            Ok::<_, StorageError>(())
+        };
+        let mut buckets = vec![u8::MAX; run.info().row_count as usize];
+        let outputs = buckets.par_chunks_mut(self.key.geometry().row_capacity(Level::Block));
+        let blocks = run.list_blocks()?.into_par_iter().zip(outputs);
+        blocks.enumerate().try_for_each(partition_block)?;
         let mut starts = vec![0; BUCKET_COUNT];
         buckets.iter().for_each(|x| starts[usize::from(*x)] += 1);
         (starts.iter_mut()).fold(0, |start, count| start + std::mem::replace(count, start));
@@ -106,43 +139,6 @@ impl RunDerivation<'_> {
         })
     }
 
-    /// Returns, for each key and then for the position, its value in the last row of each bucket but
-    /// the last. Each comes with the end of the bounds that are equal up to that key.
-    fn sample_bounds(&self, row_count: usize) -> Result<Vec<Vec<(i128, usize)>>, StorageError> {
-        let indexes = 0..BUCKET_COUNT * SAMPLES_PER_BUCKET;
-        let mut rows = Vec::from_iter(
-            indexes
-                .clone()
-                .map(|_| rand::random_range(0..row_count as u32)),
-        );
-        rows.sort_unstable();
-        let run = self.units.open_run(self.segments)?;
-        let selection = run.select_rows(rows.clone());
-        let mut keys = self.compute_keys(|x| Ok(run.gather_vector(x, &[&selection])?.remove(0)))?;
-        keys.push(rows.into_iter().map(i128::from).collect());
-        let mut samples =
-            Vec::from_iter(indexes.map(|x| Vec::from_iter(keys.iter().map(|key| key[x]))));
-        samples.sort_unstable();
-        let bounds = Vec::from_iter(samples.iter().step_by(SAMPLES_PER_BUCKET).skip(1));
-        let list_values = |key: usize| {
-            let find_end = |bound: &[i128]| bounds.partition_point(|x| x[..=key] <= bound[..=key]);
-            Vec::from_iter(bounds.iter().map(|bound| (bound[key], find_end(bound))))
-        };
-        Ok((0..keys.len()).map(list_values).collect())
-    }
-
-    fn compute_keys(
-        &self,
-        read_vector: impl Fn(VectorIndex) -> Result<IntVector, StorageError> + Sync,
-    ) -> Result<Vec<Vec<i128>>, StorageError> {
-        let (keys, table) = (
-            self.view.layout.get_keys().par_iter(),
-            &self.view.table_layout,
-        );
-        keys.map(|key| compute_key_values(*key, table, self.dictionaries, &read_vector))
-            .collect()
-    }
-
     fn derive_seed(&self, index: u32) -> Result<[u8; 32], StorageError> {
         let derive_seed = |x: &Digest| Ok(self.units.open_unit(*x)?.derive_seed(self.merge_id));
         let seeds: Result<Vec<_>, StorageError> = self.segments.iter().map(derive_seed).collect();
@@ -150,7 +146,8 @@ impl RunDerivation<'_> {
         Ok(Digest::hash_value("tallyhouse/run-shard-seed/v4", &content).0)
     }
 
-    /// Derives the only shard of an automatic view. See [`Self::derive_shard`].
+    /// Derives the only shard of an automatic view. Another signer's untrusted `claims` lower the cost if
+    /// they are right.
     pub fn derive_groups(
         &self,
         rollup: &Rollup,
@@ -180,24 +177,57 @@ impl RunDerivation<'_> {
         let shard =
             derivation.commit_rows(0, self.derive_seed(0)?, vectors, sorted, claims.clone())?;
         // Rows that yield another node's commitments are intact.
-        if claims.is_none_or(|claims| claims != shard.commitments) {
+        if claims.is_none_or(|claims| claims.points != shard.commitments.points) {
             (self.segments.par_iter()).try_for_each(|content| self.units.audit_unit(*content))?;
         }
         Ok(shard)
     }
 
-    /// Another signer's untrusted `claims` lower the cost if they are right.
-    pub fn derive_shard(
+    /// The caller must have checked the rows against their digests.
+    pub fn compute_shard(
         &self,
         index: u32,
         buckets: &RowBuckets,
-        claims: Option<ViewCommitments>,
     ) -> Result<DerivedShard, StorageError> {
+        let run = self.units.open_run(self.segments)?;
+        self.build_shard(&run, self.sort_shard(&run, index, buckets)?, None)
+    }
+
+    /// Returns the same as [`Self::compute_shard`] for the index of each of the untrusted `claims`, or
+    /// `None` where the commitments are wrong. It reads the run once for all of them.
+    pub fn check_shards(
+        &self,
+        claims: Vec<(u32, ViewCommitments)>,
+        buckets: &RowBuckets,
+    ) -> Result<Vec<Option<DerivedShard>>, StorageError> {
+        let (run, mut orders) = (self.units.open_run(self.segments)?, Vec::new());
+        for claims in claims.chunks(MAX_CONCURRENT_SORTS) {
+            let sorted = claims
+                .par_iter()
+                .map(|x| self.sort_shard(&run, x.0, buckets));
+            orders.extend(sorted.collect::<Result<Vec<_>, _>>()?);
+        }
+        let rows = Vec::from_iter(orders.iter().map(|order| &order.rows[..]));
+        let (grid, sums) = sum_index_pages(self.key.geometry(), &run, &self.view.vectors, &rows)?;
+        let shards = (orders, claims, &sums)
+            .into_par_iter()
+            .map(|(order, (_, claims), sum)| {
+                match self.build_shard(&run, order, Some((claims, (&grid, sum)))) {
+                    Err(StorageError::WrongCommitments) => Ok(None),
+                    result => result.map(Some),
+                }
+            });
+        shards.collect()
+    }
+
+    fn sort_shard(
+        &self,
+        run: &UnitReader,
+        index: u32,
+        buckets: &RowBuckets,
+    ) -> Result<ShardOrder, StorageError> {
         let (geometry, view) = (self.key.geometry(), self.view);
-        let (run, row_count) = (
-            self.units.open_run(self.segments)?,
-            geometry.row_capacity(Level::Segment),
-        );
+        let row_count = geometry.row_capacity(Level::Segment);
         let (rows, skipped_count) = buckets.select_rows(index as usize * row_count, row_count);
         let selection = run.select_rows(rows.clone());
         let read_vector = |x| Ok(run.gather_vector(x, &[&selection])?.remove(0));
@@ -219,31 +249,50 @@ impl RunDerivation<'_> {
             bounds[1] = sorted.find_separator(geometry, row_count - 1);
         }
         let mut order = sorted.into_order();
-        // No query depends on the order within a page, and this one is the shortest to store.
-        (order.par_chunks_mut(geometry.row_capacity(Level::Page))).for_each(|page| {
-            page.sort();
-            page.iter_mut().for_each(|row| *row = rows[*row as usize]);
-        });
+        sort_pages(geometry, &mut order);
+        order.iter_mut().for_each(|row| *row = rows[*row as usize]);
+        Ok(ShardOrder {
+            index,
+            rows: order,
+            first_separator,
+            separators,
+            bounds,
+        })
+    }
+
+    fn build_shard(
+        &self,
+        run: &UnitReader,
+        order: ShardOrder,
+        claims: Option<(ViewCommitments, (&PageGrid, &GridSum))>,
+    ) -> Result<DerivedShard, StorageError> {
+        let ShardOrder { index, rows, .. } = order;
         let origin = ShardOrigin {
             seed: self.derive_seed(index)?,
             segments: self.segments.to_vec(),
         };
+        let (claims, page_sum) = claims.unzip();
         let builder = PartBuilder {
             key: self.key,
-            view,
+            view: self.view,
             seed: origin.seed,
             pack_page: PackedVector::new,
-            run_bounds: Some(bounds),
+            run_bounds: Some(order.bounds),
+            page_sum,
             max_batch_bytes: MAX_BATCH_BYTES,
         };
-        let selection = run.select_rows(order.clone());
+        let selection = LazyLock::new(|| run.select_rows(rows.clone()));
         let read_vector = |x| Ok(run.gather_vector(x, &[&selection])?.remove(0));
-        let build_view =
-            |claims| builder.build_view(separators.clone(), &read_vector, Some(&order), claims);
-        let data = build_view(claims).or_else(|_| build_view(None))?;
-        let mut shard =
-            DerivedShard::new(view, self.merge_id, index, first_separator, data, origin);
-        shard.summary.coarsen_separators(geometry);
+        let data = builder.build_view(order.separators, &read_vector, Some(&rows), claims)?;
+        let mut shard = DerivedShard::new(
+            self.view,
+            self.merge_id,
+            index,
+            order.first_separator,
+            data,
+            origin,
+        );
+        shard.summary.coarsen_separators(self.key.geometry());
         Ok(shard)
     }
 }

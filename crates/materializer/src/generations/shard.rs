@@ -134,6 +134,7 @@ impl ShardDerivation<'_> {
             seed,
             pack_page: PackedVector::with_least_bits,
             run_bounds: None,
+            page_sum: None,
             max_batch_bytes: MAX_BATCH_BYTES,
         };
         let read_vector = |vector| Ok(vectors[view.find_position(vector)].clone());
@@ -181,7 +182,11 @@ impl ShardDerivation<'_> {
             };
             let is_before_cut = |row: &u32| {
                 let page_order = positions[*row as usize >> geometry.page_bits].cmp(position);
-                sorted.iter_keys(*row).cmp(keys).then(page_order).is_lt()
+                sorted
+                    .iter_keys(*row)
+                    .cmp(keys.iter().copied())
+                    .then(page_order)
+                    .is_lt()
             };
             sorted
                 .order

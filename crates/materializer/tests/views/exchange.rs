@@ -11,7 +11,7 @@ use crate::fixture::{Fixture, KEY};
 /// Adds 1 to the first row of the part at `index`.
 fn change_first_row(claims: &mut ViewCommitments, index: usize, level: Level) {
     let (difference, _) = KEY.commit_unit(level, IntSlice::U8(&[1]), Scalar::ZERO);
-    let part = &mut claims.0[index];
+    let part = &mut claims.points[index];
     *part = (difference.decompress().unwrap() * Scalar::ONE + part.decompress().unwrap()).into();
 }
 
@@ -25,6 +25,11 @@ fn shortcuts_give_the_same_view_and_wrong_commitments_are_refused() {
         let actual = fixture.check_view(view, claims.clone()).unwrap();
         assert!(codec::encode(&actual) == codec::encode(expected));
 
+        for hints in [Vec::new(), claims.hints.iter().copied().rev().collect()] {
+            let points = claims.points.clone();
+            let actual = fixture.check_view(view, ViewCommitments { hints, points });
+            assert!(codec::encode(&actual.unwrap()) == codec::encode(expected));
+        }
         assert!(codec::encode(&fixture.merge_view(view)) == codec::encode(expected));
 
         let assert_refused = |change: &dyn Fn(&mut ViewCommitments)| {
@@ -33,12 +38,12 @@ fn shortcuts_give_the_same_view_and_wrong_commitments_are_refused() {
             let result = fixture.check_view(view, changed);
             assert!(matches!(result, Err(StorageError::WrongCommitments)));
         };
-        assert_refused(&|claims| claims.0.rotate_left(1));
-        assert_refused(&|claims| claims.0[0].0[47] ^= 1);
+        assert_refused(&|claims| claims.points.rotate_left(1));
+        assert_refused(&|claims| claims.points[0].0[47] ^= 1);
         // The negated point.
-        assert_refused(&|claims| claims.0.last_mut().unwrap().0[0] ^= 0x20);
-        assert_refused(&|claims| claims.0.truncate(1));
-        assert_refused(&|claims| claims.0.push(claims.0[0]));
+        assert_refused(&|claims| claims.points.last_mut().unwrap().0[0] ^= 0x20);
+        assert_refused(&|claims| claims.points.truncate(1));
+        assert_refused(&|claims| claims.points.push(claims.points[0]));
         let page_count = expected.tree.count_pages();
         let is_block = |page: &usize| {
             (expected.read_part(KEY.geometry(), PartId::from_block(*page))).is_some()

@@ -69,9 +69,9 @@ pub struct Fixture {
     pub table: Table,
     /// The requester's, which is the owner's at first.
     pub access: Access,
-    batches: Vec<EncodedRows>,
+    pub batches: Vec<EncodedRows>,
     pub files: ViewStore,
-    store: Store,
+    pub store: Store,
     pub units: Vec<Arc<Unit>>,
     pub views: Vec<Arc<PreparedView>>,
     _directory: tempfile::TempDir,

@@ -150,7 +150,7 @@ impl Fixture {
             let shard = derive_shard(None);
             if index == 0 {
                 let mut wrong_claims = shard.commitments.clone();
-                wrong_claims.0.reverse();
+                wrong_claims.points.reverse();
                 for claims in [shard.commitments, wrong_claims] {
                     assert_eq!(derive_shard(Some(claims)).summary, shard.summary);
                 }

@@ -8,6 +8,7 @@ mod forgeries;
 mod formats;
 mod generations;
 mod measures;
+mod runs;
 mod samples;
 mod separators;
 mod sizes;

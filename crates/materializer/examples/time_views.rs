@@ -1,0 +1,119 @@
+//! Prints the CPU time that one thread takes to derive each view of a table, in ms for a segment.
+//!
+//! ```sh
+//! cargo run --release --example time_scans -- --rows 33554432 --table-rows 2000000000 \
+//!     --no-indexes --query-count 0 --dir DIR
+//! cargo run --release --example time_views -- DIR [INDEX_OF_A_VIEW...]
+//! ```
+//!
+//! It also times the automatic views that `choose_views evaluate --output DIR/automatic-views` saves.
+
+use std::{error::Error, fs, path::PathBuf};
+
+use tallyhouse_commit::ProverKey;
+use tallyhouse_ledger::ViewId;
+use tallyhouse_materializer::{Derivation, PreparedView, generations::RunDerivation};
+use tallyhouse_plan::{Expr, QueryPlan, ViewDefinition, ViewKind};
+use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_runtime::get_thread_cpu_time;
+use tallyhouse_schema::{Dictionaries, Role, TableSchema};
+use tallyhouse_storage::{StorageError, Store};
+use tallyhouse_views::ViewLayout;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1);
+    pool.use_current_thread().build_global()?;
+    let mut arguments = std::env::args().skip(1);
+    let directory = PathBuf::from(arguments.next().ok_or("expected a directory")?);
+    let indexes: Vec<u32> = arguments.map(|x| x.parse()).collect::<Result<_, _>>()?;
+    let read_file = |name| fs::read(directory.join(name));
+    let verifier_key = codec::decode(&read_file("verifier.key")?)?;
+    let key = &ProverKey::load(&directory.join("prover.key"), &verifier_key)?;
+    let units = &Store::open(&directory.join("units"))?;
+    let (schema, dictionaries, segments): (TableSchema, Dictionaries, Vec<Digest>) =
+        codec::decode(&read_file("table")?)?;
+    let declared: Vec<ViewDefinition> = codec::decode(&read_file("declared-views")?)?;
+    let automatic: Vec<QueryPlan> =
+        read_file("automatic-views").map_or(Ok(Vec::new()), |x| codec::decode(&x))?;
+    let definitions = (schema.iter_columns())
+        .filter(|(_, column)| column.role != Role::Identifier)
+        .map(|(index, _)| ViewDefinition::for_index(String::new(), vec![Expr::Value(index)]))
+        .chain(declared)
+        .chain(automatic.into_iter().map(|plan| ViewDefinition {
+            kind: ViewKind::Automatic,
+            plan,
+            ..ViewDefinition::for_index(String::new(), Vec::new())
+        }));
+    for (index, definition) in (0..).zip(definitions) {
+        if !indexes.is_empty() && !indexes.contains(&index) {
+            continue;
+        }
+        let columns = (definition.plan.group_keys.iter()).flat_map(Expr::list_columns);
+        let names = Vec::from_iter(columns.map(|x| &*schema.columns()[usize::from(x)].name));
+        print!("{index} {:?} ({}):", definition.kind, names.join(", "));
+        let layout = ViewLayout::new(key.geometry(), &schema, &definition)?;
+        let run = RunDerivation {
+            key,
+            units,
+            view: &PreparedView::new(ViewId(index), layout, &schema),
+            dictionaries: &dictionaries,
+            merge_id: Digest::default(),
+            segments: &segments,
+        };
+        if definition.kind != ViewKind::Automatic {
+            time_segment(&run)?;
+        }
+        if definition.is_derived_by_run() {
+            time_run(&run)?;
+        }
+        println!();
+    }
+    Ok(())
+}
+
+fn print_time<T>(name: &str, segment_count: usize, work: impl FnOnce() -> T) -> T {
+    let (start, result) = (get_thread_cpu_time(), work());
+    let time = (get_thread_cpu_time() - start) / segment_count as u32;
+    print!(" {name} {}", time.as_millis());
+    result
+}
+
+fn time_segment(run: &RunDerivation) -> Result<(), StorageError> {
+    let derivation = Derivation {
+        key: run.key,
+        unit: &run.units.open_unit(run.segments[0])?,
+        view: run.view,
+        dictionaries: run.dictionaries,
+        max_vector_bytes: usize::MAX,
+    };
+    let data = print_time("compute", 1, || derivation.derive_view(None))?;
+    let claims = Some(data.list_commitments());
+    print_time("check", 1, || derivation.derive_view(claims))?;
+    let attestation = run.view.build_attestation(&data.tree);
+    print!(" root {:.8}", attestation.root.to_string());
+    Ok(())
+}
+
+fn time_run(run: &RunDerivation) -> Result<(), StorageError> {
+    let count = run.segments.len();
+    let shard = if let Some(rollup) = run.view.layout.get_rollup() {
+        let shard = print_time("compute", count, || run.derive_groups(rollup, None))?;
+        let claims = Some(shard.commitments);
+        print_time("check", count, || run.derive_groups(rollup, claims))?
+    } else {
+        let buckets = &print_time("| run: partition", count, || run.partition_rows())?;
+        let indexes = count as u32 * 3 / 4..count as u32;
+        let compute_claims = |index| Ok((index, run.compute_shard(index, buckets)?.commitments));
+        let claims: Result<_, StorageError> = print_time("compute", indexes.len(), || {
+            indexes.clone().map(compute_claims).collect()
+        });
+        let mut shards = print_time("check", indexes.len(), || {
+            run.check_shards(claims?, buckets)
+        })?;
+        shards.remove(0).ok_or(StorageError::WrongCommitments)?
+    };
+    let (_, file) = shard.file.unwrap_or_default();
+    let digest = Digest::hash_bytes("tallyhouse/time-views/v1", &file).to_string();
+    print!(" KB {} digest {digest:.8}", file.len() / 1_000);
+    Ok(())
+}
