@@ -15,6 +15,10 @@ use crate::CircuitError;
 /// Wide values slow a piece by 10 to 25%, which only pays in the many pieces of a long scan. See
 /// `journal/fixed-costs.md`.
 const BLOCK_WITNESS_SIZES: [(usize, u32); 2] = [(4, 2), (96, 16)];
+/// The same from version 4 on. See `journal/answer-points.md`.
+const BLOCK_WITNESS_SIZES_V4: [(usize, u32); 2] = [(1, 2), (96, 16)];
+/// Pieces are proved in parallel, and verified one after the other.
+const PIECE_BLOCK_WITNESS_SIZES_V4: [(usize, u32); 2] = [(1, 2), (8, 16)];
 
 #[derive(Debug, Default)]
 pub struct Circuit {
@@ -28,6 +32,7 @@ pub struct Circuit {
     pub capacity_classes: Vec<u8>,
     /// That of the table. Audits have the default in every format.
     pub version: FormatVersion,
+    pub(crate) is_piece: bool,
 }
 
 /// The set of strategies from which a program is built. The table's format selects it.
@@ -39,7 +44,8 @@ pub enum FormatVersion {
     V2,
     /// Adds sets of wide constants, and limits on the groups under fixed classes.
     V3,
-    /// Adds committed filters in tables of up to 64 pages, and zero tests without an inverse.
+    /// Adds committed filters in tables of up to 64 pages, zero tests without an inverse, cheaper
+    /// merges of extremes, and shorter block witnesses.
     V4,
 }
 
@@ -101,10 +107,15 @@ impl Circuit {
                 Column::Next(VectorId::Witness(index)) => Some(*index),
                 _ => None,
             }));
+        let sizes = match (self.version >= FormatVersion::V4, self.is_piece) {
+            (false, _) => BLOCK_WITNESS_SIZES,
+            (true, false) => BLOCK_WITNESS_SIZES_V4,
+            (true, true) => PIECE_BLOCK_WITNESS_SIZES_V4,
+        };
         let witnesses = self.program.witnesses.iter_mut().zip(&self.witness_bounds);
         for (index, (shape, bounds)) in witnesses.enumerate() {
             let block_count = shape.row_count / geometry.row_capacity(Level::Block);
-            let is_useful = (BLOCK_WITNESS_SIZES.iter()).any(|(min_count, max_bits)| {
+            let is_useful = sizes.iter().any(|(min_count, max_bits)| {
                 block_count >= *min_count && bounds.fits_bits(*max_bits)
             });
             shape.has_blocks = is_useful && !shape.is_output && !shifted.contains(&index);

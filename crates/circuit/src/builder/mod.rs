@@ -143,6 +143,11 @@ impl<'a> Builder<'a> {
         self.state.borrow_mut().circuit.version = version;
     }
 
+    /// Makes the proof shorter and slower, as suits one of many pieces.
+    pub fn mark_piece(&self) {
+        self.state.borrow_mut().circuit.is_piece = true;
+    }
+
     /// Adds a table of at least `row_count` rows.
     pub fn add_table(&'a self, label: &'static str, row_count: usize) -> TableRef<'a> {
         let row_bits = row_count.next_power_of_two().ilog2().max(MIN_ROW_BITS);

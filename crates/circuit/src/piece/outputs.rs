@@ -27,6 +27,7 @@ pub fn build_outputs<'a>(
     builder: &'a Builder<'a>,
     statement: &PieceStatement,
 ) -> Result<Vec<OutputTable>, InvariantError> {
+    builder.mark_piece();
     commit_outputs(
         builder,
         &statement.partials,
