@@ -62,8 +62,8 @@ with either client.
 
 At setup A, the reported verification of a scan of 1.2 MB rose from 120 to 428 ms, above the target of 400. It was
 not profiled there. The earlier figure was the wall time of one batch on several cores, and the new one is the sum
-over all batches. Pieces that arrive one by one also each pay for a pairing and a short MSM. A minimum size of a
-batch is the next thing to try.
+over all batches. Pieces that arrive one by one also each pay for a pairing and a short MSM. Batches now have
+[a minimum size](answer-points.md#batches-of-a-stream).
 
 ## Not built
 

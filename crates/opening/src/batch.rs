@@ -85,6 +85,11 @@ impl BatchVerifier {
         self.equations.is_empty()
     }
 
+    /// The time of [`Self::verify`] is about linear in this number.
+    pub fn count_terms(&self) -> usize {
+        self.equations.iter().map(|x| x.terms.len()).sum()
+    }
+
     /// Takes over the equations of `other`, to be checked under the key of `self`.
     pub fn merge(&mut self, other: Self) {
         self.equations.extend(other.equations);

@@ -25,6 +25,10 @@ use crate::{
     tree::compute_verdict_key,
 };
 
+/// The fixed cost of a batch is that of about 800 terms. A larger one would save little more, and the
+/// last one, which waits for the answer, would delay it.
+const MIN_BATCH_TERMS: usize = 4_000;
+
 /// The parts of an [`Answer`] from which the statement of one piece follows.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PieceInputs {
@@ -49,12 +53,18 @@ pub struct PieceDecoder {
 
 /// The verdicts of streamed pieces. They reach a [`PieceCache`] only through an answer that has them.
 #[derive(Default)]
-pub struct EarlyVerdicts(HashMap<Digest, VerifiedPiece>);
+pub struct EarlyVerdicts(HashMap<Digest, EarlyVerdict>);
+
+struct EarlyVerdict {
+    outputs: VerifiedPiece,
+    /// The verdict holds only if these do.
+    pending: Option<BatchVerifier>,
+}
 
 /// A cache that also finds early verdicts, and records those that it returns.
 struct LayeredCache<'a, C> {
     early: &'a EarlyVerdicts,
-    used: RefCell<Vec<(Digest, VerifiedPiece)>>,
+    used: RefCell<Vec<(Digest, &'a EarlyVerdict)>>,
     cache: &'a C,
 }
 
@@ -92,14 +102,15 @@ impl PieceDecoder {
 }
 
 impl EarlyVerdicts {
-    /// Verifies those of `pieces` that `cache` lacks as one batch. `query` has the answer's source plan.
-    pub fn verify_pieces(
+    /// Checks the field equations of those `pieces` that `cache` lacks, and leaves their curve equations
+    /// pending. `query` has the answer's source plan.
+    pub fn reduce_pieces(
         key: &VerifierKey,
         query: &CompiledQuery,
         pieces: Vec<StreamedPiece>,
         cache: &impl PieceCache,
     ) -> Result<Self, AnswerError> {
-        let (mut batch, mut verdicts) = (BatchVerifier::new(key), HashMap::new());
+        let mut verdicts = HashMap::new();
         for StreamedPiece {
             piece,
             inputs,
@@ -117,27 +128,41 @@ impl EarlyVerdicts {
             let cache_key = compute_verdict_key(&statement, &piece.proof);
             if cache.get_piece(&cache_key).is_none() {
                 let mut equations = BatchVerifier::new(key);
-                verdicts.insert(
-                    cache_key,
-                    verify_piece(&statement, &piece.proof, &mut equations)?,
-                );
+                let outputs = verify_piece(&statement, &piece.proof, &mut equations)?;
                 equations.add_hints(&root_hints)?;
-                batch.merge(equations);
+                let pending = Some(equations);
+                verdicts.insert(cache_key, EarlyVerdict { outputs, pending });
             }
         }
-        batch.verify()?;
         Ok(Self(verdicts))
+    }
+
+    /// Removes and returns the verdicts with pending equations, if those are enough for a batch.
+    pub fn take_full_batch(&mut self) -> Self {
+        let pending = self.0.values().filter_map(|x| x.pending.as_ref());
+        let is_full = pending.map(BatchVerifier::count_terms).sum::<usize>() >= MIN_BATCH_TERMS;
+        Self((self.0.extract_if(|_, x| is_full && x.pending.is_some())).collect())
+    }
+
+    /// Checks all pending equations as one batch.
+    pub fn verify_equations(mut self, key: &VerifierKey) -> Result<Self, AnswerError> {
+        let mut batch = BatchVerifier::new(key);
+        let pending = self.0.values_mut().filter_map(|x| x.pending.take());
+        pending.for_each(|equations| batch.merge(equations));
+        batch.verify()?;
+        Ok(self)
     }
 
     pub fn add_verdicts(&mut self, other: Self) {
         self.0.extend(other.0);
     }
 
-    /// As [`reduce_answer`], without verifying again the pieces that have a verdict.
+    /// As [`reduce_answer`], without verifying again the pieces that have a verdict. The result has
+    /// the pending equations of those that `answer` uses.
     ///
     /// # Soundness
     ///
-    /// `key` is that of every call of [`Self::verify_pieces`] whose verdicts it has.
+    /// `key` is that of every call of [`Self::reduce_pieces`] whose verdicts it has.
     pub fn reduce_answer(
         &self,
         key: &VerifierKey,
@@ -154,21 +179,23 @@ impl EarlyVerdicts {
         let mut equations = reduce_answer(key, header, query, answer, &layered)?;
         let used = layered.used.into_inner();
         equations.early_piece_count = used.len();
-        equations.pieces.extend(used);
+        for (cache_key, EarlyVerdict { outputs, pending }) in used {
+            equations.pieces.push((cache_key, outputs.clone()));
+            pending
+                .iter()
+                .for_each(|x| equations.batch.merge(x.clone()));
+        }
         Ok(equations)
     }
 }
 
 impl<C: PieceCache> PieceCache for LayeredCache<'_, C> {
     fn get_piece(&self, key: &Digest) -> Option<VerifiedPiece> {
-        let Some(outputs) = self.early.0.get(key) else {
+        let Some(verdict) = self.early.0.get(key) else {
             return self.cache.get_piece(key);
         };
-        self.used
-            .try_borrow_mut()
-            .ok()?
-            .push((*key, outputs.clone()));
-        Some(outputs.clone())
+        self.used.try_borrow_mut().ok()?.push((*key, verdict));
+        Some(verdict.outputs.clone())
     }
 
     fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {

@@ -284,12 +284,29 @@ async fn early_verdicts_count_only_in_an_answer_that_covers_the_table() {
     forged_pieces
         .iter_mut()
         .for_each(|x| falsify_opening(Arc::make_mut(&mut x.piece)));
-    let outcome = EarlyVerdicts::verify_pieces(&key, &query, forged_pieces, &cache);
+    forged_pieces.extend(decode_pieces());
+    let pending = EarlyVerdicts::reduce_pieces(&key, &query, forged_pieces, &cache).unwrap();
+    // Pending equations count exactly if the answer uses their piece.
+    let mut forged = honest.clone();
+    let is_streamed = |x: &&mut Piece| decode_pieces().iter().any(|y| y.piece.proof == x.proof);
+    falsify_opening(forged.pieces.iter_mut().find(is_streamed).unwrap());
+    for (answer, is_valid) in [(&honest, true), (&forged, false)] {
+        let equations = pending
+            .reduce_answer(&key, table.header(), &query, answer, &cache)
+            .unwrap();
+        assert_eq!(equations.early_piece_count, encoded.len());
+        assert_eq!(
+            equations.verify(&CountingCache::default()).is_ok(),
+            is_valid
+        );
+    }
+    let outcome = pending.verify_equations(&key);
     assert!(matches!(outcome, Err(AnswerError::Opening(_))));
     // A wrong hint changes no verdict.
     let mut pieces = decode_pieces();
     pieces[0].root_hints.swap(0, 1);
-    let verdicts = EarlyVerdicts::verify_pieces(&key, &query, pieces, &cache).unwrap();
+    let verdicts = EarlyVerdicts::reduce_pieces(&key, &query, pieces, &cache).unwrap();
+    let verdicts = verdicts.verify_equations(&key).unwrap();
     let reduce =
         |answer: &Answer| verdicts.reduce_answer(&key, table.header(), &query, answer, &cache);
     let changes: [fn(&mut Answer); 5] = [

@@ -45,7 +45,7 @@ use crate::{
 
 /// The first wait for the request to reach its coordinator.
 const FIRST_AWAIT_DELAY: Duration = Duration::from_millis(2);
-/// The fixed cost of a batch is under a twentieth of that of so many pieces.
+/// Pieces that arrive together are spread over the threads.
 const MAX_BATCH_PIECES: usize = 16;
 /// The work queue gives them threads of their own only if they are long.
 const MAX_CONCURRENT_BATCHES: usize = 3;
@@ -121,7 +121,11 @@ fn verify_batch(
     let start = Instant::now();
     let pieces = batch.into_iter().map(|x| received.lock().add_piece(x));
     let pieces = pieces.collect::<Result<_, _>>()?;
-    match EarlyVerdicts::verify_pieces(&caches.verifier_key, &request.query, pieces, caches) {
+    let key = &caches.verifier_key;
+    let reduced = EarlyVerdicts::reduce_pieces(key, &request.query, pieces, caches);
+    (received.lock().verdicts).add_verdicts(reduced.map_err(ClientError::verification)?);
+    let full_batch = received.lock().verdicts.take_full_batch();
+    match full_batch.verify_equations(key) {
         Ok(verdicts) => received.lock().verdicts.add_verdicts(verdicts),
         // An honest coordinator forwards a piece before it checks the curve equations, and replaces it
         // later. The other pieces of this batch are verified with the answer.
