@@ -80,8 +80,12 @@ pub trait Solver: Optimizer {
     fn compute_range(&self, wire: Wire) -> Interval;
     /// Returns how many rows hold each value of `0..length`.
     fn count_occurrences(&self, wire: Wire, length: usize) -> Vec<i64>;
+    /// Returns the total `weight` of the rows that hold each value of `0..length`.
+    fn sum_weights<'a>(&self, wire: Wire<'a>, weight: Wire<'a>, length: usize) -> Vec<i64>;
     /// Returns `function` of each row. The results are within `bounds`.
     fn apply_function(&self, function: RowFunction, bounds: Interval) -> IntVector;
+    /// Returns the sum of `values` and `wire` on each row.
+    fn add_wire(&self, values: IntVector, wire: Wire) -> IntVector;
     /// Returns `(value >> shift) & mask` for each of `values`.
     fn extract_limbs(&self, values: &IntVector, shift: u32, mask: u16) -> IntVector;
 

@@ -180,7 +180,8 @@ define_format_rules! {
         has_reductions,
         /// Time bounds at the edge of a day use the sums that views store for those edges.
         has_day_edges,
-        /// Circuits have version 4: an equality needs no inverse, and short filters are committed.
+        /// Circuits have version 4: an equality needs no inverse, short filters are committed, dense
+        /// extremes are merged cell by cell, and more witnesses are blocks.
         has_zero_tests,
         /// Tables can have a noise key, plans can be perturbed, and new aggregate grants are.
         has_noise,

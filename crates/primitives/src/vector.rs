@@ -1,6 +1,6 @@
 //! Compact vectors of integers: the values that are stored, committed to and proved over.
 
-use std::ops::Range;
+use std::ops::{BitOr, Range};
 
 use ethnum::I256;
 
@@ -115,6 +115,20 @@ impl<'a> IntSlice<'a> {
             Self::I64(values) => Self::I64(values.get(range).unwrap_or_default()),
             Self::Wide(values) => Self::Wide(values.get(range).unwrap_or_default()),
         }
+    }
+
+    /// Returns the values without their trailing zeros.
+    #[inline]
+    pub fn trim_zeros(self) -> Self {
+        fn find_end<T: Copy + Default + PartialEq + BitOr<Output = T>>(values: &[T]) -> usize {
+            // Unlike a search, a fold is vectorized.
+            let is_zero = |run: &&[T]| run.iter().fold(T::default(), |x, y| x | *y) == T::default();
+            let zero_count: usize = values.rchunks(64).take_while(is_zero).map(<[T]>::len).sum();
+            let mut rest = values.iter().take(values.len() - zero_count);
+            rest.rposition(|x| *x != T::default())
+                .map_or(0, |row| row + 1)
+        }
+        self.slice(0..match_int_slice!(self, values => find_end(values)))
     }
 
     pub fn to_vector(self) -> IntVector {

@@ -48,9 +48,19 @@ impl<'a> Assignment<'a> {
         match vector {
             VectorId::Input(index) => {
                 let ranges = UnitShape::list_row_ranges(geometry, &program.inputs[index]);
-                let chunks = (ranges.iter().zip(&self.inputs[index]))
+                let mut chunks: Vec<_> = (ranges.iter().zip(&self.inputs[index]))
                     .map(|(range, rows)| (range.start, Values::Int(*rows)))
                     .collect();
+                // The kernels skip the rows after the last chunk, such as those that a sparse table does not use.
+                while let Some((start, values)) = chunks.pop() {
+                    if let Values::Int(rows) = values
+                        && let rows = rows.trim_zeros()
+                        && !rows.is_empty()
+                    {
+                        chunks.push((start, Values::Int(rows)));
+                        break;
+                    }
+                }
                 ColumnData { chunks }
             }
             VectorId::Witness(index) => self.witnesses[index].into(),

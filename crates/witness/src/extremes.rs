@@ -1,5 +1,7 @@
 //! The witnesses of MIN and MAX.
 
+use std::cell::LazyCell;
+
 use tallyhouse_circuit::{
     builder::Wire,
     gadgets::{Direction, ExtremeSource, GroupShape, Rows},
@@ -79,12 +81,20 @@ fn find_extremes<'a, W: Word>(
     target: &Rows<'a>,
     shape: &GroupShape,
 ) -> Extremes<W> {
-    let locator = RowLocator::new(&shape.key_bounds, &target.keys, target.sums[0]);
+    let locator =
+        LazyCell::new(|| RowLocator::new(&shape.key_bounds, &target.keys, target.sums[0]));
     let evaluate_source = |ExtremeSource { rows, value, .. }: &ExtremeSource<'a>| {
-        (
-            evaluate_words::<W>(*value),
-            locator.locate_rows(&rows.keys, rows.sums[0]),
-        )
+        let target_rows = if rows.table.index == target.table.index {
+            let counts = evaluate_words::<i64>(rows.sums[0]).into_iter();
+            Vec::from_iter(
+                counts
+                    .zip(0..)
+                    .map(|(count, row)| (count != 0).then_some(row)),
+            )
+        } else {
+            locator.locate_rows(&rows.keys, rows.sums[0])
+        };
+        (evaluate_words::<W>(*value), target_rows)
     };
     let exact_flags = sources
         .iter()

@@ -55,8 +55,7 @@ impl fmt::Debug for PieceSecret {
 
 impl SecretColumn {
     pub fn new(values: IntSlice, blinders: Vec<Scalar>) -> Self {
-        let last_row = (0..values.len()).rfind(|row| values.get_padded(*row) != 0);
-        let values = values.slice(0..last_row.map_or(0, |row| row + 1));
+        let values = values.trim_zeros();
         let Interval { min, max } = find_bounds(values);
         Self {
             values: IntVector::collect_in_range(values.iter(), min, max),

@@ -93,6 +93,21 @@ impl Solver for WitnessGenerator<'_> {
         wire.count_occurrences(length)
     }
 
+    fn sum_weights<'a>(&self, wire: Wire<'a>, weight: Wire<'a>, length: usize) -> Vec<i64> {
+        let (mut totals, rows) = (vec![0i64; length], 0..wire.table.row_count());
+        Evaluator::new(wire.table, &[wire, weight]).visit_batches(
+            rows,
+            |columns: &[&[i64]]| {
+                for (index, weight) in columns[0].iter().zip(columns[1]) {
+                    if let Some(total) = totals.get_mut(*index as usize) {
+                        *total = total.wrapping_add(*weight);
+                    }
+                }
+            },
+        );
+        totals
+    }
+
     fn apply_function(&self, function: RowFunction, bounds: Interval) -> IntVector {
         match function {
             RowFunction::IsAtLeast(wire, min) => map_rows(bounds, [wire], |[value]| {
@@ -125,6 +140,27 @@ impl Solver for WitnessGenerator<'_> {
             RowFunction::StepIndex(wire, thresholds) => map_rows(bounds, [wire], |[value]| {
                 I256::from(thresholds.partition_point(|start| *start <= value) as u64)
             }),
+        }
+    }
+
+    fn add_wire(&self, values: IntVector, wire: Wire) -> IntVector {
+        match (values, wire.evaluate()) {
+            (IntVector::I64(values), IntVector::I64(mut sums)) => {
+                (sums.iter_mut().zip(values)).for_each(|(sum, x)| *sum = sum.wrapping_add(x));
+                IntVector::I64(sums)
+            }
+            (values, summands) => {
+                let add_value =
+                    |(row, x): (usize, I256)| x.wrapping_add(values.as_slice().get_padded(row));
+                IntVector::Wide(
+                    summands
+                        .as_slice()
+                        .iter()
+                        .enumerate()
+                        .map(add_value)
+                        .collect(),
+                )
+            }
         }
     }
 

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use tallyhouse_circuit::{
     CircuitError, Cut, MergeStatement, QueryCircuit, Reduction, VerifiedPiece,
+    builder::FormatVersion,
+    gadgets::GroupLayout,
     merge::join::{JoinRange, PairClass},
 };
 use tallyhouse_commit::{ProverKey, Scalars};
@@ -50,7 +52,45 @@ impl KeyRanges {
         range_count: usize,
     ) -> Result<Self, WitnessError> {
         let positions = choose_cuts(query, pieces, secrets, range_count)?;
-        Self::commit_cuts(key, pieces, &positions)
+        let mut ranges = Self::commit_cuts(key, pieces, &positions)?;
+        if query.version >= FormatVersion::V4 {
+            ranges.share_masks(pieces, &positions)?;
+        }
+        Ok(ranges)
+    }
+
+    /// Cuts the dense tables with equal keys at the same row, so that ranges combine them cell by
+    /// cell. The rows by which a table's own cut moves are empty.
+    fn share_masks(
+        &mut self,
+        pieces: &[Arc<VerifiedPiece>],
+        positions: &[CutPosition],
+    ) -> Result<(), WitnessError> {
+        let tables = pieces.iter().flat_map(|piece| &piece.tables).enumerate();
+        let dense_tables = tables.filter(|(_, table)| table.layout == GroupLayout::Dense);
+        for ((cut, secrets), position) in self
+            .cuts
+            .iter_mut()
+            .zip(&mut self.cut_secrets)
+            .zip(positions)
+        {
+            for (index, table) in dense_tables.clone() {
+                let aligned = dense_tables
+                    .clone()
+                    .filter(|(_, x)| x.shape.key_bounds == table.shape.key_bounds);
+                let last = aligned
+                    .map(|(other, _)| other)
+                    .max_by_key(|x| position.row_counts[*x]);
+                let last = last.expect("a table is aligned with itself");
+                cut.pages[index] = cut.pages[last];
+                if position.keys.is_some() {
+                    cut.commitments[index] = cut.commitments[last];
+                    secrets[index] = secrets[last].clone();
+                }
+            }
+        }
+        self.statements = MergeStatement::list_ranges(pieces, &self.cuts)?;
+        Ok(())
     }
 
     /// As [`Self::new`], for the tables and the keys of `reduction`.

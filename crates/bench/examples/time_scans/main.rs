@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p tallyhouse-bench --example time_scans -- --help`
 
+mod merges;
 mod run;
 mod stages;
 mod stored;
@@ -78,6 +79,15 @@ struct Options {
     /// Also compares each answer with the reference executor's.
     #[arg(long)]
     check: bool,
+    /// Times the queries in this file, one on each line, in place of drawn ones.
+    #[arg(long)]
+    queries: Option<PathBuf>,
+    /// Times, in milliseconds, a final step over this many pieces of one segment each.
+    #[arg(long, conflicts_with_all = ["check", "one_run"])]
+    pieces: Option<usize>,
+    /// Divides that step into at most this many key ranges, and adds up their figures.
+    #[arg(long, requires = "pieces")]
+    ranges: Option<usize>,
 }
 
 /// The nanoseconds a row of the piece and of each stage, then the figures of `EXTRA_COLUMNS`.
@@ -112,7 +122,11 @@ fn main() -> anyhow::Result<()> {
     });
     let mut table = Table::generate(&generator, options.rows as usize)?;
     let mut queries = Vec::new();
-    for (index, sql) in draw_queries(&generator, &options).enumerate() {
+    let texts = match &options.queries {
+        Some(path) => Vec::from_iter(std::fs::read_to_string(path)?.lines().map(String::from)),
+        None => draw_queries(&generator, &options).collect(),
+    };
+    for (index, sql) in texts.into_iter().enumerate() {
         if options.only.is_empty() || options.only.contains(&index) {
             queries.push((index, table.plan_query(&sql)?, sql));
         }
@@ -135,7 +149,10 @@ fn main() -> anyhow::Result<()> {
     std::fs::write(directory.join("declared-views"), codec::encode(&views))?;
     eprintln!("set up in {:.1?}", start.elapsed());
 
-    let columns = [&["total"][..], &STAGES, &EXTRA_COLUMNS].concat();
+    let extra_columns = options
+        .pieces
+        .map_or(&EXTRA_COLUMNS[..], |_| &merges::EXTRA_COLUMNS);
+    let columns = [&["total"][..], &STAGES, extra_columns].concat();
     let header = String::from_iter(columns.iter().map(|name| format!(" {name:>7.7}")));
     println!("query{header}");
     let print_figures = |label: &str, figures: &[f64], sql: &str| {
@@ -150,7 +167,10 @@ fn main() -> anyhow::Result<()> {
             .num_threads(options.threads as usize)
             .build()?;
         while let Some((index, plan, sql)) = { next_query.lock().next() } {
-            let figures = pool.install(|| time_query(&stored, &table, plan, &options))?;
+            let figures = pool.install(|| match options.pieces {
+                Some(piece_count) => merges::time_final_step(&stored, plan, piece_count, &options),
+                None => time_query(&stored, &table, plan, &options),
+            })?;
             print_figures(&index.to_string(), &figures, sql);
             results.push(figures);
         }
@@ -201,9 +221,13 @@ fn time_query(
     for _ in 0..options.runs {
         take_times();
         let start_times = read_process_times();
-        let proved = stored.with_piece(&compiled, |statement, inputs, covers| {
-            Ok((prove_piece(key, &statement, inputs)?, statement, covers))
-        })?;
+        let proved = stored.with_piece(
+            &compiled,
+            0..stored.count_units(),
+            |statement, inputs, covers| {
+                Ok((prove_piece(key, &statement, inputs)?, statement, covers))
+            },
+        )?;
         let end_times = read_process_times();
         let process_times = [0, 1].map(|x| end_times[x] - start_times[x]);
         runs.push((proved, take_times(), process_times));

@@ -1,6 +1,6 @@
 //! Rows and their indexes in a directory, which are read as a node reads them.
 
-use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fs, ops::Range, path::Path, sync::Arc};
 
 use anyhow::Context;
 use rayon::prelude::*;
@@ -178,6 +178,10 @@ impl StoredTable {
         })
     }
 
+    pub fn count_units(&self) -> usize {
+        self.units.len()
+    }
+
     pub fn count_rows(&self) -> usize {
         self.units.iter().map(|unit| unit.row_count as usize).sum()
     }
@@ -187,10 +191,11 @@ impl StoredTable {
         Ok(query.with_dictionaries(&self.dictionaries))
     }
 
-    /// Calls `prove` with the statement of one piece over all units, its inputs, and their covers.
+    /// Calls `prove` with the statement of one piece over the units with `indexes`, its inputs, and their covers.
     pub fn with_piece<T>(
         &self,
         query: &CompiledQuery,
+        indexes: Range<usize>,
         prove: impl FnOnce(PieceStatement, &[InputData], Vec<Option<Cover>>) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let reader = ViewReader {
@@ -223,6 +228,7 @@ impl StoredTable {
             None => unit.row_count as usize,
         };
         let options = [&self.units].into_iter().chain(&self.shards);
+        let options = options.map(|units| &units[indexes.clone()]);
         let chosen = options.min_by_key(|units| units.iter().map(count_rows).sum::<usize>());
         let chosen = Vec::from_iter(chosen.into_iter().flatten().filter(|x| count_rows(x) > 0));
         let choices = Vec::from_iter(chosen.iter().copied().map(choose_parts));

@@ -146,9 +146,10 @@ fn time_query(
     let compiled = table.compile_query(plan)?;
     let (key, query) = (&table.key, compiled.circuit());
     take_times();
-    let ((proof, secret), statement) = table.with_piece(&compiled, |statement, inputs, _| {
-        Ok((prove_piece(key, &statement, inputs)?, statement))
-    })?;
+    let ((proof, secret), statement) =
+        table.with_piece(&compiled, 0..table.count_units(), |statement, inputs, _| {
+            Ok((prove_piece(key, &statement, inputs)?, statement))
+        })?;
     let stage_times = take_times().map(|nanoseconds| nanoseconds / 1e6);
 
     let mut batch = BatchVerifier::new(key.verifier_key());

@@ -91,10 +91,20 @@ impl<'a> Wire<'a> {
 
     /// Constrains the value to `0..2^bits`, by a look-up in a shared range table.
     pub fn assert_limb(self, bits: u32) {
+        let counts =
+            (self.table.builder.get_solver()).map(|x| x.count_occurrences(self, 1 << bits));
+        self.look_up_limb(bits, self.table.add_constant(1), counts);
+    }
+
+    /// As [`Self::assert_limb`], on the rows where the non-negative `weight` is positive.
+    pub(crate) fn assert_limb_where(self, bits: u32, weight: Self) {
+        let counts =
+            (self.table.builder.get_solver()).map(|x| x.sum_weights(self, weight, 1 << bits));
+        self.look_up_limb(bits, weight, counts);
+    }
+
+    fn look_up_limb(self, bits: u32, weight: Self, new_counts: Option<Vec<i64>>) {
         let builder = self.table.builder;
-        let new_counts = builder
-            .get_solver()
-            .map(|solver| solver.count_occurrences(self, 1 << bits));
         let new_bus = builder.add_bus();
         let bus = {
             let mut state = builder.state.borrow_mut();
@@ -105,7 +115,7 @@ impl<'a> Wire<'a> {
             }
             *bus
         };
-        (self.table).add_interaction(bus, &[self], &[self.table.add_constant(1)]);
+        (self.table).add_interaction(bus, &[self], &[weight]);
     }
 
     /// Returns the value on the next row, which is 0 for the last. `self` must be a witness.

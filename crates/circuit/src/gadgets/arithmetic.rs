@@ -24,6 +24,14 @@ const NAMED_WIDTHS: [u32; 6] = [12, 16, 24, 32, 36, 48];
 /// A product of this many bits, plus the slack of whole limbs, cannot wrap in the field.
 const MAX_PRODUCT_BITS: u32 = 230;
 
+/// An argument of [`TableRef::assert_small_where`].
+pub(super) struct WeightedValue<'a> {
+    pub value: Wire<'a>,
+    pub weight: Wire<'a>,
+    /// For the prover, `value` where `weight` is positive, and 0 elsewhere.
+    pub values: Option<IntVector>,
+}
+
 impl<'a> TableRef<'a> {
     fn choose_limb_bits(self, value_bits: u32) -> u32 {
         let saves_limb = value_bits.div_ceil(WIDE_LIMB_BITS) < value_bits.div_ceil(LIMB_BITS);
@@ -45,6 +53,49 @@ impl<'a> TableRef<'a> {
             values.map_or(max, |x| find_bounds(x.as_slice()).max)
         });
         (self.add_limbs(0, bits, values)).with_bounds(Interval::new(0, max))
+    }
+
+    /// As [`Self::add_small_witness`], with a width class that holds the values of `other` too.
+    pub(super) fn add_small_witness_beside(
+        self,
+        max: I256,
+        values: Option<&IntVector>,
+        other: Wire<'a>,
+    ) -> Wire<'a> {
+        let bits = self.choose_width(max, |solver| {
+            let own_max = values.map_or(max, |x| find_bounds(x.as_slice()).max);
+            own_max.max(solver.compute_range(other).max)
+        });
+        (self.add_limbs(0, bits, values)).with_bounds(Interval::new(0, max))
+    }
+
+    /// Proves that each of `checks` is non-negative and below `2^16 * (max + 1)` on the rows where its
+    /// weight is positive. They share one width class, and their lowest limbs are not committed.
+    ///
+    /// # Soundness
+    ///
+    /// Every weight must be proved non-negative, and their total cannot wrap.
+    pub(super) fn assert_small_where(self, max: I256, checks: &[WeightedValue<'a>]) {
+        let concatenation = Self {
+            row_bits: self.row_bits + checks.len().checked_ilog2().unwrap_or(0),
+            ..self
+        };
+        let value_bits = concatenation.choose_width(max, |_| {
+            let vectors = checks.iter().filter_map(|check| check.values.as_ref());
+            vectors.fold(I256::ZERO, |max, x| max.max(find_bounds(x.as_slice()).max))
+        });
+        // A wide lowest limb leaves the committed ones zero on most rows.
+        let limb_bits = match value_bits > LIMB_BITS && value_bits <= 2 * LIMB_BITS {
+            true => concatenation.choose_limb_bits(WIDE_LIMB_BITS),
+            false => concatenation.choose_limb_bits(value_bits),
+        };
+        for check in checks {
+            let subtract_limb = |rest: Wire<'a>, shift: u32| {
+                rest - self.add_limb(shift, limb_bits, check.values.as_ref()) * (I256::ONE << shift)
+            };
+            let shifts = (limb_bits..value_bits).step_by(limb_bits as usize);
+            (shifts.fold(check.value, subtract_limb)).assert_limb_where(limb_bits, check.weight);
+        }
     }
 
     /// Returns a number of bits for non-negative values of at most `max`. Above two pages the

@@ -6,7 +6,7 @@ mod functions;
 mod groups;
 mod order;
 
-pub use extremes::{Direction, ExtremeSource, prove_extreme};
+pub use extremes::{Direction, ExtremeSource, prove_aligned_extreme, prove_extreme};
 pub use functions::pack_wires;
 pub use groups::{GroupLayout, GroupShape, GroupTable, Grouping, MIN_GROUP_LIMIT, Rows};
 pub use order::{NAMED_GAP_BITS, RankSelector, assert_increasing, assert_increasing_where};

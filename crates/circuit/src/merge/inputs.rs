@@ -6,14 +6,16 @@ use tallyhouse_proof::{Column, UnitShape};
 
 use super::statement::{MergeStatement, Page, PageId, TableSlice};
 use crate::{
-    builder::{Builder, TableRef, Wire},
-    gadgets::{GroupLayout, GroupShape, Rows},
-    interval::unite_bounds,
-    partial::{OutputTable, SourceRows, TableSources},
+    builder::{Builder, FormatVersion, TableRef, Wire},
+    gadgets::{ExtremeSource, GroupLayout, GroupShape, Rows, prove_aligned_extreme},
+    interval::{IntervalExt, unite_bounds},
+    partial::{ExtremeCells, OutputTable, SourceRows, TableSources},
 };
 
 /// More sparse outputs than this share one table, at the price of padding each to whole pages.
 const MAX_SEPARATE_TABLES: usize = 16;
+/// Extremes that are compared cell by cell may take a quarter of the vectors of a program.
+const MAX_ALIGNED_VECTORS: usize = 1 << 12;
 
 /// Declares the pages of a statement as inputs of a program.
 pub(super) struct PageReader<'a> {
@@ -92,64 +94,153 @@ impl<'a> PageReader<'a> {
         instances: &[TableSlice],
     ) -> Result<Vec<SourceRows<'a>>, InvariantError> {
         let has_many_instances = instances.len() > MAX_SEPARATE_TABLES;
+        // The prover skips the unused rows at the end of a table, but not between two instances.
+        let is_long = |table: &OutputTable| {
+            self.builder.has_version(FormatVersion::V4)
+                && table.count_rows() >= self.builder.geometry.row_capacity(Level::Block)
+        };
         let shares_table =
             |left: &OutputTable, right: &OutputTable| match (left.layout, right.layout) {
                 (GroupLayout::Dense, GroupLayout::Dense) => {
                     left.shape.key_bounds == right.shape.key_bounds
-                        && (has_many_instances || left.extreme_bounds.is_empty())
+                        && (has_many_instances || self.is_additive(left, instances.len()))
                 }
-                (GroupLayout::Sparse { .. }, GroupLayout::Sparse { .. }) => has_many_instances,
+                (GroupLayout::Sparse { .. }, GroupLayout::Sparse { .. }) => {
+                    has_many_instances && !is_long(left) && !is_long(right)
+                }
                 _ => false,
             };
-        let mut batches: Vec<Vec<&TableSlice>> = Vec::new();
-        for instance in instances {
-            match batches.iter_mut().find(|batch| {
-                (batch.first()).is_some_and(|x| shares_table(x.table, instance.table))
-            }) {
-                Some(batch) => batch.push(instance),
-                None => batches.push(vec![instance]),
-            }
-        }
-        batches.iter().map(|x| self.read_batch(x)).collect()
+        let batches = group_slices(instances, |left, right| {
+            shares_table(left.table, right.table)
+        });
+        batches
+            .iter()
+            .map(|x| {
+                self.read_batch(x, instances.len(), |shape, table| {
+                    shape.read_dense_keys(table)
+                })
+            })
+            .collect()
     }
 
-    /// Reads compatible instances as one table. Dense sums are added cell by cell, which costs no
-    /// rows. Everything else is concatenated.
-    fn read_batch(&self, batch: &[&TableSlice]) -> Result<SourceRows<'a>, InvariantError> {
+    /// Returns whether `instance_count` tables like `table` are combined cell by cell.
+    pub fn is_additive(&self, table: &OutputTable, instance_count: usize) -> bool {
+        let limb_counts = (table.extreme_bounds.iter()).map(|x| x.count_bits().div_ceil(u8::BITS));
+        let vector_count = table.count_columns() + limb_counts.sum::<u32>() as usize;
+        table.layout == GroupLayout::Dense
+            && (table.extreme_bounds.is_empty()
+                || self.builder.has_version(FormatVersion::V4)
+                    && instance_count.saturating_mul(vector_count) <= MAX_ALIGNED_VECTORS)
+    }
+
+    /// Reads compatible instances, of `instance_count` in all, as one table. Dense ones are combined
+    /// cell by cell, which costs no rows. Everything else is concatenated.
+    pub fn read_batch(
+        &self,
+        batch: &[&TableSlice],
+        instance_count: usize,
+        read_dense_keys: impl FnOnce(&GroupShape, TableRef<'a>) -> Vec<Wire<'a>>,
+    ) -> Result<SourceRows<'a>, InvariantError> {
         let merged = merge_tables(batch)?;
         let is_dense = merged.layout == GroupLayout::Dense;
-        let is_additive = is_dense && merged.extreme_bounds.is_empty();
+        let is_additive = self.is_additive(&merged, instance_count);
         let summands = Vec::from_iter(batch.chunks(if is_additive { 1 } else { batch.len() }));
         let page_rows = self.builder.geometry.row_capacity(Level::Page);
         let row_count = (summands.try_get(0)?.iter()).fold(0usize, |end, instance| {
-            end.next_multiple_of(page_rows) + instance.table.count_rows()
+            end.next_multiple_of(page_rows)
+                + instance
+                    .table
+                    .count_rows()
+                    .min(instance.pages.len() * page_rows)
         });
         let table = self.builder.add_table("piece outputs", row_count);
+        // Returns the total of the summands, and each of them.
         let read_column = |(column, bounds): (usize, Interval)| {
-            let add_summand = |sum: Wire<'a>, instances: &&[&TableSlice]| {
+            let (mut total, mut wires) = (table.add_constant(0), Vec::new());
+            for instances in &summands {
                 let ids = instances.iter().flat_map(|instance| {
                     (instance.pages.clone()).map(move |page| instance.get_page_id(column, page))
                 });
-                sum + self.read_pages(table, ids, bounds)
-            };
-            (summands.iter().fold(table.add_constant(0), add_summand)).with_bounds(bounds)
+                let wire = self.read_pages(table, ids, bounds);
+                total = total + wire;
+                wires.push(wire);
+            }
+            (total.with_bounds(bounds), wires)
         };
         let column_bounds = merged.list_column_bounds().into_iter();
         let mut columns = column_bounds.enumerate().map(read_column);
         let keys = match is_dense {
-            true => merged.shape.read_dense_keys(table),
-            false => columns.by_ref().take(merged.count_key_columns()).collect(),
+            true => read_dense_keys(&merged.shape, table),
+            false => Vec::from_iter(
+                columns
+                    .by_ref()
+                    .take(merged.count_key_columns())
+                    .map(|x| x.0),
+            ),
         };
+        let (sums, sum_columns): (_, Vec<_>) =
+            columns.by_ref().take(merged.shape.sum_bounds.len()).unzip();
         let rows = Rows {
             table,
             row_count,
             keys,
-            sums: (columns.by_ref().take(merged.shape.sum_bounds.len())).collect(),
+            sums,
             has_unproved_sums: !is_dense,
         };
-        let extremes = columns.map(|value| (value, None)).collect();
+        // The proof of each instance shows that the counts of its extremes are not negative.
+        let cells = self
+            .builder
+            .has_version(FormatVersion::V4)
+            .then(|| ExtremeCells {
+                rows: Rows {
+                    has_unproved_sums: false,
+                    ..rows.clone()
+                },
+                is_exact: table.add_constant(1),
+            });
+        let mut extremes = Vec::new();
+        for (index, (total, values)) in columns.enumerate() {
+            if values.len() == 1 {
+                extremes.push((total, cells.clone()));
+                continue;
+            }
+            let (direction, sample) = *batch.try_get(0)?.partials.extremes.try_get(index)?;
+            let target = rows.select_columns(&[], &[sample.count]);
+            let to_source = |(value, count): (Wire<'a>, &Wire<'a>)| ExtremeSource {
+                rows: Rows {
+                    sums: vec![*count],
+                    ..target.clone()
+                },
+                value,
+                is_exact: None,
+            };
+            let counts = sum_columns.try_get(sample.count)?;
+            let sources = Vec::from_iter(values.into_iter().zip(counts).map(to_source));
+            let bounds = *merged.extreme_bounds.try_get(index)?;
+            let extreme =
+                prove_aligned_extreme(direction, &sources, &target, &merged.shape, bounds);
+            extremes.push((extreme, None));
+        }
         Ok(SourceRows { rows, extremes })
     }
+}
+
+/// Adds each of `slices` to the first group with whose first slice it `shares_group`.
+pub(super) fn group_slices<'s, 't>(
+    slices: &'s [TableSlice<'t>],
+    shares_group: impl Fn(&TableSlice, &TableSlice) -> bool,
+) -> Vec<Vec<&'s TableSlice<'t>>> {
+    let mut groups: Vec<Vec<&TableSlice>> = Vec::new();
+    for slice in slices {
+        match groups
+            .iter_mut()
+            .find(|group| group.first().is_some_and(|x| shares_group(x, slice)))
+        {
+            Some(group) => group.push(slice),
+            None => groups.push(vec![slice]),
+        }
+    }
+    groups
 }
 
 /// Returns the bounds of the union of `instances`, with the layout of the first.

@@ -14,14 +14,15 @@ use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{CheckedSlice, I256, IntVector, InvariantError, Level};
 
 use super::{
-    inputs::PageReader,
+    inputs::{PageReader, group_slices},
     statement::{MergeStatement, PageId, TableSlice},
 };
 use crate::{
     CircuitError, VerifiedPiece,
-    builder::Wire,
+    builder::{FormatVersion, Wire},
     gadgets::{GroupLayout, GroupTable, Rows, assert_increasing},
     interval::IntervalExt,
+    packing::BitField,
     partial::{OutputTable, SourceRows},
 };
 
@@ -137,8 +138,12 @@ impl KeyRange {
         slices: &[TableSlice],
         merged: &OutputTable,
     ) -> Result<Vec<SourceRows<'a>>, InvariantError> {
-        let mut batches = BTreeMap::<_, Vec<_>>::new();
-        for slice in slices {
+        let (mut batches, mut sources) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for aligned in self.group_aligned_slices(reader, slices) {
+            let [slice] = aligned[..] else {
+                sources.push(self.read_aligned_slices(reader, &aligned, slices.len())?);
+                continue;
+            };
             for page in slice.pages.clone() {
                 let cuts = (self.iter_cuts())
                     .filter(|x| x.1.pages.get(slice.index) == Some(&(page as u32)));
@@ -149,9 +154,74 @@ impl KeyRange {
             }
         }
         assert_empty_pages(reader, slices);
-        (batches.iter())
-            .map(|((_, sides), pages)| read_masked_pages(reader, pages, sides, merged))
-            .collect()
+        for ((_, sides), pages) in &batches {
+            sources.push(read_masked_pages(reader, pages, sides, merged)?);
+        }
+        Ok(sources)
+    }
+
+    /// Groups the dense slices whose rows have the same keys and the same weights.
+    fn group_aligned_slices<'s, 't>(
+        &self,
+        reader: &PageReader,
+        slices: &'s [TableSlice<'t>],
+    ) -> Vec<Vec<&'s TableSlice<'t>>> {
+        let are_aligned = |left: &TableSlice, right: &TableSlice| {
+            reader.builder.has_version(FormatVersion::V4)
+                && [left, right]
+                    .iter()
+                    .all(|x| reader.is_additive(x.table, slices.len()))
+                && left.table.shape.key_bounds == right.table.shape.key_bounds
+                && left.table.count_rows() >= reader.builder.geometry.row_capacity(Level::Page)
+                && left.pages == right.pages
+                && (self.iter_cuts()).all(|(_, cut)| {
+                    cut.commitments.get(left.index) == cut.commitments.get(right.index)
+                })
+        };
+        group_slices(slices, are_aligned)
+    }
+
+    /// Combines `aligned` cell by cell, and then weights the rows.
+    fn read_aligned_slices<'a>(
+        &self,
+        reader: &PageReader<'a>,
+        aligned: &[&TableSlice],
+        slice_count: usize,
+    ) -> Result<SourceRows<'a>, InvariantError> {
+        let page_rows = reader.builder.geometry.row_capacity(Level::Page);
+        let TableSlice { index, pages, .. } = *aligned.try_get(0)?;
+        let mut source = reader.read_batch(aligned, slice_count, |shape, table| {
+            let tabulate_key = |field: BitField| {
+                let rows = pages.start * page_rows..pages.end * page_rows;
+                let values = rows.map(|row| field.extract_value(I256::from(row as u64)));
+                let values =
+                    IntVector::collect_in_range(values, field.bounds.min, field.bounds.max);
+                table.read_public(values, field.bounds)
+            };
+            shape
+                .pack_keys()
+                .fields
+                .into_iter()
+                .map(tabulate_key)
+                .collect()
+        })?;
+        let (table, mut weight) = (source.rows.table, source.rows.table.add_constant(1));
+        for (side, _) in self.iter_cuts() {
+            let read_mask = |page_count| {
+                let ids = std::iter::repeat_n(PageId::Cut(side, *index), page_count);
+                reader.read_pages(table, ids, Interval::BOOLEAN)
+            };
+            let last_page = pages.len().saturating_sub(1) * page_rows..pages.len() * page_rows;
+            weight = match side {
+                Side::Lower => weight - read_mask(1),
+                Side::Upper => weight - table.read_indicator([last_page]) * !read_mask(pages.len()),
+            };
+        }
+        for sum in &mut source.rows.sums {
+            *sum = (*sum * weight).with_bounds(sum.bounds);
+        }
+        source.rows.has_unproved_sums = true;
+        Ok(source)
     }
 
     /// Proves that the keys of the sorted, sparse `groups` follow the key of the lower cut, and end

@@ -41,6 +41,8 @@ pub struct TableSlice<'a> {
     /// 0 for the totals, and from 1 on for the histograms. In a join, 1 for the right table's totals.
     pub partial: usize,
     pub table: &'a OutputTable,
+    /// Those of the table's piece.
+    pub partials: &'a Partials,
     pub pages: Range<usize>,
     /// The pages whose sums the statement proves to be zero.
     pub empty_pages: Range<usize>,
@@ -188,6 +190,7 @@ impl MergeStatement {
                 index: slices.len(),
                 partial,
                 table,
+                partials: &self.pieces.try_get(piece)?.partials,
                 pages,
                 empty_pages,
                 piece,

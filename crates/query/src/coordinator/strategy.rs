@@ -1,9 +1,10 @@
 //! The choice between a whole final step, key ranges and reductions.
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use tallyhouse_circuit::{MergeStatement, PieceStatement};
+use tallyhouse_circuit::{MAX_RANGE_COUNT, MergeStatement, PieceStatement, VerifiedPiece};
 use tallyhouse_plan::CodeLimits;
+use tallyhouse_primitives::{Geometry, Level};
 use tallyhouse_rpc::{RpcError, messages::query::MAX_REPLY_BYTES};
 use tallyhouse_witness::{KeyRanges, MergeStatementExt, PieceStatementExt, TreeStorage};
 
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::{scheduler::JobCost, sources::PieceSources, units::PieceUnits};
 
-/// A longer step is spread over the holders, in ranges of half this time.
+/// A longer step is spread over the holders.
 const MAX_WHOLE_TIME: Duration = Duration::from_secs(1);
 /// Keeps the decoded result of a range within the limits of a message and of a program.
 const MAX_RANGE_RESULT_BYTES: u64 = MAX_REPLY_BYTES as u64;
@@ -36,6 +37,15 @@ pub struct BoundedCost {
     pub cost: JobCost,
     /// The most hidden groups for which `cost` holds.
     pub max_group_count: usize,
+}
+
+/// Each further range reads one page of every table again. Returns the number of ranges at which that
+/// adds half to the rows that are read.
+fn count_efficient_ranges(geometry: Geometry, pieces: &[Arc<VerifiedPiece>]) -> usize {
+    let tables = pieces.iter().flat_map(|piece| &piece.tables);
+    let row_count: usize = tables.clone().map(|table| table.count_rows()).sum();
+    let repeated_row_count = tables.count() * geometry.row_capacity(Level::Page);
+    (1 + row_count / (2 * repeated_row_count).max(1)).min(MAX_RANGE_COUNT)
 }
 
 impl TreeProver {
@@ -88,7 +98,7 @@ impl TreeProver {
             if prefers_reductions && let Some(planned) = plan_reductions()? {
                 return Ok(Strategy::Reductions(planned));
             }
-            if let Some(strategy) = self.plan_key_ranges(roots, job_count)? {
+            if let Some(strategy) = self.plan_key_ranges(roots, min_job_count, job_count)? {
                 return Ok(strategy);
             }
             if !prefers_reductions && let Some(planned) = plan_reductions()? {
@@ -105,10 +115,12 @@ impl TreeProver {
             .max(result_bytes.div_ceil(MAX_RANGE_RESULT_BYTES))
     }
 
-    /// Divides a step of `job_count` jobs into ranges that each fit one.
+    /// Divides a step that needs the memory of `min_job_count` jobs and the time of `job_count` into
+    /// ranges that each fit one.
     fn plan_key_ranges(
         &self,
         roots: &[Subtree],
+        min_job_count: u64,
         job_count: u64,
     ) -> Result<Option<Strategy>, RpcError> {
         let (key, circuit) = (&self.service.prover_key, self.query.compiled.circuit());
@@ -116,7 +128,15 @@ impl TreeProver {
             return Ok(None);
         }
         let (pieces, secrets) = split_outputs(roots);
-        for range_count in list_range_counts(job_count) {
+        let efficient_count =
+            count_efficient_ranges(circuit.geometry, &pieces).min(job_count as usize);
+        let range_counts = match min_job_count {
+            0 | 1 => vec![efficient_count],
+            _ => list_range_counts(min_job_count)
+                .map(|count| count.max(efficient_count))
+                .into(),
+        };
+        for range_count in range_counts.into_iter().filter(|count| *count > 1) {
             let ranges = KeyRanges::new(key, circuit, &pieces, &secrets, range_count);
             let ranges = ranges.map_err(RpcError::internal)?;
             let costs = (ranges.statements.iter()).map(|statement| {

@@ -92,7 +92,7 @@ fn check_cheating_ranges(
         .collect()
 }
 
-fn concatenate_results(results: Vec<QueryResult>) -> QueryResult {
+pub(super) fn concatenate_results(results: Vec<QueryResult>) -> QueryResult {
     QueryResult {
         has_suppressed_groups: results.iter().any(|x| x.has_suppressed_groups),
         rows: results.into_iter().flat_map(|x| x.rows).collect(),

@@ -14,6 +14,7 @@ mod generator;
 pub(crate) mod joins;
 mod key_ranges;
 mod large_scans;
+mod merged_extremes;
 mod merges;
 mod noise;
 mod protocol;
