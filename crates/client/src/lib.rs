@@ -42,9 +42,9 @@ pub use tables::{TableSnapshot, UNKNOWN_TABLE_SQLSTATE};
 pub use tallyhouse_rpc::{credentials::read_genesis_file, messages::state::HeaderChoice};
 pub use tallyhouse_sql as sql;
 pub use write::{
-    BatchReceipt, DimensionValues, Load, LoadHistory, LoadOptions, LoadOrigin, LoadReport,
-    PendingWrite, TableWriter, WriteError, WritePart, describe_expired_rows, find_invalid_writer,
-    insert_range,
+    BatchReceipt, DimensionValues, Feed, FeedRecords, FeedWriter, Load, LoadHistory, LoadOptions,
+    LoadOrigin, LoadReport, PendingWrite, TableWriter, WriteError, WritePart,
+    describe_expired_rows, find_invalid_writer, hash_record, insert_range,
 };
 
 mod pending_requests;

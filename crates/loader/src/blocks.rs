@@ -19,6 +19,7 @@ const MAX_RECORD_BYTES: usize = 20 << 20;
 /// this delay, in which the interrupt reaches the load.
 const STREAM_END_DELAY: Duration = Duration::from_millis(100);
 const UNTERMINATED_END_DELAY: Duration = Duration::from_secs(1);
+const UNTERMINATED_ERROR: &str = "the last record has no line break and may be incomplete, so a feed saves it only once it has one";
 pub(crate) const ENCODING_ERROR: &str =
     "the text is not UTF-8; name its encoding, as in --encoding windows-1252";
 
@@ -37,6 +38,10 @@ pub(crate) struct BlockReader {
     /// Read, but not yet returned.
     pending: Block,
     is_at_end: bool,
+    /// Whether the last line break of `pending` is not in the input.
+    is_unterminated: bool,
+    /// Makes a last record without a line break an error.
+    pub requires_line_break: bool,
 }
 
 fn count_lines(bytes: &[u8]) -> u64 {
@@ -143,6 +148,8 @@ impl BlockReader {
                 follows_return: false,
             },
             is_at_end: false,
+            is_unterminated: false,
+            requires_line_break: false,
         }
     }
 
@@ -187,7 +194,7 @@ impl BlockReader {
                         UNTERMINATED_END_DELAY
                     });
                 }
-                self.is_at_end = true;
+                (self.is_at_end, self.is_unterminated) = (true, !is_terminated);
                 if !is_terminated {
                     bytes.push(b'\n');
                 }
@@ -272,6 +279,16 @@ impl BlockReader {
             scanned_length = line_break.map_or(bytes.len(), |index| scanned_length + index + 1);
             let is_exhausted = scanned_length == bytes.len();
             match find_boundary(&bytes[..scanned_length], dialect) {
+                (end @ 1.., _)
+                    if end == bytes.len() && self.is_unterminated && self.requires_line_break =>
+                {
+                    return match find_boundary(&bytes[..end - 1], dialect) {
+                        (0, _) => {
+                            Err(InputError::new(UNTERMINATED_ERROR).at_line(self.get_next_line()))
+                        }
+                        (end, _) => Ok(Some(self.take_block(end))),
+                    };
+                }
                 (end @ 1.., _) => return Ok(Some(self.take_block(end))),
                 (_, Some((quote, error)))
                     if error != RecordError::UnclosedQuote || is_exhausted && self.is_at_end =>

@@ -287,6 +287,9 @@ impl CsvParser {
                         }
                     }
                 }
+                if self.options.is_feed {
+                    rows.record_row_text(record);
+                }
             }
             offset += length;
         }

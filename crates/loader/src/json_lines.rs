@@ -127,6 +127,9 @@ impl JsonParser {
                     _ => return rows.finish(Some(error)),
                 }
             }
+            if self.options.is_feed {
+                rows.record_row_text(line);
+            }
         }
         rows.finish(encoding_error)
     }

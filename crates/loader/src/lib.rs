@@ -10,6 +10,7 @@ mod directory;
 mod earlier_loads;
 mod earlier_schemas;
 mod error;
+mod feed;
 mod file_set;
 mod header;
 mod header_evidence;
@@ -42,6 +43,7 @@ mod totals;
 
 pub use directory::{DirectoryListing, list_directory};
 pub use error::{InputError, Location};
+pub use feed::FeedInput;
 pub use file_set::FileSet;
 pub use inference::{SchemaProposal, propose_schema};
 pub use load::{CheckedFile, Loader};

@@ -112,5 +112,7 @@ pub struct ReadOptions {
     pub ignores_extra_columns: bool,
     /// Fills nullable columns that the input lacks with NULL.
     pub allows_missing_columns: bool,
+    /// The input belongs to a feed, so its last CSV record may still be growing.
+    pub is_feed: bool,
     pub version: ReaderVersion,
 }

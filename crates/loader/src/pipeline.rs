@@ -8,6 +8,7 @@ use std::{
 };
 
 use futures::{channel::oneshot, executor::block_on};
+use tallyhouse_client::hash_record;
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio::sync::mpsc;
 
@@ -25,8 +26,8 @@ pub(crate) fn get_max_task_rows(schema: &TableSchema) -> usize {
 
 /// The rows of a part of the input, up to its first error.
 pub(crate) struct ParsedRows {
-    rows: RowBatch,
-    row_count: usize,
+    pub rows: RowBatch,
+    pub row_count: usize,
     error: Option<InputError>,
     pub notes: RowNotes,
 }
@@ -51,6 +52,8 @@ pub(crate) struct RowNotes {
     pub invalid_rows: Vec<(usize, InputError)>,
     /// For each blank record that a flag would make a row: the index of the next row, and that flag.
     pub optional_rows: Vec<(usize, &'static str)>,
+    /// In a feed, the hash of each row's text.
+    pub text_hashes: Vec<u64>,
 }
 
 /// A line that is neither blank nor a row nor the header, such as a title.
@@ -127,6 +130,14 @@ impl ParsedRows {
                 .total_labels
                 .push((self.row_count, text.to_owned()));
         }
+    }
+
+    /// Records `text` as that of the last row, unless the record added no row.
+    pub fn record_row_text(&mut self, text: &str) {
+        let hash_text = || hash_record(text.trim_end_matches(['\r', '\n']).as_bytes());
+        self.notes
+            .text_hashes
+            .resize_with(self.row_count, hash_text);
     }
 
     /// Records a blank record that `flag` would make a row.

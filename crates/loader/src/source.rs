@@ -262,6 +262,7 @@ impl Source {
         let mut reader = BlockReader::new(input, self.is_stream());
         let format =
             (options.format).map_or_else(|| detect_text_format(&mut reader, options), Ok)?;
+        reader.requires_line_break = options.is_feed && format != Format::JsonLines;
         Ok(match format {
             Format::JsonLines => Content::JsonLines(reader),
             _ => Content::Csv(reader),

@@ -4,8 +4,8 @@ use std::{ops::Range, time::Duration};
 
 use futures::{StreamExt, stream::FuturesOrdered};
 use tallyhouse_client::{
-    BatchReceipt, ClientError, LoadReport, TableWriter, WriteError, find_invalid_writer,
-    insert_range,
+    BatchReceipt, ClientError, FeedRecords, LoadReport, TableWriter, WriteError,
+    find_invalid_writer, insert_range,
 };
 use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema};
 use tokio::time::{Instant, sleep_until};
@@ -23,11 +23,13 @@ const MAX_PENDING_WRITES: usize = 32;
 type InputEnd = Option<Result<(), InputError>>;
 
 /// The rows that are read and not sent yet.
-struct RowCollector<'a> {
+pub(crate) struct RowCollector<'a> {
     batches: Batches,
     schema: &'a TableSchema,
     options: &'a ReadOptions,
     rows: RowBatch,
+    /// Of `rows`, if they are a feed's and have texts.
+    text_hashes: Vec<u64>,
     /// The index of the first of `rows` in the input.
     first_row: u64,
     flush_time: Option<Instant>,
@@ -40,7 +42,53 @@ struct RowCollector<'a> {
     report_skipped_line: &'a (dyn Fn(&SkippedLine) + Sync),
 }
 
-impl RowCollector<'_> {
+impl<'a> RowCollector<'a> {
+    /// `skipped_rows` are sorted and merged.
+    pub fn new(
+        source: &Source,
+        schema: &'a TableSchema,
+        options: &'a ReadOptions,
+        skipped_rows: Vec<Range<u64>>,
+        report_skipped_line: &'a (dyn Fn(&SkippedLine) + Sync),
+    ) -> Self {
+        Self {
+            batches: source.start_pass(Pass::Resume, schema, options, |rows| rows),
+            schema,
+            options,
+            rows: RowBatch {
+                columns: vec![Vec::new(); schema.columns().len()],
+            },
+            text_hashes: Vec::new(),
+            first_row: 0,
+            flush_time: None,
+            totals: ColumnTotals::default(),
+            optional_rows: None,
+            skipped_rows,
+            names: InputNames::default(),
+            report_skipped_line,
+        }
+    }
+
+    /// Returns the next records of a feed whose input starts at `first_offset`.
+    pub async fn read_records(&mut self, first_offset: u64) -> (FeedRecords, InputEnd) {
+        let mut end = self.collect_rows().await;
+        let (first_row, rows) = (self.first_row, self.take_rows(&mut end));
+        let (indexes, hash_count) = (
+            first_row..self.first_row,
+            self.text_hashes.len().min(rows.row_count()),
+        );
+        let skipped = indexes
+            .clone()
+            .filter(|row| is_skipped_row(*row, &self.skipped_rows));
+        let records = FeedRecords {
+            rows,
+            skipped_offsets: skipped.map(|row| first_offset + row).collect(),
+            offsets: indexes.map(|row| first_offset + row).collect(),
+            text_hashes: self.text_hashes.drain(..hash_count).collect(),
+        };
+        (records, end)
+    }
+
     /// Collects rows until the flush interval ends. Cancelling the call loses nothing.
     async fn collect_rows(&mut self) -> InputEnd {
         while (self.flush_time)
@@ -97,6 +145,7 @@ impl RowCollector<'_> {
             for (values, new_values) in self.rows.columns.iter_mut().zip(batch.content.columns) {
                 values.extend(new_values);
             }
+            self.text_hashes.extend(batch.notes.text_hashes);
             self.flush_time
                 .get_or_insert_with(|| Instant::now() + FLUSH_INTERVAL);
             if let Some((_, error)) = invalid_row {
@@ -141,6 +190,14 @@ impl RowCollector<'_> {
             .collect();
         std::mem::replace(&mut self.rows, RowBatch { columns })
     }
+}
+
+pub(crate) fn merge_ranges(ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+    let mut merged = Vec::new();
+    for range in ranges.iter().filter(|range| !range.is_empty()) {
+        insert_range(&mut merged, range.clone());
+    }
+    merged
 }
 
 fn is_skipped_row(row: u64, skipped_rows: &[Range<u64>]) -> bool {
@@ -193,11 +250,7 @@ impl Loader {
         report_skipped_line: impl Fn(&SkippedLine) + Sync,
     ) -> Result<LoadReport, WriteError> {
         let (mut saved_rows, mut unconfirmed_rows) = (Vec::new(), Vec::new());
-        let mut merged_ranges = Vec::new();
-        for range in skipped_rows.iter().filter(|range| !range.is_empty()) {
-            insert_range(&mut merged_ranges, range.clone());
-        }
-        let skipped_rows = merged_ranges;
+        let skipped_rows = merge_ranges(skipped_rows);
         let open = self.interrupt.run_until_cancelled(TableWriter::open(
             &self.session,
             &self.table,
@@ -205,21 +258,13 @@ impl Loader {
         ));
         let writer = open.await.ok_or_else(report_interrupt)??;
         let schema = &writer.table().definition.schema;
-        let mut collector = RowCollector {
-            batches: source.start_pass(Pass::Resume, schema, options, |rows| rows),
+        let mut collector = RowCollector::new(
+            source,
             schema,
             options,
-            rows: RowBatch {
-                columns: vec![Vec::new(); schema.columns().len()],
-            },
-            first_row: 0,
-            flush_time: None,
-            totals: ColumnTotals::default(),
-            optional_rows: None,
-            skipped_rows: skipped_rows.clone(),
-            names: InputNames::default(),
-            report_skipped_line: &report_skipped_line,
-        };
+            skipped_rows.clone(),
+            &report_skipped_line,
+        );
         let (mut writes, mut end, mut report) =
             (FuturesOrdered::new(), None, LoadReport::default());
         while end.is_none() || !writes.is_empty() {

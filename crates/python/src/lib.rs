@@ -10,11 +10,11 @@ use pyo3::{
     types::{PyBytes, PyDict, PyType},
 };
 use tallyhouse_client::{
-    Client, ClientError, ErrorKind, Profile, ProfileFile, QueryResponse, Response, SavedAnswer,
-    StatementOptions, parse_table_name, read_genesis_file, resolve_name,
+    Client, ClientError, ErrorKind, Feed, Profile, ProfileFile, QueryResponse, Response,
+    SavedAnswer, StatementOptions, parse_table_name, read_genesis_file, resolve_name,
     sql::{Datum, QueryOutput, SqlType},
 };
-use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
+use tallyhouse_loader::{CheckedFile, FeedInput, Loader, ReadOptions, Source};
 use tokio::{runtime::Runtime, time::Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -56,6 +56,8 @@ struct AppendOptions {
     rounds_numbers: bool,
     ignores_extra_columns: bool,
     allows_missing_columns: bool,
+    feed: Option<String>,
+    first_row: u64,
 }
 
 fn convert_error(error: impl Into<ClientError>) -> PyErr {
@@ -299,6 +301,8 @@ impl Connection {
             rounds_numbers,
             ignores_extra_columns,
             allows_missing_columns,
+            feed,
+            first_row,
         } = options;
         let options = ReadOptions {
             rounds_numbers,
@@ -335,7 +339,19 @@ impl Connection {
             allows_duplicates,
             interrupt: CancellationToken::new(),
         };
-        let mut load = pin!(loader.load_file(&file, |_| {}));
+        let mut load = pin!(async {
+            let Some(name) = &feed else {
+                return Ok(loader.load_file(&file, |_| {}).await?);
+            };
+            let input = FeedInput {
+                name,
+                source: &Source::from_path(&path)?,
+                options: &options,
+                first_row: Some(first_row),
+                skipped_rows: &[],
+            };
+            loader.load_feed(input, |_| {}, |_| {}).await
+        });
         let report = self.run_operation(python, &mut load).or_else(|interrupt| {
             loader.interrupt.cancel();
             let outcome = self.run_operation(python, &mut load)?;
@@ -360,6 +376,22 @@ impl Connection {
             report.skipped_row_count,
             head.version,
         ))
+    }
+
+    fn get_feed_position(
+        &self,
+        python: Python<'_>,
+        table: &str,
+        feed: &str,
+        timeout: f64,
+    ) -> PyResult<u64> {
+        let timeout = convert_timeout(timeout)?;
+        let read = async {
+            let table = resolve_name(&parse_table_name(table)?, self.client.namespace());
+            let feed = Feed::open(self.client.session(), &table, feed, timeout).await?;
+            Ok::<_, ClientError>(feed.open_writer(None).await?.get_position())
+        };
+        self.run_operation(python, read)?.map_err(convert_error)
     }
 
     fn accept_price(&self, python: Python<'_>, table: &str, price: u64) -> PyResult<()> {

@@ -15,7 +15,9 @@ use tallyhouse_client::{
     Client, ClientError, DUPLICATE_TABLE_SQLSTATE, DimensionValues, LoadReport, StatementOptions,
     UNKNOWN_TABLE_SQLSTATE, WriteError, describe_expired_rows, parse_table_name, resolve_name,
 };
-use tallyhouse_loader::{CheckedFile, FileSet, Loader, ReadOptions, Source, list_directory};
+use tallyhouse_loader::{
+    CheckedFile, FeedInput, FileSet, Loader, ReadOptions, SkippedLine, Source, list_directory,
+};
 use tallyhouse_schema::TableSchema;
 use tokio::{task::block_in_place, time::Instant};
 use tokio_util::sync::CancellationToken;
@@ -24,7 +26,7 @@ use super::{
     client_arguments::{
         ProfileArguments, exit_on_termination, listen_for_termination, parse_timeout,
     },
-    load_advice::{InputKind, build_advice, parse_row_range},
+    load_advice::{InputKind, build_advice, explain_feed_failure, parse_row_range},
     read_arguments::ReadArguments,
     table_proposal::{format_create_statement, infer_table_schema},
 };
@@ -58,6 +60,9 @@ pub struct Arguments {
     /// Add a file's rows even if you already loaded the same rows into this table
     #[arg(long)]
     allow_duplicates: bool,
+    /// Save the input's position with its rows. A replay of the pipe or the grown file then adds only the missing rows
+    #[arg(long, value_name = "NAME", conflicts_with = "allow_duplicates")]
+    feed: Option<String>,
     /// Do not read directories such as port=NLRTM as columns of the files in them
     #[arg(long)]
     no_partitions: bool,
@@ -177,6 +182,11 @@ impl Arguments {
         };
         let is_new_table = existing_schema.is_none();
         let inputs = self.open_inputs(is_new_table || self.dry_run)?;
+        ensure!(
+            self.feed.is_none() || inputs.len() == 1,
+            "--feed has {} inputs, expected one pipe or file; give each its own feed name",
+            inputs.len()
+        );
         let schema = match existing_schema {
             Some(schema) => schema,
             None => {
@@ -192,10 +202,9 @@ impl Arguments {
         }
         let (mut checked_files, mut file_set) = (Vec::new(), FileSet::default());
         for input in &inputs {
-            checked_files.push(
-                self.check_input(input, &schema, &options, &mut file_set)
-                    .await?,
-            );
+            let check = self.check_input(input, &schema, &options, &mut file_set);
+            let needs_check = self.feed.is_none() || self.dry_run || is_new_table;
+            checked_files.push(if needs_check { check.await? } else { None });
         }
         // Saving a file checks it too, but neither the later files nor a table yet to be created.
         if self.dry_run || is_new_table || inputs.len() > 1 {
@@ -252,7 +261,7 @@ impl Arguments {
             }
             let is_resumable = self.files.len() == 1 && source.is_stream() && !needs_files;
             ensure!(
-                self.list_skipped_rows().is_empty() || is_resumable,
+                self.list_skipped_rows().is_empty() || is_resumable || self.feed.is_some(),
                 "--skip-rows and --skip-ranges need one stream and an existing table; a file resumes by itself"
             );
             if !(needs_files && source.is_stream()) {
@@ -372,26 +381,44 @@ impl Arguments {
                 details,
             )?;
             let report_progress = |row_count| bar.set_position(row_count);
-            let result = match &file {
-                Some(file) => loader.load_file(file, report_progress).await,
-                None => {
-                    loader
-                        .load_stream(
-                            &input.source,
-                            options,
-                            &self.list_skipped_rows(),
-                            report_progress,
-                            |line| print_note(format!("{}: {line}", input.name)),
-                        )
-                        .await
+            let report_line = |line: &SkippedLine| print_note(format!("{}: {line}", input.name));
+            let explain_failure = |error| self.explain_failure(error, inputs, index);
+            let (source, skipped_rows) = (&input.source, &self.list_skipped_rows());
+            let report = match (&self.feed, &file) {
+                (Some(name), _) => {
+                    let input = FeedInput {
+                        name,
+                        source,
+                        options,
+                        first_row: None,
+                        skipped_rows,
+                    };
+                    let load = loader.load_feed(input, report_progress, report_line);
+                    load.await.map_err(explain_feed_failure)
+                }
+                (None, Some(file)) => loader
+                    .load_file(file, report_progress)
+                    .await
+                    .map_err(explain_failure),
+                (None, None) => {
+                    let load = loader.load_stream(
+                        source,
+                        options,
+                        skipped_rows,
+                        report_progress,
+                        report_line,
+                    );
+                    load.await.map_err(explain_failure)
                 }
             };
             drop(bar);
-            let report = result.map_err(|error| self.explain_failure(error, inputs, index));
             print_note(format!(
                 "{}: {}",
                 input.name,
-                describe_report(&report.context(input.name.clone())?, file.is_none())
+                describe_report(
+                    &report.context(input.name.clone())?,
+                    file.is_none() || self.feed.is_some()
+                )
             ));
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::Context;
-use tallyhouse_client::{WriteError, insert_range};
+use tallyhouse_client::{ClientError, WriteError, insert_range};
 
 use crate::output::format_count;
 
@@ -55,6 +55,11 @@ fn format_skip_flags(ranges: &[Range<u64>]) -> String {
         [Range { start: 0, end }] => format!("--skip-rows {end}"),
         _ => Vec::from_iter(ranges.chunks(MAX_RANGES_PER_ARGUMENT).map(format_flag)).join(" "),
     }
+}
+
+pub fn explain_feed_failure(mut error: ClientError) -> ClientError {
+    error.message += ". Running the feed again never adds a saved row twice";
+    error
 }
 
 /// Returns the sentences to append to the `error` of the input with the index `failed_index`.
@@ -115,8 +120,6 @@ InputKind::CopiedStream => ". Sending this input through a pipe again duplicates
 
 #[cfg(test)]
 mod tests {
-    use tallyhouse_client::ClientError;
-
     use super::{InputKind::*, *};
 
     #[test]

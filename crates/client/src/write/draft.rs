@@ -57,6 +57,7 @@ impl DraftBatch {
             row_count: encoded.row_count as u32,
             rows: pack_table_rows(encoded, schema),
             min_height: snapshot.header().height,
+            position: None,
         };
         Ok(Self {
             packed,
@@ -195,6 +196,7 @@ impl DraftBatch {
             rows: pack_table_rows(rows, schema),
             row_count: self.packed.row_count,
             min_height: snapshot.header().height,
+            position: None,
         })
     }
 }

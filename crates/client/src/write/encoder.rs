@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyhouse_ledger::{LaneId, Privilege, Rejection, SessionId, Table, TableName};
+use tallyhouse_ledger::{FeedPosition, LaneId, Privilege, Rejection, SessionId, Table, TableName};
 use tallyhouse_schema::{
     BatchError, Dictionaries, Encoding, Layout, Role, RowBatch, TableSchema, Value,
 };
@@ -36,6 +36,8 @@ pub(super) struct PackedBatch {
     pub row_count: u32,
     /// A height at which every dictionary code of the rows is registered.
     pub min_height: u64,
+    /// Set if the rows belong to a feed.
+    pub position: Option<FeedPosition>,
 }
 
 /// The part of the write path that is specific to one table.

@@ -80,7 +80,7 @@ pub struct LoadReport {
 }
 
 impl LoadReport {
-    fn record_state(&mut self, height: u64, head: TableHead) {
+    pub(super) fn record_state(&mut self, height: u64, head: TableHead) {
         if self.state.as_ref().is_none_or(|(x, _)| *x < height) {
             self.state = Some((height, head));
         }

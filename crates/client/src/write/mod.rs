@@ -1,10 +1,13 @@
-//! The write path. [`TableWriter`] streams rows with low latency, and [`Load`] adds a large or
-//! resumable input. Both report rows as saved only after verifying a finalized header that
-//! includes them, and neither duplicates rows when it retries.
+//! The write path. [`TableWriter`] streams rows with low latency, [`Feed`] also saves their source's
+//! position, and [`Load`] adds a large or resumable input. All report rows as saved only after
+//! verifying a finalized header that includes them, and none duplicates rows when it retries.
 
+mod checkpoint;
 mod dimensions;
 mod draft;
 mod encoder;
+mod feed;
+mod feed_cursor;
 mod fingerprints;
 mod lane_choice;
 mod lane_sample;
@@ -20,7 +23,10 @@ mod uploads;
 mod window;
 mod writer_column;
 
+pub use checkpoint::hash_record;
 pub use dimensions::DimensionValues;
+pub use feed::{Feed, FeedWriter};
+pub use feed_cursor::FeedRecords;
 pub use load::{Load, LoadOptions, LoadReport};
 pub use outcome::{BatchReceipt, WriteError, insert_range};
 pub use placement::{LoadHistory, LoadOrigin};

@@ -34,6 +34,8 @@ pub(super) struct BatchFailure {
     pub cause: ClientError,
     /// Whether a node may hold the batch and still get it saved.
     pub is_unconfirmed: bool,
+    /// A height at which the session has a batch of another process, if that is the cause.
+    pub conflict_height: Option<u64>,
 }
 
 pub(super) type BatchOutcome = Result<BatchReceipt, BatchFailure>;

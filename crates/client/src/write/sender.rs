@@ -16,7 +16,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use tallyhouse_ledger::{BatchInfo, Lane, LaneId, SessionId, TableId};
+use tallyhouse_ledger::{BatchInfo, FeedLink, Lane, LaneId, SessionId, SessionTip, TableId};
 use tallyhouse_primitives::{ClusterId, Digest, NodeId};
 use tallyhouse_rpc::{
     ErrorKind, RpcError, compute_link_time,
@@ -126,8 +126,14 @@ pub(super) struct BatchSender {
 
 impl BatchSender {
     pub fn start(config: SenderConfig) -> Self {
+        let mark = SessionMark::new(config.lane);
+        Self::continue_session(config, mark, 0)
+    }
+
+    /// Sends the batches that follow `mark`, which the session has at `min_height`.
+    pub fn continue_session(config: SenderConfig, mark: SessionMark, min_height: u64) -> Self {
         let (requests, receiver) = mpsc::unbounded_channel();
-        let task = SessionTask::new(config);
+        let task = SessionTask::new(config, mark, min_height);
         let (last_errors, saved_count) = (task.last_errors.clone(), task.saved_count.clone());
         tokio::spawn(task.run(receiver));
         Self {
@@ -166,6 +172,7 @@ impl BatchSender {
                 Err(BatchFailure {
                     cause: ClientError::unavailable("the write session has ended"),
                     is_unconfirmed: is_queued,
+                    conflict_height: None,
                 })
             })
         })
@@ -185,6 +192,7 @@ impl BatchSender {
                 Err(BatchFailure {
                     cause: last_errors.lock().report_timeout(timeout),
                     is_unconfirmed: true,
+                    conflict_height: None,
                 })
             })
         })
@@ -238,6 +246,8 @@ struct SessionTask {
     saved_count: Arc<AtomicU64>,
     /// Batches that `proven` counts, while this process has not yet produced all that it counts.
     unverified: Vec<(BatchInfo, Option<Acceptance>, oneshot::Sender<BatchOutcome>)>,
+    /// The height of `proven`, once its mark differs from this process's batches.
+    conflict_height: Option<u64>,
     unsaved: VecDeque<UnsavedBatch>,
     /// The next batch, while it waits for the congestion window.
     waiting: Option<Request>,
@@ -274,12 +284,13 @@ struct SessionTask {
 }
 
 impl SessionTask {
-    fn new(config: SenderConfig) -> Self {
+    fn new(config: SenderConfig, mark: SessionMark, min_height: u64) -> Self {
         let now = Instant::now();
         Self {
             calls: FuturesUnordered::new(),
             proven: None,
-            mark: SessionMark::new(config.lane),
+            mark,
+            conflict_height: None,
             saved_count: Arc::default(),
             unverified: Vec::new(),
             unsaved: VecDeque::new(),
@@ -289,7 +300,7 @@ impl SessionTask {
             partial_broadcast_end: None,
             throttled_broadcast_count: 0,
             has_refusal: false,
-            min_height: 0,
+            min_height,
             accepted_end: 0,
             sent_end: 0,
             submitted_end: 0,
@@ -325,6 +336,7 @@ impl SessionTask {
             let _ = reply.send(Err(BatchFailure {
                 cause: cause.clone(),
                 is_unconfirmed,
+                conflict_height: self.conflict_height,
             }));
         };
         self.unverified
@@ -427,12 +439,17 @@ impl SessionTask {
             session,
             ..
         } = &self.config;
-        let sequence = self.mark.next_sequence + self.unsaved.len() as u64;
+        let last_batch = self.unsaved.back().map(|entry| &entry.batch.info);
+        let tip = last_batch.map_or(self.mark.get_tip(), SessionTip::from_last_batch);
+        let (sequence, parent_tag) = (tip.next_sequence, tip.position_tag);
         // The salt is secret but repeatable, so that a resumed load signs identical batches.
         let salt_input = (client.key().to_seed(), table, session, sequence);
         let salt = Digest::hash_value("tallyhouse/batch-salt/v1", &salt_input).0;
         let info = BatchInfo {
-            feed: None,
+            feed: batch.position.map(|position| FeedLink {
+                parent_tag,
+                position,
+            }),
             writer: client.identity(),
             session: *session,
             sequence,
@@ -477,10 +494,14 @@ impl SessionTask {
         }
         self.saved_count
             .store(self.mark.next_sequence, Ordering::Relaxed);
-        if self.unverified.is_empty() || self.mark.next_sequence < proven.mark.next_sequence {
+        // A load produces the same batches again, and a feed does not.
+        let is_catching_up =
+            self.mark.position.is_none() && self.mark.next_sequence < proven.mark.next_sequence;
+        if self.unverified.is_empty() || is_catching_up {
             return Ok(());
         }
         if self.mark != proven.mark {
+            self.conflict_height = Some(proven.header.height);
             return Err(report_different_input());
         }
         let head = proven.get_head()?;

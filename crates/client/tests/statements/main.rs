@@ -1,6 +1,7 @@
 //! Statements and writes, against a simulated network with a simulated clock.
 
 mod dropped_tables;
+mod feeds;
 mod fixture;
 mod grants;
 mod interruptions;

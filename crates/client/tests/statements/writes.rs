@@ -18,19 +18,19 @@ use tallyhouse_rpc::Misbehavior;
 use tallyhouse_schema::{Column, ColumnChange, DataType, Role, RowBatch, TableSchema, Value};
 use tempfile::TempDir;
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// The day of the test genesis.
 const TODAY: i128 = 19_675;
 
-struct Fixture {
-    network: TestNetwork,
-    table: TableId,
-    name: TableName,
+pub struct Fixture {
+    pub network: TestNetwork,
+    pub table: TableId,
+    pub name: TableName,
     directory: TempDir,
 }
 
 /// Every tenth row is late.
-fn build_rows(ids: Range<i128>) -> RowBatch {
+pub fn build_rows(ids: Range<i128>) -> RowBatch {
     let build_column = |build_value: fn(i128) -> Value| ids.clone().map(build_value).collect();
     let columns = vec![
         build_column(Value::Integer),
@@ -59,11 +59,11 @@ async fn load_rows(
 }
 
 impl Fixture {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         Self::start_network(build_genesis_config(4, 1)).await
     }
 
-    async fn start_network(config: GenesisConfig) -> Self {
+    pub async fn start_network(config: GenesisConfig) -> Self {
         let mut network = TestNetwork::start(config, 0);
         let columns = vec![
             Column::new("id", DataType::Integer, Role::Identifier),
@@ -91,7 +91,7 @@ impl Fixture {
         }
     }
 
-    fn open_session(&self, user: u32) -> Arc<Session> {
+    pub fn open_session(&self, user: u32) -> Arc<Session> {
         let pool = self.network.create_pool(None);
         let session = Session::new(
             self.network.genesis(),
@@ -117,7 +117,7 @@ impl Fixture {
     }
 
     /// Returns the saved ids of each lane, in row order.
-    fn read_lanes(&self) -> BTreeMap<LaneId, Vec<i128>> {
+    pub fn read_lanes(&self) -> BTreeMap<LaneId, Vec<i128>> {
         let state = &self.network.ledger.state;
         let segments = BTreeMap::from_iter(state.list_segments(self.table));
         let mut lanes = BTreeMap::<_, Vec<_>>::new();
@@ -146,7 +146,7 @@ impl Fixture {
         row_counts
     }
 
-    fn read_ids(&self) -> Vec<i128> {
+    pub fn read_ids(&self) -> Vec<i128> {
         let mut ids = Vec::from_iter(self.read_lanes().into_values().flatten());
         ids.sort_unstable();
         ids

@@ -134,6 +134,8 @@ class Connection:
         data: Any,
         *,
         allow_duplicates: bool = True,
+        feed: str | None = None,
+        first_row: int = 0,
         round_numbers: bool = False,
         ignore_extra_columns: bool = False,
         allow_missing_columns: bool = False,
@@ -143,8 +145,15 @@ class Connection:
 
         An invalid value saves nothing. If `allow_duplicates` is false, repeating the call with the
         same rows adds only those that are still missing.
+
+        With `feed`, `data` has that feed's rows from the index `first_row` on, and only the missing
+        ones are added. `first_row` is 0, the feed's position, or that of the call being repeated.
         """
-        options = {
+        if not 0 <= first_row < 1 << 63 or (first_row and feed is None):
+            raise InvalidRequestError(f"first_row is {first_row}, expected 0 or a position of feed")
+        options: dict[str, bool | int | str | None] = {
+            "feed": feed,
+            "first_row": first_row,
             "allows_duplicates": allow_duplicates,
             "rounds_numbers": round_numbers,
             "ignores_extra_columns": ignore_extra_columns,
@@ -155,6 +164,10 @@ class Connection:
             earlier_path = _write_parquet(data, path, allow_duplicates)
             native = self._get_open_native()
             return Receipt(*native.append_file(table, path, earlier_path, options, timeout))
+
+    def get_feed_position(self, table: str, feed: str, *, timeout: float = 30) -> int:
+        """Return the index in `feed` before which all rows are saved."""
+        return self._get_open_native().get_feed_position(table, feed, timeout)
 
     def accept_price(self, table: str, price: int) -> None:
         """Agree to pay up to `price` credits for each answer from `table`."""

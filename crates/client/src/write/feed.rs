@@ -1,0 +1,342 @@
+//! Exactly-once feeds. See `journal/feeds.md`.
+//!
+//! Each partition of a feed has one permanent session in each of two lanes, and each batch saves the
+//! source's position after its last row. A writer compares its source with both saved positions, and
+//! then sends the rows that the sessions lack. If another process's batch is saved in place of its
+//! own, it reads the positions again and repeats that for its unconfirmed records.
+
+use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::{BoxFuture, join_all},
+    stream::FuturesOrdered,
+};
+use tallyhouse_ledger::{
+    Rejection, SessionId, StateQuery, StateReader, Table, TableName, build_session_id,
+};
+use tallyhouse_primitives::{Digest, FormatRules};
+use tallyhouse_schema::{BatchError, Value};
+use tokio::{sync::Semaphore, time::Instant};
+
+use super::{
+    LoadReport,
+    checkpoint::{Checkpoint, FEED_LANES, LanePosition, PositionCipher},
+    encoder::{BatchCutter, PackedBatch, TableEncoder},
+    feed_cursor::{FeedCursor, FeedRecords, PlannedRecords},
+    find_invalid_writer,
+    outcome::{BatchFailure, BatchOutcome},
+    receipt::SessionMark,
+    sender::BatchSender,
+};
+use crate::{ClientError, Session, retry_until};
+
+/// The limit on the memory of the sent and unsaved rows of all partitions, packed and unpacked.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+const MAX_PENDING_WRITES: usize = 32;
+
+/// A named source of one writer's rows in one table.
+#[derive(Clone)]
+pub struct Feed {
+    encoder: Arc<TableEncoder>,
+    name: String,
+    buffer: Arc<Semaphore>,
+}
+
+/// Saves each record of one partition of a feed once.
+pub struct FeedWriter {
+    feed: Feed,
+    secret: Digest,
+    cipher: PositionCipher,
+    /// For each of [`FEED_LANES`].
+    senders: Vec<BatchSender>,
+    cursor: FeedCursor,
+    /// All rows before it are saved.
+    confirmed: Checkpoint,
+    /// Replaces `confirmed` as the base of positions.
+    pinned_base: Option<Checkpoint>,
+    /// The records after `confirmed`. The first ones have been sent, and each has one of `outcomes`.
+    unconfirmed: VecDeque<PlannedRecords>,
+    outcomes: FuturesOrdered<BoxFuture<'static, Vec<BatchOutcome>>>,
+    report: LoadReport,
+    /// Whether an input may end before the saved position, and so without being compared with it.
+    pub allows_short_input: bool,
+}
+
+impl Feed {
+    /// Opens the feed `name` of `table`. A write fails if the network saves nothing for `timeout`.
+    pub async fn open(
+        session: &Arc<Session>,
+        table: &TableName,
+        name: &str,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        if name.is_empty() {
+            return Err(ClientError::invalid("the feed's name is empty"));
+        }
+        let encoder = TableEncoder::open(session, table, timeout).await?;
+        let header = *encoder.get_snapshot().header();
+        if !header.get_rules().has_feeds {
+            let required = FormatRules::find_first_version(|rules| rules.has_feeds);
+            let current = header.version;
+            return Err(Rejection::UnsupportedFormat { required, current }.into());
+        }
+        Ok(Self {
+            encoder,
+            name: name.to_owned(),
+            buffer: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
+        })
+    }
+
+    /// The table as it was when the feed was opened.
+    pub fn table(&self) -> &Table {
+        &self.encoder.table
+    }
+
+    /// Returns a writer that expects the records of `partition` from offset 0 on. A source without
+    /// partitions has `None`.
+    pub async fn open_writer(&self, partition: Option<&str>) -> Result<FeedWriter, ClientError> {
+        let seed = self.encoder.client.key().to_seed();
+        let input = (seed, self.table().id, &self.name, partition);
+        let secret = Digest::hash_value("tallyhouse/feed-secret/v4", &input);
+        let mut writer = FeedWriter {
+            feed: self.clone(),
+            secret,
+            cipher: PositionCipher::new(secret),
+            senders: Vec::new(),
+            cursor: FeedCursor::default(),
+            confirmed: Checkpoint::default(),
+            pinned_base: None,
+            unconfirmed: VecDeque::new(),
+            outcomes: FuturesOrdered::new(),
+            report: LoadReport::default(),
+            allows_short_input: false,
+        };
+        writer
+            .read_positions(self.encoder.get_snapshot().header().height)
+            .await?;
+        Ok(writer)
+    }
+}
+
+impl FeedWriter {
+    /// Returns the offset before which all rows are saved. Some later ones may be saved too.
+    pub fn get_position(&self) -> u64 {
+        self.cursor.get_resume_offset()
+    }
+
+    /// Makes the input start at `offset`: 0, [`Self::get_position`], or a pinned start. It may also
+    /// have the record before that offset, which is then compared with the saved one.
+    pub fn seek_to_offset(&mut self, offset: u64) -> Result<(), ClientError> {
+        self.confirmed = self.cursor.seek_to_offset(offset)?;
+        Ok(())
+    }
+
+    /// Lets a later writer seek to this one's start, until a writer with another start saves rows.
+    pub fn pin_start(&mut self) {
+        self.pinned_base = Some(self.confirmed);
+    }
+
+    /// Saves the missing rows of `input`, and reports their number to `report_progress`. An error of
+    /// `input` is returned once the rows before it are saved.
+    pub async fn save_records(
+        mut self,
+        input: impl Stream<Item = Result<FeedRecords, ClientError>>,
+        report_progress: impl Fn(u64),
+    ) -> Result<LoadReport, ClientError> {
+        let (mut input, mut end, mut record_count) = (pin!(input), None, 0);
+        while end.is_none() || !self.outcomes.is_empty() {
+            tokio::select! {
+                biased;
+                Some(outcomes) = self.outcomes.next() => {
+                    self.handle_outcomes(outcomes).await?;
+                    report_progress(self.report.row_count);
+                }
+                item = input.next(), if end.is_none() && self.outcomes.len() < MAX_PENDING_WRITES => {
+                    match item.transpose() {
+                        Ok(Some(mut records)) => {
+                            records.check_shape(self.feed.encoder.schema().columns().len())?;
+                            end = self.remove_invalid_records(&mut records).err().map(Err);
+                            record_count += records.offsets.len() as u64;
+                            self.add_records(records).await?;
+                        }
+                        result => end = Some(result.map(drop)),
+                    }
+                }
+            }
+        }
+        end.unwrap_or(Ok(()))?;
+        if !self.allows_short_input {
+            self.cursor.check_input_end()?;
+        }
+        Ok(LoadReport {
+            row_count: record_count,
+            skipped_row_count: record_count - self.report.row_count,
+            ..self.report
+        })
+    }
+
+    /// Continues both sessions from a state of at least `min_height`, and the cursor from `confirmed`.
+    async fn read_positions(&mut self, min_height: u64) -> Result<(), ClientError> {
+        let encoder = &self.feed.encoder;
+        let (client, table, writer) =
+            (&encoder.client, encoder.table.id, encoder.client.identity());
+        let nonce = Digest::hash_value("tallyhouse/feed-session/v4", &self.secret);
+        let nonce = std::array::from_fn(|index| nonce.0[index]);
+        let get_session_id = |lane| build_session_id(lane, SessionId::NEVER_EXPIRES, nonce);
+        let read_sessions = || {
+            let queries = FEED_LANES.map(|lane| StateQuery::Session {
+                table,
+                writer,
+                session: get_session_id(lane),
+            });
+            let header = client.choose_recent_header(false, min_height);
+            client.read_state(header, queries.into(), move |state| {
+                let get_mark = |lane| state.get_session(table, writer, get_session_id(lane));
+                let marks = FEED_LANES.map(|lane| get_mark(lane).unwrap_or(SessionMark::new(lane)));
+                (marks, state.get_table_head(table).cloned())
+            })
+        };
+        let read = retry_until(Instant::now() + encoder.timeout, read_sessions).await?;
+        let (height, (marks, head)) = (read.header().height, read.value);
+        let head = head.ok_or(Rejection::UnknownTable(table))?;
+        client.advance_write_height(height)?;
+        client.advance_marks(height, vec![head.clone()]).await?;
+        self.report.record_state(height, head);
+        let mut positions = [LanePosition::default(); 2];
+        self.senders.clear();
+        for (mark, position) in marks.into_iter().zip(&mut positions) {
+            if let Some(encrypted) = &mark.position {
+                *position = self.cipher.decrypt_position(encrypted)?;
+            }
+            let config = encoder.build_sender_config(mark.lane, get_session_id(mark.lane));
+            self.senders
+                .push(BatchSender::continue_session(config, mark, height));
+        }
+        self.cursor.restart_at(self.confirmed, positions)
+    }
+
+    async fn add_records(&mut self, records: FeedRecords) -> Result<(), ClientError> {
+        let planned = self
+            .cursor
+            .plan_records(records, self.feed.encoder.schema())?;
+        if self.unconfirmed.is_empty() && planned.lanes.iter().all(Vec::is_empty) {
+            self.confirmed = planned.end;
+            return Ok(());
+        }
+        self.unconfirmed.push_back(planned);
+        while self.cursor.is_verified() && self.outcomes.len() < self.unconfirmed.len() {
+            // A position covers the earlier rows of both lanes, so none is sent unless all are valid.
+            let lanes = [self.pack_batches(0).await?, self.pack_batches(1).await?];
+            let column_count = self.feed.encoder.schema().columns().len();
+            let mut outcomes = Vec::new();
+            for (sender, batches) in self.senders.iter().zip(lanes) {
+                for batch in batches {
+                    let value_count = batch.row_count as usize * column_count;
+                    let byte_count =
+                        MAX_BUFFERED_BYTES.min(value_count * size_of::<Value>() + batch.rows.len());
+                    let permit = self
+                        .feed
+                        .buffer
+                        .clone()
+                        .acquire_many_owned(byte_count as u32)
+                        .await;
+                    outcomes.push(
+                        sender.send_batch(batch, permit.expect("the semaphore is never closed")),
+                    );
+                }
+            }
+            self.outcomes.push_back(join_all(outcomes).boxed());
+        }
+        Ok(())
+    }
+
+    /// Returns the batches that the first unsent records have for one lane.
+    async fn pack_batches(&mut self, lane_index: usize) -> Result<Vec<PackedBatch>, ClientError> {
+        let (encoder, planned) = (&self.feed.encoder, &self.unconfirmed[self.outcomes.len()]);
+        let unsaved = &planned.lanes[lane_index];
+        let rows = planned.records.select_rows(unsaved.iter().map(|x| x.index));
+        self.report.expired_row_count += encoder.count_expired_rows(&rows).unwrap_or(0);
+        let (mut cutter, mut batches) = (BatchCutter::new(encoder), Vec::new());
+        for (first_row, rows) in cutter
+            .add_rows(rows)?
+            .into_iter()
+            .chain(cutter.take_pending())
+        {
+            let position = Some(self.cipher.encrypt_position(&LanePosition {
+                base: self.pinned_base.unwrap_or(self.confirmed),
+                end: unsaved[first_row as usize + rows.row_count() - 1].end,
+            }));
+            let draft = encoder.draft_batch(rows, 0).await?;
+            let values = encoder.list_new_values(&draft).await?;
+            encoder.register_values(values, &[&draft]).await?;
+            batches.push(PackedBatch {
+                position,
+                ..encoder.finalize_batch(draft).await?
+            });
+        }
+        Ok(batches)
+    }
+
+    /// Ends `records` before the first new row that the writer column or the retention forbids, and
+    /// returns its error. No position covers that row, so it can be corrected.
+    fn remove_invalid_records(&self, records: &mut FeedRecords) -> Result<(), ClientError> {
+        let encoder = &self.feed.encoder;
+        let is_new = |index: &usize| self.cursor.is_routed(records, records.offsets[*index]);
+        let indexes = Vec::from_iter((0..records.offsets.len()).filter(is_new));
+        let rows = match indexes.len() == records.offsets.len() {
+            true => &records.rows,
+            false => &records.select_rows(indexes.iter().copied()),
+        };
+        let invalid_day = match encoder.count_expired_rows(rows) {
+            Err(BatchError::InvalidValue {
+                row,
+                column,
+                reason,
+            }) => Some((row, format!("column {column:?}: {reason}"))),
+            _ => None,
+        };
+        let invalid_writer = find_invalid_writer(encoder.schema(), rows, encoder.client.identity());
+        let Some((row, cause)) = invalid_day.into_iter().chain(invalid_writer).min() else {
+            return Ok(());
+        };
+        let offset = records.offsets[indexes[row]];
+        records.truncate(indexes[row]);
+        Err(ClientError::invalid(format!(
+            "row {} (offset {offset}): {cause}; correct or skip it",
+            offset + 1
+        )))
+    }
+
+    /// Counts the saved batches, and returns the first failure.
+    fn record_outcomes(&mut self, outcomes: Vec<BatchOutcome>) -> Option<BatchFailure> {
+        for receipt in outcomes.iter().flatten() {
+            self.report.row_count += u64::from(receipt.row_count);
+            self.report
+                .record_state(receipt.height, receipt.head.clone());
+        }
+        outcomes.into_iter().find_map(Result::err)
+    }
+
+    /// `outcomes` are those of the first unconfirmed records.
+    async fn handle_outcomes(&mut self, outcomes: Vec<BatchOutcome>) -> Result<(), ClientError> {
+        let Some(failure) = self.record_outcomes(outcomes) else {
+            self.confirmed = self
+                .unconfirmed
+                .pop_front()
+                .expect("each outcome has records")
+                .end;
+            return Ok(());
+        };
+        let height = failure.conflict_height.ok_or(failure.cause)?;
+        // The rows of later failures are sent again too, whatever their cause.
+        while let Some(outcomes) = self.outcomes.next().await {
+            self.record_outcomes(outcomes);
+        }
+        let saved_height = self.report.state.as_ref().map_or(0, |(height, _)| *height);
+        self.read_positions(height.max(saved_height)).await?;
+        let planned = self.unconfirmed.drain(..);
+        let records = FeedRecords::concatenate(planned.map(|planned| planned.records));
+        self.add_records(records).await
+    }
+}

@@ -1,0 +1,200 @@
+//! Feeds whose processes are killed, run concurrently, or replay another source.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use futures::{StreamExt, future::join_all, stream};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tallyhouse_client::{ClientError, Feed, FeedRecords, FeedWriter, LoadReport, Session};
+use tallyhouse_ledger::{
+    GenesisConfig, LaneId, StateReader, TableName, testing::build_genesis_config,
+};
+use tallyhouse_rpc::Misbehavior;
+use tallyhouse_schema::Value;
+use tokio::time::{sleep, timeout};
+
+use crate::writes::{Fixture, TIMEOUT, build_rows};
+
+fn build_records(offsets: Range<u64>) -> FeedRecords {
+    FeedRecords {
+        rows: build_rows(i128::from(offsets.start) + 1..i128::from(offsets.end) + 1),
+        offsets: offsets.collect(),
+        ..FeedRecords::default()
+    }
+}
+
+async fn open_writer(session: &Arc<Session>, table: &TableName) -> Result<FeedWriter, ClientError> {
+    Feed::open(session, table, "events", TIMEOUT)
+        .await?
+        .open_writer(None)
+        .await
+}
+
+/// Sends the first `end` records in parts of random sizes and times, from the start or from the position.
+async fn run_process(
+    session: Arc<Session>,
+    table: &TableName,
+    end: u64,
+    seed: u64,
+) -> Result<LoadReport, ClientError> {
+    let (mut rng, mut writer) = (
+        StdRng::seed_from_u64(seed),
+        open_writer(&session, table).await?,
+    );
+    let (mut offset, mut parts) = (writer.get_position() * rng.random_range(0..2), Vec::new());
+    writer.seek_to_offset(offset)?;
+    while offset < end {
+        let part = offset..end.min(offset + rng.random_range(1..25));
+        offset = part.end;
+        parts.push((part, Duration::from_millis(rng.random_range(0..100))));
+    }
+    let input = stream::iter(parts).then(|(offsets, delay)| async move {
+        sleep(delay).await;
+        Ok(build_records(offsets))
+    });
+    writer.save_records(input, |_| {}).await
+}
+
+impl Fixture {
+    async fn save_records(
+        &mut self,
+        records: FeedRecords,
+        timeout: Duration,
+    ) -> Result<LoadReport, ClientError> {
+        let session = self.open_session(0);
+        let save = async {
+            let writer = Feed::open(&session, &self.name, "events", timeout)
+                .await?
+                .open_writer(None)
+                .await?;
+            writer
+                .save_records(stream::iter([Ok(records)]), |_| {})
+                .await
+        };
+        self.network.run_until(save).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn killed_and_concurrent_processes_save_each_row_once_and_in_order() {
+    const ROW_COUNT: u64 = 900;
+    for (seed, cluster_count, max_faulty_clusters) in [(0, 4, 1), (1, 4, 1), (2, 4, 1), (3, 7, 2)] {
+        let config = GenesisConfig {
+            max_faulty_clusters,
+            ..build_genesis_config(cluster_count, 1)
+        };
+        let (mut fixture, mut rng) = (
+            Fixture::start_network(config).await,
+            StdRng::seed_from_u64(seed),
+        );
+        let table = fixture.name.clone();
+        // The batches that a cancelled process has signed are still saved afterwards.
+        for max_lifetime_ms in [1_000, 2_000, 2_000, 3_000, 1_000_000] {
+            let processes = Vec::from_iter((0..3).map(|_| {
+                let lifetime =
+                    Duration::from_millis(rng.random_range(max_lifetime_ms / 2..max_lifetime_ms));
+                timeout(
+                    lifetime,
+                    run_process(fixture.open_session(0), &table, ROW_COUNT, rng.random()),
+                )
+            }));
+            for result in fixture
+                .network
+                .run_until(join_all(processes))
+                .await
+                .into_iter()
+                .flatten()
+            {
+                result.unwrap();
+            }
+        }
+        let (late, current) = (1..=i128::from(ROW_COUNT)).partition(|id| id % 10 == 0);
+        assert_eq!(
+            fixture.read_lanes(),
+            [(LaneId::Stream(0), current), (LaneId::Late, late)].into()
+        );
+        let (state, writer) = (&fixture.network.ledger.state, fixture.name.namespace);
+        assert_eq!(
+            state.get_contribution(fixture.table, writer).session_count,
+            2
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_adds_the_rows_of_a_lane_that_fell_behind_only_if_it_has_the_saved_ones() {
+    for (saved_lane, saved_count) in [(LaneId::Stream(0), 86), (LaneId::Late, 9)] {
+        let mut fixture = Fixture::start().await;
+        let sequencer = fixture
+            .network
+            .ledger
+            .state
+            .get_lane(fixture.table, saved_lane)
+            .unwrap()
+            .get_sequencer();
+        // The other lane's sequencer drops its batch, and the process fails before it sends that again.
+        for (id, node) in &fixture.network.nodes {
+            node.misbehavior
+                .set_mode((*id != sequencer).then_some(Misbehavior::Censor));
+        }
+        fixture
+            .save_records(build_records(0..95), Duration::from_millis(950))
+            .await
+            .unwrap_err();
+        fixture
+            .network
+            .nodes
+            .values()
+            .for_each(|node| node.misbehavior.set_mode(None));
+        let mut changed = build_records(0..200);
+        changed.rows.columns[0][80] = Value::Integer(0);
+        for (records, message) in [
+            (build_records(0..50), "ends after 50 rows"),
+            (changed, "differs"),
+        ] {
+            let error = fixture.save_records(records, TIMEOUT).await.unwrap_err();
+            assert!(error.message.contains(message), "{error}");
+        }
+        fixture
+            .network
+            .run_until(sleep(Duration::from_secs(5)))
+            .await;
+        assert_eq!(fixture.read_ids().len(), saved_count);
+        let report = fixture
+            .save_records(build_records(0..200), TIMEOUT)
+            .await
+            .unwrap();
+        assert_eq!(report.skipped_row_count, saved_count as u64);
+        assert_eq!(fixture.read_ids(), Vec::from_iter(1..=200));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_position_outlasts_the_lifetime_of_other_sessions() {
+    let mut fixture = Fixture::start().await;
+    fixture
+        .save_records(build_records(0..30), TIMEOUT)
+        .await
+        .unwrap();
+    let ledger = &mut fixture.network.ledger;
+    ledger.next_timestamp_ms += 2 * tallyhouse_ledger::MAX_SESSION_LIFETIME_MS;
+    ledger.commit_records(&[]);
+    let contribution = ledger
+        .state
+        .get_contribution(fixture.table, fixture.name.namespace);
+    assert_eq!(contribution.session_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_network_of_format_3_refuses_a_feed() {
+    let mut fixture = crate::fixture::Fixture::start_in_format(3).await;
+    let client = fixture.open_client(0, 0);
+    let table = TableName {
+        namespace: client.namespace(),
+        name: "calls".into(),
+    };
+    let result = fixture
+        .network
+        .run_until(open_writer(client.session(), &table))
+        .await;
+    assert!(result.is_err_and(|error| error.message.contains("format version 4")));
+}

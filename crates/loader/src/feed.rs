@@ -1,0 +1,74 @@
+//! Loads of pipes and growing files, which continue at a position in the signed state.
+
+use std::ops::Range;
+
+use futures::stream;
+use tallyhouse_client::{ClientError, Feed, LoadReport};
+
+use crate::{
+    Loader, ReadOptions, SkippedLine, Source,
+    load::report_interrupt,
+    stream::{RowCollector, merge_ranges},
+};
+
+/// A part of a feed's source.
+pub struct FeedInput<'a> {
+    pub name: &'a str,
+    pub source: &'a Source,
+    pub options: &'a ReadOptions,
+    /// The index in the feed of the first row of `source`, which can then be repeated. `None` is 0.
+    pub first_row: Option<u64>,
+    /// The indexes in `source` of the rows that are never saved.
+    pub skipped_rows: &'a [Range<u64>],
+}
+
+impl Loader {
+    /// Saves the rows of `input` that its feed has not saved, until it ends.
+    pub async fn load_feed(
+        &self,
+        input: FeedInput<'_>,
+        report_progress: impl Fn(u64),
+        report_skipped_line: impl Fn(&SkippedLine) + Sync,
+    ) -> Result<LoadReport, ClientError> {
+        let open = self.interrupt.run_until_cancelled(async {
+            let feed = Feed::open(&self.session, &self.table, input.name, self.timeout).await?;
+            Ok::<_, ClientError>((feed.open_writer(None).await?, feed))
+        });
+        let (mut writer, feed) = open.await.ok_or_else(report_interrupt)??;
+        if let Some(offset) = input.first_row {
+            writer.seek_to_offset(offset)?;
+            writer.pin_start();
+        }
+        let first_offset = input.first_row.unwrap_or(0);
+        // Saved rows need not be valid in today's columns.
+        let mut skipped_rows = input.skipped_rows.to_vec();
+        skipped_rows.push(0..writer.get_position() - first_offset);
+        let options = ReadOptions {
+            is_feed: true,
+            ..input.options.clone()
+        };
+        let (schema, skipped_rows) = (&feed.table().definition.schema, merge_ranges(&skipped_rows));
+        let collector = RowCollector::new(
+            input.source,
+            schema,
+            &options,
+            skipped_rows,
+            &report_skipped_line,
+        );
+        let records = stream::try_unfold((collector, None), |(mut collector, end)| async move {
+            if let Some(result) = end {
+                return Result::map(result, |()| None).map_err(ClientError::from);
+            }
+            // An interrupt may be what ended the input.
+            let read = self
+                .interrupt
+                .run_until_cancelled(collector.read_records(first_offset))
+                .await;
+            let (records, end) = read
+                .filter(|_| !self.interrupt.is_cancelled())
+                .ok_or_else(report_interrupt)?;
+            Ok(Some((records, (collector, end))))
+        });
+        writer.save_records(records, report_progress).await
+    }
+}
