@@ -74,3 +74,31 @@ def test_null_code_does_not_match_a_number(owner: User, tmp_path: Path, suffix: 
     flags = [f"--null={text}" for text in ("00000000", "0.0", "-0", "099", "+99", "1E3")]
     owner.run_command("load", "--create", *flags, table, path)
     assert owner.query_rows(f"SELECT x FROM {table} ORDER BY 1") == [[0], [99], [1000]]
+
+
+def test_epoch_times_need_their_unit_and_equal_their_texts(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE epochs (at TIMESTAMP, day DATE)")
+    for unit, text in [
+        ("s", "at,day\n1700000000.2500001,20231114\n-0.5,-86400\n"),
+        ("ms", '{"at": 1700000000250, "day": 1699920000000}\n'),
+        ("us", '{"at": "1.70000000025e15", "day": "2023-11-14"}\n'),
+    ]:
+        result = owner.run_command("load", "epochs", "-", stdin=text, expected_code=2)
+        assert "--epoch-unit" in result.stderr
+        owner.run_command("load", "--epoch-unit", unit, "epochs", "-", stdin=text)
+    path = tmp_path / "rows.parquet"
+    pq.write_table(pa.table({"at": [1700000000249999501], "day": [1699920000e9]}), path)
+    assert "--epoch-unit" in owner.run_command("load", "epochs", path, expected_code=2).stderr
+    owner.run_command("load", "--epoch-unit=ns", "epochs", path)
+    for row, message in [
+        ("20231114,", "may be a date"),
+        (",1700000000", "has a time of day"),
+        ("1700000000250,", "out of range"),
+    ]:
+        arguments = ("load", "--epoch-unit=s", "epochs", "-")
+        result = owner.run_command(*arguments, stdin=f"at,day\n{row}\n", expected_code=2)
+        assert message in result.stderr
+    assert sorted(owner.query_rows("SELECT at::text, day FROM epochs")) == [
+        ["1969-12-31 23:59:59.5", "1969-12-31"],
+        *[["2023-11-14 22:13:20.25", "2023-11-14"]] * 4,
+    ]

@@ -147,6 +147,12 @@ impl ColumnConverter<'_> {
                     },
                 )
             }
+            _ if is_datetime && source.is_numeric() => match self.options.epoch_unit {
+                Some(_) => self.convert_array(&cast_to(&ArrowType::Utf8View)?),
+                None => Err(self.parser.build_error(format!(
+                    "the input has the type {source}, expected one that converts to {target}; for times since 1970 use --epoch-unit s, ms, us or ns"
+                ))),
+            },
             _ => Err(self.parser.build_error(format!(
                 "the input has the type {source}, expected one that converts to {target}"
             ))),

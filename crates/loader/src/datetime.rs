@@ -4,7 +4,7 @@ use chrono::{DateTime, Month, NaiveDate, NaiveTime, TimeDelta};
 use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, Value};
 use tallyhouse_sql::Datum;
 
-use crate::{DateOrder, ReadOptions, ReaderVersion};
+use crate::{DateOrder, EpochUnit, ReadOptions, ReaderVersion, number::Decimal};
 
 const SYNTAX_ERROR: &str = "is not a valid date or timestamp; expected yyyy-mm-dd[ hh:mm:ss]";
 const SIGNED_TIME_ERROR: &str =
@@ -12,8 +12,53 @@ const SIGNED_TIME_ERROR: &str =
 pub(crate) const ORDER_ERROR: &str =
     "may start with the day or the month; use --date-order dmy or --date-order mdy";
 
+const EPOCH_UNIT_ERROR: &str = "is not a valid date or timestamp; expected yyyy-mm-dd[ hh:mm:ss], or for a time since 1970 use --epoch-unit s, ms, us or ns";
+
 /// Returns the integer encoding of `text` in the date or timestamp type `data_type`.
 pub(crate) fn parse_datetime(
+    text: &str,
+    data_type: DataType,
+    options: &ReadOptions,
+) -> Result<i128, &'static str> {
+    let calendar_time = parse_calendar_time(text, data_type, options);
+    if calendar_time.is_ok() && options.epoch_unit.is_none() {
+        return calendar_time;
+    }
+    match (Decimal::parse(text), options.epoch_unit) {
+        (Err(_), _) => calendar_time,
+        (Ok(_), None) => Err(EPOCH_UNIT_ERROR),
+        // A time at midnight ends in 00, which no `yyyymmdd` does.
+        (Ok(_), Some(_)) if calendar_time.is_ok() && data_type != DataType::Date => {
+            Err("may be a date or a time since 1970; write a date as yyyy-mm-dd")
+        }
+        (Ok(number), Some(unit)) => {
+            calendar_time.or_else(|_| convert_epoch_time(number, unit, data_type))
+        }
+    }
+}
+
+fn convert_epoch_time(
+    number: Decimal,
+    unit: EpochUnit,
+    data_type: DataType,
+) -> Result<i128, &'static str> {
+    let unit_digits = match unit {
+        EpochUnit::Seconds => 0,
+        EpochUnit::Milliseconds => 3,
+        EpochUnit::Microseconds => 6,
+        EpochUnit::Nanoseconds => 9,
+    };
+    let seconds = Decimal {
+        scale: number.scale.saturating_add(unit_digits),
+        ..number
+    };
+    convert_microseconds(
+        seconds.rescale(6, true).map_err(|_| "is out of range")?,
+        data_type,
+    )
+}
+
+fn parse_calendar_time(
     text: &str,
     data_type: DataType,
     options: &ReadOptions,

@@ -48,7 +48,7 @@ pub use file_set::FileSet;
 pub use inference::{SchemaProposal, propose_schema};
 pub use load::{CheckedFile, Loader};
 pub use options::{
-    DateOrder, EmptyRows, Format, QuotedEmpty, ReadOptions, ReaderVersion, ShellLines,
+    DateOrder, EmptyRows, EpochUnit, Format, QuotedEmpty, ReadOptions, ReaderVersion, ShellLines,
 };
 pub use pipeline::{Batch, Batches, SkippedLine};
 pub use source::{Source, read_file};

@@ -1,6 +1,6 @@
 //! How an input is read.
 
-use std::num::NonZero;
+use std::{num::NonZero, str::FromStr};
 
 use encoding_rs::Encoding;
 
@@ -16,6 +16,31 @@ pub enum Format {
 pub enum DateOrder {
     DayFirst,
     MonthFirst,
+}
+
+/// The unit of a number in a date or timestamp column, which counts from 1970-01-01 UTC.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EpochUnit {
+    Seconds,
+    Milliseconds,
+    Microseconds,
+    Nanoseconds,
+}
+
+impl FromStr for EpochUnit {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        match name {
+            "s" => Ok(Self::Seconds),
+            "ms" => Ok(Self::Milliseconds),
+            "us" => Ok(Self::Microseconds),
+            "ns" => Ok(Self::Nanoseconds),
+            _ => Err(format!(
+                "the epoch unit is {name:?}, expected s, ms, us or ns"
+            )),
+        }
+    }
 }
 
 /// The meaning of the CSV field `""` in a `VARCHAR` column.
@@ -105,6 +130,7 @@ pub struct ReadOptions {
     /// Rejects a file whose last row has the totals of the others.
     pub rejects_total_row: bool,
     pub date_order: Option<DateOrder>,
+    pub epoch_unit: Option<EpochUnit>,
     /// `b'.'` or `b','`. The other one then separates thousands.
     pub decimal_separator: Option<u8>,
     /// Rounds numbers that have more fractional digits than their column, instead of failing.

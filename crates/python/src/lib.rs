@@ -56,6 +56,7 @@ struct AppendOptions {
     rounds_numbers: bool,
     ignores_extra_columns: bool,
     allows_missing_columns: bool,
+    epoch_unit: Option<String>,
     feed: Option<String>,
     first_row: u64,
 }
@@ -301,6 +302,7 @@ impl Connection {
             rounds_numbers,
             ignores_extra_columns,
             allows_missing_columns,
+            epoch_unit,
             feed,
             first_row,
         } = options;
@@ -308,6 +310,10 @@ impl Connection {
             rounds_numbers,
             ignores_extra_columns,
             allows_missing_columns,
+            epoch_unit: epoch_unit
+                .map(|x| x.parse())
+                .transpose()
+                .map_err(report_invalid)?,
             ..ReadOptions::default()
         };
         let check = async {

@@ -4,7 +4,9 @@ use std::num::NonZero;
 
 use anyhow::{Context, bail};
 use encoding_rs::Encoding;
-use tallyhouse_loader::{DateOrder, EmptyRows, Format, QuotedEmpty, ReadOptions, ShellLines};
+use tallyhouse_loader::{
+    DateOrder, EmptyRows, EpochUnit, Format, QuotedEmpty, ReadOptions, ShellLines,
+};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Input")]
@@ -54,6 +56,9 @@ pub struct ReadArguments {
     /// The order in dates such as 01/02/2024, which are otherwise rejected
     #[arg(long, value_parser = ["dmy", "mdy"])]
     date_order: Option<String>,
+    /// Read numbers in date and timestamp columns as the time since 1970 in s, ms, us or ns
+    #[arg(long, value_name = "UNIT")]
+    epoch_unit: Option<EpochUnit>,
     /// The decimal separator in numbers such as 1,234, which are otherwise rejected
     #[arg(long, value_parser = [".", ","])]
     decimal_separator: Option<String>,
@@ -118,6 +123,7 @@ impl ReadArguments {
                     DateOrder::MonthFirst
                 }
             }),
+            epoch_unit: self.epoch_unit,
             decimal_separator: self
                 .decimal_separator
                 .as_ref()

@@ -136,6 +136,7 @@ class Connection:
         allow_duplicates: bool = True,
         feed: str | None = None,
         first_row: int = 0,
+        epoch_unit: str | None = None,
         round_numbers: bool = False,
         ignore_extra_columns: bool = False,
         allow_missing_columns: bool = False,
@@ -152,6 +153,7 @@ class Connection:
         if not 0 <= first_row < 1 << 63 or (first_row and feed is None):
             raise InvalidRequestError(f"first_row is {first_row}, expected 0 or a position of feed")
         options: dict[str, bool | int | str | None] = {
+            "epoch_unit": epoch_unit,
             "feed": feed,
             "first_row": first_row,
             "allows_duplicates": allow_duplicates,
