@@ -226,7 +226,7 @@ def test_rollback_fails_because_writes_stay(connection: Connection) -> None:
         ("SET TIME ZONE 'Europe/Amsterdam'", "0A000"),
         ("SELECT 1 FROM pg_class FULL JOIN pg_type ON true", "0A000"),
         ("SELECT missing FROM pg_catalog.pg_class", "42703"),
-        ("COPY shipments FROM STDIN", "0A000"),
+        ("COPY shipments FROM 'rows.csv'", "0A000"),
         ("COPY (DROP TABLE shipments) TO STDOUT", "0A000"),
         ("COPY shipments TO STDOUT (FORMAT binary, HEADER)", "0A000"),
         ("COPY shipments TO STDOUT (DELIMITER 'ab')", "22023"),

@@ -43,7 +43,7 @@ pub use tallyhouse_rpc::{credentials::read_genesis_file, messages::state::Header
 pub use tallyhouse_sql as sql;
 pub use write::{
     BatchReceipt, DimensionValues, Feed, FeedRecords, FeedWriter, Load, LoadHistory, LoadOptions,
-    LoadOrigin, LoadReport, PendingWrite, TableWriter, WriteError, WritePart,
+    LoadOrigin, LoadReport, PendingWrite, TableWriter, WriteError, WritePart, count_expired_rows,
     describe_expired_rows, find_invalid_writer, hash_record, insert_range,
 };
 

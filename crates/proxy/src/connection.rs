@@ -10,6 +10,7 @@ use pgwire::{
 use sqlparser::tokenizer::Token;
 use tallyhouse_client::{
     Client, ClientError, InsertBuffer, QueryResponse, Response, StatementOptions, WriteError,
+    parse_table_name,
     sql::{
         Datum, Description, OutputColumn, QueryOutput, SqlState, SqlType, Statement, TableName,
         parse_query_syntax, parse_statement, tokenize,
@@ -20,7 +21,7 @@ use tokio::time::Instant;
 use crate::{
     catalog::{CatalogQuery, CatalogState, TableDescription},
     command::parse_session_command,
-    copy::{CopyFormat, parse_copy},
+    copy::{CopyFormat, CopyStatement, CopyTarget, RowSpool, parse_copy},
     error::{build_error, build_warning},
     prepared::Cleanup,
     settings::Settings,
@@ -37,6 +38,8 @@ pub(crate) enum Request {
     Catalog(Arc<CatalogQuery>),
     /// `COPY (query) TO STDOUT`.
     Copy(Arc<Request>, CopyFormat),
+    /// `COPY table FROM STDIN`.
+    CopyInput(CopyTarget),
     Begin {
         tag: &'static str,
         is_read_only: Option<bool>,
@@ -72,6 +75,8 @@ pub(crate) enum Effect {
 pub(crate) enum Outcome {
     Rows(QueryOutput),
     Command(String),
+    /// The client has yet to send the rows.
+    CopyInput(CopyTarget, Box<RowSpool>),
     /// The tag of a command, and the statements and portals that it drops.
     Cleanup(&'static str, Cleanup),
 }
@@ -156,7 +161,10 @@ impl Request {
             .first()
             .is_some_and(|token| get_token_text(token) == "copy")
         {
-            let (query, format) = parse_copy(sql)?;
+            let (query, format) = match parse_copy(sql)? {
+                CopyStatement::ToClient(query, format) => (query, format),
+                CopyStatement::FromClient(target) => return Ok(Self::CopyInput(target)),
+            };
             parse_query_syntax(&query)?;
             return Ok(Self::Copy(Self::parse(&query)?.into(), format));
         }
@@ -257,7 +265,7 @@ impl Connection {
         self.state.lock().transaction.get_latest_savepoint_id()
     }
 
-    fn get_settings(&self) -> Settings {
+    pub fn get_settings(&self) -> Settings {
         self.state.lock().transaction.get_settings().clone()
     }
 
@@ -483,6 +491,16 @@ impl Connection {
             Request::Copy(query, _) => {
                 return Box::pin(self.execute_request(query, options.parameters, None)).await;
             }
+            Request::CopyInput(target) => {
+                self.state.lock().transaction.check_writable()?;
+                let (name, deadline) = (
+                    parse_table_name(&target.table)?,
+                    Instant::now() + options.timeout,
+                );
+                let table = self.client.find_table(&name, deadline).await?;
+                let spool = RowSpool::new(self.client.session().clone(), table)?;
+                Outcome::CopyInput(target.clone(), Box::new(spool))
+            }
             Request::Begin { tag, is_read_only } => {
                 self.state.lock().transaction.begin_block(*is_read_only)?;
                 Outcome::Command((*tag).to_owned())
@@ -536,6 +554,22 @@ impl Connection {
             Request::Ignored(tag) => Outcome::Command((*tag).to_owned()),
         };
         Ok((outcome, warning))
+    }
+
+    pub async fn save_copied_rows(&self, spool: RowSpool) -> Result<(), ClientError> {
+        let (row_count, timeout) = (spool.row_count, self.get_settings().get_timeout());
+        self.state.lock().is_writing = true;
+        let result = spool.save_rows(timeout).await;
+        let mut state = self.state.lock();
+        state.is_writing = false;
+        let may_have_written = match &result {
+            Ok(()) => row_count > 0,
+            Err(error) => !error.saved_rows.is_empty() || !error.unconfirmed_rows.is_empty(),
+        };
+        state.transaction.record_writes(may_have_written.into());
+        result?;
+        state.saved_row_count += row_count;
+        Ok(())
     }
 
     async fn execute_catalog_query(

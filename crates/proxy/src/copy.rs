@@ -1,4 +1,8 @@
-//! `COPY ... TO STDOUT`.
+//! The syntax of `COPY`, and the output of `COPY ... TO STDOUT`.
+
+mod input;
+mod records;
+mod spool;
 
 use bytes::Bytes;
 use futures::stream;
@@ -14,6 +18,7 @@ use sqlparser::{
 };
 use tallyhouse_client::sql::{Datum, SqlError, SqlState, SqlType, tokenize};
 
+pub(crate) use self::{input::receive_rows, spool::RowSpool};
 use crate::{connection::get_token_text, values::encode_row};
 
 /// The signature, the flags and the length of the header extension.
@@ -35,6 +40,21 @@ pub(crate) struct DelimitedFormat {
     quoting: Option<(char, char)>,
 }
 
+pub(crate) enum CopyStatement {
+    /// A query, and the format of its rows.
+    ToClient(String, CopyFormat),
+    FromClient(CopyTarget),
+}
+
+#[derive(Clone)]
+pub(crate) struct CopyTarget {
+    /// As in SQL.
+    pub table: String,
+    /// Empty for all columns.
+    columns: Vec<String>,
+    format: CopyFormat,
+}
+
 fn find_offset(sql: &str, location: Location) -> usize {
     let lines = sql.split_inclusive('\n').take(location.line as usize - 1);
     let line_offset: usize = lines.map(str::len).sum();
@@ -44,8 +64,7 @@ fn find_offset(sql: &str, location: Location) -> usize {
     line_offset + characters.map(char::len_utf8).sum::<usize>()
 }
 
-/// Returns the query and the format of a `COPY` statement.
-pub(crate) fn parse_copy(sql: &str) -> Result<(String, CopyFormat), SqlError> {
+pub(crate) fn parse_copy(sql: &str) -> Result<CopyStatement, SqlError> {
     let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokenize(sql)?);
     parser.expect_keyword(Keyword::COPY)?;
     let query = if parser.consume_token(&Token::LParen) {
@@ -63,6 +82,16 @@ pub(crate) fn parse_copy(sql: &str) -> Result<(String, CopyFormat), SqlError> {
     } else {
         let table = parser.parse_object_name(false)?;
         match &parser.parse_parenthesized_column_list(IsOptional::Optional, false)?[..] {
+            columns if parser.parse_keywords(&[Keyword::FROM, Keyword::STDIN]) => {
+                let names = columns
+                    .iter()
+                    .map(|x| get_token_text(&Token::make_word(&x.value, x.quote_style)));
+                return Ok(CopyStatement::FromClient(CopyTarget {
+                    table: table.to_string(),
+                    columns: names.collect(),
+                    format: parse_options(&mut parser)?,
+                }));
+            }
             [] => format!("SELECT * FROM {table}"),
             columns => format!(
                 "SELECT {} FROM {table}",
@@ -72,10 +101,10 @@ pub(crate) fn parse_copy(sql: &str) -> Result<(String, CopyFormat), SqlError> {
     };
     if !parser.parse_keywords(&[Keyword::TO, Keyword::STDOUT]) {
         return Err(SqlState::Unsupported.with_message(
-            "only COPY ... TO STDOUT is supported; to write rows, use INSERT or `tallyhouse load`",
+            "only COPY ... TO STDOUT and COPY table FROM STDIN are supported; for a file, use psql's \\copy",
         ));
     }
-    Ok((query, parse_options(&mut parser)?))
+    Ok(CopyStatement::ToClient(query, parse_options(&mut parser)?))
 }
 
 /// Parses `[WITH] (FORMAT csv, HEADER)`, or the older `[WITH] CSV HEADER`.

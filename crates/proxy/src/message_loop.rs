@@ -33,9 +33,13 @@ use crate::{
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-struct MessageLoop {
-    reader: ReadHalf<MaybeTls>,
+pub(crate) struct MessageReader {
+    stream: ReadHalf<MaybeTls>,
     input: BytesMut,
+}
+
+struct MessageLoop {
+    reader: MessageReader,
     socket: Socket,
     handlers: Handlers,
 }
@@ -49,15 +53,19 @@ pub(crate) async fn serve_socket(stream: TcpStream, handlers: Handlers) -> io::R
     let parts = socket.into_parts();
     let (reader, writer) = tokio::io::split(parts.io);
     let mut messages = MessageLoop {
-        reader,
-        input: parts.read_buf,
+        reader: MessageReader {
+            stream: reader,
+            input: parts.read_buf,
+        },
         socket: Framed::new(ReplyWriter::new(writer), parts.codec),
         handlers,
     };
     loop {
-        let next = match messages.is_starting() {
-            true => timeout_at(startup_deadline, messages.read_message()).await??,
-            false => messages.read_message().await?,
+        let is_starting = messages.is_starting();
+        let read = messages.reader.read_message(&mut messages.socket);
+        let next = match is_starting {
+            true => timeout_at(startup_deadline, read).await??,
+            false => read.await?,
         };
         match next {
             None | Some((Message::Terminate(_), _)) => return Ok(()),
@@ -110,6 +118,24 @@ fn find_encoding_error(input: &[u8]) -> Option<ClientError> {
         })
 }
 
+impl MessageReader {
+    /// Returns the next message, which the codec of `socket` decodes, and its encoding error.
+    pub async fn read_message(
+        &mut self,
+        socket: &mut Socket,
+    ) -> io::Result<Option<(Message, Option<ClientError>)>> {
+        loop {
+            let encoding_error = find_encoding_error(&self.input);
+            if let Some(message) = socket.codec_mut().decode(&mut self.input)? {
+                return Ok(Some((message, encoding_error)));
+            }
+            if self.stream.read_buf(&mut self.input).await? == 0 {
+                return Ok(None);
+            }
+        }
+    }
+}
+
 impl MessageLoop {
     fn is_starting(&self) -> bool {
         matches!(
@@ -122,18 +148,6 @@ impl MessageLoop {
     /// Returns `false` during the startup, and from an error of a pipeline until its Sync.
     fn is_ready(&self) -> bool {
         matches!(self.socket.state(), PgWireConnectionState::ReadyForQuery)
-    }
-
-    async fn read_message(&mut self) -> io::Result<Option<(Message, Option<ClientError>)>> {
-        loop {
-            let encoding_error = find_encoding_error(&self.input);
-            if let Some(message) = self.socket.codec_mut().decode(&mut self.input)? {
-                return Ok(Some((message, encoding_error)));
-            }
-            if self.reader.read_buf(&mut self.input).await? == 0 {
-                return Ok(None);
-            }
-        }
     }
 
     /// Returns the request that `message` executes, if its row will be buffered.
@@ -237,8 +251,16 @@ impl MessageLoop {
     async fn dispatch_message(&mut self, message: Message) -> PgWireResult<()> {
         let (queries, socket) = (&mut self.handlers.queries, &mut self.socket);
         let replies = match message {
-            Message::Query(query) => return queries.handle_query(socket, &query.query).await,
-            Message::Execute(execute) => return queries.handle_execute(socket, &execute).await,
+            Message::Query(query) => {
+                return queries
+                    .handle_query(socket, &mut self.reader, &query.query)
+                    .await;
+            }
+            Message::Execute(execute) => {
+                return queries
+                    .handle_execute(socket, &mut self.reader, &execute)
+                    .await;
+            }
             Message::Parse(parse) => queries.handle_parse(parse).await,
             Message::Bind(bind) => queries.handle_bind(&bind),
             Message::Describe(describe) => queries.handle_describe(&describe),
@@ -290,7 +312,7 @@ impl MessageLoop {
         self.socket.close().await?;
         // Closing a socket with unread input resets it, which can discard the error.
         let mut sink = tokio::io::sink();
-        let drain = tokio::io::copy(&mut self.reader, &mut sink);
+        let drain = tokio::io::copy(&mut self.reader.stream, &mut sink);
         tokio::time::timeout(CLOSE_TIMEOUT, drain).await??;
         Err(io::ErrorKind::ConnectionAborted.into())
     }

@@ -23,14 +23,16 @@ use pgwire::{
     tokio::server::PgWireMessageServerCodec,
 };
 use tallyhouse_client::{
-    ClientError,
+    ClientError, describe_expired_rows,
     sql::{Datum, Description, QueryOutput, SqlType, split_statements},
 };
 use tokio_util::codec::Framed;
 
 use crate::{
     connection::{Connection, Outcome, Request, check_prepared_columns},
-    error::{PROTOCOL_VIOLATION, build_error, convert_error},
+    copy::receive_rows,
+    error::{PROTOCOL_VIOLATION, build_error, build_warning, convert_error},
+    message_loop::MessageReader,
     parameters::resolve_declared_type,
     prepared::{PortalState, PreparedObjects, PreparedStatement, describe_columns},
     reply_writer::ReplyWriter,
@@ -93,7 +95,12 @@ async fn send_rows(
 
 impl QueryHandler {
     /// Sends each result before the next statement runs, so that a later error does not hide it.
-    pub async fn handle_query(&mut self, socket: &mut Socket, script: &str) -> PgWireResult<()> {
+    pub async fn handle_query(
+        &mut self,
+        socket: &mut Socket,
+        reader: &mut MessageReader,
+        script: &str,
+    ) -> PgWireResult<()> {
         let statements = split_statements(script).map_err(convert_error)?;
         let requests: Result<Vec<_>, _> = statements.into_iter().map(Request::parse).collect();
         let requests = requests.map_err(convert_error)?;
@@ -109,7 +116,7 @@ impl QueryHandler {
             }
             self.objects.close_portal("");
             if let Some(output) = self
-                .run_request(socket, request, Vec::new(), None, "")
+                .run_request(socket, reader, request, Vec::new(), None, "")
                 .await?
             {
                 let fields = describe_columns(&output.columns, &[]).map_err(convert_error)?;
@@ -202,6 +209,7 @@ impl QueryHandler {
     pub async fn handle_execute(
         &mut self,
         socket: &mut Socket,
+        reader: &mut MessageReader,
         message: &Execute,
     ) -> PgWireResult<()> {
         let name = message.name.as_deref().unwrap_or_default();
@@ -218,7 +226,7 @@ impl QueryHandler {
             PortalState::Bound(parameters) => {
                 let prepared = Some(&statement.description);
                 let output = self
-                    .run_request(socket, request, parameters, prepared, name)
+                    .run_request(socket, reader, request, parameters, prepared, name)
                     .await?;
                 output.map(|output| output.rows.into_iter())
             }
@@ -249,6 +257,7 @@ impl QueryHandler {
     async fn run_request(
         &mut self,
         socket: &mut Socket,
+        reader: &mut MessageReader,
         request: &Request,
         parameters: Vec<Datum>,
         prepared: Option<&Description>,
@@ -279,6 +288,27 @@ impl QueryHandler {
             Outcome::Rows(output) => {
                 check_prepared_columns(prepared, &output).map_err(convert_error)?;
                 return Ok(Some(output));
+            }
+            Outcome::CopyInput(target, spool) => {
+                let spool =
+                    receive_rows(socket, reader, &target, connection.get_settings(), *spool)
+                        .await?;
+                let (row_count, notice) = (
+                    spool.row_count,
+                    describe_expired_rows(spool.expired_row_count),
+                );
+                connection
+                    .save_copied_rows(spool)
+                    .await
+                    .map_err(convert_error)?;
+                if let Some(notice) = notice {
+                    socket
+                        .feed(Reply::NoticeResponse(
+                            build_warning("01000", &notice).into(),
+                        ))
+                        .await?;
+                }
+                format!("COPY {row_count}")
             }
             Outcome::Command(tag) => tag,
             Outcome::Cleanup(tag, cleanup) => {

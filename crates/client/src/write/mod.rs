@@ -30,7 +30,7 @@ pub use feed_cursor::FeedRecords;
 pub use load::{Load, LoadOptions, LoadReport};
 pub use outcome::{BatchReceipt, WriteError, insert_range};
 pub use placement::{LoadHistory, LoadOrigin};
-pub use retention::describe_expired_rows;
+pub use retention::{count_expired_rows, describe_expired_rows};
 pub(crate) use stream::WriterCache;
 pub use stream::{PendingWrite, TableWriter, WritePart};
 pub use writer_column::find_invalid_writer;

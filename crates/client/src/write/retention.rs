@@ -5,7 +5,7 @@ use tallyhouse_schema::{BatchError, RowBatch, TableSchema, Value};
 
 /// Returns how many of `rows`, which have the columns of `schema`, are already expired in `table`.
 /// Fails if one lies too far after `timestamp_ms`.
-pub(super) fn count_expired_rows(
+pub fn count_expired_rows(
     table: &Table,
     schema: &TableSchema,
     rows: &RowBatch,

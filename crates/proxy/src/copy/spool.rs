@@ -1,0 +1,169 @@
+//! Holds the checked rows of a `COPY` in a temporary file, so that an invalid row saves none.
+
+use std::{
+    fs::File,
+    io::{Read, Seek, Write},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyhouse_client::{
+    ClientError, DimensionValues, Load, LoadOptions, Session, TableWriter, WriteError,
+    count_expired_rows, find_invalid_writer, sql::SqlState,
+};
+use tallyhouse_ledger::Table;
+use tallyhouse_primitives::codec;
+use tallyhouse_schema::{BatchError, RowBatch, TableSchema, Value};
+use tokio::task::spawn_blocking;
+
+/// Fewer rows stay in memory, and are saved through the stream lanes, which is faster for them.
+const MAX_PENDING_BYTES: usize = 16 << 20;
+
+pub(crate) struct RowSpool {
+    session: Arc<Session>,
+    table: Table,
+    file: Arc<File>,
+    /// The length of each encoded batch in `file`.
+    batch_lengths: Vec<usize>,
+    dimension_values: DimensionValues,
+    /// The rows after those in `file`.
+    pending: RowBatch,
+    pending_bytes: usize,
+    /// Holds the row that is being checked.
+    current: RowBatch,
+    pub row_count: u64,
+    pub expired_row_count: u64,
+}
+
+fn report_file_error(error: impl std::fmt::Display) -> ClientError {
+    ClientError::unavailable(format!("the temporary file of COPY failed: {error}"))
+}
+
+impl RowSpool {
+    pub fn new(session: Arc<Session>, table: Table) -> Result<Self, ClientError> {
+        let column_count = table.definition.schema.columns().len();
+        Ok(Self {
+            session,
+            table,
+            file: Arc::new(tempfile::tempfile().map_err(report_file_error)?),
+            batch_lengths: Vec::new(),
+            dimension_values: DimensionValues::default(),
+            pending: RowBatch {
+                columns: vec![Vec::new(); column_count],
+            },
+            pending_bytes: 0,
+            current: RowBatch {
+                columns: vec![Vec::new(); column_count],
+            },
+            row_count: 0,
+            expired_row_count: 0,
+        })
+    }
+
+    pub fn schema(&self) -> &TableSchema {
+        &self.table.definition.schema
+    }
+
+    /// Returns 1 if `current` has expired, and otherwise 0.
+    fn check_current_row(&self) -> Result<u64, String> {
+        let (schema, row) = (self.schema(), &self.current);
+        if let Some((_, cause)) = find_invalid_writer(schema, row, self.session.identity()) {
+            return Err(cause);
+        }
+        (row.validate(schema))
+            .and_then(|()| {
+                count_expired_rows(&self.table, schema, row, self.session.clock().now_ms())
+            })
+            .map_err(|error| match error {
+                BatchError::InvalidValue { column, reason, .. } => {
+                    format!("column {column:?}: {reason}")
+                }
+                error => error.to_string(),
+            })
+    }
+
+    /// Blocks while it writes to the file.
+    pub fn add_row(&mut self, row: Vec<Value>) -> Result<(), ClientError> {
+        for (values, value) in self.current.columns.iter_mut().zip(row) {
+            self.pending_bytes += size_of::<Value>();
+            if let Value::Text(text) = &value {
+                self.pending_bytes += text.len();
+            }
+            values.push(value);
+        }
+        self.expired_row_count += self
+            .check_current_row()
+            .map_err(|x| SqlState::ConstraintViolation.with_message(x))?;
+        self.row_count += 1;
+        for (values, current) in self
+            .pending
+            .columns
+            .iter_mut()
+            .zip(&mut self.current.columns)
+        {
+            values.append(current);
+        }
+        if self.pending_bytes >= MAX_PENDING_BYTES {
+            self.record_pending_values();
+            let bytes = codec::encode(&self.pending.columns);
+            self.file.write_all(&bytes).map_err(report_file_error)?;
+            self.batch_lengths.push(bytes.len());
+            self.pending.columns.iter_mut().for_each(Vec::clear);
+            self.pending_bytes = 0;
+        }
+        Ok(())
+    }
+
+    fn record_pending_values(&mut self) {
+        let values = DimensionValues::from_rows(self.schema(), &self.pending);
+        self.dimension_values.merge_values(values);
+    }
+
+    fn check_table(&self, current: &Table) -> Result<(), ClientError> {
+        match current.id == self.table.id && current.definition.schema == *self.schema() {
+            true => Ok(()),
+            false => Err(ClientError::invalid(
+                "the table was replaced or altered during COPY; no rows were saved",
+            )),
+        }
+    }
+
+    /// Fails if the network saves nothing for `timeout`.
+    pub async fn save_rows(mut self, timeout: Duration) -> Result<(), WriteError> {
+        let name = &self.table.definition.name;
+        if self.batch_lengths.is_empty() {
+            let writer = TableWriter::open(&self.session, name, timeout).await?;
+            self.check_table(writer.table())?;
+            return writer.write_rows(self.pending).await.map(drop);
+        }
+        let options = LoadOptions {
+            timeout,
+            ..LoadOptions::default()
+        };
+        let mut load = Load::start(&self.session, name, options).await?;
+        self.check_table(load.table())?;
+        self.record_pending_values();
+        load.check_dimensions(self.dimension_values).await?;
+        self.file.rewind().map_err(report_file_error)?;
+        for length in self.batch_lengths {
+            let file = self.file.clone();
+            match spawn_blocking(move || read_batch(&file, length))
+                .await
+                .map_err(report_file_error)
+                .flatten()
+            {
+                Ok(rows) => load.write_rows(rows).await?,
+                Err(cause) => return Err(load.abort(cause).await),
+            }
+        }
+        load.write_rows(self.pending).await?;
+        load.finish().await.map(drop)
+    }
+}
+
+fn read_batch(mut file: &File, length: usize) -> Result<RowBatch, ClientError> {
+    let mut bytes = vec![0; length];
+    file.read_exact(&mut bytes).map_err(report_file_error)?;
+    let columns = codec::decode(&bytes).map_err(report_file_error)?;
+    Ok(RowBatch { columns })
+}
