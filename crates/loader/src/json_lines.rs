@@ -135,7 +135,7 @@ impl JsonParser {
     }
 
     /// `targets` caches the table's column for each key.
-    fn parse_line<'a>(
+    pub fn parse_line<'a>(
         &self,
         line: &'a str,
         targets: &mut HashMap<Cow<'a, str>, Option<usize>>,

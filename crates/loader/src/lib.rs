@@ -20,6 +20,7 @@ mod inference;
 mod json_lines;
 mod later_headers;
 mod load;
+mod messages;
 mod name_symbols;
 mod null_numbers;
 mod number;
@@ -47,6 +48,7 @@ pub use feed::FeedInput;
 pub use file_set::FileSet;
 pub use inference::{SchemaProposal, propose_schema};
 pub use load::{CheckedFile, Loader};
+pub use messages::MessageParser;
 pub use options::{
     DateOrder, EmptyRows, EpochUnit, Format, QuotedEmpty, ReadOptions, ReaderVersion, ShellLines,
 };

@@ -125,7 +125,7 @@ fn start_progress_bar(
 }
 
 /// The first signal ends the load in order, and the second one at once.
-fn handle_interrupts() -> io::Result<CancellationToken> {
+pub(super) fn handle_interrupts() -> io::Result<CancellationToken> {
     let (token, first_signal) = (CancellationToken::new(), listen_for_termination()?);
     let guard = token.clone().drop_guard();
     tokio::spawn(async move {
@@ -139,7 +139,7 @@ fn handle_interrupts() -> io::Result<CancellationToken> {
     Ok(token)
 }
 
-fn describe_report(report: &LoadReport, is_stream: bool) -> String {
+pub(super) fn describe_report(report: &LoadReport, is_stream: bool) -> String {
     let mut text = format!(
         "{} saved",
         format_count(report.row_count - report.skipped_row_count, "row")

@@ -5,6 +5,7 @@ mod ceremony;
 mod client_arguments;
 mod cluster;
 mod completions;
+mod consume;
 mod credits;
 mod demo;
 mod deploy;
@@ -34,6 +35,8 @@ pub enum Command {
     Sql(sql::Arguments),
     /// Add the rows of CSV, Parquet or JSON Lines files, or of standard input, to a table
     Load(load::Arguments),
+    /// Add each message of a Kafka topic to a table, exactly once
+    Consume(consume::Arguments),
     /// Check a saved answer offline, and print its SQL, rows and state
     Verify(verify::Arguments),
     /// Serve the PostgreSQL protocol on this machine, and verify every answer
@@ -91,6 +94,7 @@ impl Command {
             Self::Credits(arguments) => block_on(arguments.run()),
             Self::Sql(arguments) => block_on(arguments.run()),
             Self::Load(arguments) => block_on(arguments.run()),
+            Self::Consume(arguments) => block_on(arguments.run()),
             Self::Verify(arguments) => block_on(arguments.run()),
             Self::Whoami(arguments) => arguments.run(),
             Self::Completions(arguments) => arguments.run(),

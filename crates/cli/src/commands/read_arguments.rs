@@ -26,18 +26,12 @@ pub struct ReadArguments {
     /// The line of the CSV header, counted from 1 [default: found among the first 50 lines]
     #[arg(long, value_name = "NUMBER", conflicts_with = "no_header")]
     header_line: Option<NonZero<u64>>,
-    /// Read TEXT as NULL in every column. Outside VARCHAR columns, NA, N/A, NULL, \N, NaN and None already are
-    #[arg(long = "null", value_name = "TEXT", allow_hyphen_values = true)]
-    null_texts: Vec<String>,
     /// Read an empty CSV field in a VARCHAR column as the empty string instead of NULL
     #[arg(long)]
     keep_empty_text: bool,
     /// The meaning of the CSV field "" [default: text, unless every field of its row is quoted]
     #[arg(long, value_parser = ["null", "text"], conflicts_with = "keep_empty_text")]
     quoted_empty: Option<String>,
-    /// Load CSV rows of only empty fields and JSON objects of only skipped keys as NULLs, or skip them [default: skip, but an error in JSON or in an input of one column]
-    #[arg(long, value_parser = ["null", "skip"])]
-    empty_rows: Option<String>,
     /// Skip CSV lines that a database shell may have added, such as "(2 rows)", or load them [default: skip, but an error if one is a valid row]
     #[arg(long, value_parser = ["skip", "keep"])]
     shell_lines: Option<String>,
@@ -53,6 +47,20 @@ pub struct ReadArguments {
     /// Load a last row that has the totals of the others, which is otherwise rejected
     #[arg(long)]
     keep_total_row: bool,
+    #[command(flatten)]
+    values: ValueArguments,
+}
+
+// The flags that apply to every format.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Input")]
+pub struct ValueArguments {
+    /// Read TEXT as NULL in every column. Outside VARCHAR columns, NA, N/A, NULL, \N, NaN and None already are
+    #[arg(long = "null", value_name = "TEXT", allow_hyphen_values = true)]
+    null_texts: Vec<String>,
+    /// Load CSV rows of only empty fields and JSON objects of only skipped keys as NULLs, or skip them [default: skip, but an error in JSON or in an input of one column]
+    #[arg(long, value_parser = ["null", "skip"])]
+    empty_rows: Option<String>,
     /// The order in dates such as 01/02/2024, which are otherwise rejected
     #[arg(long, value_parser = ["dmy", "mdy"])]
     date_order: Option<String>,
@@ -102,10 +110,6 @@ impl ReadArguments {
                 "null" => QuotedEmpty::Null,
                 _ => QuotedEmpty::Text,
             }),
-            empty_rows: self.empty_rows.as_deref().map(|name| match name {
-                "null" => EmptyRows::Null,
-                _ => EmptyRows::Skip,
-            }),
             shell_lines: self.shell_lines.as_deref().map(|name| match name {
                 "keep" => ShellLines::Keep,
                 _ => ShellLines::Skip,
@@ -114,8 +118,20 @@ impl ReadArguments {
             has_trailing_delimiter: self.trailing_delimiter,
             keeps_serial_numbers: self.keep_serial_numbers,
             rejects_total_row: !self.keep_total_row,
-            null_texts: self.null_texts.clone(),
             keeps_empty_text: self.keep_empty_text,
+            ..self.values.to_options()
+        }
+    }
+}
+
+impl ValueArguments {
+    pub fn to_options(&self) -> ReadOptions {
+        ReadOptions {
+            null_texts: self.null_texts.clone(),
+            empty_rows: self.empty_rows.as_deref().map(|name| match name {
+                "null" => EmptyRows::Null,
+                _ => EmptyRows::Skip,
+            }),
             date_order: self.date_order.as_deref().map(|name| {
                 if name == "dmy" {
                     DateOrder::DayFirst

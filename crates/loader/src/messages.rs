@@ -1,0 +1,65 @@
+//! Messages of a broker, each of which is one JSON object.
+
+use std::collections::HashMap;
+
+use tallyhouse_client::FeedRecords;
+use tallyhouse_schema::TableSchema;
+
+use crate::{
+    InputError, ReadOptions, json_lines::JsonParser, pipeline::ParsedRows, source::Pass,
+    text::ValueParser,
+};
+
+pub struct MessageParser {
+    parser: JsonParser,
+    column_count: usize,
+}
+
+impl MessageParser {
+    pub fn new(schema: &TableSchema, options: &ReadOptions) -> Self {
+        Self {
+            parser: JsonParser::new(
+                schema,
+                ValueParser::build_for_schema(schema),
+                options,
+                Pass::Load,
+            ),
+            column_count: schema.columns().len(),
+        }
+    }
+
+    /// Returns the records of `messages` up to the first invalid one, and that one's offset and error.
+    /// Those before `saved_offset` need not be valid in today's columns.
+    pub fn parse_messages(
+        &self,
+        messages: &[(u64, Vec<u8>)],
+        saved_offset: u64,
+    ) -> (FeedRecords, Option<(u64, InputError)>) {
+        let (mut rows, mut targets) = (ParsedRows::new(self.column_count), HashMap::new());
+        let (mut offsets, mut failure) = (Vec::new(), None);
+        for (offset, bytes) in messages {
+            let text = str::from_utf8(bytes).map(|text| text.trim_start_matches('\u{feff}'));
+            let result = (text
+                .map_err(|_| InputError::new("the value is not UTF-8, expected JSON")))
+            .and_then(|text| self.parser.parse_line(text, &mut targets, &mut rows));
+            match result {
+                Ok(()) => {}
+                Err(error) if *offset < saved_offset => rows.record_invalid_row(error),
+                Err(error) => {
+                    failure = Some((*offset, error));
+                    break;
+                }
+            }
+            rows.record_row_text(text.unwrap_or_default());
+            offsets.resize(rows.row_count, *offset);
+        }
+        let rows = rows.finish(None);
+        let records = FeedRecords {
+            rows: rows.rows,
+            offsets,
+            text_hashes: rows.notes.text_hashes,
+            skipped_offsets: Vec::new(),
+        };
+        (records, failure)
+    }
+}
