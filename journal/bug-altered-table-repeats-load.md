@@ -22,7 +22,7 @@ A match counts as a repetition only if the command's own options read the file i
 Otherwise it is an error: `id,b` after `id` may be a new export of the same rows, or other rows.
 
 Two loads of one file could each miss the other across a change. The first reservation of a load
-therefore fails unless its schema is still the current one.
+therefore fails unless its schema is still the current one, and the loader then starts over.
 
 **Also.** An index without `INCLUDE` lists its columns once the table has an added one, and `DROP COLUMN`
 took that list for the user's. The definition now says which it is.

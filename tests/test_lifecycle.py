@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -147,6 +148,18 @@ def test_rows_that_differ_only_in_an_added_column_are_never_dropped(
         load_file(text)
     expected = [[1, None], [2, 7], [2, 8], [2, None]]
     assert owner.query_rows("SELECT * FROM exports ORDER BY 1, 2") == expected
+
+
+def test_loads_that_start_during_column_changes_add_a_file_once(
+    owner: User, tmp_path: Path
+) -> None:
+    (path := tmp_path / "rows.csv").write_text("id,b\n1,7\n")
+    owner.run_sql("CREATE TABLE changing (id INT, b INT)")
+    with ThreadPoolExecutor() as pool:
+        changes = pool.submit(owner.run_sql, "ALTER TABLE changing DROP b, ADD b INT;" * 5)
+        list(pool.map(lambda _: owner.run_command("load", "changing", path), range(4)))
+        changes.result()
+    assert owner.query_rows("SELECT id FROM changing") == [[1]]
 
 
 def test_drop_column_drops_only_the_indexes_that_name_it(owner: User) -> None:

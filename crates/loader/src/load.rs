@@ -237,9 +237,9 @@ impl Loader {
     /// Returns the load of `file`, and the reading of it that the load expects.
     async fn start_load<'a>(
         &self,
+        history: &LoadHistory,
         file: &'a CheckedFile,
     ) -> Result<(Load, Cow<'a, CheckedFile>), ClientError> {
-        let history = LoadHistory::open(&self.session, &self.table, self.timeout).await?;
         let definition = &history.table().definition;
         let schemas = definition.list_schemas().map_err(ClientError::invalid)?;
         if !schemas.contains(&file.schema) {
@@ -253,10 +253,9 @@ impl Loader {
         };
         let mut version = schemas.len() - 1;
         if !self.allows_duplicates {
-            if let Some(earlier) = find_earlier_schema_load(&history, &schemas, &file).await? {
+            if let Some(earlier) = find_earlier_schema_load(history, &schemas, &file).await? {
                 (version, file) = (earlier.0, Cow::Owned(earlier.1));
-            } else if let Some(earlier) = resolve_earlier_load(&history, &schemas[0], &file).await?
-            {
+            } else if let Some(earlier) = resolve_earlier_load(history, &schemas[0], &file).await? {
                 (version, file) = (0, Cow::Owned(earlier));
             }
         }
@@ -276,7 +275,48 @@ impl Loader {
         file: &CheckedFile,
         report_progress: impl Fn(u64),
     ) -> Result<LoadReport, WriteError> {
-        let start = self.interrupt.run_until_cancelled(self.start_load(file));
+        let open_history = async || {
+            let open = LoadHistory::open(&self.session, &self.table, self.timeout);
+            self.interrupt
+                .run_until_cancelled(open)
+                .await
+                .ok_or_else(report_interrupt)?
+        };
+        let mut history = open_history().await?;
+        loop {
+            let error = match self.save_file(&history, file, &report_progress).await {
+                Err(error)
+                    if error.saved_rows.is_empty()
+                        && error.unconfirmed_rows.is_empty()
+                        && !error.cause.is_retryable() =>
+                {
+                    error
+                }
+                result => return result,
+            };
+            // The ledger refuses to begin a load whose schema an `ALTER TABLE` has replaced.
+            let table = history.table();
+            history = match open_history().await {
+                Ok(latest)
+                    if latest.table().id == table.id
+                        && latest.table().definition != table.definition =>
+                {
+                    latest
+                }
+                _ => return Err(error),
+            };
+        }
+    }
+
+    async fn save_file(
+        &self,
+        history: &LoadHistory,
+        file: &CheckedFile,
+        report_progress: impl Fn(u64),
+    ) -> Result<LoadReport, WriteError> {
+        let start = self
+            .interrupt
+            .run_until_cancelled(self.start_load(history, file));
         let (mut load, file) = start.await.ok_or_else(report_interrupt)??;
         let send = self
             .interrupt

@@ -94,7 +94,7 @@ impl LoadReport {
 pub struct Load {
     encoder: Arc<TableEncoder>,
     options: LoadOptions,
-    placer: LoadPlacer,
+    pub(super) placer: LoadPlacer,
     segment_rows: u64,
     cutter: BatchCutter,
     /// Each batch that is being encoded, with the index of its first row. In input order.

@@ -40,6 +40,8 @@ pub(super) struct LoadPlacer {
     encoder: Arc<TableEncoder>,
     id: Digest,
     is_resumable: bool,
+    /// Whether `id` names the schema, so that the load begins only while that is the current one.
+    pub requires_current_schema: bool,
 }
 
 /// The days of some rows of one segment, in the time column or else the first other date.
@@ -85,6 +87,7 @@ impl LoadPlacer {
             encoder,
             id: id.unwrap_or_else(|| Digest(rand::random())),
             is_resumable: id.is_some(),
+            requires_current_schema: false,
         }
     }
 
@@ -125,7 +128,7 @@ impl LoadPlacer {
         let mut operations = vec![Operation::ReserveRows(request)];
         // A load of the same input under a later schema may have searched for this one already.
         let rules = self.encoder.get_snapshot().header().get_rules();
-        if self.is_resumable && segment == 0 && rules.has_column_changes {
+        if self.requires_current_schema && segment == 0 && rules.has_column_changes {
             operations.push(Operation::RequireSchemaVersion {
                 table: request.table,
                 version: self.encoder.table.definition.earlier_schemas.len() as u16,
@@ -305,9 +308,9 @@ impl LoadHistory {
         schema_version: usize,
         options: LoadOptions,
     ) -> Result<Load, ClientError> {
-        Ok(Load::from_encoder(
-            self.0.select_schema_version(schema_version)?,
-            options,
-        ))
+        let has_id = options.id.is_some();
+        let mut load = Load::from_encoder(self.0.select_schema_version(schema_version)?, options);
+        load.placer.requires_current_schema = has_id;
+        Ok(load)
     }
 }
