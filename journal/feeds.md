@@ -70,8 +70,11 @@ AMD EPYC (ifma) at a load average of 45 to 70. Three runs each; count and sum we
 | A file, alternating with the next | 3.2, 4.3, 4.3 | 2.3 to 3.2 |
 | psql's `\copy` | 6.6, 6.9, 8.1 | |
 | `consume`, 8 partitions of an unoptimized Tansu (two runs) | 72, 76 | 3.7 |
+| `consume`, 4 partitions of librdkafka's mock, with `fetch.queue.backoff.ms` lowered to 10 | 4.3, 4.3, 5.0 | 2.9 to 3.9 |
+| Python's `append(feed=...)`, at a load average of 170 | 5.7, 6.1, 6.9 | |
 
 Two processes of one feed got 50,000 rows/s for 20 s, and were killed eight times. They finished 0.4 s after
 the input, with the right count and sum, also while two nodes were killed and restarted in turn.
 
+The broker probably explains the difference between the two rates of `consume`; the property was not timed by itself.
 `COPY` spends 4.3 s parsing on one thread, with the casts of `INSERT`.
