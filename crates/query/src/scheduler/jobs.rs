@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt, stream::FuturesUnordered};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{ErrorKind, Router, RpcError};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     JobCost, Scheduler, TaskKind, Ticket,
@@ -235,6 +235,8 @@ async fn dispatch_job<J: Job, T>(
     }
     let (start, attempt_count) = (Instant::now(), &AtomicU64::new(0));
     let (job, convert, estimate) = (&job, &convert, description.cost.cpu_time);
+    let (progress, expected_seconds) = (&ticket.get_progress(J::KIND), placement.expected_seconds);
+    progress.add_job();
     // The time of this node's own check is no reason to start another attempt.
     let check_lock = &tokio::sync::Mutex::new(());
     let (failover, delay) = (
@@ -313,6 +315,8 @@ async fn dispatch_job<J: Job, T>(
             let own_time = cpu_time.div_f64(scheduler.get_time_ratio(worker));
             scheduler.costs.record_time(class, estimate, own_time);
         }
+        let time_ratio = (reply_time - start).as_secs_f64() / expected_seconds;
+        progress.finish_job((!cpu_time.is_zero()).then_some(time_ratio));
         let times = JobTimes {
             worker,
             attempt_index,
@@ -335,19 +339,24 @@ async fn dispatch_job<J: Job, T>(
         );
         Ok(Ok(convert(checked)))
     };
-    let wait_for_spare_core = |node: Option<NodeId>| {
-        let node = node.unwrap_or(scheduler.node);
-        scheduler.wait_for_spare_core(ticket, node, estimate.as_secs_f64())
+    let find_free_hedge = |targets, delay| async move {
+        let is_first_hedge = attempt_count.load(Ordering::Relaxed) <= 1;
+        tokio::select! {
+            biased;
+            () = sleep(delay) => {}
+            () = progress.wait_for_straggler(start, expected_seconds), if is_first_hedge => {}
+        }
+        (scheduler.find_spare_target(ticket, targets, estimate.as_secs_f64())).await
     };
     let result = match alternative {
         Some(_) => {
             failover
-                .call_hedged_or(nodes, delay, attempt, alternative, wait_for_spare_core)
+                .call_hedged_or(nodes, delay, attempt, alternative, find_free_hedge)
                 .await
         }
         None => {
             failover
-                .call_with_free_hedges(nodes, delay, None, attempt, wait_for_spare_core)
+                .call_with_free_hedges(nodes, delay, None, attempt, find_free_hedge)
                 .await
         }
     };

@@ -15,6 +15,7 @@ pub const RANK_COUNT: usize = 48;
 pub const WINDOW_SECONDS: f64 = 10.0;
 /// Bounds the reported speed.
 const CORE_RANGE: (f64, f64) = (0.05, 256.0);
+const MAX_STEAL_PERCENT: u8 = 90;
 const MAX_BACKGROUND_SLOWDOWN: f64 = 10.0;
 /// What one job gains from the threads of an idle node.
 pub const MIN_SPEEDUP: f64 = 1.3;
@@ -53,6 +54,8 @@ pub struct PlacementHints {
     pub memory_ms: u32,
     /// The node's [time factor](super::speed), or 0 if it is unknown.
     pub time_factor_percent: u16,
+    /// The share of the machine's runnable time in which its hypervisor has withheld the core.
+    pub steal_percent: u8,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +97,10 @@ pub fn compute_max_delay(idle_seconds: f64, is_saturated: bool) -> f64 {
         false => MAX_BURST_DELAY,
     };
     base_seconds + (factor * idle_seconds).min(MAX_SCAN_DELAY_SECONDS)
+}
+
+pub fn compute_steal_factor(steal_percent: u8) -> f64 {
+    1e2 / f64::from(100 - steal_percent.min(MAX_STEAL_PERCENT))
 }
 
 pub fn sum_shares(ranks: &[RankLoad]) -> f64 {
@@ -171,7 +178,13 @@ impl LoadReport {
 
     pub(super) fn estimate_slowdown(&self) -> f64 {
         let background_cores = f64::from(self.hints.background_millicores) / 1e3;
-        1.0 / (1.0 - background_cores / self.get_cores()).max(1.0 / MAX_BACKGROUND_SLOWDOWN)
+        let free_share = 1.0 - background_cores / self.get_cores();
+        self.get_steal_factor() / free_share.max(1.0 / MAX_BACKGROUND_SLOWDOWN)
+    }
+
+    /// Returns the elapsed time of one second of CPU time on an otherwise idle machine.
+    pub(super) fn get_steal_factor(&self) -> f64 {
+        compute_steal_factor(self.hints.steal_percent)
     }
 
     pub(super) fn estimate_capacity(

@@ -27,6 +27,7 @@ mod queue;
 mod simulation;
 mod speed;
 mod stalls;
+mod stragglers;
 mod ticket;
 mod timeline;
 mod weight;

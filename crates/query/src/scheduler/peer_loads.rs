@@ -42,6 +42,7 @@ struct MachineLoad {
 struct MachineSpeed {
     time_factor: Option<f64>,
     slowdown: f64,
+    steal_factor: f64,
     received_at: Instant,
 }
 
@@ -88,6 +89,10 @@ impl PeerLoads {
         self.find_speed(node)?.time_factor
     }
 
+    pub fn find_steal_factor(&self, node: NodeId) -> Option<f64> {
+        Some(self.find_speed(node)?.steal_factor)
+    }
+
     /// Returns [`Capacity::slowdown`](super::load::Capacity::slowdown).
     pub fn get_slowdown(&self, node: NodeId) -> f64 {
         let speed = self.find_speed(node);
@@ -124,6 +129,7 @@ impl PeerLoads {
             time_factor: (time_factor > 0.0)
                 .then(|| time_factor.clamp(TIME_FACTOR_RANGE.0, TIME_FACTOR_RANGE.1)),
             slowdown: report.estimate_slowdown(),
+            steal_factor: report.get_steal_factor(),
             received_at: Instant::now(),
         };
         self.speeds.insert(machine, speed);

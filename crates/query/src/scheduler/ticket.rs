@@ -3,7 +3,10 @@
 use std::{
     collections::HashMap,
     hash::{DefaultHasher, Hash, Hasher},
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -14,7 +17,8 @@ use tallyhouse_rpc::messages::query::QueryRequest;
 use tokio::time::Instant;
 
 use super::{
-    TaskKind, fairness::Account, placement::Placement, timeline::Timeline, weight::Weight,
+    TaskKind, fairness::Account, placement::Placement, stragglers::JobProgress, timeline::Timeline,
+    weight::Weight,
 };
 
 /// For this long after a query's admission, workers may refuse its pieces for their backlog.
@@ -53,6 +57,7 @@ pub(super) struct TicketState {
     /// By the key of each job.
     pub placements: HashMap<Digest, Placement>,
     pub timeline: Timeline,
+    progress: HashMap<TaskKind, Arc<JobProgress>>,
 }
 
 impl TicketState {
@@ -121,6 +126,10 @@ impl Ticket {
             && state
                 .admitted_at
                 .is_some_and(|time| time.elapsed() < REFUSAL_PERIOD)
+    }
+
+    pub(super) fn get_progress(&self, kind: TaskKind) -> Arc<JobProgress> {
+        self.state.lock().progress.entry(kind).or_default().clone()
     }
 
     pub fn end_stage(&self, name: &'static str) {

@@ -88,7 +88,13 @@ pub struct Failover {
 /// Why a call starts another attempt beside a pending one.
 enum HedgeCause {
     Silence,
-    Lateness { is_charged: bool },
+    Lateness {
+        is_charged: bool,
+    },
+    /// `offset` is the node's index among the untried ones.
+    SpareCapacity {
+        offset: usize,
+    },
 }
 
 impl AttemptError for RpcError {
@@ -140,12 +146,7 @@ impl Failover {
     }
 
     /// Returns once an attempt on `node` is late, with whether the budget was charged for its hedge.
-    async fn wait_for_lateness(
-        &self,
-        node: Option<NodeId>,
-        delay: Duration,
-        spare_capacity: impl Future,
-    ) -> bool {
+    async fn wait_for_lateness(&self, node: Option<NodeId>, delay: Duration) -> bool {
         let round_trip = (self.probe_pool.as_ref()).and_then(|pool| pool.get_round_trip(node?));
         let delay = delay + 2 * round_trip.unwrap_or_default().min(DEFAULT_ROUND_TRIP);
         let start = Instant::now();
@@ -155,12 +156,7 @@ impl Failover {
             return true;
         }
         // Once another call's hedge has shown that the node is stalled, this one needs no credits.
-        let (penalty, spare_capacity) = (pin!(self.wait_for_penalty(node)), pin!(spare_capacity));
-        _ = timeout(
-            (UNFUNDED_FACTOR - 1) * delay,
-            select(penalty, spare_capacity),
-        )
-        .await;
+        _ = timeout((UNFUNDED_FACTOR - 1) * delay, self.wait_for_penalty(node)).await;
         false
     }
 
@@ -219,22 +215,27 @@ impl Failover {
         hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, Vec<E>> {
-        (self.call_hedged_or(nodes, hedge_delay, attempt, None::<Pending<_>>, |_| {
-            pending::<()>()
+        (self.call_hedged_or(nodes, hedge_delay, attempt, None::<Pending<_>>, |_, _| {
+            pending()
         }))
         .await
     }
 
     /// As [`Self::call_hedged`], with one more attempt after those on the nodes without a penalty.
-    /// A late attempt is also hedged, for free, once `wait_for_spare_capacity` returns for the next
-    /// node, or for `None` if `alternative` is next.
-    pub async fn call_hedged_or<T, E: AttemptError, F: Future<Output = Result<T, E>>, S: Future>(
+    /// An attempt is also hedged, for free, once `find_free_hedge` returns. That is given the untried
+    /// nodes, with `None` for `alternative`, and the current delay. It returns the index of one of them.
+    pub async fn call_hedged_or<
+        T,
+        E: AttemptError,
+        F: Future<Output = Result<T, E>>,
+        S: Future<Output = usize>,
+    >(
         &self,
         nodes: Vec<NodeId>,
         mut hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
         mut alternative: Option<impl Future<Output = Result<T, E>>>,
-        wait_for_spare_capacity: impl Fn(Option<NodeId>) -> S,
+        find_free_hedge: impl Fn(Vec<Option<NodeId>>, Duration) -> S,
     ) -> Result<T, Vec<E>> {
         let max_hedge_delay = MAX_DELAY_FACTOR * hedge_delay;
         // `None` stands for the alternative.
@@ -271,8 +272,8 @@ impl Failover {
             let may_be_late = outcomes.count_working_clusters() <= self.max_faulty_clusters;
             let hedge = async {
                 let node = targets[latest_index];
-                let spare_capacity = wait_for_spare_capacity(targets[started_count]);
-                let lateness = self.wait_for_lateness(node, hedge_delay, spare_capacity);
+                let free_hedge = find_free_hedge(targets[started_count..].to_vec(), hedge_delay);
+                let lateness = self.wait_for_lateness(node, hedge_delay);
                 let cause = tokio::select! {
                     biased;
                     () = self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN) => {
@@ -281,6 +282,7 @@ impl Failover {
                     is_charged = lateness, if may_be_late => {
                         HedgeCause::Lateness { is_charged }
                     }
+                    offset = free_hedge, if may_be_late => HedgeCause::SpareCapacity { offset },
                 };
                 downloads.wait_until_idle().await;
                 cause
@@ -294,6 +296,10 @@ impl Failover {
                         HedgeCause::Lateness { is_charged } => {
                             hedge_delay *= 2;
                             outcomes.charged_indexes.extend(is_charged.then_some(started_count));
+                        }
+                        HedgeCause::SpareCapacity { offset } => {
+                            hedge_delay *= 2;
+                            targets[started_count..=started_count + offset].rotate_right(1);
                         }
                     }
                     starts_next = true;

@@ -53,25 +53,25 @@ impl Failover {
         stall_deadline: Option<Instant>,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, Vec<E>> {
-        self.call_with_free_hedges(nodes, hedge_delay, stall_deadline, attempt, |_| {
-            pending::<()>()
+        self.call_with_free_hedges(nodes, hedge_delay, stall_deadline, attempt, |_, _| {
+            pending()
         })
         .await
     }
 
-    /// As [`Self::call_with_retries`], with the `wait_for_spare_capacity` of [`Self::call_hedged_or`].
+    /// As [`Self::call_with_retries`], with the `find_free_hedge` of [`Self::call_hedged_or`].
     pub async fn call_with_free_hedges<
         T,
         E: AttemptError,
         F: Future<Output = Result<T, E>>,
-        S: Future,
+        S: Future<Output = usize>,
     >(
         &self,
         nodes: Vec<NodeId>,
         hedge_delay: Duration,
         stall_deadline: Option<Instant>,
         attempt: impl Fn(NodeId) -> F,
-        wait_for_spare_capacity: impl Fn(Option<NodeId>) -> S,
+        find_free_hedge: impl Fn(Vec<Option<NodeId>>, Duration) -> S,
     ) -> Result<T, Vec<E>> {
         let states = &watch::Sender::new(NodeStates::new());
         let tracked_attempt = |node| {
@@ -129,7 +129,7 @@ impl Failover {
             hedge_delay,
             &tracked_attempt,
             None::<Pending<_>>,
-            wait_for_spare_capacity,
+            find_free_hedge,
         );
         tokio::select! {
             biased;

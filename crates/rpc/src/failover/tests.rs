@@ -197,9 +197,8 @@ async fn the_alternative_starts_one_hedge_delay_after_the_only_holder() {
     };
     for expected_elapsed in [HEDGE_DELAY, Duration::ZERO] {
         let (start, parts) = (Instant::now(), Some(async { Ok(()) }));
-        let result = failover.call_hedged_or(list_nodes(), HEDGE_DELAY, attempt, parts, |_| {
-            pending::<()>()
-        });
+        let result =
+            failover.call_hedged_or(list_nodes(), HEDGE_DELAY, attempt, parts, |_, _| pending());
         assert_eq!((result.await, start.elapsed()), (Ok(()), expected_elapsed));
     }
 }

@@ -48,6 +48,7 @@ pub struct RunQueue {
     pub siblings: Siblings,
     /// See [`speed`](super::speed).
     pub time_factor: f64,
+    pub steal_percent: u8,
     claims: Vec<Claim>,
     /// The cores that the node's process uses outside its tasks.
     background_cores: f64,
@@ -120,6 +121,7 @@ impl RunQueue {
             memory_bytes,
             siblings: Siblings::default(),
             time_factor: tallyhouse_prover::get_assumed_time_factor(),
+            steal_percent: 0,
             claims: Vec::new(),
             background_cores: 0.0,
             free_bytes: memory_bytes,
@@ -272,6 +274,7 @@ impl RunQueue {
                 background_millicores: (self.background_cores * 1e3) as u32,
                 memory_ms: (memory_seconds * 1e3) as u32,
                 time_factor_percent: (self.time_factor * 1e2).round() as u16,
+                steal_percent: self.steal_percent,
             },
             millicores: (self.siblings.count_shared_cores(self.thread_count) as f64 * speed * 1e3)
                 as u32,

@@ -71,6 +71,7 @@ pub struct Network {
     /// By machine.
     kernels: Vec<Kernel>,
     round_trip: Duration,
+    start: Instant,
     pub faults: Mutex<HashMap<u16, Fault>>,
     /// How long each check waits for its start.
     pub check_delay: Mutex<Duration>,
@@ -197,6 +198,7 @@ impl Network {
             routers: nodes.iter().map(build_router).collect(),
             kernels: (0..machine_count).map(|_| Kernel::default()).collect(),
             round_trip,
+            start: Instant::now(),
             faults: Mutex::default(),
             check_delay: Mutex::default(),
             omitted_final_share: Mutex::default(),
@@ -416,7 +418,8 @@ impl Node {
                 // As measured: four threads use 1.8 cores, and are 1.6 times as fast as one.
                 let thread_count = entry.gate.get_thread_count() as f64;
                 let [cores, speed] = [0.42, 0.34].map(|power| thread_count.powf(power));
-                let share = threads.request_cores(cores) * machine_speed;
+                let jitter = topology.get_jitter(self.id.cluster, self.network.start.elapsed());
+                let share = threads.request_cores(cores) * machine_speed * jitter;
                 let [cores, speed] = [cores, speed].map(|value| value * share);
                 let step_seconds = (remaining_seconds / speed).min(TICK_SECONDS);
                 sleep(Duration::from_secs_f64(step_seconds)).await;

@@ -144,3 +144,19 @@ async fn schedulers_send_only_the_messages_of_format_3_until_format_4_starts() {
         assert_eq!(*network.format_4_methods.lock(), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn spare_cores_repeat_the_jobs_of_machines_that_slow_down_without_warning() {
+    let mut traffic = Traffic::new(16);
+    for (_, query) in traffic.add_queries(1.0..31.0, 2.0, SELECTIVE) {
+        (query.plan, query.runs, query.scan_seconds) = (query.id, 4..19, 6.0);
+    }
+    let mut topology = Topology::SIXTY_MACHINES;
+    topology.has_jitter = true;
+    let network = Network::start_with_topology(topology, WIDE_AREA_ROUND_TRIP);
+    let outcomes = traffic.replay_queries(&network).await;
+    let latencies = [0.5, 0.9, 1.0].map(|share| compute_latency(&outcomes, share, |_| true));
+    let cpu_seconds: f64 = network.cpu_seconds.lock().iter().sum();
+    println!("p50, p90, maximum {latencies:.2?}; CPU time {cpu_seconds:.0}");
+    assert!(latencies[1] < 1.55 && cpu_seconds < 700.0);
+}

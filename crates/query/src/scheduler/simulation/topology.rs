@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyhouse_primitives::{ClusterId, NodeId};
+use tallyhouse_primitives::{ClusterId, Digest, NodeId};
 
 use super::network::THREAD_COUNT;
 
@@ -21,6 +21,8 @@ pub struct Topology {
     pub busy_machine_count: u16,
     /// The time factors of the machines, which repeat in this order.
     pub time_factors: [f64; 3],
+    /// Whether machines slow down for 2 s at a time, which no report predicts.
+    pub has_jitter: bool,
     pub memory_bytes: u64,
     /// The estimate of the longest job that fits a node's memory.
     pub max_job_time: Duration,
@@ -36,6 +38,7 @@ impl Topology {
         speed: 0.85,
         busy_machine_count: 0,
         time_factors: [1.0; 3],
+        has_jitter: false,
         memory_bytes: 8 << 30,
         max_job_time: Duration::MAX,
     };
@@ -56,6 +59,7 @@ impl Topology {
         speed: 0.7,
         busy_machine_count: 0,
         time_factors: [1.0; 3],
+        has_jitter: false,
         memory_bytes: 1_536 << 20,
         max_job_time: Duration::from_millis(600),
     };
@@ -71,6 +75,15 @@ impl Topology {
     pub fn get_background_share(self, machine: ClusterId) -> f64 {
         let is_busy = machine.0 >= self.machine_count - self.busy_machine_count;
         if is_busy { 0.9 } else { 0.0 }
+    }
+
+    /// Returns the share of its speed that `machine` has at `time`. See `journal/setup-m.md`.
+    pub fn get_jitter(self, machine: ClusterId, time: Duration) -> f64 {
+        match Digest::hash_value("jitter", &(machine, time.as_secs() / 2)).0[0] {
+            0..10 if self.has_jitter => 0.2,
+            10..40 if self.has_jitter => 0.5,
+            _ => 1.0,
+        }
     }
 
     pub fn get_time_factor(self, machine: ClusterId) -> f64 {
