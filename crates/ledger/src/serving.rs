@@ -94,6 +94,38 @@ impl State {
         Ok(segments)
     }
 
+    /// Returns the candidates of a stream that keep `segment` as coordinators, if they are a quorum. They
+    /// derive its views, because a migration changes its holders meanwhile.
+    pub fn list_signing_candidates(&self, segment: SegmentId) -> Vec<NodeId> {
+        let SegmentId { table, lane, .. } = segment;
+        let list_nodes = || {
+            lane.get_stream_set()
+                .filter(|_| self.header().get_rules().has_signing_candidates)?;
+            let (mut nodes, coordinators) = (
+                self.get_lane(table, lane).ok()?.candidates,
+                self.list_coordinators(table).ok()?,
+            );
+            nodes.retain(|node| coordinators.contains(node));
+            (nodes.len() >= self.membership().append_quorum()
+                && self
+                    .list_replicated_segments(table)
+                    .ok()?
+                    .contains(&segment))
+            .then_some(nodes)
+        };
+        list_nodes().unwrap_or_default()
+    }
+
+    /// Returns the nodes that may attest the views of `segment`, from its holders on.
+    pub fn list_view_signers(&self, segment: SegmentId) -> Vec<NodeId> {
+        let (nodes, mut candidates) = (
+            self.list_assigned_nodes(segment),
+            self.list_signing_candidates(segment),
+        );
+        candidates.retain(|node| !nodes.contains(node));
+        [nodes, candidates].concat()
+    }
+
     /// Returns whether `node` may fetch the rows and views of `segment`.
     pub fn can_fetch_segment(&self, segment: SegmentId, node: NodeId) -> bool {
         self.list_assigned_nodes(segment).contains(&node) || self.is_read_replica(segment, node)

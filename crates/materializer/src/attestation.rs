@@ -183,10 +183,15 @@ impl Materializer {
         views.first()?;
         let key = (table.id, unit.id, views.iter().map(|x| x.id).collect());
         let segment = (unit.id).get_segment(state.genesis().geometry(), table.id);
-        let mut signers = state.list_assigned_nodes(segment);
+        let mut signers = state.list_view_signers(segment);
         // The other replicas may lack the rows, so they must not delay the holders' turns.
-        signers[..state.get_holders(segment)?.nodes.len()].sort_by_cached_key(|node| {
-            Digest::hash_value("tallyhouse/view-collector/v1", &(segment, node))
+        let (holders, candidates) = (
+            &state.get_holders(segment)?.nodes,
+            state.list_signing_candidates(segment),
+        );
+        signers.sort_by_cached_key(|node| {
+            let hash = Digest::hash_value("tallyhouse/view-collector/v1", &(segment, node));
+            (!candidates.contains(node), !holders.contains(node), hash)
         });
         let rank = signers.iter().position(|node| *node == self.context.node)?;
         let certificate = Certificate {

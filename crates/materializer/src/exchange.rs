@@ -211,7 +211,8 @@ impl Exchange {
         if !is_attested && (is_small || task.view.layout.get_rollup().is_some()) {
             return Vec::new();
         }
-        let mut sources = rank_signers(list_signers(state, task), task.unit.id, task.view.id);
+        let rank_nodes = |nodes| rank_signers(nodes, task.unit.id, task.view.id);
+        let mut sources = list_signers(state, task).map(rank_nodes).concat();
         // The nodes of a later rank have the commitments only if they stopped waiting for this one.
         match sources.iter().position(|x| *x == node) {
             Some(rank) if is_attested => _ = sources.remove(rank),
@@ -297,14 +298,24 @@ impl Exchange {
     }
 }
 
-/// Returns the nodes that may compute the view.
-fn list_signers(state: &State, task: &ViewTask) -> Vec<NodeId> {
+/// Returns the nodes that may compute the view, and those that do so only if none of them does.
+fn list_signers(state: &State, task: &ViewTask) -> [Vec<NodeId>; 2] {
     let unit = task.unit.id;
     let segment = unit.get_segment(state.genesis().geometry(), task.table);
     // All candidates get a stream's rows, and the holders of its open segment change with each chunk.
     match unit.level != Level::Segment && unit.lane.get_stream_set().is_some() {
-        true => state.list_replica_set(segment).unwrap_or_default(),
-        false => state.get_reported_holders(segment).nodes,
+        true => [
+            state.list_replica_set(segment).unwrap_or_default(),
+            Vec::new(),
+        ],
+        false => {
+            let (candidates, mut holders) = (
+                state.list_signing_candidates(segment),
+                state.get_reported_holders(segment).nodes,
+            );
+            holders.retain(|node| !candidates.contains(node));
+            [candidates, holders]
+        }
     }
 }
 

@@ -209,7 +209,7 @@ impl Tracker {
             || segment.lane.get_stream_set().is_some()
                 && (state.get_lane(segment.table, segment.lane))
                     .is_ok_and(|x| x.candidates.contains(&node));
-        let duty = match state.list_assigned_nodes(segment).contains(&node) {
+        let duty = match state.list_view_signers(segment).contains(&node) {
             true if is_signer => Duty::Attest,
             false if !state.is_read_replica(segment, node) => Duty::Keep,
             _ => Duty::Copy,

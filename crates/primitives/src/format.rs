@@ -133,6 +133,8 @@ define_format_rules! {
         has_view_hints,
         /// Coordinators copy the newest rows of all stream lanes alike.
         has_all_stream_copies,
+        /// The candidates of a stream can attest the views of its segments after those have migrated.
+        has_signing_candidates,
         /// Indexes can have measures as keys and `INCLUDE` columns, and tables get such by default.
         has_measure_indexes,
         /// The operation that creates a table can set its replication.

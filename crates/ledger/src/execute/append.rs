@@ -161,13 +161,8 @@ impl Executor {
         } = certificate.message;
         let geometry = self.genesis.geometry();
         let segment = id.get_segment(geometry, table);
-        let mut assigned = self.state.list_replica_set(segment)?;
-        assigned.extend(
-            self.state
-                .get_holders(segment)
-                .iter()
-                .flat_map(|holders| &holders.nodes),
-        );
+        self.state.list_replica_set(segment)?;
+        let assigned = self.state.list_view_signers(segment);
         if let Some(&(node, _)) = certificate
             .signatures
             .iter()

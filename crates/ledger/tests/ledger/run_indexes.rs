@@ -55,6 +55,11 @@ impl Fixture {
         let unit = state.get_numbered_segment(table, number).unwrap().id;
         let signers =
             state.list_assigned_nodes(unit.get_segment(state.genesis().geometry(), table));
+        self.attest_unit(unit, &signers).unwrap();
+    }
+
+    fn attest_unit(&mut self, unit: UnitId, signers: &[NodeId]) -> Result<(), Rejection> {
+        let table = self.table;
         let views = vec![ViewAttestation {
             view: INDEX,
             root: Digest::default(),
@@ -62,9 +67,7 @@ impl Fixture {
         }];
         let certificate =
             (self.chain).sign_certificate(&signers[..3], ViewBackfill { table, unit, views });
-        self.chain
-            .commit_record(Record::ViewBackfill(certificate))
-            .unwrap();
+        self.chain.commit_record(Record::ViewBackfill(certificate))
     }
 
     fn add_run_generation(
@@ -220,4 +223,31 @@ fn the_replicated_segments_of_one_day_are_the_newest_of_all_streams() {
     });
     let (open, full) = ([(0, 2), (1, 0), (2, 4)], [(0, 1), (2, 3), (0, 0)]);
     assert_eq!(Vec::from_iter(actual), [open, full].concat());
+}
+
+#[test]
+fn candidates_attest_a_segment_that_they_do_not_hold_only_while_it_is_replicated() {
+    let mut fixture = Fixture::with_index_runs();
+    fixture.end_load();
+    let lane = LaneId::Stream(0);
+    (0..10).for_each(|_| fixture.append_segment(lane, 40));
+    let segment = SegmentId {
+        table: fixture.table,
+        lane,
+        index: 9,
+    };
+    let assigned = fixture.chain.state.list_assigned_nodes(segment);
+    let mut signers = fixture.get_lane(lane).candidates;
+    signers.sort_by_key(|node| assigned.contains(node));
+    let (unit, node) = (
+        fixture.chain.state.list_segment_units(segment)[0].id,
+        signers[0],
+    );
+    for (count, expected) in [
+        (0, Err(Rejection::NotAssigned { node, segment })),
+        (1, Ok(())),
+    ] {
+        fixture.set_replicated_segments(count);
+        assert_eq!(fixture.attest_unit(unit, &signers), expected);
+    }
 }
