@@ -6,4 +6,4 @@ Found before release by a reviewer (a model) who read the code. It was not repro
 
 **Fix.** The coordinator uses the segment's replica set.
 
-**Test.** None aims at it. One would have to replace a lane's candidates after closing a segment.
+**Test.** `the_pages_of_a_closed_segment_go_to_no_later_candidate`.

@@ -35,6 +35,21 @@ On those machines a stream's views cost 300 µs a row, and ingest 80. At 150,000
 | Counting each index's readers | Better at ten times the query rate. But only coordinators see queries, and all signers must agree |
 | Skipping indexes while the node has a backlog | Nodes disagree, time out on each other, and compute more. The lane's rate is the same for all |
 
+## Streams over several lanes
+
+At 150,000 rows/s, published queries took 0.7 to 1.0 s at p50. The guess was that views took their cores. But those machines were
+half idle, and the logs of an earlier run showed the cause: on ten machines, 11,860 of 11,873 jobs that failed for a missing unit
+named lanes 2, 4 or 6. Coordinators copied those lanes one segment at a time, once a second. One that had a unit assumed that all
+others did, so a job went from one to the next, at 40 ms each.
+
+| Change | Reason | Gain by itself |
+|---|---|---|
+| Coordinators copy all stream lanes as they copy the first | Above | In a simulation, the tail of lane 2 is there 5 ms after a release point. Not run on many machines. Each coordinator downloads all streamed rows, as pages and as blocks |
+| Within one day, the replicated segments are those with the highest numbers | They were those of the highest lane, however old | A unit test |
+| The candidates that keep a segment as coordinators derive and attest its views | A migration waits 20 s for views. It then voids the old holders' signatures, and changes who computes each index. Twenty overloaded local nodes computed 61 indexes 98 times | The work spreads over `2f + 2` nodes in place of `f + 2`, and each of those checks it. The repeated run got almost no CPU time: 8 indexes, each computed once |
+
+A longer wait of the migration was rejected. One lying holder would delay every segment's views by that time.
+
 ## Not built
 
 - **Checking materialized views.** That of a block costs less than the fixed part of a check.

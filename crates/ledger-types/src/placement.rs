@@ -24,6 +24,7 @@ pub struct Placement {
     pub(crate) candidate_count: usize,
     run_length: u32,
     first_run_length: u32,
+    has_min_gap: bool,
     /// The distance between the clusters of a run's consecutive holders.
     run_stride: u64,
 }
@@ -98,6 +99,7 @@ impl Placement {
             append_quorum: membership.append_quorum(),
             candidate_count: membership.candidate_count(),
             run_length: parameters.run_length,
+            has_min_gap: rules.has_run_indexes,
             first_run_length: match rules.has_run_indexes {
                 true => (parameters.run_length / 4).max(MIN_SHORTENED_RUN_LENGTH),
                 false => parameters.run_length,
@@ -133,6 +135,12 @@ impl Placement {
         let cycle =
             run.saturating_mul(self.append_quorum as u64) / self.clusters.len().max(1) as u64;
         (u64::from(self.first_run_length) << cycle.min(3)).min(self.run_length.into())
+    }
+
+    /// Returns a distance in days within which a loaded segment always joins an open run, instead of
+    /// starting `run`. Segments that lie within one day would otherwise start many runs that never fill.
+    pub fn count_min_gap_days(&self, run: u64) -> u64 {
+        u64::from(self.has_min_gap) * self.count_run_segments(run) / 4
     }
 
     /// Returns the position in the node sequence of the first candidate of a lane.

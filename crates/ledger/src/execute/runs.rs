@@ -102,6 +102,7 @@ fn open_bulk_segment(
         }
         false => u64::MAX,
     };
+    let max_gap = max_gap.max(placement.count_min_gap_days(allocator.run_count));
     let gaps = allocator.open_runs.iter().map(measure_gap).zip(0..);
     let nearest = gaps.min().filter(|(gap, _)| *gap <= max_gap);
     let index = nearest.map_or(allocator.open_runs.len(), |(_, index)| index);

@@ -81,6 +81,20 @@ fn segments_of_close_days_share_runs_for_any_file_size() {
     }
 }
 
+/// 640 segments, three for each day, are loaded from 80 files at once. They need at least 25 runs.
+#[test]
+fn segments_within_one_day_fill_most_of_their_runs() {
+    let (mut fixture, mut segments) = (Fixture::new(), Vec::from_iter(0..640));
+    segments.sort_by_key(|x| (x % 8, x / 8 * 37 % 80));
+    let groups = BTreeSet::from_iter(segments.into_iter().map(|segment| {
+        let mut request = build_request(&fixture, segment as u32, SEGMENT_ROWS);
+        request.days = DayRange::from_day(segment / 3);
+        let (lane, _) = reserve_rows(&mut fixture, request)[0];
+        fixture.chain.genesis.get_lane_group(lane)
+    }));
+    assert!(groups.len() <= 36, "{} runs", groups.len());
+}
+
 #[test]
 fn reservations_need_a_grant_and_count_against_a_quota_until_they_expire() {
     let mut config = build_genesis_config(4, 1);
