@@ -11,6 +11,7 @@ mod opening;
 mod prover_key;
 mod random_prefixes;
 mod reference_string;
+mod sums;
 #[cfg(feature = "trapdoor")]
 mod trapdoor;
 mod units;
@@ -21,6 +22,7 @@ pub use check::{
 };
 pub use prover_key::{KeyError, ProverKey};
 pub use random_prefixes::RandomPrefix;
+pub use sums::{add_commitments, add_openings};
 pub use tallyhouse_curve::{CompressedPoint, POINTS_PER_HINT, RootHint, Scalars};
 pub use tallyhouse_opening::{
     BatchVerifier, Commitment, MAX_PUBLIC_VALUE_COUNT, OpeningProof, OpeningStep, OpeningTerm,

@@ -166,6 +166,7 @@ pub(crate) fn write_node(
         threads: options.threads_per_node,
         memory_budget_mib: options.memory_budget_mib,
         query_cache_mib: None,
+        joint_proving: None,
     };
     fs::write(node_directory.join("node.toml"), toml::to_string(&config)?)?;
     Ok(NodeSpec {

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tallyhouse_query::JointProving;
 use tallyhouse_runtime::MemoryPool;
 
 /// The membership holds the addresses at which others reach the node.
@@ -31,6 +32,7 @@ pub struct NodeConfig {
     pub memory_budget_mib: Option<NonZeroU64>,
     /// The memory for cached proofs. Defaults to a tenth of the budget; 0 turns the caches off.
     pub query_cache_mib: Option<u64>,
+    pub joint_proving: Option<JointProving>,
 }
 
 impl NodeConfig {

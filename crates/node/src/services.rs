@@ -1,15 +1,19 @@
 //! The services of a node that has caught up with the chain.
 
+use tallyhouse_query::JointProving;
 use tallyhouse_rpc::{
     ServiceContext,
     messages::{chain::register_chain_handlers, state::register_state_handlers},
 };
 
-pub(crate) async fn start_services(context: ServiceContext) -> anyhow::Result<()> {
+pub(crate) async fn start_services(
+    context: ServiceContext,
+    joint_proving: JointProving,
+) -> anyhow::Result<()> {
     register_chain_handlers(&context.router, &context.chain);
     register_state_handlers(&context.router, &context.chain);
     let store = tallyhouse_ingest::start_service(context.clone()).await?;
     let materializer = tallyhouse_materializer::start_service(context.clone(), store.clone())?;
-    tallyhouse_query::start_service(context, store, materializer)?;
+    tallyhouse_query::start_service(context, store, materializer, joint_proving)?;
     Ok(())
 }

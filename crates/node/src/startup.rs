@@ -226,7 +226,7 @@ async fn start_tasks(
             misbehavior,
             metrics,
         };
-        start_services(context).await?;
+        start_services(context, config.joint_proving.unwrap_or_default()).await?;
         consensus.mark_services_started();
         Ok(())
     });

@@ -185,6 +185,8 @@ define_format_rules! {
         /// Circuits have version 4: an equality needs no inverse, short filters are committed, dense
         /// extremes are merged cell by cell, and more witnesses are blocks.
         has_zero_tests,
+        /// The nodes of a cluster can prove one piece together.
+        has_joint_pieces,
         /// Tables can have a noise key, plans can be perturbed, and new aggregate grants are.
         has_noise,
         /// A saved answer can have the proof of a stable form of a plan that a stream changes.

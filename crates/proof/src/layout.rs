@@ -22,9 +22,11 @@ pub struct Segment<Source> {
     pub offset: usize,
 }
 
-/// Segments in descending size, followed by fractions 0/1 up to `2^depth` leaves.
+/// Each share has its segments in descending size, followed by fractions 0/1 up to `2^share_depth`
+/// leaves. Further such fractions follow up to `2^depth` leaves.
 pub struct Tree<Source> {
     pub segments: Vec<Segment<Source>>,
+    pub share_depth: usize,
     pub depth: usize,
 }
 
@@ -43,7 +45,8 @@ pub struct LookupGroup {
 pub enum LookupSource {
     /// The nodes, of four rows each, of an entry of [`Layout::lookup_groups`].
     Group(usize),
-    Pushforwards,
+    /// These entries of the concatenated pushforwards, which are those of one share.
+    Pushforwards(Range<usize>),
 }
 
 pub struct Layout<'a> {
@@ -65,22 +68,36 @@ pub struct Layout<'a> {
 }
 
 impl<Source> Tree<Source> {
-    fn new(mut sources: Vec<(Source, u32)>) -> Self {
-        sources.sort_by_key(|(_, row_bits)| Reverse(*row_bits));
-        let mut end = 0usize;
-        let segments = (sources.into_iter())
-            .map(|(source, row_bits)| {
-                let offset = end;
-                end += 1 << row_bits;
-                Segment {
+    fn new(shares: Vec<Vec<(Source, u32)>>) -> Self {
+        let count_bits = |count: usize| count.next_power_of_two().ilog2() as usize;
+        let count_leaves = |sources: &Vec<(Source, u32)>| sources.iter().map(|x| 1 << x.1).sum();
+        let share_depth = count_bits(shares.iter().map(count_leaves).fold(0, usize::max));
+        let depth = match share_depth {
+            0 => 0,
+            _ => share_depth + count_bits(shares.len()),
+        };
+        let mut segments = Vec::new();
+        for (share_index, mut sources) in shares.into_iter().enumerate() {
+            sources.sort_by_key(|(_, row_bits)| Reverse(*row_bits));
+            let mut offset = share_index << share_depth;
+            for (source, row_bits) in sources {
+                segments.push(Segment {
                     source,
                     row_bits,
                     offset,
-                }
-            })
-            .collect();
-        let depth = end.next_power_of_two().ilog2() as usize;
-        Self { segments, depth }
+                });
+                offset += 1 << row_bits;
+            }
+        }
+        Self {
+            segments,
+            share_depth,
+            depth,
+        }
+    }
+
+    pub fn iterate_share(&self, share_index: usize) -> impl Iterator<Item = &Segment<Source>> {
+        (self.segments.iter()).filter(move |x| x.offset >> self.share_depth == share_index)
     }
 
     /// Returns the messages of the tree's proof: the root's denominator and its inverse, two for
@@ -102,18 +119,18 @@ impl<'a> Layout<'a> {
             units.extend(program.list_units(geometry, vector));
             unit_starts.push(units.len());
         }
-        let tables = program.tables.iter().enumerate();
-        let interactions = tables.flat_map(|(index, table)| {
-            (table.interactions.iter()).map(move |item| ((index, item), table.row_bits))
-        });
+        let list_interactions = |share_index| {
+            let tables = program.tables.iter().enumerate();
+            let tables = tables.filter(|(index, _)| program.find_share(*index) == share_index);
+            Vec::from_iter(tables.flat_map(|(index, table)| {
+                (table.interactions.iter()).map(move |item| ((index, item), table.row_bits))
+            }))
+        };
         let lookup_groups = list_lookup_groups(geometry, program);
-        let mut sources: Vec<_> = (lookup_groups.iter().enumerate())
-            .map(|(index, x)| (LookupSource::Group(index), x.row_bits - SLOT_BITS as u32))
+        let shares = 0..program.count_shares();
+        let lookup_sources = (shares.clone())
+            .map(|share_index| list_lookup_sources(program, &lookup_groups, share_index))
             .collect();
-        if let Some(last) = lookup_groups.last() {
-            let row_bits = last.entries.end.next_power_of_two().ilog2();
-            sources.push((LookupSource::Pushforwards, row_bits.max(MIN_ROW_BITS)));
-        }
         let witness_ranges = unit_starts.array_windows().skip(program.inputs.len());
         let outputs = (program.witnesses.iter().zip(witness_ranges)).filter(|x| x.0.is_output);
         let output_ranges = outputs.map(|(_, [start, end])| *start..*end).collect();
@@ -125,9 +142,9 @@ impl<'a> Layout<'a> {
             units,
             unit_starts,
             output_ranges,
-            bus_tree: Tree::new(interactions.collect()),
+            bus_tree: Tree::new(shares.map(list_interactions).collect()),
             lookup_groups,
-            lookup_tree: Tree::new(sources),
+            lookup_tree: Tree::new(lookup_sources),
             layers: list_layers(program),
         })
     }
@@ -215,6 +232,24 @@ impl<'a> Layout<'a> {
         });
         self.lookup_groups.try_get(start)
     }
+}
+
+/// Returns the segments of one share of the look-ups' tree, with their sizes.
+fn list_lookup_sources(
+    program: &Program,
+    groups: &[LookupGroup],
+    share_index: usize,
+) -> Vec<(LookupSource, u32)> {
+    let groups = groups.iter().enumerate();
+    let groups = groups.filter(|(_, group)| program.find_share(group.table) == share_index);
+    let entries = groups.clone().map(|(_, group)| group.entries.clone());
+    let pushforwards = entries.reduce(|x, y| x.start..y.end).map(|entries| {
+        let row_bits = entries.len().next_power_of_two().ilog2().max(MIN_ROW_BITS);
+        (LookupSource::Pushforwards(entries), row_bits)
+    });
+    (groups.map(|(index, x)| (LookupSource::Group(index), x.row_bits - SLOT_BITS as u32)))
+        .chain(pushforwards)
+        .collect()
 }
 
 /// Returns the groups of all look-up columns, sorted by table, index and length.

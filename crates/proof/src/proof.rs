@@ -43,7 +43,7 @@ pub fn start_transcript(
 }
 
 /// Encodes scalars as one byte string, 32 canonical bytes each.
-mod scalar_bytes {
+pub mod scalar_bytes {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};
     use tallyhouse_field::{Scalar, ScalarExt};
 

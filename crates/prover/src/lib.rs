@@ -2,6 +2,7 @@
 
 pub mod arena;
 mod assignment;
+mod channel;
 mod check;
 mod checkpoint;
 pub mod columns;
@@ -12,6 +13,7 @@ mod protocol;
 mod tests;
 
 pub use assignment::Assignment;
+pub use channel::{Channel, ChannelError, run_local_shares};
 pub use check::{CheckError, check_program};
 pub use checkpoint::{pass_checkpoint, set_checkpoint_hook};
 pub use columns::{ValueVector, Values};
@@ -19,4 +21,8 @@ pub use cost::{
     ProverCost, estimate_cost, estimate_fixed_time, get_assumed_time_factor, measure_time_factor,
 };
 pub use kernels::TreeStorage;
-pub use protocol::{CommittedPage, InputUnit, ProveError, ProverOutput, prove};
+pub use protocol::{
+    CommittedPage, InputUnit, ProveError, ProverOutput,
+    joint::{JointPart, commit_witnesses, count_exchanges, prove_jointly},
+    prove,
+};

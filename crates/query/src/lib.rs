@@ -27,4 +27,5 @@ mod statements;
 mod units;
 mod worker;
 
+pub use scheduler::JointProving;
 pub use service::start_service;

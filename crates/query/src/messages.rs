@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_circuit::{FinalProof, MergeStatement, PieceProof};
 use tallyhouse_ledger::{TableId, UnitId};
 use tallyhouse_plan::{CodeLimits, QueryResult};
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{NodeId, codec};
 use tallyhouse_rpc::messages::query::MAX_REPLY_BYTES;
 use tallyhouse_verifier::RootHint;
 use tallyhouse_views::Cover;
@@ -47,6 +47,55 @@ impl JobId for PieceId {
     const METHOD: &'static str = "/tallyhouse.v1.Query/ProvePiece";
     const MAX_ENCODED_BYTES: usize = 1 << 20;
     type Output = ProvedPiece;
+}
+
+/// A piece that nodes of one cluster prove together.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct JointPieceId {
+    /// The prover and the units of each share. The last node is the leader, which receives the job.
+    pub shares: Vec<(NodeId, PieceId)>,
+    /// The time in which the coordinator expects the piece.
+    pub expected_ms: u32,
+}
+
+impl JobId for JointPieceId {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/ProveJointPiece";
+    const MAX_ENCODED_BYTES: usize = PieceId::MAX_ENCODED_BYTES;
+    type Output = ProvedPiece;
+}
+
+/// Drawn by the leader for each attempt of a joint piece.
+pub type SessionId = [u8; 16];
+
+/// A leader's call to the prover of another share. It returns when the proof is complete.
+#[derive(Serialize, Deserialize)]
+pub struct ProveShare {
+    pub session: SessionId,
+    /// That of the job's request.
+    pub coordinator: NodeId,
+    pub job: RunJob<JointPieceId>,
+}
+
+impl tallyhouse_rpc::Rpc for ProveShare {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/ProveShare";
+    const MAX_REQUEST_BYTES: usize = RunJob::<JointPieceId>::MAX_REQUEST_BYTES + 64;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = ();
+}
+
+/// One message of one exchange between the provers of a joint piece.
+#[derive(Serialize, Deserialize)]
+pub struct SendShareMessage {
+    pub session: SessionId,
+    pub exchange_index: u32,
+    pub message: bytes::Bytes,
+}
+
+impl tallyhouse_rpc::Rpc for SendShareMessage {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/SendShareMessage";
+    const MAX_REQUEST_BYTES: usize = MAX_REPLY_BYTES;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = ();
 }
 
 /// The partial tables that a job with the output `O` reads.

@@ -9,6 +9,8 @@ pub struct Metrics {
     pub final_proofs: Counter,
     pub piece_requests: Counter,
     pub piece_proofs: Counter,
+    pub joint_proofs: Counter,
+    pub failed_joint_proofs: Counter,
     pub rejected_pieces: Counter,
     pub proved_rows: Counter,
 }
@@ -30,6 +32,16 @@ impl Metrics {
                 &metrics.piece_requests,
             ),
             ("piece_proofs", "Pieces proved", &metrics.piece_proofs),
+            (
+                "joint_proofs",
+                "Joint pieces proved as the leader",
+                &metrics.joint_proofs,
+            ),
+            (
+                "failed_joint_proofs",
+                "Joint pieces abandoned as the leader",
+                &metrics.failed_joint_proofs,
+            ),
             (
                 "rejected_pieces",
                 "Pieces from other nodes that failed verification",

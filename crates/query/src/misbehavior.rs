@@ -16,6 +16,7 @@ use crate::{
 
 const SLOW_DELAY: Duration = Duration::from_secs(3);
 const POINT_SIGN_BIT: u8 = 0x20;
+const STALLED_EXCHANGE_INDEX: u32 = 8;
 const STALE_BLOCK_COUNT: u64 = 20;
 
 impl QueryService {
@@ -23,6 +24,16 @@ impl QueryService {
         if self.misbehavior.is_active(Misbehavior::Slow) {
             tokio::time::sleep(SLOW_DELAY).await;
         } else if self.misbehavior.is_active(Misbehavior::NeverAnswer) {
+            std::future::pending::<()>().await;
+        }
+    }
+
+    /// Makes a follower of a joint piece stop sending in the middle of the proof.
+    pub(crate) async fn stall_joint_proof(&self, exchange_index: u32) {
+        if self.misbehavior.is_active(Misbehavior::StallJointProof)
+            && exchange_index >= STALLED_EXCHANGE_INDEX
+        {
+            tracing::warn!("stalling a joint proof");
             std::future::pending::<()>().await;
         }
     }

@@ -23,8 +23,8 @@ use crate::{
     metrics::Metrics,
     noise::NoiseSecrets,
     precomputation::start_precomputing_masks,
-    scheduler::{Machine, Scheduler, register_job},
-    worker::{CheckedPiece, LocalPiece, MergeJob, PieceTask, RangeJob, TextsJob},
+    scheduler::{JointProving, Machine, Scheduler, register_job},
+    worker::{CheckedPiece, LocalPiece, MergeJob, PieceTask, RangeJob, Sessions, TextsJob},
 };
 
 const MAX_REMEMBERED_REQUESTS: u64 = 1 << 20;
@@ -42,6 +42,8 @@ pub(crate) struct QueryService {
     pub billing: Arc<Billing>,
     pub noise_secrets: Arc<NoiseSecrets>,
     pub streams: Streams,
+    pub joint_sessions: Sessions,
+    pub joint_proving: JointProving,
     pub metrics: Metrics,
     /// The pieces that this node proved, by [`PieceTask::cache_key`](crate::worker::PieceTask).
     pub proved_pieces: ProofCache<LocalPiece>,
@@ -67,6 +69,7 @@ pub fn start_service(
     context: ServiceContext,
     store: Arc<Store>,
     materializer: Arc<Materializer>,
+    joint_proving: JointProving,
 ) -> std::io::Result<()> {
     let memory = &context.memory;
     start_prefaulting(&store, memory)?;
@@ -84,6 +87,12 @@ pub fn start_service(
     scheduler.register_methods(&context.router);
     scheduler.start_measuring_background();
     scheduler.start_measuring_speed();
+    if joint_proving != JointProving::Never {
+        let chain = context.chain.clone();
+        scheduler.start_measuring_round_trips(move || {
+            Vec::from_iter(chain.get_membership().list_nodes().map(|(node, _)| node))
+        });
+    }
     if let Some(machine) = Machine::detect_current() {
         let nodes = membership.list_nodes().map(|(node, _)| node);
         let cluster_nodes = Vec::from_iter(nodes.filter(|x| x.cluster == context.node.cluster));
@@ -94,6 +103,8 @@ pub fn start_service(
     let service = Arc::new(QueryService {
         billing: Billing::start(&context)?,
         streams: Streams::default(),
+        joint_sessions: Sessions::default(),
+        joint_proving,
         noise_secrets: NoiseSecrets::start(&context)?,
         node: context.node,
         chain: context.chain,
@@ -136,6 +147,7 @@ pub fn start_service(
     (context.router).register_method(&service, QueryService::audit_view);
     service.register_generation_audits(&context.router);
     register_job::<PieceTask>(&context.router, &service);
+    service.register_joint_pieces(&context.router);
     register_job::<MergeJob>(&context.router, &service);
     register_job::<RangeJob>(&context.router, &service);
     register_job::<TextsJob>(&context.router, &service);

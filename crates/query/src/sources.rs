@@ -45,12 +45,25 @@ pub struct PieceSources {
     views: Vec<Option<ChosenView>>,
 }
 
-struct ChosenView {
+pub struct ChosenView {
     selection: Selection,
     days: DaysByColumn,
 }
 
 impl PieceSources {
+    /// The `sources` of the inputs of `statement` index `views`.
+    pub fn new(
+        statement: PieceStatement,
+        sources: Vec<Source>,
+        views: Vec<Option<ChosenView>>,
+    ) -> Self {
+        Self {
+            statement,
+            sources,
+            views,
+        }
+    }
+
     /// Returns the vectors that are read from units without a view.
     pub fn list_unit_vectors(&self) -> BTreeSet<VectorIndex> {
         list_unit_vectors(&self.statement, &self.sources, |x| self.views[x].is_some())
@@ -243,6 +256,16 @@ impl UsableViews {
         Some(ChosenView { selection, days })
     }
 
+    /// Returns covers that open every vector that the query's statement may read.
+    pub fn list_planning_covers(&self, views: &[Option<ChosenView>]) -> Vec<Option<Cover>> {
+        let first_sum = self.query.circuit().layout.initial_vector_count() as VectorIndex;
+        let is_read = |_, x| x >= first_sum || self.query.manifest_query().vectors.contains(&x);
+        (views
+            .iter()
+            .map(|x| Some(self.prove_cover(x.as_ref()?, is_read))))
+        .collect()
+    }
+
     /// `is_read` receives an index into the parts of `chosen`, and selects the vectors to open.
     fn prove_cover(
         &self,
@@ -264,45 +287,47 @@ impl QueryService {
     }
 
     /// Chooses the cheapest source of each unit. Blocks on the disk.
+    pub(crate) fn choose_views(
+        &self,
+        query: &AdmittedQuery,
+        piece: &PieceUnits,
+    ) -> Result<Vec<Option<ChosenView>>, RpcError> {
+        let table = query.compiled.table().id;
+        let dictionaries = query.block.state.get_dictionaries(table);
+        let dictionaries = dictionaries.ok_or(Rejection::UnknownTable(table))?;
+        let choose_view = |unit: &Arc<Unit>| {
+            query
+                .views
+                .choose_view(self.get_view_reader(), unit, dictionaries)
+        };
+        Ok(piece.units.iter().map(choose_view).collect())
+    }
+
+    /// As [`Self::choose_views`], and builds the statement.
     pub(crate) fn choose_sources(
         &self,
         query: &AdmittedQuery,
         piece: &PieceUnits,
         code_limits: &CodeLimits,
     ) -> Result<PieceSources, RpcError> {
-        let usable = &query.views;
-        let first_sum = usable.query.circuit().layout.initial_vector_count() as VectorIndex;
-        let is_read = |_, x| x >= first_sum || usable.query.manifest_query().vectors.contains(&x);
         let manifest_units = piece.project_units(query);
         let build_sources = |views: Vec<Option<ChosenView>>| {
-            let covers = (views.iter()).map(|x| Some(usable.prove_cover(x.as_ref()?, is_read)));
+            let covers = query.views.list_planning_covers(&views);
             let (statement, sources) =
-                query.build_statement(&manifest_units, &Vec::from_iter(covers), code_limits)?;
-            Ok(PieceSources {
-                statement,
-                sources,
-                views,
-            })
+                query.build_statement(&manifest_units, &covers, code_limits)?;
+            Ok(PieceSources::new(statement, sources, views))
         };
-        let (units, table) = (piece.units.iter(), usable.query.table().id);
-        let dictionaries = query.block.state.get_dictionaries(table);
-        let dictionaries = dictionaries.ok_or(Rejection::UnknownTable(table))?;
-        build_sources(
-            units
-                .clone()
-                .map(|x| usable.choose_view(self.get_view_reader(), x, dictionaries))
-                .collect(),
-        )
-        .or_else(|error: AnswerError| {
-            tracing::warn!(%error, "proving a piece without its views");
-            build_sources(units.map(|_| None).collect())
-        })
-        .map_err(|error| match error {
-            AnswerError::UncoveredShard => {
-                RpcError::not_found(format!("node {} lacks a shard of the piece", self.node))
-            }
-            error => RpcError::invalid(error),
-        })
+        build_sources(self.choose_views(query, piece)?)
+            .or_else(|error: AnswerError| {
+                tracing::warn!(%error, "proving a piece without its views");
+                build_sources(piece.units.iter().map(|_| None).collect())
+            })
+            .map_err(|error| match error {
+                AnswerError::UncoveredShard => {
+                    RpcError::not_found(format!("node {} lacks a shard of the piece", self.node))
+                }
+                error => RpcError::invalid(error),
+            })
     }
 
     /// Calls `prove` with the inputs of the chosen statement. Also returns the cover of each unit.

@@ -42,6 +42,8 @@ pub enum Misbehavior {
     FalseOpening,
     /// Query: returns valid pieces with secrets that do not open their outputs.
     FalseSecret,
+    /// Query: as a follower, stops sending in the middle of each joint proof. It answers all calls.
+    StallJointProof,
     /// Query: proves answers as if the last expired day were live.
     CountExpiredRows,
     /// Query: proves answers as if the first live day had expired.

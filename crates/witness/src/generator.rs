@@ -74,6 +74,7 @@ impl<'a> WitnessGenerator<'a> {
     ) -> Result<(CircuitProof, Vec<Vec<CommittedPage>>), WitnessError> {
         let mut proof = CircuitProof {
             version: circuit.version.get_proved_version(),
+            shares: None,
             capacity_classes: circuit.capacity_classes.clone(),
             proof: None,
         };
@@ -103,15 +104,21 @@ impl<'a> WitnessGenerator<'a> {
         circuit: &Circuit,
         read: impl FnOnce(&Assignment) -> T,
     ) -> Result<T, WitnessError> {
-        Ok(read(&Assignment {
+        Ok(read(
+            &self.build_assignment(circuit, &self.witnesses.borrow())?,
+        ))
+    }
+
+    /// `witnesses` are the generator's own.
+    pub(crate) fn build_assignment<'b>(
+        &'b self,
+        circuit: &Circuit,
+        witnesses: &'b [Witness],
+    ) -> Result<Assignment<'b>, WitnessError> {
+        Ok(Assignment {
             inputs: circuit.gather_inputs(self.parts)?,
-            witnesses: self
-                .witnesses
-                .borrow()
-                .iter()
-                .map(Witness::as_values)
-                .collect(),
-        }))
+            witnesses: witnesses.iter().map(Witness::as_values).collect(),
+        })
     }
 
     /// Lets a test change values that the prover chooses freely.

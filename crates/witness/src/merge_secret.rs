@@ -56,7 +56,16 @@ impl MergeSecret {
         statement: &MergeStatement,
     ) -> Result<(Vec<IntVector>, Vec<InputUnit>), WitnessError> {
         statement.check_shape(query)?;
-        let pages = statement.list_pages(query.geometry)?;
+        self.open_checked_pages(query.geometry, statement)
+    }
+
+    /// As [`Self::open_pages`], for a `statement` whose shape is valid.
+    pub(crate) fn open_checked_pages(
+        &self,
+        geometry: Geometry,
+        statement: &MergeStatement,
+    ) -> Result<(Vec<IntVector>, Vec<InputUnit>), WitnessError> {
+        let pages = statement.list_pages(geometry)?;
         check_length("secret pages", pages.len(), self.0.len())?;
         let open_page = |(page, secret): (&Page, &SecretColumn)| {
             check_length("blinders", 1, secret.blinders.len())?;
@@ -68,7 +77,7 @@ impl MergeSecret {
         };
         let units: Result<_, WitnessError> = pages.iter().zip(&self.0).map(open_page).collect();
         let units = units?;
-        Ok((self.pad_pages(query.geometry, statement)?, units))
+        Ok((self.pad_pages(geometry, statement)?, units))
     }
 
     /// Returns the rows of each page of `statement`, and checks nothing.

@@ -71,36 +71,7 @@ impl PieceStatementExt for PieceStatement {
     }
 
     fn estimate_outputs(&self, row_count: usize) -> VerifiedPiece {
-        let role = Role::Estimator {
-            is_worst_case: false,
-        };
-        let builder = Builder::new(self.geometry, role);
-        builder.set_fixed_classes(self.has_fixed_classes);
-        let to_table = |mut shape: GroupShape| {
-            shape.max_group_count = shape.max_group_count.min(row_count);
-            let layout = Grouping::new(&builder, &[], &shape).choose_layout();
-            shape.max_group_count = shape.max_group_count.min(shape.count_rows(layout));
-            OutputTable {
-                shape,
-                layout,
-                extreme_bounds: Vec::new(),
-                has_fixed_layout: self.has_fixed_classes,
-            }
-        };
-        let mut tables = Vec::from_iter(list_shapes(self).into_iter().map(to_table));
-        if let (Some(totals), Some(scan)) = (tables.first_mut(), self.scans.first()) {
-            let (shape, extremes) = (scan.compute_shape(), self.partials.extremes.iter());
-            totals.extreme_bounds = extremes.map(|x| shape.key_bounds[x.1.argument]).collect();
-        }
-        let commitments = tables.iter().flat_map(|table| {
-            let page_count = (table.count_rows()).div_ceil(self.geometry.row_capacity(Level::Page));
-            vec![vec![CompressedPoint([0; 48]); page_count]; table.count_columns()]
-        });
-        VerifiedPiece {
-            partials: self.partials.clone(),
-            commitments: commitments.collect(),
-            tables,
-        }
+        estimate_outputs(self, row_count, false)
     }
 
     fn count_possible_groups(&self) -> usize {
@@ -108,6 +79,43 @@ impl PieceStatementExt for PieceStatement {
             .iter()
             .map(GroupShape::count_possible_groups))
         .fold(0, usize::max)
+    }
+}
+
+/// As [`PieceStatementExt::estimate_outputs`], or with the highest classes.
+pub(crate) fn estimate_outputs(
+    statement: &PieceStatement,
+    row_count: usize,
+    is_worst_case: bool,
+) -> VerifiedPiece {
+    let role = Role::Estimator { is_worst_case };
+    let builder = Builder::new(statement.geometry, role);
+    builder.set_fixed_classes(statement.has_fixed_classes);
+    let to_table = |mut shape: GroupShape| {
+        shape.max_group_count = shape.max_group_count.min(row_count);
+        let layout = Grouping::new(&builder, &[], &shape).choose_layout();
+        shape.max_group_count = shape.max_group_count.min(shape.count_rows(layout));
+        OutputTable {
+            shape,
+            layout,
+            extreme_bounds: Vec::new(),
+            has_fixed_layout: statement.has_fixed_classes,
+        }
+    };
+    let mut tables = Vec::from_iter(list_shapes(statement).into_iter().map(to_table));
+    if let (Some(totals), Some(scan)) = (tables.first_mut(), statement.scans.first()) {
+        let (shape, extremes) = (scan.compute_shape(), statement.partials.extremes.iter());
+        totals.extreme_bounds = extremes.map(|x| shape.key_bounds[x.1.argument]).collect();
+    }
+    let commitments = tables.iter().flat_map(|table| {
+        let page_count =
+            (table.count_rows()).div_ceil(statement.geometry.row_capacity(Level::Page));
+        vec![vec![CompressedPoint([0; 48]); page_count]; table.count_columns()]
+    });
+    VerifiedPiece {
+        partials: statement.partials.clone(),
+        commitments: commitments.collect(),
+        tables,
     }
 }
 

@@ -5,11 +5,13 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 use tallyhouse_opening::{BatchVerifier, Commitment};
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{CheckedSlice, FormatRules, Geometry, InvariantError, Level};
+use tallyhouse_primitives::{
+    CheckedSlice, FormatRules, Geometry, InvariantError, Level, codec::Extension,
+};
 use tallyhouse_proof::{Column, Program, Proof, VectorId, check_length};
 
 use super::Role;
-use crate::CircuitError;
+use crate::{CircuitError, merge::joint::Shares};
 
 /// A witness is committed as blocks if it has at least this many, and values of at most these bits.
 /// Wide values slow a piece by 10 to 25%, which only pays in the many pieces of a long scan. See
@@ -83,6 +85,9 @@ impl FormatVersion {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CircuitProof {
     pub version: FormatVersion,
+    /// Set for a joint piece, whose `capacity_classes` are those of its merge.
+    #[serde(with = "Extension::<4>")]
+    pub shares: Option<Box<Shares>>,
     pub capacity_classes: Vec<u8>,
     /// Absent exactly if the program has no tables.
     pub proof: Option<Proof>,
@@ -134,6 +139,9 @@ impl Circuit {
             return Err(CircuitError::MalformedProof(
                 "its version is not that of the table's format",
             ));
+        }
+        if proof.shares.is_some() {
+            return Err(CircuitError::MalformedProof("only a piece can have shares"));
         }
         let expected_count = self.capacity_classes.len();
         check_length(

@@ -4,6 +4,7 @@
 mod aggregates;
 mod inputs;
 pub mod join;
+pub mod joint;
 pub mod noise;
 pub mod ranges;
 mod reduction;

@@ -25,6 +25,7 @@ use self::outputs::build_outputs;
 use crate::{
     CircuitError,
     builder::{Builder, CircuitProof},
+    merge::joint::verify_joint_piece,
     partial::OutputTable,
     query::Partials,
 };
@@ -80,6 +81,9 @@ pub fn verify_piece(
     proof: &PieceProof,
     batch: &mut BatchVerifier,
 ) -> Result<VerifiedPiece, CircuitError> {
+    if let Some(shares) = &proof.0.shares {
+        return verify_joint_piece(statement, &proof.0, shares, batch);
+    }
     let builder = Builder::new(statement.geometry, proof.0.get_verifier_role());
     let tables = build_outputs(&builder, statement)?;
     let context = statement.digest().0;

@@ -35,7 +35,7 @@ pub struct RowTerms {
 pub struct Scan {
     terms: RowTerms,
     /// In non-increasing order of level.
-    units: Vec<UnitShape>,
+    pub(super) units: Vec<UnitShape>,
     fills: Vec<VectorFill>,
     /// See [`DigitColumn::parts`].
     digit_parts: Vec<(Term, usize)>,

@@ -1,5 +1,6 @@
 //! The specialization of a query to a set of units.
 
+mod shares;
 mod time_column;
 
 use std::{cmp::Reverse, collections::BTreeMap};

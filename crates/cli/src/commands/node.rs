@@ -60,6 +60,9 @@ struct Settings {
     /// The memory for cached proofs [default: a tenth of the budget]
     #[arg(long)]
     query_cache_mib: Option<u32>,
+    /// When the nodes of a cluster prove one piece together [default: auto]
+    #[arg(long, value_parser = ["auto", "always", "never"])]
+    joint_proving: Option<String>,
 }
 
 impl Arguments {

@@ -20,6 +20,7 @@ mod fixture;
 mod forgeries;
 mod generations;
 mod joins;
+mod joint_pieces;
 mod known_issues;
 mod mutations;
 mod operator_commands;

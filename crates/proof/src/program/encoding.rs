@@ -9,7 +9,12 @@ impl Program {
     /// Hashes everything but labels and the storage widths of public vectors.
     pub fn compute_digest(&self) -> Digest {
         let parts = (&self.inputs, &self.witnesses, &self.tables);
-        Digest::hash_value("tallyhouse.program.v1", &parts)
+        match self.share_starts.is_empty() {
+            true => Digest::hash_value("tallyhouse.program.v1", &parts),
+            false => {
+                Digest::hash_value("tallyhouse.joint-program.v4", &(parts, &self.share_starts))
+            }
+        }
     }
 }
 

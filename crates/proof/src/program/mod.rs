@@ -1,6 +1,7 @@
 //! The statement language: tables of columns, polynomial constraints and buses.
 
 mod encoding;
+mod shares;
 mod table;
 mod validation;
 
@@ -32,6 +33,9 @@ pub struct Program {
     /// The vectors that the prover commits to before any challenge.
     pub witnesses: Vec<WitnessShape>,
     pub tables: Vec<Table>,
+    /// The first table of each *share* after the first. The tables of one share have their own subtree
+    /// in both fraction trees, so that one prover can compute it without the others' rows.
+    pub share_starts: Vec<usize>,
 }
 
 /// The public size of one unit of an input.

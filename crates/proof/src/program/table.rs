@@ -6,7 +6,7 @@ use serde::Serialize;
 use tallyhouse_field::{Field, Scalar, ScalarExt};
 use tallyhouse_primitives::{I256, IntVector, codec::wide_integer};
 
-use super::Column;
+use super::{Column, VectorId};
 
 /// A polynomial in the columns of the [`Table`] that created it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize)]
@@ -90,6 +90,14 @@ impl Table {
 
     pub fn columns(&self) -> &[Column] {
         &self.columns
+    }
+
+    pub(super) fn renumber_vectors(&mut self, renumber: impl Fn(VectorId) -> VectorId) {
+        for column in &mut self.columns {
+            if let Column::Committed(vector) | Column::Next(vector) = column {
+                *vector = renumber(*vector);
+            }
+        }
     }
 
     pub fn nodes(&self) -> &[Node] {

@@ -13,6 +13,7 @@ pub mod limits {
     /// Derived columns in a chain, of which each reads the one before.
     pub const DERIVATION_DEPTH: usize = 3;
     pub const TABLE_COUNT: usize = 1 << 10;
+    pub const SHARE_COUNT: usize = 8;
     pub const VECTOR_COUNT: usize = 1 << 14;
     pub const COLUMN_COUNT: usize = 1 << 14;
     pub const NODE_COUNT: usize = 1 << 18;
@@ -103,6 +104,10 @@ impl Program {
             return Err(ProgramError::UnsupportedGeometry(geometry));
         }
         check_limit("the table count", self.tables.len(), limits::TABLE_COUNT)?;
+        check_limit("the share count", self.count_shares(), limits::SHARE_COUNT)?;
+        for tables in (0..self.count_shares()).map(|index| self.get_share_tables(index)) {
+            check_limit("a share's first table", tables.start, tables.end)?;
+        }
         let vector_count = self.inputs.len() + self.witnesses.len();
         check_limit("the vector count", vector_count, limits::VECTOR_COUNT)?;
         let mut totals = Totals::default();

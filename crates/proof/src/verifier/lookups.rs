@@ -63,13 +63,15 @@ impl LookupVerifier<'_> {
             .tape
             .add(leaves.numerator, denominator * lambda);
         let mut weights = vec![Scalar::ZERO; self.layout.lookup_groups.len()];
+        let entry_denominators = self.challenges.list_entry_denominators(self.layout);
         for segment in &self.layout.lookup_tree.segments {
             let (point, weight) = segment.split_point(&leaves.point)?;
             claim = claim + lambda * weight;
-            match segment.source {
-                LookupSource::Group(group) => *weights.try_get_mut(group)? = weight,
-                LookupSource::Pushforwards => {
-                    let entries = self.evaluate_entries(point, lambda);
+            match &segment.source {
+                LookupSource::Group(group) => *weights.try_get_mut(*group)? = weight,
+                LookupSource::Pushforwards(range) => {
+                    let denominators = entry_denominators.try_get(range.clone())?;
+                    let entries = self.evaluate_entries(range.start, denominators, point, lambda);
                     claim = self.receiver.tape.add(claim, entries * -weight);
                 }
             }
@@ -93,15 +95,21 @@ impl LookupVerifier<'_> {
         Ok((point, pairs))
     }
 
-    /// Returns `numerator + lambda * denominator` of the pushforwards' leaves at `point`.
-    fn evaluate_entries(&mut self, point: &[Scalar], lambda: Scalar) -> Value {
+    /// Returns `numerator + lambda * denominator` at `point`, for the leaves of the pushforwards from
+    /// `first_entry` on.
+    fn evaluate_entries(
+        &mut self,
+        first_entry: usize,
+        denominators: &[Scalar],
+        point: &[Scalar],
+        lambda: Scalar,
+    ) -> Value {
         let mut weights = build_eq_table(point);
-        weights.truncate(self.pushforwards.len());
-        let denominators = self.challenges.list_entry_denominators(self.layout);
+        weights.truncate(denominators.len());
         let padding = Scalar::ONE - sum_eq_below(point, weights.len());
-        let denominator = compute_dot_product(&weights, &denominators) + padding;
+        let denominator = compute_dot_product(&weights, denominators) + padding;
         let form = Form::Auxiliary {
-            start: self.pushforwards.start,
+            start: self.pushforwards.start + first_entry,
             weights: Weights::Field(weights),
         };
         self.receiver.tape.read_form(form) + lambda * denominator

@@ -46,6 +46,7 @@ pub use memory::{
     LARGE_TREE_BYTES, TreeStorage, estimate_lookup_bytes, estimate_row_sumcheck_bytes,
     estimate_tree_bytes,
 };
+pub use tree::joint::{TreeChannel, count_tree_exchanges};
 
 /// Evaluates `$body` on `$backend`, with `$packed` as its packed type. The listed local variables
 /// are moved into the body.
@@ -132,7 +133,7 @@ impl<'a> FractionTree<'a> {
         level: Option<usize>,
     ) -> Self {
         dispatch!(backend, <'a, 'b, P>(segments: &'b [Segment<'a>], level: Option<usize>) -> FractionTree<'a> {
-            FractionTree(Box::new(tree::TreeProver::<P>::new(segments, level)))
+            FractionTree(Box::new(tree::TreeProver::<P>::new(segments, 0, level)))
         })
     }
 
@@ -169,6 +170,26 @@ impl<'a> FractionTree<'a> {
     pub fn end_layer(&mut self, mu: Scalar) {
         self.0.end_layer(mu);
     }
+}
+
+/// Proves a [`FractionTree`] of `2^depth` leaves together with other provers. `segments` are the leaves
+/// of the subtree at `share_index`, which has `2^share_depth`. Returns the leaf point in index order.
+pub fn prove_joint_tree(
+    backend: Backend,
+    segments: &[Segment],
+    [share_depth, depth]: [usize; 2],
+    share_index: usize,
+    channel: &mut dyn TreeChannel,
+) -> Vec<Scalar> {
+    dispatch!(backend, <'a, 'b, P>(segments: &'b [Segment<'a>], share_depth: usize, depth: usize, share_index: usize, channel: &'b mut dyn TreeChannel) -> Vec<Scalar> {
+        let tree = tree::joint::JointTree {
+            subtree: tree::TreeProver::<P>::new(segments, share_depth, None),
+            share_index,
+            share_bits: depth - share_depth,
+            channel,
+        };
+        tree.prove_layers()
+    })
 }
 
 /// The prover for `sum_row eq(point, row) * polynomial(row)`, in `row_bits` rounds.

@@ -15,7 +15,10 @@ use super::{
     folding::{Folder, UnitValues},
     sender::{MessageKind, Sender},
 };
-use crate::{Values, kernels::build_eq_table};
+use crate::{
+    Values,
+    kernels::{TreeChannel, build_eq_table},
+};
 
 /// Sends the messages that `verifier::check_products` reads.
 pub(crate) fn prove_products(
@@ -23,18 +26,29 @@ pub(crate) fn prove_products(
     tape: &Tape,
     evaluate_claim: &dyn Fn(&Claim) -> Scalar,
 ) {
-    let factors = evaluate_factors(tape, |form| match form {
-        Form::Slot(slot) => sender.auxiliary[*slot],
+    // All provers know the pad. The other forms are sums over their shares.
+    let evaluate_share = |sender: &Sender, form: &Form| match form {
+        Form::Slot(_) => None,
         Form::Auxiliary { start, weights } => {
             let entries = &sender.auxiliary[*start..];
-            match weights {
+            Some(match weights {
                 Weights::Int(weights) => {
                     compute_dot_product(&scale_integers(weights.as_slice(), Scalar::ONE), entries)
                 }
                 Weights::Field(weights) => compute_dot_product(weights, entries),
-            }
+            })
         }
-        Form::Vector(claim) => evaluate_claim(claim),
+        Form::Vector(claim) => Some(evaluate_claim(claim)),
+    };
+    let factors = evaluate_factors(tape, |forms| {
+        let mut sums = Vec::from_iter(forms.iter().filter_map(|x| evaluate_share(sender, x)));
+        sender.sum_values(&mut sums);
+        let mut sums = sums.into_iter();
+        let values = forms.iter().filter_map(|form| match form {
+            Form::Slot(slot) => Some(sender.auxiliary[*slot]),
+            Form::Auxiliary { .. } | Form::Vector(_) => sums.next(),
+        });
+        values.collect()
     });
     let masks = sender.draw_secrets(factors.len());
     let results = factors.iter().map(|[left, right]| left * right);
@@ -54,7 +68,7 @@ pub(crate) fn prove_products(
 pub(super) fn prove_relation(
     sender: &mut Sender,
     layout: &Layout,
-    relation: Relation,
+    mut relation: Relation,
     units: &[UnitValues],
     mut hints: Vec<UnitHint>,
 ) -> OpeningProof {
@@ -64,9 +78,17 @@ pub(super) fn prove_relation(
         layout,
         units,
     };
+    // Zeros without a blinder, such as the units of other provers, add nothing to any message.
+    for group in &mut relation.groups {
+        let is_zero =
+            |x: usize| units[x].values.is_empty() && hints[x] == UnitHint::for_page(Scalar::ZERO);
+        group.units.retain(|(_, index)| !is_zero(*index));
+    }
+    relation.groups.retain(|group| !group.units.is_empty());
     let relation = &folder.share_padding_weights(relation);
     let mut claim = ClosingClaim::new(-relation.constant);
-    let (point, pages) = folder.fold_groups(relation, &mut |coefficients| {
+    let (point, pages) = folder.fold_groups(relation, &mut |mut coefficients| {
+        sender.sum_values(&mut coefficients);
         let masked = [0, 1].map(|index| coefficients[index] + masks[claim.weights.len() + index]);
         masked.iter().for_each(|scalar| sender.send_scalar(*scalar));
         let challenge = sender.transcript.draw_challenge();
@@ -79,17 +101,24 @@ pub(super) fn prove_relation(
     let weights = relation
         .evaluate_weights(&point, &page_table)
         .expect("the layout is valid");
-    let terms = (weights.iter().copied().zip(&pages)).chain([(Scalar::ONE, &masks)]);
+    let mask_weight = Scalar::from(u64::from(sender.opens_common_pages()));
+    let terms = (weights.iter().copied().zip(&pages)).chain([(mask_weight, &masks)]);
     let page = folder.combine_pages(terms.map(|(x, page)| (x, Values::Field(page))).collect());
-    sender.send_scalar(compute_dot_product(&page, &page_table));
+    let mut value = [compute_dot_product(&page, &page_table)];
+    sender.sum_values(&mut value);
+    sender.send_scalar(value[0]);
     prove_masks(sender, &claim, &masks, mask_blinder);
 
     let coefficients = relation
         .list_opening_coefficients(&weights, hints.len())
         .expect("the layout is valid");
-    hints.push(UnitHint::for_page(mask_blinder));
+    hints.push(UnitHint::for_page(mask_blinder * mask_weight));
     let terms: Vec<_> = coefficients.into_iter().zip(&hints).collect();
-    sender.key.open(&terms, &page, &point, &mut sender.rng)
+    let Some(peers) = &mut sender.peers else {
+        return sender.key.open(&terms, &page, &point, &mut sender.rng);
+    };
+    let own_opening = sender.key.open(&terms, &page, &point, &mut peers.own_rng);
+    peers.sum_openings(&own_opening)
 }
 
 /// Sends the messages that `verifier::check_masks` reads.

@@ -23,26 +23,28 @@ const INVALID_INDEX: i32 = i32::MAX;
 const BLOCK_ROWS: usize = 1 << 10;
 const MIN_TASK_BLOCKS: usize = 64;
 
-/// The owned data behind the columns of all tables.
+/// The owned data behind the columns of all tables. Those of other shares have no columns.
 pub(super) struct DerivedColumns {
     /// By table and column. `None` for a column that is borrowed as it is.
     columns: Vec<Vec<Option<ValueVector>>>,
-    /// The index on the first `row_count` rows of each look-up group.
+    /// The index on the first `row_count` rows of each look-up group of the share.
     pub lookup_indexes: Vec<Indexes>,
 }
 
 impl DerivedColumns {
     pub fn new(sender: &mut Sender, layout: &Layout, assignment: &Assignment) -> Self {
         let tables = &layout.program.tables;
-        let derive_table = |table: &Table| {
+        let own_tables = layout.program.get_share_tables(sender.get_share_index());
+        let derive_table = |(index, table): (usize, &Table)| {
             let columns = table.columns().iter();
+            let columns = columns.filter(|_| own_tables.contains(&index));
             (columns.map(|column| derive_column(layout, assignment, table, column))).collect()
         };
         let mut derived = Self {
-            columns: tables.iter().map(derive_table).collect(),
+            columns: tables.iter().enumerate().map(derive_table).collect(),
             lookup_indexes: Vec::new(),
         };
-        for group in &layout.lookup_groups {
+        for group in (layout.lookup_groups.iter()).filter(|x| own_tables.contains(&x.table)) {
             let table = &tables[group.table];
             let data = derived.list_table_columns(layout, assignment, group.table);
             let indexes = compute_indexes(sender.backend, table, &data, group);
@@ -59,7 +61,7 @@ impl DerivedColumns {
             }
             derived.lookup_indexes.push(indexes);
         }
-        for (table_index, table) in tables.iter().enumerate() {
+        for (table_index, table) in own_tables.clone().zip(&tables[own_tables]) {
             for (index, column) in table.columns().iter().enumerate() {
                 if let Column::Derived(definition) = *column {
                     let row_count = find_column_end(layout.geometry, layout.program, table, column);
@@ -103,6 +105,9 @@ pub(super) fn evaluate_claim(
     claim: &Claim,
 ) -> Scalar {
     let column = assignment.get_column(layout.geometry, layout.program, claim.vector);
+    if column.chunks.iter().all(|(_, values)| values.is_empty()) {
+        return Scalar::default();
+    }
     let shifted = (claim.kind == ClaimKind::Next).then(|| shift_column(&column));
     let column = shifted.as_ref().map_or(column, |x| x.as_values().into());
     evaluate_columns(backend, &[&column], &claim.point)[0]

@@ -8,7 +8,9 @@ mod columns;
 mod factors;
 pub(crate) mod folding;
 pub(crate) mod fusion;
+pub(crate) mod joint;
 mod lookups;
+mod peers;
 pub(crate) mod reduction;
 mod rows;
 pub(crate) mod sender;
@@ -23,11 +25,12 @@ use tallyhouse_proof::{
     LengthError, Program, ProgramError, Proof, VectorId, check_unit_counts,
     layout::Layout,
     proof::{FormatVersion, start_transcript},
+    transcript::Transcript,
     verifier::{self, Receiver},
 };
 use tracing::trace_span;
 
-use crate::{Assignment, Values};
+use crate::{Assignment, ChannelError, Values};
 use folding::UnitValues;
 use sender::{Interceptor, Sender};
 
@@ -67,7 +70,7 @@ pub struct ProverOutput {
     pub outputs: Vec<Vec<CommittedPage>>,
 }
 
-/// Arguments of [`prove`] that do not fit the program.
+/// Arguments of [`prove`] that do not fit the program, or the failure of another prover.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProveError {
     #[error(transparent)]
@@ -76,6 +79,8 @@ pub enum ProveError {
     Length(#[from] LengthError),
     #[error("the hint of an input unit has level {actual:?}, expected {expected:?}")]
     HintLevel { expected: Level, actual: Level },
+    #[error(transparent)]
+    Channel(#[from] ChannelError),
 }
 
 /// Proves in zero knowledge that `program` holds for `assignment`, on the current rayon pool.
@@ -114,63 +119,85 @@ impl Prover<'_> {
         assignment: &Assignment,
         inputs: &[Vec<InputUnit>],
     ) -> Result<ProverOutput, ProveError> {
-        const OWN_MESSAGES: &str = "the prover sends every message that the verifier reads";
         let layout = Layout::new(self.key.geometry(), program)?;
         assignment.check_lengths(layout.geometry, program)?;
         check_inputs(program, inputs)?;
         let commitments: Vec<_> = inputs.iter().flatten().map(|x| x.commitment).collect();
-        let mut transcript =
-            start_transcript(self.key.verifier_key(), context, program, &commitments);
-        transcript.challenge_hook = || _ = crate::pass_checkpoint();
-        let mut replay = Receiver::new(transcript.clone(), Default::default(), layout.page_bits());
+        let transcript = start_transcript(self.key.verifier_key(), context, program, &commitments);
         let mut sender = Sender::new(
             self.key,
             self.backend,
-            transcript,
+            transcript.clone(),
             self.rng,
             self.interceptor,
         );
-
-        let mut units = list_unit_values(&layout, assignment);
-        let witness_values = (layout.units.iter().zip(&units).skip(commitments.len()))
-            .map(|(shape, unit)| (shape.level, unit.values));
+        let units = list_unit_values(&layout, assignment);
         let witness_pages = trace_span!("commitments")
-            .in_scope(|| sender.send_units(&witness_values.collect::<Vec<_>>()));
-        reduction::prove_tables(&mut sender, &layout, assignment);
-        let _span = trace_span!("closing").entered();
-        replay.messages.clone_from(&sender.messages);
-        verifier::check_tables(&mut replay, &layout).expect(OWN_MESSAGES);
-        closing::prove_products(&mut sender, &replay.tape, &|claim| {
-            columns::evaluate_claim(self.backend, &layout, assignment, claim)
-        });
-        replay.messages.clone_from(&sender.messages);
-        let relation = verifier::build_relation(&mut replay, &layout).expect(OWN_MESSAGES);
-        sender.transcript = replay.transcript;
-
-        let auxiliary = std::mem::take(&mut sender.auxiliary);
-        units.extend(
-            replay
-                .auxiliary_pages
-                .into_iter()
-                .map(|entries| UnitValues {
-                    values: Values::Field(&auxiliary[entries]),
-                    upper_bits: 0,
-                }),
-        );
-        let hints = (inputs.iter().flatten().map(|unit| unit.hint.clone()))
-            .chain(sender.hints.iter().cloned())
-            .collect();
-        let opening = closing::prove_relation(&mut sender, &layout, relation, &units, hints);
+            .in_scope(|| sender.send_units(&list_witness_units(&layout, &units)));
+        let hints = inputs.iter().flatten().map(|x| x.hint.clone()).collect();
+        let proof = prove_committed(sender, transcript, &layout, assignment, units, hints);
         let outputs = (layout.iterate_outputs())
             .map(|units| (units.map(|index| witness_pages[index - commitments.len()])).collect())
             .collect();
-        let proof = Proof {
-            version: FormatVersion::V1,
-            messages: sender.messages,
-            opening,
-        };
         Ok(ProverOutput { proof, outputs })
     }
+}
+
+/// Sends all messages after the commitments to the witnesses. `first_transcript` has only the statement.
+fn prove_committed(
+    mut sender: Sender,
+    mut first_transcript: Transcript,
+    layout: &Layout,
+    assignment: &Assignment,
+    units: Vec<UnitValues>,
+    mut hints: Vec<UnitHint>,
+) -> Proof {
+    const OWN_MESSAGES: &str = "the prover sends every message that the verifier reads";
+    for transcript in [&mut sender.transcript, &mut first_transcript] {
+        transcript.challenge_hook = || _ = crate::pass_checkpoint();
+    }
+    reduction::prove_tables(&mut sender, layout, assignment);
+    let _span = trace_span!("closing").entered();
+    let mut replay = Receiver::new(
+        first_transcript,
+        sender.messages.clone(),
+        layout.page_bits(),
+    );
+    verifier::check_tables(&mut replay, layout).expect(OWN_MESSAGES);
+    let backend = sender.backend;
+    closing::prove_products(&mut sender, &replay.tape, &|claim| {
+        columns::evaluate_claim(backend, layout, assignment, claim)
+    });
+    replay.messages.clone_from(&sender.messages);
+    let relation = verifier::build_relation(&mut replay, layout).expect(OWN_MESSAGES);
+    sender.transcript = replay.transcript;
+
+    let auxiliary = std::mem::take(&mut sender.auxiliary);
+    let first_pushforward = layout.count_masked_messages();
+    let pushforwards = first_pushforward..first_pushforward + layout.count_pushforward_entries();
+    let mut units = units;
+    hints.extend_from_slice(&sender.hints);
+    for mut entries in replay.auxiliary_pages {
+        if !sender.opens_common_pages() && !pushforwards.contains(&entries.start) {
+            (entries, hints[units.len()]) = (0..0, UnitHint::for_page(Scalar::default()));
+        }
+        units.push(UnitValues {
+            values: Values::Field(&auxiliary[entries]),
+            upper_bits: 0,
+        });
+    }
+    let opening = closing::prove_relation(&mut sender, layout, relation, &units, hints);
+    Proof {
+        version: FormatVersion::V1,
+        messages: sender.messages,
+        opening,
+    }
+}
+
+fn list_witness_units<'a>(layout: &Layout, units: &[UnitValues<'a>]) -> Vec<(Level, Values<'a>)> {
+    let input_count = units.len() - layout.count_witness_units();
+    let witnesses = layout.units.iter().zip(units).skip(input_count);
+    (witnesses.map(|(shape, unit)| (shape.level, unit.values))).collect()
 }
 
 fn check_inputs(program: &Program, inputs: &[Vec<InputUnit>]) -> Result<(), ProveError> {

@@ -1,10 +1,12 @@
 //! The messages that reduce a program to linear assertions.
 
+use std::ops::Range;
+
 use tallyhouse_field::{Backend, Challenge, Field, Scalar};
 use tallyhouse_primitives::IntVector;
 use tallyhouse_proof::{
     fractions::{BusChallenges, Combination},
-    layout::Layout,
+    layout::{Layout, Tree},
     program::Table,
     variables::LANE_BITS,
 };
@@ -19,14 +21,16 @@ use super::{
 use crate::{
     Assignment, Values,
     columns::ColumnData,
-    kernels::{FractionTree, Leaves, Polynomial, Segment},
+    kernels::{FractionTree, Leaves, Polynomial, Segment, TreeChannel, prove_joint_tree},
 };
 
-/// The data of every column of a program.
+/// The data of every column of the prover's share of a program.
 pub(super) struct Tables<'a> {
     pub backend: Backend,
     pub layout: &'a Layout<'a>,
-    /// The program's tables with their fused nodes, whose values follow the tables' own columns.
+    /// The indexes of the share's tables in the program. The lists below start at the first.
+    pub own_tables: Range<usize>,
+    /// The tables with their fused nodes, whose values follow the tables' own columns.
     fused_tables: Vec<Table>,
     pub columns: Vec<Vec<ColumnData<'a>>>,
 }
@@ -35,19 +39,23 @@ pub(super) struct Tables<'a> {
 pub(super) fn prove_tables(sender: &mut Sender, layout: &Layout, assignment: &Assignment) {
     let _span = trace_span!("columns").entered();
     let derived = DerivedColumns::new(sender, layout, assignment);
-    let mut columns: Vec<_> = (0..layout.program.tables.len())
+    let own_tables = layout.program.get_share_tables(sender.get_share_index());
+    let mut columns: Vec<_> = (own_tables.clone())
         .map(|table| derived.list_table_columns(layout, assignment, table))
         .collect();
-    let (fused_tables, fused_vectors): (Vec<_>, Vec<_>) =
-        (layout.program.tables.iter().zip(&columns))
-            .map(|(table, columns)| fuse_nodes(sender.backend, table, columns))
-            .unzip();
+    let (fused_tables, fused_vectors): (Vec<_>, Vec<_>) = (layout.program.tables
+        [own_tables.clone()]
+    .iter()
+    .zip(&columns))
+    .map(|(table, columns)| fuse_nodes(sender.backend, table, columns))
+    .unzip();
     for (columns, vectors) in columns.iter_mut().zip(&fused_vectors) {
         append_columns(columns, vectors);
     }
     let tables = Tables {
         backend: sender.backend,
         layout,
+        own_tables,
         fused_tables,
         columns,
     };
@@ -62,6 +70,19 @@ pub(super) fn prove_tables(sender: &mut Sender, layout: &Layout, assignment: &As
         .expect("the layout is valid");
     let table_points = tables.prove_rows(sender, polynomials, leaf_point);
     prove_pushforwards(sender, layout, &derived.lookup_indexes, &table_points);
+}
+
+/// As [`prove_fraction_tree`], for the `segments` of the prover's share of `tree`.
+pub(super) fn prove_tree_share<S>(
+    sender: &mut Sender,
+    tree: &Tree<S>,
+    segments: &[Segment],
+) -> Vec<Scalar> {
+    if tree.depth == tree.share_depth {
+        return prove_fraction_tree(sender, segments);
+    }
+    let (depths, share_index) = ([tree.share_depth, tree.depth], sender.get_share_index());
+    prove_joint_tree(sender.backend, segments, depths, share_index, sender)
 }
 
 /// Proves that the fractions of `segments` sum to zero, and returns the leaf point.
@@ -82,8 +103,7 @@ pub(crate) fn prove_fraction_tree(sender: &mut Sender, segments: &[Segment]) -> 
             tree.bind(challenge);
             point.push(challenge.value());
         }
-        sender.send_masked(MessageKind::Children, &mut tree.get_children());
-        let mu = sender.transcript.draw_scalar();
+        let mu = sender.send_children(tree.get_children());
         tree.end_layer(mu);
         point.insert(0, mu);
     }
@@ -98,6 +118,7 @@ pub(super) fn send_round(sender: &mut Sender, coefficients: &mut [Scalar]) -> Ch
 
 impl Tables<'_> {
     pub fn bind_columns(&self, table: usize, combination: Combination) -> Polynomial<'_> {
+        let table = table - self.own_tables.start;
         Polynomial {
             table: &self.fused_tables[table],
             columns: &self.columns[table],
@@ -115,8 +136,9 @@ impl Tables<'_> {
         for (columns, stored) in columns.iter_mut().zip(&stored) {
             append_columns(columns, &stored.vectors);
         }
-        let segments = self.layout.bus_tree.segments.iter().map(|segment| {
-            let (table, interaction) = segment.source;
+        let tree = &self.layout.bus_tree;
+        let segments = tree.iterate_share(sender.get_share_index()).map(|segment| {
+            let (table, interaction) = (segment.source.0 - self.own_tables.start, segment.source.1);
             let [numerator, denominator] = challenges.build_fraction(interaction).map(|part| {
                 let Combination { constant, terms } = stored[table].replace_roots(part);
                 Leaves::Polynomial(Polynomial {
@@ -132,7 +154,7 @@ impl Tables<'_> {
                 denominator,
             }
         });
-        prove_fraction_tree(sender, &Vec::from_iter(segments))
+        prove_tree_share(sender, tree, &Vec::from_iter(segments))
     }
 }
 

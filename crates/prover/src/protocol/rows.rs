@@ -11,7 +11,7 @@ use super::{
     reduction::{Tables, send_round},
     sender::{MessageKind, Sender},
 };
-use crate::kernels::{RowSumcheck, evaluate_columns};
+use crate::kernels::{RowSumcheck, TreeChannel, evaluate_columns};
 
 impl Tables<'_> {
     /// Proves the sum of `polynomials` at `point`. Returns the last point of each table.
@@ -26,6 +26,7 @@ impl Tables<'_> {
             Vec::from_iter(tables.iter().map(|x| point[..x.row_bits as usize].to_vec()));
         for layer in &self.layout.layers {
             point = self.prove_layer(sender, layer, polynomials, &point);
+            let mut inputs = Vec::new();
             for (index, (part, table_point)) in
                 layer.tables.iter().zip(&mut table_points).enumerate()
             {
@@ -34,15 +35,29 @@ impl Tables<'_> {
                 }
                 let columns = part.inputs.iter().map(|[input, _]| {
                     match tables[index].nodes()[input.index()] {
-                        Node::Column(column) => &self.columns[index][column],
+                        Node::Column(column) => {
+                            &self.columns[index - self.own_tables.start][column]
+                        }
                         _ => unreachable!("a layer's inputs are columns"),
                     }
                 });
-                if !part.inputs.is_empty() {
-                    let mut values =
-                        evaluate_columns(self.backend, &Vec::from_iter(columns), table_point);
-                    sender.send_masked(MessageKind::LayerInputs, &mut values);
-                }
+                inputs.extend(
+                    match self.own_tables.contains(&index) && !part.inputs.is_empty() {
+                        true => {
+                            evaluate_columns(self.backend, &Vec::from_iter(columns), table_point)
+                        }
+                        false => vec![Scalar::ZERO; part.inputs.len()],
+                    },
+                );
+            }
+            sender.sum_values(&mut inputs);
+            let mut inputs = &mut inputs[..];
+            for part in layer.tables.iter().filter(|part| !part.inputs.is_empty()) {
+                let values = inputs.split_off_mut(..part.inputs.len());
+                sender.send_masked(
+                    MessageKind::LayerInputs,
+                    values.expect("each input has a value"),
+                );
             }
             polynomials = combine_inputs(layer, &mut sender.transcript);
         }
@@ -58,7 +73,7 @@ impl Tables<'_> {
         point: &[Scalar],
     ) -> Vec<Scalar> {
         let mut sumchecks: Vec<(usize, RowSumcheck)> = (combinations.into_iter().enumerate())
-            .filter(|(table, _)| layer.tables[*table].degree > 0)
+            .filter(|(table, _)| layer.tables[*table].degree > 0 && self.own_tables.contains(table))
             .map(|(table, combination)| {
                 let polynomial = self.bind_columns(table, combination);
                 let point = &point[..polynomial.table.row_bits as usize];
@@ -78,6 +93,7 @@ impl Tables<'_> {
             for sumcheck in &mut active {
                 (sums.iter_mut().zip(sumcheck.compute_round())).for_each(|(sum, x)| *sum += x);
             }
+            sender.sum_values(&mut sums);
             let challenge = send_round(sender, &mut sums);
             (active.into_iter()).for_each(|sumcheck| sumcheck.bind(challenge));
             next_point[coordinate] = challenge.value();

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use rand::CryptoRng;
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 use tallyhouse_commit::{Commitment, ProverKey, Scalars, UnitHint};
@@ -9,7 +10,7 @@ use tallyhouse_field::{Backend, Field, Scalar};
 use tallyhouse_primitives::Level;
 use tallyhouse_proof::{proof::Messages, transcript::Transcript};
 
-use super::CommittedPage;
+use super::{CommittedPage, InputUnit, peers::Peers};
 use crate::Values;
 
 /// Smaller batches would not fill the lanes of the multi-scalar multiplication.
@@ -54,6 +55,8 @@ pub(crate) struct Sender<'a> {
     pub auxiliary: Vec<Scalar>,
     unused_pad: Range<usize>,
     pub interceptor: Interceptor<'a>,
+    /// Set if the program has several shares.
+    pub peers: Option<Peers<'a>>,
 }
 
 impl<'a> Sender<'a> {
@@ -74,7 +77,17 @@ impl<'a> Sender<'a> {
             auxiliary: Vec::new(),
             unused_pad: 0..0,
             interceptor,
+            peers: None,
         }
+    }
+
+    pub fn get_share_index(&self) -> usize {
+        (self.peers.as_ref()).map_or(0, |peers| peers.channel.get_share_index())
+    }
+
+    /// All provers know the pads and the products, so only one adds them to the opening.
+    pub fn opens_common_pages(&self) -> bool {
+        self.get_share_index() == 0
     }
 
     pub fn draw_secrets(&mut self, count: usize) -> Vec<Scalar> {
@@ -95,25 +108,12 @@ impl<'a> Sender<'a> {
 
     /// Commits to each of `units` with a fresh blinder.
     pub fn send_units(&mut self, units: &[(Level, Values)]) -> Vec<CommittedPage> {
-        let blinders = self.draw_secrets(units.len());
-        let blinded_units = Vec::from_iter(units.iter().zip(blinders));
-        let task_size = (units.len().div_ceil(rayon::current_num_threads())).max(MIN_TASK_PAGES);
-        let runs = blinded_units.chunk_by(|(left, _), (right, _)| left.0 == right.0);
-        let tasks = Vec::from_iter(runs.flat_map(|run| run.chunks(task_size)));
-        let commit_task = |task: &[(&(Level, Values), Scalar)]| {
-            let vectors = task.iter().map(|((_, values), blinder)| match *values {
-                Values::Int(values) => (Scalars::Integers(values), *blinder),
-                Values::Field(values) => (Scalars::Field(values), *blinder),
-            });
-            self.key.commit_units(task[0].0.0, &Vec::from_iter(vectors))
-        };
-        let committed: Vec<_> = tasks.into_par_iter().flat_map_iter(commit_task).collect();
-        (committed.into_iter())
-            .map(|(commitment, hint)| self.send_commitment(commitment, hint))
+        (commit_units(self.key, units, &mut self.rng).into_iter())
+            .map(|unit| self.send_commitment(unit.commitment, unit.hint))
             .collect()
     }
 
-    fn send_commitment(&mut self, commitment: Commitment, hint: UnitHint) -> CommittedPage {
+    pub fn send_commitment(&mut self, commitment: Commitment, hint: UnitHint) -> CommittedPage {
         let blinder = hint.blinder();
         self.transcript.absorb_value(&commitment);
         self.messages.commitments.push(commitment);
@@ -131,7 +131,11 @@ impl<'a> Sender<'a> {
         length: usize,
         kind: Option<MessageKind>,
     ) -> (Vec<Scalar>, Scalar) {
-        let prefix = self.key.take_random_prefix(length);
+        let prefix = match self.peers {
+            None => self.key.take_random_prefix(length),
+            // All provers must have the same masks.
+            Some(_) => Default::default(),
+        };
         let prefix_length = prefix.values().len();
         let mut masks = [prefix.values(), &self.draw_secrets(length - prefix_length)].concat();
         if let Some(kind) = kind {
@@ -154,6 +158,29 @@ impl<'a> Sender<'a> {
         self.auxiliary.extend(&*values);
     }
 
+    /// As [`Self::send_auxiliary`], for the sum of the provers' `values`. Each has only `own_entries`.
+    pub fn send_pushforwards(&mut self, values: &mut [Scalar], own_entries: Range<usize>) {
+        let Some(peers) = &mut self.peers else {
+            return self.send_auxiliary(MessageKind::Pushforwards, values);
+        };
+        let capacity = self.key.geometry().row_capacity(Level::Page);
+        let own_pages = own_entries.start / capacity..own_entries.end.div_ceil(capacity);
+        let pages = values.chunks(capacity).enumerate().map(|(index, page)| {
+            let page = if own_pages.contains(&index) {
+                page
+            } else {
+                &[]
+            };
+            (Level::Page, Values::Field(page))
+        });
+        let own_units = commit_units(self.key, &Vec::from_iter(pages), &mut peers.own_rng);
+        let sums = peers.sum_commitments(own_units.iter().map(|x| x.commitment).collect());
+        for (commitment, own) in sums.into_iter().zip(own_units) {
+            self.send_commitment(commitment, own.hint);
+        }
+        self.auxiliary.extend(&*values);
+    }
+
     pub fn send_pad(&mut self, length: usize) {
         self.unused_pad = self.auxiliary.len()..self.auxiliary.len() + length;
         let (pad, _) = self.send_masks(length, Some(MessageKind::Pad));
@@ -168,4 +195,26 @@ impl<'a> Sender<'a> {
             self.send_scalar(*value + self.auxiliary[slot]);
         }
     }
+}
+
+/// Commits to each of `units` with a fresh blinder.
+pub(super) fn commit_units(
+    key: &ProverKey,
+    units: &[(Level, Values)],
+    rng: &mut impl CryptoRng,
+) -> Vec<InputUnit> {
+    let blinders = std::iter::repeat_with(|| Scalar::random(&mut *rng));
+    let blinded_units = Vec::from_iter(units.iter().zip(blinders));
+    let task_size = (units.len().div_ceil(rayon::current_num_threads())).max(MIN_TASK_PAGES);
+    let runs = blinded_units.chunk_by(|(left, _), (right, _)| left.0 == right.0);
+    let tasks = Vec::from_iter(runs.flat_map(|run| run.chunks(task_size)));
+    let commit_task = |task: &[(&(Level, Values), Scalar)]| {
+        let vectors = task.iter().map(|((_, values), blinder)| match *values {
+            Values::Int(values) => (Scalars::Integers(values), *blinder),
+            Values::Field(values) => (Scalars::Field(values), *blinder),
+        });
+        key.commit_units(task[0].0.0, &Vec::from_iter(vectors))
+    };
+    let committed = tasks.into_par_iter().flat_map_iter(commit_task);
+    (committed.map(|(commitment, hint)| InputUnit { commitment, hint })).collect()
 }

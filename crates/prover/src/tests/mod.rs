@@ -6,6 +6,7 @@ mod completeness;
 mod estimates;
 mod generator;
 mod instance;
+mod joint;
 mod layers;
 mod soundness;
 mod validation;

@@ -16,6 +16,7 @@ mod size_check;
 mod strategy;
 mod stream;
 mod tail;
+mod teams;
 mod tree;
 
 use std::{

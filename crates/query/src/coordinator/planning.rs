@@ -228,14 +228,21 @@ impl QueryService {
         Ok(task.into())
     }
 
-    /// Returns smaller pieces for a task of several units that no node has proved: one for each set
-    /// of holders, or else for each segment, or else for each half.
+    /// Returns smaller pieces for a task of several units that no node has proved: its shares, or one
+    /// for each set of holders, or else for each segment, or else for each half.
     pub(super) fn split_task(
         &self,
         task: &PieceTask,
         row_cost: RowCost,
     ) -> Result<Vec<Arc<PieceTask>>, RpcError> {
         let query = &task.query;
+        if let Some(team) = &task.team {
+            self.scheduler.record_team_failure(team.nodes[0].cluster);
+            let shares = team.shares.iter().cloned();
+            return shares
+                .map(|x| self.build_task(query, x, row_cost))
+                .collect();
+        }
         let mut parts = self.describe_units(query, &task.piece.units);
         parts.sort_by(|left, right| left.holders.cmp(&right.holders));
         let get_segment = |part: &PieceUnits| query.get_segment(part.units[0].id);

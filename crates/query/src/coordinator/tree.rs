@@ -24,9 +24,9 @@ use super::{
 use crate::{
     admission::AdmittedQuery,
     messages::MergeInput,
-    scheduler::{Job, JobCost, JobService, TaskKind},
+    scheduler::{JobCost, JobService, TaskKind},
     service::QueryService,
-    worker::{CheckedPiece, MergeJob, PieceTask},
+    worker::{CheckedPiece, JointJob, MergeJob, PieceTask},
 };
 
 /// After this time, another node proves the streamed units that this one lacks.
@@ -89,14 +89,15 @@ impl QueryService {
         let plan = {
             let (service, query) = (self.clone(), query.clone());
             let (units, history) = (units.clone(), history.clone());
-            move || service.plan_pieces(&query, &units, &history)
+            move || {
+                let plan = service.plan_pieces(&query, &units, &history)?;
+                Ok::<_, RpcError>((service.list_joint_options(&query, &plan.tasks)?, plan))
+            }
         };
         let plan = (self.scheduler).run_task(ticket, TaskKind::Plan, JobCost::SHORT, plan);
-        let plan = plan.await??;
+        let (options, mut plan) = plan.await??;
         ticket.end_stage("plan");
-        let missing = (plan.tasks.iter()).filter(|x| !self.checked_pieces.has_key(&x.cache_key));
-        let jobs: Vec<_> = missing.map(|x| x.describe()).collect::<Result<_, _>>()?;
-        (self.scheduler.admit_jobs(ticket, &jobs, plan.final_cost)).await?;
+        plan.tasks = (self.admit_tasks(&query, plan.tasks, options, plan.final_cost)).await?;
         ticket.end_stage("admit");
         query.check_header_age(&self.chain)?;
 
@@ -251,6 +252,9 @@ impl TreeProver {
         obtain_parts: impl Future<Output = Result<T, RpcError>> + Send,
     ) -> Result<T, RpcError> {
         let (service, has_parts) = (&self.service, task.piece.units.len() > 1);
+        if let Some(job) = JointJob::for_task(task) {
+            return service.obtain_job_or(job, convert, obtain_parts).await;
+        }
         // The units of one segment have the same holders, so their parts only help to save memory.
         if self.query.find_only_segment(&task.piece).is_none()
             || has_parts && task.cost.memory_bytes > self.get_max_job_bytes() / 8

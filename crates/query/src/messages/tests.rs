@@ -92,6 +92,9 @@ fn load_probes_keep_their_encoding() {
 fn encodings_match_their_pins() {
     tallyhouse_fuzz::pin_calls!(
         RunJob<Arc<MergeInput<ProvedRange>>>,
+        RunJob<JointPieceId>,
+        ProveShare,
+        SendShareMessage,
         crate::audit::generations::FingerprintId
     )
     .check_suite("jobs");

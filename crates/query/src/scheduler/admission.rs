@@ -15,13 +15,14 @@ use tallyhouse_runtime::Consumer;
 use tokio::time::{Instant, sleep_until};
 
 use super::{
-    JobCost, JobDescription, Scheduler, TaskKind, Ticket,
+    JobCost, JobDescription, JobGroup, Scheduler, TaskKind, TeamChoice, Ticket,
     cost_model::WorkClass,
     intake::QuerySlot,
     jobs::compute_hedge_delay,
     load::{Capacity, RANK_COUNT},
     messages::JobState,
     placement::{Assignment, Candidate, Placement, assign_jobs},
+    teams::choose_teams,
 };
 
 /// A shorter job costs less to run here than to transfer and verify.
@@ -37,6 +38,38 @@ struct Forecast {
     query_seconds: f64,
     capacities: BTreeMap<NodeId, Capacity>,
     assignment: Assignment,
+    /// One for each group of jobs.
+    teams: Vec<Option<TeamChoice>>,
+}
+
+/// What each probed node has reported of the jobs that it could run.
+type JobStates = BTreeMap<NodeId, BTreeMap<Digest, JobState>>;
+
+fn get_joint_state(states: &JobStates, key: Digest, team: &[NodeId]) -> JobState {
+    let state = team.last().and_then(|leader| states.get(leader)?.get(&key));
+    state.copied().unwrap_or(JobState::Missing)
+}
+
+impl Forecast {
+    /// Chooses the teams of `groups`, and moves their `jobs` to them.
+    fn assign_teams(&mut self, groups: &[JobGroup], mut jobs: Vec<Candidate>, states: &JobStates) {
+        self.teams = choose_teams(groups, &jobs, &self.assignment.placements, &self.capacities);
+        let chosen = groups.iter().zip(&self.teams);
+        let chosen = chosen.filter_map(|(group, team)| Some((group, team.as_ref()?)));
+        for (group, team) in chosen.clone() {
+            let is_shared = get_joint_state(states, group.key, &team.nodes) != JobState::Missing;
+            for (index, node) in group.job_indexes.iter().zip(&team.nodes) {
+                (jobs[*index].holders, jobs[*index].cached_at) =
+                    (vec![*node], is_shared.then_some(*node));
+            }
+        }
+        self.assignment = assign_jobs(&jobs, &self.capacities);
+        for (group, team) in chosen {
+            for index in &group.job_indexes {
+                self.assignment.placements[*index].expected_seconds = team.expected_seconds;
+            }
+        }
+    }
 }
 
 /// Delays a client's hedge until its first coordinator is late for a query of `expected_seconds`,
@@ -80,12 +113,14 @@ impl Scheduler {
     }
 
     /// Places the missing `jobs` of a query, or refuses it. `final_step` follows them on this node.
+    /// Returns a team for those of `groups` whose joint job replaces their jobs.
     pub async fn admit_jobs(
         &self,
         ticket: &Ticket,
         jobs: &[JobDescription],
+        groups: &[JobGroup],
         final_step: JobCost,
-    ) -> Result<(), RpcError> {
+    ) -> Result<Vec<Option<TeamChoice>>, RpcError> {
         for cost in jobs.iter().map(|job| &job.cost).chain([&final_step]) {
             self.check_memory(*cost)?;
         }
@@ -108,9 +143,13 @@ impl Scheduler {
             placements.map(|x| x.expected_seconds).fold(0.0, f64::max)
                 + capacity.estimate_deadline(later_seconds, final_seconds)
         };
-        let mut forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
+        let mut forecast = self
+            .forecast_jobs(ticket, jobs, groups, later_seconds)
+            .await;
         if defer_hedge(ticket, estimate_latency(&forecast)).await {
-            forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
+            forecast = self
+                .forecast_jobs(ticket, jobs, groups, later_seconds)
+                .await;
         }
         let machine_seconds = &forecast.assignment.machine_seconds;
         let final_capacity = self.estimate_capacity(self.node, ticket, later_seconds);
@@ -131,6 +170,8 @@ impl Scheduler {
         tracing::debug!(
             statement = ticket.log_id,
             job_count = jobs.len(),
+            group_count = groups.len(),
+            team_count = forecast.teams.iter().flatten().count(),
             worker_count = machine_seconds.len(),
             predicted_cpu_ms = (query_seconds * 1e3) as u64,
             predicted_ms = (estimate_latency(&forecast) * 1e3) as u64,
@@ -143,7 +184,14 @@ impl Scheduler {
         state.final_estimate = Some(final_step.cpu_time);
         let keys = jobs.iter().map(|job| job.key);
         (state.placements).extend(keys.zip(forecast.assignment.placements));
-        Ok(())
+        // A joint job gets the placement of its leader's share. If it fails, its shares are placed anew.
+        for (group, _) in groups.iter().zip(&forecast.teams).filter(|x| x.1.is_some()) {
+            for index in &group.job_indexes {
+                let placement = state.placements.remove(&jobs[*index].key);
+                state.placements.extend(placement.map(|x| (group.key, x)));
+            }
+        }
+        Ok(forecast.teams)
     }
 
     /// Refuses a job of `ticket` if this machine's backlog for it exceeds `max_backlog_ms`.
@@ -232,6 +280,7 @@ impl Scheduler {
         &self,
         ticket: &Ticket,
         jobs: &[JobDescription],
+        groups: &[JobGroup],
         later_seconds: f64,
     ) -> Forecast {
         let build_candidate = |job| self.build_candidate(ticket, TaskKind::Piece, job);
@@ -242,7 +291,15 @@ impl Scheduler {
                 keys.entry(*node).or_default().push(job.key);
             }
         }
-        let total_seconds: f64 = candidates.iter().map(|job| job.cpu_seconds).sum();
+        for group in groups {
+            for leader in group.teams.iter().filter_map(|team| team.last()) {
+                (keys.entry(*leader)).and_modify(|keys| keys.push(group.key));
+            }
+        }
+        let total_seconds = match groups.iter().any(|group| group.is_preferred) {
+            true => f64::INFINITY,
+            false => candidates.iter().map(|job| job.cpu_seconds).sum(),
+        };
         let probes = (keys.into_iter()).map(|(node, keys)| async move {
             (
                 node,
@@ -266,7 +323,51 @@ impl Scheduler {
             query_seconds +=
                 JOB_OVERHEAD_SECONDS + if is_free { 0.0 } else { candidate.cpu_seconds };
         }
-        self.forecast_candidates(ticket, &candidates, query_seconds)
+        let mut groups = groups.to_vec();
+        for group in &mut groups {
+            if self.narrow_teams(group, &candidates, &states) == JobState::Cached
+                && ticket.client_wait.is_zero()
+            {
+                query_seconds -=
+                    (group.job_indexes.iter().map(|x| candidates[*x].cpu_seconds)).sum::<f64>();
+            }
+        }
+        let mut forecast = self.forecast_candidates(ticket, &candidates, query_seconds);
+        if !groups.is_empty() {
+            forecast.assign_teams(&groups, candidates, &states);
+        }
+        forecast
+    }
+
+    /// Keeps the teams of `group` whose nodes have all answered their probe with `states`, or else the one
+    /// that has its joint piece. Returns the state of that piece.
+    fn narrow_teams(
+        &self,
+        group: &mut JobGroup,
+        jobs: &[Candidate],
+        states: &JobStates,
+    ) -> JobState {
+        let indexes = &group.job_indexes;
+        let can_prove = |(node, index): (&NodeId, &usize)| {
+            jobs[*index].holders.contains(node) && !states[node].is_empty()
+        };
+        group.teams.retain(|team| {
+            team.iter().zip(indexes).all(can_prove)
+                && (group.is_preferred || !self.failed_teams.is_avoided(team[0].cluster))
+        });
+        let get_state = |team: &Vec<NodeId>| get_joint_state(states, group.key, team);
+        let state = group
+            .teams
+            .iter()
+            .map(get_state)
+            .min()
+            .unwrap_or(JobState::Missing);
+        let has_cached_share = indexes.iter().any(|x| jobs[*x].cached_at.is_some());
+        group.is_preferred |= state != JobState::Missing;
+        group.teams.retain(|team| {
+            get_state(team) == state && (state != JobState::Missing || !has_cached_share)
+        });
+        state
     }
 
     fn forecast_candidates(
@@ -289,6 +390,7 @@ impl Scheduler {
             query_seconds,
             assignment: assign_jobs(jobs, &capacities),
             capacities,
+            teams: Vec::new(),
         }
     }
 

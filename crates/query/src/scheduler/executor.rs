@@ -4,6 +4,7 @@
 //! stop it anywhere, and the I/O threads would then wait for the locks that it holds.
 
 use std::{
+    cell::RefCell,
     collections::HashMap,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::{
@@ -24,12 +25,18 @@ use super::background::{TaskTimes, ThreadClock};
 /// The payload with which a cancelled task unwinds.
 pub struct TaskCancelled;
 
+thread_local! {
+    /// That of the last task whose `work` this thread has called.
+    static CURRENT_GATE: RefCell<Arc<Gate>> = RefCell::default();
+}
+
 /// The scheduler's control over one task.
 #[derive(Default)]
 pub struct Gate {
     pool_size: SetOnce<usize>,
     thread_count: AtomicUsize,
     is_cancelled: AtomicBool,
+    is_blocked: AtomicBool,
     change_lock: Mutex<()>,
     change: Condvar,
 }
@@ -57,6 +64,19 @@ pub struct Executor {
 }
 
 impl Gate {
+    pub fn get_current() -> Arc<Self> {
+        CURRENT_GATE.with_borrow(Arc::clone)
+    }
+
+    /// A blocked task waits for another node, and gets no cores.
+    pub fn set_blocked(&self, is_blocked: bool) {
+        self.is_blocked.store(is_blocked, Ordering::Relaxed);
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked.load(Ordering::Relaxed)
+    }
+
     pub fn signal_start(&self, pool_size: usize) {
         _ = self.pool_size.set(pool_size);
     }
@@ -143,9 +163,10 @@ impl Executor {
         work: impl FnOnce() -> T + Send + 'static,
         finish: impl FnOnce(Option<T>, Duration) + Send + 'static,
     ) {
-        *pool.gate.write() = gate;
+        *pool.gate.write() = gate.clone();
         let (executor, used_pool) = (self.clone(), pool.clone());
         pool.threads.spawn(move || {
+            CURRENT_GATE.set(gate);
             let sum_cpu_time =
                 || -> Duration { rayon::broadcast(|_| get_thread_cpu_time()).iter().sum() };
             let start_time = sum_cpu_time();

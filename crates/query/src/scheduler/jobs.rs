@@ -30,7 +30,7 @@ use super::{
 /// Work is late after this time, plus twice the time that it was expected to take.
 const HEDGE_MARGIN: Duration = Duration::from_millis(300);
 /// Only bounds a leak. A job ends when its client leaves, it stalls, or its worker ignores probes.
-const JOB_TIMEOUT: Duration = Duration::from_secs(3_600);
+pub(crate) const JOB_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 tokio::task_local! {
     /// The kind of the job that is running, and the CPU time of its tasks of that kind.
@@ -142,7 +142,7 @@ impl From<RpcError> for JobError {
     }
 }
 
-pub(super) fn compute_hedge_delay(expected_seconds: f64) -> Duration {
+pub(crate) fn compute_hedge_delay(expected_seconds: f64) -> Duration {
     HEDGE_MARGIN + Duration::from_secs_f64((2.0 * expected_seconds).min(JOB_TIMEOUT.as_secs_f64()))
 }
 
@@ -159,6 +159,44 @@ pub(crate) async fn join_jobs<T>(
     Ok(outputs.into_values().collect())
 }
 
+impl Scheduler {
+    /// Returns a call for `worker` that carries the rank of `ticket`.
+    pub(crate) fn build_job_call<I>(
+        &self,
+        ticket: &Ticket,
+        worker: NodeId,
+        request: Bytes,
+        id: I,
+    ) -> RunJob<I> {
+        let time_ratio = self.get_time_ratio(worker);
+        let state = ticket.state.lock();
+        RunJob {
+            request,
+            id,
+            query_cpu_ms: (state.query_seconds * time_ratio * 1e3) as u32,
+            max_backlog_ms: None,
+            later_cpu_ms: (state.later_seconds * time_ratio * 1e3) as u32,
+            weight: self.can_send_hints().then(|| state.weight.to_message()),
+        }
+    }
+
+    /// Gives `ticket` the rank that `call` carries.
+    pub(crate) fn adopt_rank<I>(
+        &self,
+        ticket: &Ticket,
+        coordinator: Option<NodeId>,
+        call: &RunJob<I>,
+    ) -> Result<(), RpcError> {
+        let mut state = ticket.state.lock();
+        state.query_seconds = f64::from(call.query_cpu_ms) / 1e3;
+        state.later_seconds = f64::from(call.later_cpu_ms) / 1e3;
+        if let Some(weight) = call.weight {
+            state.weight = (self.waiter_counts).receive_weight(require_node(coordinator)?, weight);
+        }
+        Ok(())
+    }
+}
+
 /// Serves jobs of type `J` to other nodes.
 pub(crate) fn register_job<J: Job>(router: &Router, service: &Arc<J::Service>) {
     router.register_method(service, serve_job::<J>);
@@ -169,16 +207,10 @@ async fn serve_job<J: Job>(
     peer: Option<NodeId>,
     call: RunJob<J::Id>,
 ) -> Result<JobReply<<J::Id as JobId>::Output>, RpcError> {
-    let query = service.admit_forwarded_query(peer, call.request).await?;
-    {
-        let mut state = J::Service::get_ticket(&query).state.lock();
-        state.query_seconds = f64::from(call.query_cpu_ms) / 1e3;
-        state.later_seconds = f64::from(call.later_cpu_ms) / 1e3;
-        if let Some(weight) = call.weight {
-            let waiter_counts = &service.scheduler().waiter_counts;
-            state.weight = waiter_counts.receive_weight(require_node(peer)?, weight);
-        }
-    }
+    let query = service
+        .admit_forwarded_query(peer, call.request.clone())
+        .await?;
+    (service.scheduler()).adopt_rank(J::Service::get_ticket(&query), peer, &call)?;
     let job = J::from_id(&service, query.clone(), call.id).await?;
     let result = run_measured(&service, job, call.max_backlog_ms).await;
     // An exceeded limit depends on the rows, so it is withheld like an output.
@@ -385,17 +417,9 @@ async fn request_output<J: Job>(
         let (request, id) = (J::Service::encode_request(job.query()), job.get_id());
         let ticket = J::Service::get_ticket(job.query());
         let weight = ticket.state.lock().weight.clone();
-        let time_ratio = scheduler.get_time_ratio(worker);
-        let call = {
-            let state = ticket.state.lock();
-            RunJob {
-                request,
-                id,
-                query_cpu_ms: (state.query_seconds * time_ratio * 1e3) as u32,
-                max_backlog_ms: max_backlog_ms.filter(|_| scheduler.can_send_hints()),
-                later_cpu_ms: (state.later_seconds * time_ratio * 1e3) as u32,
-                weight: scheduler.can_send_hints().then(|| weight.to_message()),
-            }
+        let call = RunJob {
+            max_backlog_ms: max_backlog_ms.filter(|_| scheduler.can_send_hints()),
+            ..scheduler.build_job_call(ticket, worker, request, id)
         };
         let reply = tokio::select! {
             biased;

@@ -56,6 +56,8 @@ pub struct PlacementHints {
     pub time_factor_percent: u16,
     /// The share of the machine's runnable time in which its hypervisor has withheld the core.
     pub steal_percent: u8,
+    /// The median round trip to the other nodes of its cluster, or 0 if it joins no team.
+    pub cluster_round_trip_us: u32,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +86,8 @@ pub struct Capacity {
     pub memory_seconds: f64,
     pub is_saturated: bool,
     pub round_trip_seconds: f64,
+    /// See [`PlacementHints::cluster_round_trip_us`].
+    pub cluster_round_trip_seconds: f64,
 }
 
 pub fn get_rank_index(rank: f64) -> usize {
@@ -212,6 +216,7 @@ impl LoadReport {
             memory_seconds: f64::from(self.hints.memory_ms) / 1e3,
             is_saturated: sum_shares(&self.ranks) + queued_share > SATURATED_SHARE,
             round_trip_seconds: round_trip.as_secs_f64(),
+            cluster_round_trip_seconds: f64::from(self.hints.cluster_round_trip_us) / 1e6,
         }
     }
 }

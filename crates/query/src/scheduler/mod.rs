@@ -28,6 +28,7 @@ mod simulation;
 mod speed;
 mod stalls;
 mod stragglers;
+mod teams;
 mod ticket;
 mod timeline;
 mod weight;
@@ -41,7 +42,6 @@ use tallyhouse_rpc::{Failover, Pool, Router, RpcError};
 use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reclaimable, Reservation};
 use tokio::{sync::oneshot, time::Instant};
 
-pub(crate) use self::jobs::{Job, JobDescription, JobError, JobService, join_jobs, register_job};
 use self::{
     cost_model::{CostModel, WorkClass},
     executor::{Executor, Gate, PoolKind},
@@ -52,9 +52,17 @@ use self::{
     peer_loads::PeerLoads,
     queue::{RunQueue, TaskSpec, get_max_task_bytes},
     stalls::StallTimeouts,
+    teams::FailedTeams,
     weight::WaiterCounts,
 };
-pub use self::{executor::TaskCancelled, machine::Machine, ticket::Ticket};
+pub use self::{executor::TaskCancelled, machine::Machine, teams::JointProving, ticket::Ticket};
+pub(crate) use self::{
+    jobs::{
+        JOB_TIMEOUT, Job, JobDescription, JobError, JobService, compute_hedge_delay, join_jobs,
+        register_job,
+    },
+    teams::{JobGroup, TeamChoice},
+};
 
 /// The tasks of a query with more CPU time run at a lower priority of the kernel.
 const MIN_SCAN_SECONDS: f64 = 1.0;
@@ -99,6 +107,7 @@ pub struct Scheduler {
     stall_timeouts: StallTimeouts,
     peer_loads: Mutex<PeerLoads>,
     missing_copies: MissingCopies,
+    failed_teams: FailedTeams,
     waiter_counts: WaiterCounts,
     /// Returns the rules of the latest block, whose messages every node of the network decodes.
     get_format_rules: Box<dyn Fn() -> FormatRules + Send + Sync>,
@@ -165,6 +174,7 @@ impl Scheduler {
             stall_timeouts: StallTimeouts::new(),
             peer_loads: PeerLoads::new(thread_count).into(),
             missing_copies: MissingCopies::new(),
+            failed_teams: FailedTeams::default(),
             waiter_counts: WaiterCounts::new(),
             get_format_rules: Box::new(get_format_rules),
             metrics: Metrics::register(registry),
@@ -289,6 +299,15 @@ impl Scheduler {
             })
         };
         self.schedule_task(ticket, kind, cost, execute).await
+    }
+
+    /// Gives the cores of the calling task to others until `wait` returns.
+    pub fn wait_without_cores<T>(&self, wait: impl FnOnce() -> T) -> T {
+        let gate = Gate::get_current();
+        self.queue.lock().set_blocked(&gate, true, Instant::now());
+        let value = wait();
+        self.queue.lock().set_blocked(&gate, false, Instant::now());
+        value
     }
 
     /// Queues a task, and calls `execute` at its start. That returns its result and its CPU time.

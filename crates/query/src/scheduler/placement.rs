@@ -11,6 +11,7 @@ const AFFINITY_SECONDS: f64 = 0.03;
 /// The first pass is greedy. In the others each job knows where all the rest are.
 const PASS_COUNT: usize = 3;
 
+#[derive(Clone)]
 pub struct Candidate {
     pub cpu_seconds: f64,
     /// Its share of a node's memory for proofs.
@@ -40,7 +41,7 @@ pub struct Assignment {
 
 /// The work that the jobs of one query add.
 #[derive(Default)]
-struct AddedLoad {
+pub(super) struct AddedLoad {
     machine_seconds: BTreeMap<NodeId, f64>,
     /// By node.
     memory_seconds: BTreeMap<NodeId, f64>,
@@ -53,7 +54,7 @@ pub fn compute_memory_seconds(memory_share: f64, cpu_seconds: f64) -> f64 {
 
 impl AddedLoad {
     /// Adds `job` to `node` if `sign` is 1, and removes it if `sign` is -1.
-    fn add_job(&mut self, job: &Candidate, node: NodeId, capacity: &Capacity, sign: f64) {
+    pub fn add_job(&mut self, job: &Candidate, node: NodeId, capacity: &Capacity, sign: f64) {
         let seconds = sign * job.cpu_seconds;
         *self.machine_seconds.entry(capacity.machine).or_default() += seconds;
         *self.memory_seconds.entry(node).or_default() +=
@@ -66,7 +67,7 @@ impl AddedLoad {
 
     /// Returns the time until `node` has finished `job` too. The delay that the job causes to a
     /// preempted scan counts like its own.
-    fn compute_score(&self, job: &Candidate, node: NodeId, capacity: &Capacity) -> f64 {
+    pub fn compute_score(&self, job: &Candidate, node: NodeId, capacity: &Capacity) -> f64 {
         let cpu_seconds = self.get_machine_seconds(capacity) + job.cpu_seconds;
         let memory_seconds =
             capacity.memory_seconds + self.memory_seconds.get(&node).unwrap_or(&0.0);
@@ -151,6 +152,7 @@ mod tests {
                 memory_seconds: 0.0,
                 is_saturated: false,
                 round_trip_seconds: 0.0,
+                cluster_round_trip_seconds: 0.0,
             };
             (node, capacity)
         });

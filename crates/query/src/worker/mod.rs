@@ -1,6 +1,7 @@
 //! The jobs of a query: how a node proves each, and how the coordinator checks its output.
 
 mod deferred;
+mod joint;
 mod merge;
 mod piece;
 mod texts;
@@ -25,6 +26,7 @@ use crate::{
 
 pub(crate) use self::{
     deferred::DeferredCheck,
+    joint::{JointJob, Sessions, Team},
     merge::{MergeJob, PartialTableJob, RangeJob, Step},
     piece::{LocalPiece, PieceTask},
     texts::TextsJob,

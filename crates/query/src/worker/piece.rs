@@ -7,13 +7,16 @@ use std::{
     time::Duration,
 };
 
-use tallyhouse_circuit::verify_piece;
+use tallyhouse_circuit::{PieceProof, PieceStatement, verify_piece};
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
-use tallyhouse_witness::{PieceStatementExt, TreeStorage, WitnessError, prove_bounded_piece};
+use tallyhouse_views::Cover;
+use tallyhouse_witness::{
+    PieceSecret, PieceStatementExt, TreeStorage, WitnessError, prove_bounded_piece,
+};
 
-use super::{CheckError, CheckedPiece};
+use super::{CheckError, CheckedPiece, Team};
 use crate::{
     admission::AdmittedQuery,
     messages::{PieceId, ProvedPiece},
@@ -45,6 +48,8 @@ pub struct PieceTask {
     pub cache_key: Digest,
     /// The coordinator's estimate, before a worker has chosen the views.
     pub cost: JobCost,
+    /// Set for a joint piece. `cost` is then that of the leader's share.
+    pub team: Option<Arc<Team>>,
 }
 
 impl PieceTask {
@@ -64,6 +69,7 @@ impl PieceTask {
             query: query.clone(),
             piece,
             cost,
+            team: None,
         })
     }
 
@@ -82,6 +88,9 @@ impl PieceTask {
         self: Arc<Self>,
         service: Arc<QueryService>,
     ) -> Result<(LocalPiece, usize), RpcError> {
+        if let Some(team) = &self.team {
+            return service.lead_team(self.query.clone(), team.clone()).await;
+        }
         service.check_units_held(&self.piece)?;
         let (scheduler, ticket) = (&service.scheduler, &self.query.ticket);
         let mut exceeded_count = None;
@@ -90,8 +99,13 @@ impl PieceTask {
             let plan = move || {
                 let code_limits = task.query.list_code_limits();
                 let sources = service.choose_sources(&task.query, &task.piece, &code_limits)?;
-                let (count, storage, cost) =
-                    task.choose_group_limit(&service, &sources, exceeded_count)?;
+                let (count, storage, cost) = choose_group_limit(
+                    &service,
+                    &task.query,
+                    &task.piece,
+                    &sources,
+                    exceeded_count,
+                )?;
                 let prove = move || {
                     let prove_piece = || task.prove_sources(&service, &sources, count);
                     storage.run_scope(|| service.audit_on_failure(&task.piece, prove_piece))
@@ -105,62 +119,6 @@ impl PieceTask {
                 None => exceeded_count = Some(max_group_count),
             }
         }
-    }
-
-    /// Returns a limit on the groups that is above `exceeded_count`, and the storage and the cost within it.
-    fn choose_group_limit(
-        &self,
-        service: &QueryService,
-        sources: &PieceSources,
-        exceeded_count: Option<usize>,
-    ) -> Result<(usize, TreeStorage, JobCost), RpcError> {
-        let max_bytes = (service.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
-        let group_count = sources.statement.count_possible_groups();
-        let circuit = self.query.compiled.circuit();
-        let (worst_case_bytes, first_count) = match exceeded_count {
-            // Several units become smaller pieces instead.
-            Some(_) if circuit.allows_second_group_limit() && self.piece.units.len() == 1 => {
-                (max_bytes, group_count.next_power_of_two())
-            }
-            // A second attempt with a higher limit would show that the first one was exceeded.
-            _ if circuit.allows_public_group_limit() => {
-                match self.query.find_public_group_limit(group_count, max_bytes) {
-                    Some(limit) => (0, limit),
-                    None => (max_bytes, group_count.next_power_of_two()),
-                }
-            }
-            None => (max_bytes / 4, ASSUMED_GROUP_COUNT),
-            Some(_) => (
-                max_bytes,
-                sources.statement.count_rows().next_power_of_two(),
-            ),
-        };
-        let counts = std::iter::successors(Some(first_count), |count| Some(count / 2));
-        let counts = counts.take_while(|count| *count > exceeded_count.unwrap_or(0));
-        let limits = std::iter::once((usize::MAX, worst_case_bytes));
-        for (count, limit_bytes) in limits.chain(counts.map(|count| (count, max_bytes))) {
-            // Smaller pieces, or an assumed number of groups, cost less than a compact tree.
-            let max_default_bytes = match self.piece.units.len() == 1 && limit_bytes == max_bytes {
-                true => max_bytes,
-                false => u64::MAX,
-            };
-            let (storage, cost) = choose_tree_storage(max_default_bytes, || {
-                sources.statement.estimate_bounded_cost(count)
-            })?;
-            if cost.memory_bytes <= limit_bytes {
-                return Ok((count, storage, cost));
-            }
-        }
-        let message = format!(
-            "the query has too many groups or columns: those of {} rows need more than the {} MiB that the node's memory_budget_mib allows a job",
-            sources.statement.count_rows(),
-            max_bytes >> 20
-        );
-        Err(match self.piece.units.len() {
-            1 => RpcError::memory_limit(message),
-            // This kind makes the coordinator ask for smaller pieces.
-            _ => RpcError::not_found(message),
-        })
     }
 
     /// Returns `None` if the piece has more than `max_group_count` groups.
@@ -183,41 +141,7 @@ impl PieceTask {
             Err(WitnessError::TooManyGroups(_)) => return Ok(None),
             outcome => outcome.map_err(RpcError::invalid)?,
         };
-        // Rows are read in place, so they can be damaged after they were hashed.
-        let mut batch = BatchVerifier::new(service.prover_key.verifier_key());
-        verify_piece(&sources.statement, &proof, &mut batch).map_err(RpcError::unavailable)?;
-        let root_hints = match self.query.block.header().get_rules().has_streamed_answers {
-            true => batch.compute_hints().map_err(RpcError::unavailable)?,
-            false => Vec::new(),
-        };
-        (batch.add_hints(&root_hints).and_then(|()| batch.verify()))
-            .map_err(RpcError::unavailable)?;
-        let views = BTreeSet::from_iter(covers.iter().map(|x| Some(x.as_ref()?.view.0)));
-        let mut proved = ProvedPiece {
-            root_hints,
-            code_limits: self.query.list_code_limits(),
-            covers,
-            proof,
-            secret,
-        };
-        service.corrupt_outputs(&mut proved);
-        let (row_count, byte_count) = (sources.statement.count_rows(), proved.count_bytes());
-        service.metrics.piece_proofs.inc();
-        service.metrics.proved_rows.inc_by(row_count as u64);
-        let (statement, unit_count) = (self.query.ticket.log_id, self.piece.units.len());
-        tracing::debug!(
-            statement,
-            unit_count,
-            row_count,
-            byte_count,
-            ?views,
-            "proved a piece"
-        );
-        let local = LocalPiece {
-            proved: proved.into(),
-            statement_digest: sources.statement.digest(),
-        };
-        Ok(Some((local, byte_count)))
+        (service.complete_piece(&self.query, &sources.statement, covers, proof, secret)).map(Some)
     }
 
     fn check_piece(
@@ -348,6 +272,63 @@ impl Job for PieceTask {
     }
 }
 
+/// Returns a limit on the groups that is above `exceeded_count`, and the storage and the cost within it.
+pub(super) fn choose_group_limit(
+    service: &QueryService,
+    query: &AdmittedQuery,
+    piece: &PieceUnits,
+    sources: &PieceSources,
+    exceeded_count: Option<usize>,
+) -> Result<(usize, TreeStorage, JobCost), RpcError> {
+    let max_bytes = (service.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
+    let group_count = sources.statement.count_possible_groups();
+    let circuit = query.compiled.circuit();
+    let (worst_case_bytes, first_count) = match exceeded_count {
+        // Several units become smaller pieces instead.
+        Some(_) if circuit.allows_second_group_limit() && piece.units.len() == 1 => {
+            (max_bytes, group_count.next_power_of_two())
+        }
+        // A second attempt with a higher limit would show that the first one was exceeded.
+        _ if circuit.allows_public_group_limit() => {
+            match query.find_public_group_limit(group_count, max_bytes) {
+                Some(limit) => (0, limit),
+                None => (max_bytes, group_count.next_power_of_two()),
+            }
+        }
+        None => (max_bytes / 4, ASSUMED_GROUP_COUNT),
+        Some(_) => (
+            max_bytes,
+            sources.statement.count_rows().next_power_of_two(),
+        ),
+    };
+    let counts = std::iter::successors(Some(first_count), |count| Some(count / 2));
+    let counts = counts.take_while(|count| *count > exceeded_count.unwrap_or(0));
+    let limits = std::iter::once((usize::MAX, worst_case_bytes));
+    for (count, limit_bytes) in limits.chain(counts.map(|count| (count, max_bytes))) {
+        // Smaller pieces, or an assumed number of groups, cost less than a compact tree.
+        let max_default_bytes = match piece.units.len() == 1 && limit_bytes == max_bytes {
+            true => max_bytes,
+            false => u64::MAX,
+        };
+        let (storage, cost) = choose_tree_storage(max_default_bytes, || {
+            sources.statement.estimate_bounded_cost(count)
+        })?;
+        if cost.memory_bytes <= limit_bytes {
+            return Ok((count, storage, cost));
+        }
+    }
+    let message = format!(
+        "the query has too many groups or columns: those of {} rows need more than the {} MiB that the node's memory_budget_mib allows a job",
+        sources.statement.count_rows(),
+        max_bytes >> 20
+    );
+    Err(match piece.units.len() {
+        1 => RpcError::memory_limit(message),
+        // This kind makes the coordinator ask for smaller pieces.
+        _ => RpcError::not_found(message),
+    })
+}
+
 /// A cancelled proof says nothing about its files, and hashing them would delay the next task.
 fn may_indicate_damage<T>(outcome: &std::thread::Result<Result<T, RpcError>>) -> bool {
     match outcome {
@@ -357,6 +338,51 @@ fn may_indicate_damage<T>(outcome: &std::thread::Result<Result<T, RpcError>>) ->
 }
 
 impl QueryService {
+    /// Checks a proof of this node, and returns its piece with the size in bytes.
+    pub(super) fn complete_piece(
+        &self,
+        query: &AdmittedQuery,
+        statement: &PieceStatement,
+        covers: Vec<Option<Cover>>,
+        proof: PieceProof,
+        secret: PieceSecret,
+    ) -> Result<(LocalPiece, usize), RpcError> {
+        // Rows are read in place, so they can be damaged after they were hashed.
+        let mut batch = BatchVerifier::new(self.prover_key.verifier_key());
+        verify_piece(statement, &proof, &mut batch).map_err(RpcError::unavailable)?;
+        let root_hints = match query.block.header().get_rules().has_streamed_answers {
+            true => batch.compute_hints().map_err(RpcError::unavailable)?,
+            false => Vec::new(),
+        };
+        (batch.add_hints(&root_hints).and_then(|()| batch.verify()))
+            .map_err(RpcError::unavailable)?;
+        let views = BTreeSet::from_iter(covers.iter().map(|x| Some(x.as_ref()?.view.0)));
+        let mut proved = ProvedPiece {
+            root_hints,
+            code_limits: query.list_code_limits(),
+            covers,
+            proof,
+            secret,
+        };
+        self.corrupt_outputs(&mut proved);
+        let (row_count, byte_count) = (statement.count_rows(), proved.count_bytes());
+        self.metrics.piece_proofs.inc();
+        self.metrics.proved_rows.inc_by(row_count as u64);
+        tracing::debug!(
+            statement = query.ticket.log_id,
+            unit_count = proved.covers.len(),
+            row_count,
+            byte_count,
+            ?views,
+            "proved a piece"
+        );
+        let local = LocalPiece {
+            proved: proved.into(),
+            statement_digest: statement.digest(),
+        };
+        Ok((local, byte_count))
+    }
+
     /// Runs `prove`. If it fails on damaged files of `piece`, this starts their repair, and reports them
     /// as missing so that another holder proves the piece.
     pub(crate) fn audit_on_failure<T>(

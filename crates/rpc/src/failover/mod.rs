@@ -161,6 +161,10 @@ impl Failover {
     }
 
     /// Returns once `node` has answered neither a probe nor any other call.
+    pub async fn wait_until_silent(&self, node: NodeId) {
+        (self.wait_for_silence(Some(node), PROBE_INTERVAL_RANGE, PROBE_MARGIN)).await;
+    }
+
     async fn wait_for_silence(
         &self,
         node: Option<NodeId>,

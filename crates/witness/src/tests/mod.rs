@@ -12,6 +12,7 @@ mod format3;
 mod gadgets;
 mod generator;
 pub(crate) mod joins;
+mod joint;
 mod key_ranges;
 mod large_scans;
 mod merged_extremes;

@@ -179,28 +179,69 @@ impl<P: Packed> ChunkRounds<P> {
         sums
     }
 
+    /// Returns whether all chunks are in memory in `round`.
+    pub fn stores_rows(&self, tree: &Levels<P>, round: usize) -> bool {
+        self.level >= tree.first_stored_level
+            || round >= GRID_ROUND_COUNT.max(tree.levels[self.level].stored_round)
+    }
+
+    /// Ends the rounds early, and writes the folded rows with `challenges` bound. It replaces a call of
+    /// [`Self::sum_round`] for which [`Self::stores_rows`] holds.
+    pub fn copy_rows(
+        &mut self,
+        tree: &mut Levels<P>,
+        lambda: &Challenge,
+        challenges: &[Challenge],
+        rows: &mut [P],
+    ) {
+        if !challenges.is_empty() {
+            self.sum_round(tree, lambda, challenges);
+        }
+        self.write_chunks(tree, lambda, rows, |memory, rows| {
+            rows.copy_from_slice(&memory[..rows.len()]);
+            if challenges.is_empty() {
+                fold_lambda(rows, lambda);
+            }
+        });
+    }
+
     /// Binds the last variable within the chunks, and writes one folded row per chunk.
     pub fn gather_rows(
         &self,
         tree: &mut Levels<P>,
         lambda: &Challenge,
         challenge: &Challenge,
-        mut rows: &mut [P],
+        rows: &mut [P],
     ) {
+        self.write_chunks(tree, lambda, rows, |memory, row| {
+            bind_rows(memory, ROW_WIDTH, 0..1, challenge);
+            row.copy_from_slice(&memory[..ROW_WIDTH]);
+        });
+    }
+
+    /// Divides `rows` equally among the chunks. `write_rows` receives the memory and the rows of each
+    /// chunk that is not padding.
+    fn write_chunks(
+        &self,
+        tree: &mut Levels<P>,
+        lambda: &Challenge,
+        mut rows: &mut [P],
+        write_rows: impl Fn(&mut [P], &mut [P]),
+    ) {
+        let width = rows.len() / tree.levels[self.level].constants.len();
         let mut chunks = tree.levels[self.level]
             .split_storage(&mut tree.storage)
             .into_iter();
         for run in tree.levels[self.level].constants.chunk_by(|a, b| a == b) {
             let rows = rows
-                .split_off_mut(..run.len() * ROW_WIDTH)
+                .split_off_mut(..run.len() * width)
                 .expect("each chunk has a row");
             if let Some([p, q]) = run[0] {
                 fill_constant(rows, &[p + q * lambda.value(), q, p, q]);
                 continue;
             }
-            for (row, (_, _, memory)) in rows.chunks_mut(ROW_WIDTH).zip(chunks.by_ref()) {
-                bind_rows(memory, ROW_WIDTH, 0..1, challenge);
-                row.copy_from_slice(&memory[..ROW_WIDTH]);
+            for (rows, (_, _, memory)) in rows.chunks_mut(width).zip(chunks.by_ref()) {
+                write_rows(memory, rows);
             }
         }
     }

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     arena::Buffer,
-    kernels::{Segment, memory::count_unstored_rounds, parallel::is_worth_splitting},
+    kernels::{LANE_BITS, Segment, memory::count_unstored_rounds, parallel::is_worth_splitting},
 };
 
 /// The approximate time to compute one chunk from its children.
@@ -125,9 +125,14 @@ enum Chunk<'b, P> {
 }
 
 impl<'a, P: Packed> Levels<'a, P> {
-    pub fn new(segments: &[Segment<'a>], first_stored_level: Option<usize>) -> Self {
+    pub fn new(
+        segments: &[Segment<'a>],
+        min_depth: usize,
+        first_stored_level: Option<usize>,
+    ) -> Self {
         let leaves = LeafSource::new(segments);
-        let vector_count = leaves.vector_count.next_power_of_two();
+        let vector_count =
+            (leaves.vector_count.next_power_of_two()).max(1 << min_depth >> LANE_BITS);
         let chunk_length = vector_count.min(CHUNK_LENGTH);
         let firsts = (0..vector_count).step_by(chunk_length);
         let leaf_level = Level {

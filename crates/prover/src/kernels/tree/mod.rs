@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod chunk_rounds;
+pub mod joint;
 mod leaves;
 mod levels;
 mod segment;
@@ -27,6 +28,11 @@ type ScalarNode = [Scalar; NODE_WIDTH];
 
 fn add_scalar_fractions([p0, q0]: &ScalarNode, [p1, q1]: &ScalarNode) -> ScalarNode {
     [p0 * q1 + p1 * q0, q0 * q1]
+}
+
+/// Returns `[p0, p1, q0, q1]` of a row in which `lambda` is folded.
+fn unfold_children([folded, q0, p1, q1]: [Scalar; ROW_WIDTH], lambda: &Challenge) -> [Scalar; 4] {
+    [folded - q0 * lambda.value(), p1, q0, q1]
 }
 
 /// Fills `values` with repetitions of `pattern`.
@@ -59,8 +65,13 @@ pub struct TreeProver<'a, P: Packed> {
 }
 
 impl<'a, P: Packed> TreeProver<'a, P> {
-    pub fn new(segments: &[Segment<'a>], first_stored_level: Option<usize>) -> Self {
-        let tree = Levels::new(segments, first_stored_level);
+    /// The leaves are padded to at least `2^min_depth`.
+    pub fn new(
+        segments: &[Segment<'a>],
+        min_depth: usize,
+        first_stored_level: Option<usize>,
+    ) -> Self {
+        let tree = Levels::new(segments, min_depth, first_stored_level);
         let mut roots = [P::zero(); NODE_WIDTH];
         tree.read_level(tree.levels.len() - 1, &mut roots);
         let [p, q] = roots.map(|value| value.to_scalars());
@@ -181,8 +192,8 @@ impl<P: Packed> TreeRounds for TreeProver<'_, P> {
         let Stage::Dense(dense) = &self.stage else {
             panic!("get_children needs a layer whose rounds are complete");
         };
-        let [folded, q0, p1, q1] = std::array::from_fn(|column| dense.get_final_value(column));
-        [folded - q0 * self.lambda.value(), p1, q0, q1]
+        let row = std::array::from_fn(|column| dense.get_final_value(column));
+        unfold_children(row, &self.lambda)
     }
 
     fn end_layer(&mut self, mu: Scalar) {

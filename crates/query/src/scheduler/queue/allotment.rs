@@ -50,6 +50,8 @@ impl RunQueue {
         for (index, task) in self.tasks.iter().enumerate() {
             if unclaimed_count == 0 {
                 break;
+            } else if task.gate.is_blocked() {
+                continue;
             }
             // Behind it only small tasks start, and those that will release memory inherit its rank.
             let may_start = blocked_rank.is_none() || self.is_small(task);

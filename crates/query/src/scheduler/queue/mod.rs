@@ -49,6 +49,8 @@ pub struct RunQueue {
     /// See [`speed`](super::speed).
     pub time_factor: f64,
     pub steal_percent: u8,
+    /// See [`PlacementHints::cluster_round_trip_us`].
+    pub cluster_round_trip: Duration,
     claims: Vec<Claim>,
     /// The cores that the node's process uses outside its tasks.
     background_cores: f64,
@@ -122,6 +124,7 @@ impl RunQueue {
             siblings: Siblings::default(),
             time_factor: tallyhouse_prover::get_assumed_time_factor(),
             steal_percent: 0,
+            cluster_round_trip: Duration::ZERO,
             claims: Vec::new(),
             background_cores: 0.0,
             free_bytes: memory_bytes,
@@ -212,6 +215,13 @@ impl RunQueue {
         gate
     }
 
+    pub fn set_blocked(&mut self, gate: &Gate, is_blocked: bool, now: Instant) {
+        self.advance_time(now);
+        gate.set_blocked(is_blocked);
+        self.siblings.signal_change();
+        self.assign_cores();
+    }
+
     /// Releases the threads and the memory of a task. `cpu_time` is set if it has run.
     pub fn remove_task(&mut self, gate: &Arc<Gate>, cpu_time: Option<Duration>, now: Instant) {
         self.advance_time(now);
@@ -271,6 +281,7 @@ impl RunQueue {
         LoadReport {
             hints: PlacementHints {
                 first_sibling_index: None,
+                cluster_round_trip_us: self.cluster_round_trip.as_micros() as u32,
                 background_millicores: (self.background_cores * 1e3) as u32,
                 memory_ms: (memory_seconds * 1e3) as u32,
                 time_factor_percent: (self.time_factor * 1e2).round() as u16,

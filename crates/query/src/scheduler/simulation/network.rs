@@ -384,7 +384,10 @@ impl Node {
         let descriptions: Vec<_> = jobs.iter().map(Job::describe).collect::<Result<_, _>>()?;
         let final_step =
             build_cost(FINAL_SECONDS * (1.0 - *self.network.omitted_final_share.lock()));
-        (self.scheduler.admit_jobs(ticket, &descriptions, final_step)).await?;
+        (self
+            .scheduler
+            .admit_jobs(ticket, &descriptions, &[], final_step))
+        .await?;
         join_jobs(
             jobs.into_iter()
                 .map(|job| self.obtain_job(Arc::new(job)))
