@@ -1,15 +1,47 @@
 //! The division of units into pieces. It reads only their holders, so the number of pieces does not
 //! depend on how the rows were loaded.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use tallyhouse_primitives::{Digest, NodeId};
 
 use crate::units::PieceUnits;
 
+/// A query with fewer pieces gains more from those that its coordinator proves itself.
+const MIN_COMMON_PIECES: usize = 8;
+
 /// Orders nodes differently for each `affinity`, and equally on all coordinators.
 pub fn rank_node(affinity: Digest, node: NodeId) -> Digest {
     Digest::hash_value("tallyhouse/worker-order/v1", &(affinity, node))
+}
+
+/// As [`partition_units`]. A wide scan has the same pieces on every `coordinator`, so that a hedge or a
+/// repetition finds them in the workers' caches, unless one would have only avoided holders.
+pub fn cut_pieces(
+    parts: &[PieceUnits],
+    max_row_count: u64,
+    affinity: Digest,
+    coordinator: NodeId,
+    is_avoided: impl Fn(NodeId) -> bool,
+) -> Vec<PieceUnits> {
+    let common = partition_units(parts.to_vec(), max_row_count, |x| {
+        Some(rank_node(affinity, x))
+    });
+    let is_usable = |piece: &PieceUnits| piece.holders.iter().any(|x| !is_avoided(*x));
+    let is_wide = common.len() >= MIN_COMMON_PIECES;
+    let mut pieces = Vec::from_iter(common.into_iter().filter(|x| is_wide && is_usable(x)));
+    let covered = BTreeSet::from_iter(pieces.iter().flat_map(|x| &x.units).map(|x| x.id));
+    let rest = parts.iter().filter(|x| !covered.contains(&x.units[0].id));
+    let rank_holder = |x| (!is_avoided(x)).then(|| (x != coordinator, rank_node(affinity, x)));
+    pieces.extend(partition_units(
+        rest.cloned().collect(),
+        max_row_count,
+        rank_holder,
+    ));
+    pieces
 }
 
 /// Combines `parts`, which are sorted by unit id, into few pieces of at most `max_row_count` rows.
@@ -77,8 +109,6 @@ fn take_parts(
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::collections::BTreeSet;
-
     use tallyhouse_ledger::{LaneId, Unit, UnitId};
     use tallyhouse_primitives::{ClusterId, Level};
     use tallyhouse_schema::DayRange;
@@ -166,6 +196,38 @@ pub(super) mod tests {
         let count_pieces =
             |max_row_count| partition_units(parts.clone(), max_row_count, Some).len();
         assert_eq!([8, 16].map(count_pieces), [60, 37]);
+    }
+
+    #[test]
+    fn coordinators_cut_a_wide_scan_alike_but_for_pieces_on_avoided_nodes() {
+        let build_segment = |index: u64| {
+            let id = UnitId {
+                lane: LaneId::Bulk(index as u16),
+                first_row: 0,
+                level: Level::Segment,
+            };
+            build_part(id, 1, &[0, 1, 2].map(|x| (index + x) % 40))
+        };
+        let parts = Vec::from_iter((0..80).map(build_segment));
+        let cut_parts = |coordinator: usize, avoided: Option<u16>| {
+            let (node, is_avoided) = (parts[coordinator].holders[0], |x: NodeId| {
+                Some(x.cluster.0) == avoided
+            });
+            let pieces = cut_pieces(&parts, 100, Digest::default(), node, is_avoided);
+            assert_exact_cover(&pieces);
+            assert!((pieces.iter()).all(|piece| piece.holders.iter().any(|x| !is_avoided(*x))));
+            BTreeSet::from_iter(pieces.iter().map(|piece| piece.get_id().0))
+        };
+        let expected = cut_parts(0, None);
+        for index in 0..40 {
+            assert_eq!(cut_parts(index, None), expected);
+            assert!(
+                expected
+                    .difference(&cut_parts(7, Some(index as u16)))
+                    .count()
+                    <= 1
+            );
+        }
     }
 
     #[test]

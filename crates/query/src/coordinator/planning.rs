@@ -12,7 +12,7 @@ use tallyhouse_witness::{FinalStatementExt, PieceStatementExt};
 
 use super::{
     history::{PlanHistory, Subtree},
-    partition::{partition_units, rank_node},
+    partition::{cut_pieces, rank_node},
     tail::{count_overhead_rows, get_replacement_key, plan_tail},
 };
 use crate::{
@@ -174,16 +174,21 @@ impl QueryService {
         parts.append(&mut tail.excess);
         parts.sort_by_key(|part| part.units[0].id);
         let slow_nodes = self.scheduler.list_slow_nodes();
-        let rank_holder = |node| {
-            let rank = (node != self.node, rank_node(query.stable_plan_id, node));
-            let is_avoided =
-                slow_nodes.contains(&node) || self.scheduler.failover.is_penalized(node);
-            (!is_avoided).then_some(rank)
+        let is_avoided =
+            |node| slow_nodes.contains(&node) || self.scheduler.failover.is_penalized(node);
+        let cut_parts = |max_rows| {
+            cut_pieces(
+                &parts,
+                max_rows,
+                query.stable_plan_id,
+                self.node,
+                is_avoided,
+            )
         };
-        let mut pieces = partition_units(parts.clone(), max_rows, rank_holder);
+        let mut pieces = cut_parts(max_rows);
         if pieces.len() > MAX_UNREVISED_PIECES && fits_job(query, &parts, 2 * max_rows, job_limit)?
         {
-            pieces = partition_units(parts, 2 * max_rows, rank_holder);
+            pieces = cut_parts(2 * max_rows);
         }
         for local in tail.checkpoints.iter_mut().chain([&mut tail.scan]) {
             local.holders = vec![self.node];
