@@ -7,7 +7,10 @@ use tallyhouse_schema::VectorIndex;
 use tallyhouse_storage::StorageError;
 use tallyhouse_views::TreeDisclosure;
 
-use crate::{PreparedView, ViewData, ViewReader, data::read_part_inputs};
+use crate::{
+    PreparedView, ViewData, ViewReader,
+    data::{PartRequest, read_part_inputs},
+};
 
 impl ViewData {
     pub fn disclose_trees(&self, key_count: usize) -> TreeDisclosure {
@@ -40,11 +43,18 @@ impl ViewReader<'_> {
             .files
             .open_view(unit.content, view)
             .ok_or(StorageError::WrongCommitments)?;
-        let rows = self.open_rows(unit.content, &file, view)?;
+        let (rows, seed) = self.open_rows(unit.content, &file, view)?;
         let (geometry, ids) = (self.key.geometry(), data.tree.list_parts().into_iter());
         let parts: Option<Vec<_>> = ids.map(|id| data.read_part(geometry, id)).collect();
         let parts = parts.ok_or(StorageError::WrongCommitments)?;
-        let requests = (parts.iter()).flat_map(|part| vectors.iter().map(move |x| (part, *x)));
-        read_part_inputs(geometry, &rows, view, &Vec::from_iter(requests))
+        let requests = (parts.iter()).flat_map(|part| {
+            vectors.iter().map(move |&vector| PartRequest {
+                view,
+                seed,
+                part,
+                vector,
+            })
+        });
+        read_part_inputs(geometry, rows.as_ref(), &Vec::from_iter(requests))
     }
 }

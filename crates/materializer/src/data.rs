@@ -90,6 +90,17 @@ impl LoadedPart {
         })
     }
 
+    /// Returns a part that has only its own commitments, which is all that a cover needs.
+    pub(crate) fn from_head(id: PartId, head: StoredPart) -> Self {
+        let mut levels = vec![Vec::new(); id.level as usize];
+        levels.push(vec![head]);
+        Self { id, levels }
+    }
+
+    pub(crate) fn has_pages(&self) -> bool {
+        !self.get_pages().is_empty()
+    }
+
     fn get_pages(&self) -> &[StoredPart] {
         &self.levels[Level::Page as usize]
     }
@@ -108,8 +119,9 @@ impl LoadedPart {
 
     /// Returns the rows of the unit, if the part does not store their values.
     pub(crate) fn list_rows(&self) -> Vec<u32> {
-        let mut rows =
-            Vec::with_capacity(self.get_pages().len() * self.get_pages()[0].rows.count_rows());
+        let mut rows = Vec::with_capacity(
+            (self.get_pages().len() + 1) * self.get_pages()[0].rows.count_rows(),
+        );
         (self.get_pages().iter()).for_each(|page| page.rows.append_to(&mut rows));
         rows
     }
@@ -159,57 +171,78 @@ impl LoadedPart {
     }
 }
 
-/// Returns the values and the hint of each of `requests`, on the current Rayon pool.
+/// One vector of one part of a view.
+pub(crate) struct PartRequest<'a> {
+    pub view: &'a PreparedView,
+    /// That of the part's blinders.
+    pub seed: [u8; 32],
+    pub part: &'a LoadedPart,
+    pub vector: VectorIndex,
+}
+
+/// Returns the values and the hint of each of `requests`, on the current Rayon pool. It reads each
+/// vector of `unit` once.
 ///
 /// # Panics
 ///
-/// If a part was not derived from `unit` and `view`, or lacks its requested vector.
+/// If a part was not derived from `unit` and its view, or lacks its requested vector.
 pub(crate) fn read_part_inputs(
     geometry: Geometry,
-    (unit, seed): &RowSource,
-    view: &PreparedView,
-    requests: &[(&LoadedPart, VectorIndex)],
+    unit: Option<&UnitReader>,
+    requests: &[PartRequest],
 ) -> Result<Vec<(IntVector, UnitHint)>, StorageError> {
-    let parts = BTreeMap::from_iter(requests.iter().map(|(part, _)| (part.id, *part)));
-    let has_values = parts
-        .values()
-        .any(|part| !part.get_pages()[0].values.is_empty());
-    let index_rows = unit.as_ref().filter(|_| !has_values).map(|unit| {
-        let select_rows =
-            |(id, part): (&PartId, &&LoadedPart)| (*id, unit.select_rows(part.list_rows()));
+    // The shards of a run have parts with equal ids.
+    let get_address = |request: &PartRequest| std::ptr::from_ref(request.part).addr();
+    let gathered = requests
+        .iter()
+        .filter(|x| x.part.get_pages()[0].values.is_empty());
+    let parts = BTreeMap::from_iter(gathered.map(|x| (get_address(x), x.part)));
+    let select_rows = |(address, part): (usize, &LoadedPart)| {
+        Some((address, unit?.select_rows(part.list_rows())))
+    };
+    let selections = BTreeMap::from_par_iter(parts.into_par_iter().filter_map(select_rows));
+    let get_group = |index: &usize| {
+        let request = &requests[*index];
         (
-            unit,
-            BTreeMap::from_par_iter(parts.par_iter().map(select_rows)),
+            request.vector,
+            selections.contains_key(&get_address(request)),
         )
-    });
-    let mut order = Vec::from_iter(0..requests.len());
-    order.sort_by_key(|index| requests[*index].1);
+    };
     let read_vector = |indexes: &[usize]| {
-        let (vector, parts) = (
-            requests[indexes[0]].1,
-            indexes.iter().map(|x| requests[*x].0),
+        let ((vector, is_gathered), group) = (
+            get_group(&indexes[0]),
+            indexes.iter().map(|x| &requests[*x]),
         );
-        let position = view.find_position(vector);
-        let values = match &index_rows {
-            Some((unit, rows)) => {
-                unit.gather_vector(vector, &Vec::from_iter(parts.clone().map(|x| &rows[&x.id])))?
-            }
-            None => Vec::from_iter(
-                parts
-                    .clone()
-                    .map(|x| unpack_values(geometry, x.get_pages().iter(), position)),
-            ),
+        let values = match unit.filter(|_| is_gathered) {
+            Some(unit) => unit.gather_vector(
+                vector,
+                &Vec::from_iter(group.map(|x| &selections[&get_address(x)])),
+            )?,
+            None => Vec::from_iter(group.map(|x| {
+                unpack_values(
+                    geometry,
+                    x.part.get_pages().iter(),
+                    x.view.find_position(vector),
+                )
+            })),
         };
-        let add_hint = |(part, values): (&LoadedPart, IntVector)| {
-            let hint = part.build_hint(geometry, seed, (vector, position), &values)?;
+        let add_hint = |(index, values): (&usize, IntVector)| {
+            let PartRequest {
+                view, seed, part, ..
+            } = &requests[*index];
+            let hint = part.build_hint(
+                geometry,
+                seed,
+                (vector, view.find_position(vector)),
+                &values,
+            )?;
             Ok((values, hint))
         };
-        parts
-            .zip(values)
-            .map(add_hint)
-            .collect::<Result<Vec<_>, StorageError>>()
+        (indexes.par_iter().zip(values).map(add_hint)).collect::<Result<Vec<_>, StorageError>>()
     };
-    let groups = order.par_chunk_by(|left, right| requests[*left].1 == requests[*right].1);
+    let mut order = Vec::from_iter(0..requests.len());
+    order.sort_by_cached_key(get_group);
+    let groups = order.par_chunk_by(|left, right| get_group(left) == get_group(right));
     let inputs: Vec<_> = groups.map(read_vector).collect::<Result<_, _>>()?;
     Ok(restore_order(order, inputs))
 }

@@ -1,6 +1,9 @@
 //! The parts of one view that a query reads in place of one unit.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rayon::prelude::*;
 use tallyhouse_commit::{ProverKey, UnitHint};
@@ -14,7 +17,7 @@ use tallyhouse_views::{Cover, InheritedProof, PartFilter, PartId, RowFilter};
 
 use crate::{
     LoadedPart, PreparedView, UsableView, ViewFile, ViewStore,
-    data::{RowSource, read_part_inputs, restore_order},
+    data::{PartRequest, RowSource, read_part_inputs, restore_order},
     store::{SegmentBlocks, ShardOrigin},
 };
 
@@ -48,9 +51,11 @@ struct Run {
 
 /// Where the values of a part are stored.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Location {
-    /// An index into the runs of a selection.
-    Run(usize),
+enum Location<'a> {
+    /// The contents of the segments of a run. All shards of its indexes are gathered together.
+    Segments(&'a [Digest]),
+    /// The content of a unit or a merged shard, and the layout of its view.
+    View(Digest, Digest),
     /// The content of a unit.
     Rows(Digest),
 }
@@ -144,7 +149,11 @@ impl ViewReader<'_> {
 
     pub fn load_parts(&self, mut selection: Selection) -> Option<Selection> {
         for (index, run) in selection.runs.iter().enumerate() {
-            let parts = (self.files).read_parts(self.key.geometry(), &run.file, &run.parts)?;
+            // A damaged shard has no rows to fall back on, so the threads of the proof read its pages.
+            let parts = match run.file.shard {
+                Some(_) => self.files.read_part_heads(&run.file, &run.parts)?,
+                None => (self.files).read_parts(self.key.geometry(), &run.file, &run.parts)?,
+            };
             (selection.parts).extend(parts.into_iter().map(|part| (index, part)));
         }
         Some(selection)
@@ -160,28 +169,16 @@ impl ViewReader<'_> {
         let locate_request = |index: &usize| {
             let Source { unit, part } = requests[*index].0;
             let (stored, selection) = units[unit];
-            (
-                unit,
-                selection.map_or(Location::Rows(stored.content), |x| x.locate_part(part)),
-            )
+            selection.map_or(Location::Rows(stored.content), |x| x.locate_part(part))
         };
         let read_group = |indexes: &[usize]| {
             let requests = indexes.iter().map(|index| requests[*index]);
             match locate_request(&indexes[0]) {
-                (_, Location::Rows(content)) => {
+                Location::Rows(content) => {
                     self.read_vectors(content, &Vec::from_iter(requests.map(|x| x.1)))
                 }
-                (unit, Location::Run(run)) => {
-                    let selection = units[unit].1.expect("only a selection has runs");
-                    let (run, view) = (&selection.runs[run], &selection.usable.view);
-                    let rows = self.open_rows(run.content, &run.file, view)?;
-                    let requests = Vec::from_iter(
-                        requests.map(|(source, vector)| (&selection.parts[source.part].1, vector)),
-                    );
-                    let inputs = read_part_inputs(self.key.geometry(), &rows, view, &requests)?;
-                    Ok(Vec::from_iter(
-                        inputs.into_iter().map(|(x, hint)| (x.into(), hint)),
-                    ))
+                Location::Segments(_) | Location::View(..) => {
+                    self.read_view_inputs(units, &Vec::from_iter(requests))
                 }
             }
         };
@@ -191,6 +188,52 @@ impl ViewReader<'_> {
             order.par_chunk_by(|left, right| locate_request(left) == locate_request(right));
         let inputs = groups.map(read_group).collect::<Result<_, _>>()?;
         Ok(restore_order(order, inputs))
+    }
+
+    /// As [`Self::read_inputs`], for `requests` of parts with one [`Location`].
+    fn read_view_inputs(
+        &self,
+        units: &[(&Unit, Option<&Selection>)],
+        requests: &[(Source, VectorIndex)],
+    ) -> Result<Vec<(UnitVector, UnitHint)>, StorageError> {
+        let find_part = |(unit, part): (usize, usize)| {
+            let selection = units[unit].1.expect("only a selection has parts");
+            let (run, part) = &selection.parts[part];
+            (&*selection.usable.view, &selection.runs[*run], part)
+        };
+        let sources = BTreeSet::from_iter(requests.iter().map(|(x, _)| (x.unit, x.part)));
+        let load_pages = |source| {
+            let (_, run, head) = find_part(source);
+            let parts = (self.files).read_parts(self.key.geometry(), &run.file, &[head.id]);
+            Some((source, parts?.pop()?))
+        };
+        let heads = sources
+            .into_par_iter()
+            .filter(|x| !find_part(*x).2.has_pages());
+        let loaded: Option<BTreeMap<_, _>> = heads.map(load_pages).collect();
+        let loaded = loaded.ok_or(StorageError::WrongCommitments)?;
+        let (view, run, _) = find_part((requests[0].0.unit, requests[0].0.part));
+        let (rows, unit_seed) = self.open_rows(run.content, &run.file, view)?;
+        let requests = requests
+            .iter()
+            .map(|&(Source { unit, part: index }, vector)| {
+                let (view, run, part) = find_part((unit, index));
+                PartRequest {
+                    view,
+                    seed: run.file.shard.as_ref().map_or(unit_seed, |x| x.seed),
+                    part: loaded.get(&(unit, index)).unwrap_or(part),
+                    vector,
+                }
+            });
+        let inputs = read_part_inputs(
+            self.key.geometry(),
+            rows.as_ref(),
+            &Vec::from_iter(requests),
+        )?;
+        Ok(inputs
+            .into_iter()
+            .map(|(x, hint)| (x.into(), hint))
+            .collect())
     }
 
     /// Returns the values and the hint of each of `vectors` of the unit with this `content`.
@@ -247,9 +290,13 @@ impl ViewReader<'_> {
 }
 
 impl Selection {
-    fn locate_part(&self, index: usize) -> Location {
+    fn locate_part(&self, index: usize) -> Location<'_> {
         if let Some((run, _)) = self.parts.get(index) {
-            return Location::Run(*run);
+            let Run { content, file, .. } = &self.runs[*run];
+            return match file.shard.as_ref().filter(|x| !x.segments.is_empty()) {
+                Some(origin) => Location::Segments(&origin.segments),
+                None => Location::View(*content, self.usable.view.layout_digest),
+            };
         }
         let blocks = self.blocks.as_ref().expect("the other parts are blocks");
         Location::Rows(blocks.contents[self.runs.len() + index - self.parts.len()])

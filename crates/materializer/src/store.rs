@@ -222,6 +222,18 @@ impl ViewStore {
         })
     }
 
+    /// As [`Self::read_parts`], without the pages of blocks and segments.
+    pub(crate) fn read_part_heads(
+        &self,
+        view: &ViewFile,
+        parts: &[PartId],
+    ) -> Option<Vec<LoadedPart>> {
+        self.read_file(view.id, |file| {
+            let load = |id: &PartId| Some(LoadedPart::from_head(*id, view.read_part(file, *id)?));
+            parts.iter().map(load).collect()
+        })
+    }
+
     pub fn read_view(&self, id: Digest) -> Option<ViewData> {
         let view = self.open_file(id)?;
         let parts = self.read_file(id, |file| {

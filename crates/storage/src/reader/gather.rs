@@ -1,22 +1,30 @@
 //! Reads of scattered rows of a unit, such as those of the parts of an index.
 
-use std::{hint::black_box, ops::Range};
+use std::ops::Range;
 
 use bytes::Bytes;
-use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_field::prefetch;
+use tallyhouse_primitives::{I256, IntVector, match_int_slice};
 use tallyhouse_schema::VectorIndex;
 
 use super::UnitReader;
 use crate::{StorageError, packing::Packing};
 
-const CACHE_LINE_BYTES: usize = 64;
+/// log2 of the blocks in a *tile*, whose unpacked digits fit the second-level cache. A page of the index
+/// of a run has only 8 rows in each block, which would not repay the start of a loop.
+const TILE_BLOCK_BITS: u32 = 3;
+/// A tile is unpacked if a value is read for every this many of its bytes.
+const MAX_BYTES_PER_READ: usize = 96;
+/// How many ranges ahead to prefetch. Consecutive ranges of a tile lie a page apart.
+const PREFETCH_DISTANCE: usize = 2;
+/// The processor's own prefetcher follows longer ranges.
+const MAX_PREFETCHED_ROWS: usize = 192;
 
-/// A list of rows of one unit, arranged by the stored block that holds each.
+/// A list of rows of one unit, arranged by the tile that holds each.
 pub struct RowSelection {
-    /// The index of each row within its block.
-    offsets: Vec<u32>,
-    /// For each block, the ranges of `offsets` that lie in it.
-    runs: Vec<Vec<Range<usize>>>,
+    rows: Vec<u32>,
+    /// For each tile, the ranges of `rows` that lie in it.
+    ranges: Vec<Vec<Range<usize>>>,
 }
 
 impl UnitReader<'_> {
@@ -25,18 +33,20 @@ impl UnitReader<'_> {
     /// # Panics
     ///
     /// If a row is not within the unit, here or in [`Self::gather_vector`].
-    pub fn select_rows(&self, mut rows: Vec<u32>) -> RowSelection {
-        let bits = self.count_part_rows().next_power_of_two().ilog2();
-        let (mut runs, mut end) = (vec![Vec::new(); self.parts.len()], 0);
-        for run in rows.chunk_by(|left, right| (left ^ right) >> bits == 0) {
-            runs[(run[0] >> bits) as usize].push(end..end + run.len());
-            end += run.len();
+    pub fn select_rows(&self, rows: Vec<u32>) -> RowSelection {
+        let bits = self.count_part_rows().next_power_of_two().ilog2() + TILE_BLOCK_BITS;
+        let mut ranges = vec![Vec::new(); self.parts.len().div_ceil(1 << TILE_BLOCK_BITS)];
+        let mut start = 0;
+        while let Some(first) = rows.get(start) {
+            let is_in_tile =
+                |rows: &[u32]| rows.iter().fold(0, |x, row| x | (row ^ first)) >> bits == 0;
+            let groups = rows[start..].as_chunks::<16>().0.iter();
+            let mut end = start + 16 * groups.take_while(|x| is_in_tile(*x)).count();
+            end += rows[end..].chunks(1).take_while(|x| is_in_tile(x)).count();
+            ranges[(first >> bits) as usize].push(start..end);
+            start = end;
         }
-        rows.iter_mut().for_each(|row| *row &= (1 << bits) - 1);
-        RowSelection {
-            offsets: rows,
-            runs,
-        }
+        RowSelection { rows, ranges }
     }
 
     /// Returns the values of `vector` at each of `selections`. It visits each block once, so one call
@@ -66,6 +76,7 @@ impl UnitReader<'_> {
         }
         let gather = Gather {
             sections,
+            block_row_count: self.count_part_rows(),
             selections,
         };
         let vectors = match IntVector::collect_in_range(std::iter::empty(), min, max) {
@@ -86,6 +97,7 @@ impl UnitReader<'_> {
 struct Gather<'a> {
     /// The packed values of each block.
     sections: Vec<(&'a Packing, Bytes)>,
+    block_row_count: usize,
     selections: &'a [&'a RowSelection],
 }
 
@@ -95,26 +107,77 @@ impl Gather<'_> {
         cast: impl Fn(I256) -> T,
         to_vector: fn(Vec<T>) -> IntVector,
     ) -> Vec<IntVector> {
-        let lengths = self.selections.iter().map(|x| x.offsets.len());
-        let mut outputs = Vec::from_iter(lengths.clone().map(|length| vec![T::default(); length]));
-        let block_row_count = lengths.sum::<usize>() / self.sections.len();
-        for (block, (packing, bytes)) in self.sections.iter().enumerate() {
-            if packing.is_zero() {
+        let lengths = self.selections.iter().map(|x| x.rows.len());
+        let mut outputs = Vec::from_iter(lengths.map(|length| vec![T::default(); length]));
+        let mut values = Vec::new();
+        let block_bits = self.block_row_count.next_power_of_two().ilog2();
+        for (tile, sections) in self.sections.chunks(1 << TILE_BLOCK_BITS).enumerate() {
+            if sections.iter().all(|(packing, _)| packing.is_zero()) {
                 continue;
             }
-            // The processor prefetches a sequential pass, after which the scattered reads hit its cache.
-            if 2 * block_row_count * CACHE_LINE_BYTES >= bytes.len() {
-                black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |x, y| x | y));
+            let ranges = self.selections.iter().flat_map(|x| &x.ranges[tile]);
+            let read_count: usize = ranges.map(Range::len).sum();
+            let byte_count = sections.len() * self.block_row_count * size_of::<T>();
+            if read_count * MAX_BYTES_PER_READ < byte_count || size_of::<T>() > size_of::<u64>() {
+                let mut offsets = Vec::new();
+                self.visit_ranges(tile, &mut outputs, |rows, mut output| {
+                    for rows in rows.chunk_by(|left, right| (left ^ right) >> block_bits == 0) {
+                        offsets.clear();
+                        offsets.extend(rows.iter().map(|row| row & ((1 << block_bits) - 1)));
+                        let (packing, bytes) = &self.sections[(rows[0] >> block_bits) as usize];
+                        let output = output.split_off_mut(..rows.len()).unwrap_or_default();
+                        packing.gather_values(bytes, &offsets, output, &cast);
+                    }
+                });
+                continue;
             }
-            for (selection, output) in self.selections.iter().zip(&mut outputs) {
-                for run in &selection.runs[block] {
-                    let (rows, output) =
-                        (&selection.offsets[run.clone()], &mut output[run.clone()]);
-                    packing.gather_values(bytes, rows, output, &cast);
-                }
+            values.clear();
+            for (packing, bytes) in sections {
+                let block = packing.unpack(bytes.clone(), self.block_row_count);
+                let block = block.expect("the length of each section was checked");
+                match_int_slice!(block.as_slice(), block => append_values(&mut values, block, &cast));
             }
+            let first_row = (tile as u32) << (block_bits + TILE_BLOCK_BITS);
+            self.visit_ranges(tile, &mut outputs, |rows, output| {
+                copy_values(&values, first_row, rows, output)
+            });
         }
         outputs.into_iter().map(to_vector).collect()
+    }
+
+    /// Calls `read_rows` with the rows and the output of each range in `tile`.
+    fn visit_ranges<T>(
+        &self,
+        tile: usize,
+        outputs: &mut [Vec<T>],
+        mut read_rows: impl FnMut(&[u32], &mut [T]),
+    ) {
+        for (selection, output) in self.selections.iter().zip(outputs) {
+            let ranges = &selection.ranges[tile];
+            for (index, range) in ranges.iter().enumerate() {
+                if let Some(later) = ranges.get(index + PREFETCH_DISTANCE) {
+                    let row_count = later.len().min(MAX_PREFETCHED_ROWS);
+                    prefetch(&selection.rows, later.start, row_count);
+                    prefetch(output, later.start, row_count);
+                }
+                read_rows(&selection.rows[range.clone()], &mut output[range.clone()]);
+            }
+        }
+    }
+}
+
+fn append_values<S: Copy + Into<I256>, T>(
+    values: &mut Vec<T>,
+    block: &[S],
+    cast: impl Fn(I256) -> T,
+) {
+    values.extend(block.iter().map(|value| cast((*value).into())));
+}
+
+/// `values` start at `first_row`.
+fn copy_values<T: Copy>(values: &[T], first_row: u32, rows: &[u32], output: &mut [T]) {
+    for (value, row) in output.iter_mut().zip(rows) {
+        *value = values[row.wrapping_sub(first_row) as usize];
     }
 }
 
