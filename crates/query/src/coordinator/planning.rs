@@ -255,7 +255,10 @@ impl QueryService {
             Vec::from_iter(parts.chunk_by(|left, right| left.holders == right.holders)),
             Vec::from_iter(parts.chunk_by(|left, right| get_segment(left) == get_segment(right))),
         ];
-        let groups = divisions.into_iter().find(|groups| groups.len() > 1);
+        // A large piece has probably exceeded a job's memory, and its halves need no fallbacks.
+        let max_bytes = (self.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
+        let division_count = 1 + usize::from(task.cost.memory_bytes <= max_bytes / 4);
+        let groups = (divisions.into_iter().take(division_count)).find(|groups| groups.len() > 1);
         let groups = groups.unwrap_or_else(|| parts.chunks(parts.len().div_ceil(2)).collect());
         let build_task =
             |x: &[PieceUnits]| self.build_task(query, PieceUnits::unite(x.to_vec()), row_cost);

@@ -6,7 +6,7 @@ use std::{
     convert::identity,
     future::Pending,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -15,8 +15,8 @@ use std::{
 use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt, stream::FuturesUnordered};
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::{ErrorKind, Router, RpcError};
 use tokio::time::{Instant, sleep};
+use tallyhouse_rpc::{ErrorCause, ErrorKind, Router, RpcError};
 
 use super::{
     JobCost, Scheduler, TaskKind, Ticket,
@@ -291,13 +291,20 @@ async fn dispatch_job<J: Job, T>(
     });
     let is_withheld = J::Service::check_output_access(job.query()).is_err();
     let holders = &description.holders;
+    // Other holders are assumed to have no more memory, so only the alternative can follow this error.
+    let (size_error, has_alternative) = (&OnceLock::<RpcError>::new(), alternative.is_some());
     let attempt = |worker| async move {
         drop(check_lock.lock().await);
+        if let Some(error) = size_error.get().filter(|_| has_alternative) {
+            return Err(error.clone());
+        }
         let attempt_index = attempt_count.fetch_add(1, Ordering::Relaxed);
         scheduler.metrics.job_retries.inc_by(attempt_index.min(1));
         let record_failure = |error: &RpcError| {
             tracing::debug!(statement = ticket.log_id, %worker, ?error, "a job's attempt failed");
-            if error.kind == ErrorKind::NotFound {
+            if (error.kind, error.cause) == (ErrorKind::NotFound, Some(ErrorCause::MemoryLimit)) {
+                _ = size_error.set(error.clone());
+            } else if error.kind == ErrorKind::NotFound {
                 scheduler.missing_copies.record_failure(holders, worker);
             }
         };

@@ -10,7 +10,7 @@ use std::{
 use tallyhouse_circuit::{PieceProof, PieceStatement, verify_piece};
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::RpcError;
+use tallyhouse_rpc::{ErrorCause, RpcError};
 use tallyhouse_views::Cover;
 use tallyhouse_witness::{
     PieceSecret, PieceStatementExt, TreeStorage, WitnessError, prove_bounded_piece,
@@ -324,8 +324,8 @@ pub(super) fn choose_group_limit(
     );
     Err(match piece.units.len() {
         1 => RpcError::memory_limit(message),
-        // This kind makes the coordinator ask for smaller pieces.
-        _ => RpcError::not_found(message),
+        // This makes the coordinator ask for smaller pieces.
+        _ => RpcError::not_found(message).with_cause(ErrorCause::MemoryLimit),
     })
 }
 
