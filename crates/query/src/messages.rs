@@ -3,8 +3,8 @@
 use std::{marker::PhantomData, sync::Arc};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyhouse_circuit::{FinalProof, MergeStatement, PieceProof};
-use tallyhouse_ledger::{TableId, UnitId};
+use tallyhouse_circuit::{FinalProof, MergeStatement, PieceProof, merge::joint::MAX_SHARE_COUNT};
+use tallyhouse_ledger::{TableId, Unit, UnitId};
 use tallyhouse_plan::{CodeLimits, QueryResult};
 use tallyhouse_primitives::{NodeId, codec};
 use tallyhouse_rpc::messages::query::MAX_REPLY_BYTES;
@@ -67,18 +67,34 @@ impl JobId for JointPieceId {
 /// Drawn by the leader for each attempt of a joint piece.
 pub type SessionId = [u8; 16];
 
-/// A leader's call to the prover of another share. It returns when the proof is complete.
+/// A leader's request for the shards of a follower's share, which only their holders know.
 #[derive(Serialize, Deserialize)]
-pub struct ProveShare {
-    pub session: SessionId,
+pub struct ListShareShards {
     /// That of the job's request.
     pub coordinator: NodeId,
     pub job: RunJob<JointPieceId>,
 }
 
+impl tallyhouse_rpc::Rpc for ListShareShards {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/ListShareShards";
+    const MAX_REQUEST_BYTES: usize = RunJob::<JointPieceId>::MAX_REQUEST_BYTES + 64;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Vec<Arc<Unit>>;
+}
+
+/// A leader's call to a follower. It returns when the proof is complete.
+#[derive(Serialize, Deserialize)]
+pub struct ProveShare {
+    pub session: SessionId,
+    pub piece: ListShareShards,
+    /// Those of all shares.
+    pub shards: Vec<Arc<Unit>>,
+}
+
 impl tallyhouse_rpc::Rpc for ProveShare {
     const METHOD: &'static str = "/tallyhouse.v1.Query/ProveShare";
-    const MAX_REQUEST_BYTES: usize = RunJob::<JointPieceId>::MAX_REQUEST_BYTES + 64;
+    const MAX_REQUEST_BYTES: usize =
+        ListShareShards::MAX_REQUEST_BYTES + MAX_SHARE_COUNT * ListShareShards::MAX_RESPONSE_BYTES;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = ();
 }

@@ -1,6 +1,9 @@
 //! Sets of units that one job reads, and the nodes that hold them.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyhouse_ledger::{ManifestQuery, ManifestUnit, SegmentId, State, TableId, Unit, UnitId};
 use tallyhouse_primitives::{Geometry, Level, NodeId};
@@ -44,7 +47,17 @@ impl PieceUnits {
     pub fn from_id(
         service: &QueryService,
         query: &AdmittedQuery,
+        id: &PieceId,
+    ) -> Result<Self, RpcError> {
+        Self::with_shards(service, query, id, &BTreeMap::new())
+    }
+
+    /// As [`Self::from_id`], and takes from `shards` those that this node does not know.
+    pub fn with_shards(
+        service: &QueryService,
+        query: &AdmittedQuery,
         PieceId(ids): &PieceId,
+        shards: &BTreeMap<UnitId, Arc<Unit>>,
     ) -> Result<Self, RpcError> {
         if ids.is_empty() || !ids.is_sorted_by(|left, right| left < right) {
             return Err(RpcError::invalid(
@@ -57,7 +70,8 @@ impl PieceUnits {
                 query.request.message.table,
                 *id,
             );
-            unit.ok_or_else(|| RpcError::invalid(format!("the table has no unit {id:?}")))
+            (unit.or_else(|| shards.get(id).filter(|_| id.is_shard()).cloned()))
+                .ok_or_else(|| RpcError::invalid(format!("the table has no unit {id:?}")))
         };
         Ok(Self {
             units: ids.iter().map(find_unit).collect::<Result<_, _>>()?,

@@ -8,7 +8,7 @@ use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunctio
 use tallyhouse_primitives::{I256, NodeId, codec};
 use tallyhouse_query::{
     JointProving,
-    messages::{JointPieceId, PieceId, ProveShare, RunJob},
+    messages::{JointPieceId, ListShareShards, PieceId, ProveShare, RunJob},
 };
 use tallyhouse_rpc::{ErrorKind, credentials::decode_verifier_key};
 use tallyhouse_verifier::{Answer, CompiledQuery, NoCache, verify_answer};
@@ -42,12 +42,13 @@ impl Network {
             .unwrap();
         }
         fixture.network.start_and_wait(TIMEOUT).await.unwrap();
-        (run_sql(
-            &fixture.owner,
+        for statement in [
+            "DROP INDEX calls_arrived_at_default_idx",
+            "DROP INDEX calls_port_default_idx",
             "ALTER TABLE calls SET (replicated_segments = 0)",
-        )
-        .await)
-            .unwrap();
+        ] {
+            run_sql(&fixture.owner, statement).await.unwrap();
+        }
         let name = fixture.get_table_name();
         let mut load = Load::start(fixture.owner.session(), &name, LoadOptions::default())
             .await
@@ -96,9 +97,11 @@ impl Network {
 
     async fn wait_for_joint_piece(&self, has_covers: bool) {
         wait_until("an answer with a joint piece", async || {
-            self.request_new_answer().await.pieces.iter().any(|piece| {
+            let answer = self.request_new_answer().await;
+            let run_count = answer.generations.map_or(0, |x| x.covers.len());
+            answer.pieces.iter().any(|piece| {
                 piece.proof.0.shares.is_some()
-                    && (!has_covers || piece.covers.iter().all(Option::is_some))
+                    && (!has_covers || run_count >= 4 && piece.covers.iter().all(Option::is_some))
             })
         })
         .await;
@@ -146,8 +149,11 @@ async fn joint_pieces_read_rows_and_indexes_and_stay_within_their_cluster() {
         };
         let call = ProveShare {
             session: [0; 16],
-            coordinator: request.message.coordinator,
-            job: RunJob::new(&request, id),
+            piece: ListShareShards {
+                coordinator: request.message.coordinator,
+                job: RunJob::new(&request, id),
+            },
+            shards: Vec::new(),
         };
         let error = (fixture
             .open_node_pool(caller)
@@ -175,8 +181,7 @@ async fn a_follower_that_stalls_pauses_or_dies_in_a_proof_costs_no_answer() {
                 .map(|x| fs::read_to_string(processes.get_log_path(*x)).unwrap());
             Vec::from_iter(logs.map(|log| log.matches(text).count()))
         };
-        let [stall_counts, failure_counts] =
-            ["stalling a joint proof", "abandoned a joint piece"].map(count_lines);
+        let stall_counts = count_lines("stalling a joint proof");
         let coordinator = network
             .fixture
             .list_coordinators(&*network.fixture.read_table(&network.fixture.owner).await)[0];
@@ -199,7 +204,7 @@ async fn a_follower_that_stalls_pauses_or_dies_in_a_proof_costs_no_answer() {
         };
         let request_answers = wait_until("an answer after a failed joint piece", async || {
             network.request_new_answer().await;
-            victim.get().is_some() && count_lines("abandoned a joint piece") != failure_counts
+            victim.get().is_some()
         });
         tokio::join!(interrupt_follower, request_answers);
         let (processes, victim) = (&mut network.fixture.network, [victim.get().unwrap()]);

@@ -21,6 +21,11 @@ use crate::{
 const SUFFICIENT_TEAM_COUNT: usize = 4;
 /// Fewer pieces cost less than the exchanges of a joint piece, even within one machine.
 const MIN_SAVED_PIECES: usize = 3;
+/// A merge of more groups pays only if most of them are in several shares, which takes this many rows each.
+const MAX_SMALL_GROUP_COUNT: u64 = 1 << 17;
+const MIN_ROWS_PER_GROUP: u64 = 16;
+/// Under [`JointProving::Always`], small answers count for more than early ones.
+const PREFERRED_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// Bounds the time that each group takes to find.
 const MAX_CANDIDATE_COUNT: usize = 256;
 
@@ -74,7 +79,7 @@ impl QueryService {
         let mut pieces = Vec::from_iter(tasks.iter().map(|task| &task.piece).enumerate());
         pieces.retain(|(index, piece)| {
             piece.get_lifetime() == Level::Segment
-                && piece.holders.len() > 1
+                && piece.holders != [self.node]
                 && !self.checked_pieces.has_key(&tasks[*index].cache_key)
         });
         pieces.sort_by_key(|(_, piece)| piece.units[0].id);
@@ -98,6 +103,10 @@ impl QueryService {
             return Ok(Vec::new());
         };
         let statement = query.build_raw_statement(&largest.project_units(query))?;
+        let group_count = statement.count_possible_groups() as u64;
+        if group_count > MAX_SMALL_GROUP_COUNT.max(largest.row_count / MIN_ROWS_PER_GROUP) {
+            return Ok(Vec::new());
+        }
         let max_share_count = groups.iter().map(|x| x.0.len()).fold(0, usize::max);
         let max_bytes = (self.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
         let group_limit =
@@ -117,6 +126,7 @@ impl QueryService {
         let merge_time = JobCost::from(cost.merge)
             .cpu_time
             .saturating_sub(estimate_fixed_time());
+        let is_preferred = self.joint_proving == JointProving::Always;
         let build_option = |(mut job_indexes, mut teams): (Vec<usize>, Vec<Vec<NodeId>>)| {
             let last = job_indexes.len() - 1;
             let smallest = (0..=last)
@@ -131,8 +141,8 @@ impl QueryService {
                 teams,
                 exchange_count: cost.exchange_count,
                 merge_time: merge_time * job_indexes.len() as u32 / max_share_count as u32,
-                is_preferred: self.joint_proving == JointProving::Always
-                    || self.checked_pieces.has_key(&task.cache_key),
+                grace_period: PREFERRED_GRACE_PERIOD * u32::from(is_preferred),
+                is_preferred,
                 job_indexes,
             };
             Ok(JointOption { group, task })

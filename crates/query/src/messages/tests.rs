@@ -93,6 +93,7 @@ fn encodings_match_their_pins() {
     tallyhouse_fuzz::pin_calls!(
         RunJob<Arc<MergeInput<ProvedRange>>>,
         RunJob<JointPieceId>,
+        ListShareShards,
         ProveShare,
         SendShareMessage,
         crate::audit::generations::FingerprintId

@@ -296,14 +296,13 @@ impl Scheduler {
                 (keys.entry(*leader)).and_modify(|keys| keys.push(group.key));
             }
         }
-        let total_seconds = match groups.iter().any(|group| group.is_preferred) {
-            true => f64::INFINITY,
-            false => candidates.iter().map(|job| job.cpu_seconds).sum(),
-        };
+        let total_seconds: f64 = candidates.iter().map(|job| job.cpu_seconds).sum();
+        let is_required = groups.iter().any(|group| group.is_preferred);
         let probes = (keys.into_iter()).map(|(node, keys)| async move {
             (
                 node,
-                self.probe_holder(ticket, node, keys, total_seconds).await,
+                self.probe_holder(ticket, node, keys, total_seconds, is_required)
+                    .await,
             )
         });
         let states = BTreeMap::from_iter(join_all(probes).await);

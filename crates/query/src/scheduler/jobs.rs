@@ -15,8 +15,8 @@ use std::{
 use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt, stream::FuturesUnordered};
 use tallyhouse_primitives::{Digest, NodeId};
-use tokio::time::{Instant, sleep};
 use tallyhouse_rpc::{ErrorCause, ErrorKind, Router, RpcError};
+use tokio::time::{Instant, sleep};
 
 use super::{
     JobCost, Scheduler, TaskKind, Ticket,

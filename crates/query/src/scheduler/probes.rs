@@ -20,31 +20,41 @@ use super::{
 const MIN_PROBED_SECONDS: f64 = 0.25;
 /// The timeout of that question, beyond two round trips.
 const PROBE_MARGIN: Duration = Duration::from_millis(25);
+/// The same if joint pieces are preferred, which only nodes that have answered can prove.
+const REQUIRED_PROBE_MARGIN: Duration = Duration::from_millis(500);
 /// The backlog that is assumed of a machine that misses that timeout and has no recent report.
 const UNKNOWN_BACKLOG_SECONDS: f64 = 1.0;
 const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(50);
 const SPARE_CORE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Scheduler {
-    /// Refreshes the load of `node` if that pays for `job_seconds` of work, and returns what it
-    /// reports of `keys`.
+    /// Refreshes the load of `node` if that `is_required` or pays for `job_seconds` of work, and returns
+    /// what it reports of `keys`.
     pub(super) async fn probe_holder(
         &self,
         ticket: &Ticket,
         node: NodeId,
         keys: Vec<Digest>,
         job_seconds: f64,
+        is_required: bool,
     ) -> BTreeMap<Digest, JobState> {
         let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
-        if job_seconds < MIN_PROBED_SECONDS + 4.0 * round_trip.as_secs_f64() {
+        let margin = if is_required {
+            REQUIRED_PROBE_MARGIN
+        } else {
+            PROBE_MARGIN
+        };
+        if !is_required && job_seconds < MIN_PROBED_SECONDS + 4.0 * round_trip.as_secs_f64() {
             return BTreeMap::new();
         }
-        self.request_load(node, keys).await.unwrap_or_else(|| {
-            let mut report = LoadReport::for_idle_node(self.thread_count);
-            report.add_job(ticket, 0.0, UNKNOWN_BACKLOG_SECONDS);
-            self.peer_loads.lock().assume_report(node, report);
-            BTreeMap::new()
-        })
+        self.request_load(node, keys, margin)
+            .await
+            .unwrap_or_else(|| {
+                let mut report = LoadReport::for_idle_node(self.thread_count);
+                report.add_job(ticket, 0.0, UNKNOWN_BACKLOG_SECONDS);
+                self.peer_loads.lock().assume_report(node, report);
+                BTreeMap::new()
+            })
     }
 
     /// Estimates the round trip to a node that has never answered.
@@ -61,11 +71,12 @@ impl Scheduler {
         &self,
         node: NodeId,
         keys: Vec<Digest>,
+        margin: Duration,
     ) -> Option<BTreeMap<Digest, JobState>> {
         // A new connection takes two more round trips.
         let round_trip =
             (self.pool.get_round_trip(node)).unwrap_or_else(|| 2 * self.estimate_round_trip());
-        let (request, timeout) = (GetWorkerLoad(keys), 2 * round_trip + PROBE_MARGIN);
+        let (request, timeout) = (GetWorkerLoad(keys), 2 * round_trip + margin);
         let reply = self.pool.call(node, &request, timeout).await.ok()?;
         self.peer_loads.lock().insert_report(node, reply.load);
         Some(request.0.into_iter().zip(reply.job_states).collect())
@@ -80,7 +91,10 @@ impl Scheduler {
     /// Returns once `node` could repeat a job of `job_seconds` on a core that would otherwise be idle.
     pub async fn wait_for_spare_core(&self, ticket: &Ticket, node: NodeId, job_seconds: f64) {
         loop {
-            let has_report = self.request_load(node, Vec::new()).await.is_some();
+            let has_report = self
+                .request_load(node, Vec::new(), PROBE_MARGIN)
+                .await
+                .is_some();
             let capacity = self.estimate_capacity(node, ticket, job_seconds);
             let backlog_seconds = capacity.ahead_seconds + capacity.behind_seconds;
             if has_report && !capacity.is_saturated && backlog_seconds < job_seconds {

@@ -58,6 +58,8 @@ pub struct JobGroup {
     pub exchange_count: usize,
     /// The leader's CPU time for the merge of the shares, which a later step then saves.
     pub merge_time: Duration,
+    /// How much longer than predicted the joint job may take before it counts as late.
+    pub grace_period: Duration,
     /// Whether a team is chosen even if it delays the answer.
     pub is_preferred: bool,
 }
@@ -227,6 +229,7 @@ pub fn choose_teams(
     let deadline = deadlines.min_by(|x, y| estimate_answer(x).total_cmp(&estimate_answer(y)));
     for (group, choice) in groups.iter().zip(&mut choices) {
         choice.take_if(|x| !group.is_preferred && Some(x.expected_seconds) > deadline);
+        (choice.iter_mut()).for_each(|x| x.expected_seconds += group.grace_period.as_secs_f64());
     }
     choices
 }
@@ -249,6 +252,7 @@ mod tests {
                 teams: clusters.map(list_nodes).into(),
                 exchange_count: 250,
                 merge_time: Duration::from_millis(5),
+                grace_period: Duration::ZERO,
                 is_preferred: false,
             });
             jobs.extend((0..4).map(|index| Candidate {

@@ -10,6 +10,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::{try_join, try_join_all};
 use tallyhouse_circuit::merge::joint::MAX_SHARE_COUNT;
+use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{Router, RpcError};
 
@@ -17,7 +18,7 @@ pub use self::session::Sessions;
 use super::{CheckedPiece, LocalPiece, PieceTask};
 use crate::{
     admission::AdmittedQuery,
-    messages::{JointPieceId, ProveShare, ProvedPiece},
+    messages::{JointPieceId, ListShareShards, PieceId, ProveShare, ProvedPiece},
     scheduler::{
         JOB_TIMEOUT, Job, JobCost, JobDescription, JobError, JobService, TaskKind, register_job,
     },
@@ -39,12 +40,17 @@ pub struct JointJob {
     team: Arc<Team>,
 }
 
+fn list_shards(share: &PieceUnits) -> Vec<Arc<Unit>> {
+    (share.units.iter().filter(|x| x.id.is_shard()).cloned()).collect()
+}
+
 impl Team {
-    fn from_id(
+    /// Returns the nodes of `id`, if it is valid.
+    fn list_nodes(
         service: &QueryService,
         query: &AdmittedQuery,
         id: &JointPieceId,
-    ) -> Result<Self, RpcError> {
+    ) -> Result<Vec<NodeId>, RpcError> {
         let nodes = Vec::from_iter(id.shares.iter().map(|(node, _)| *node));
         let unit_ids = Vec::from_iter(id.shares.iter().flat_map(|(_, piece)| &piece.0));
         if !query.compiled.table().head.get_rules().has_joint_pieces
@@ -59,10 +65,21 @@ impl Team {
                 "a joint piece needs format 4, and 2 to {MAX_SHARE_COUNT} disjoint shares on distinct nodes of one cluster"
             )));
         }
+        Ok(nodes)
+    }
+
+    fn from_id(
+        service: &QueryService,
+        query: &AdmittedQuery,
+        id: &JointPieceId,
+        shards: Vec<Arc<Unit>>,
+    ) -> Result<Self, RpcError> {
+        let nodes = Self::list_nodes(service, query, id)?;
+        let shards = shards.into_iter().map(|shard| (shard.id, shard)).collect();
         let shares = id
             .shares
             .iter()
-            .map(|x| PieceUnits::from_id(service, query, &x.1));
+            .map(|x| PieceUnits::with_shards(service, query, &x.1, &shards));
         Ok(Self {
             nodes,
             shares: shares.collect::<Result<_, _>>()?,
@@ -82,6 +99,7 @@ impl Team {
 impl QueryService {
     pub(crate) fn register_joint_pieces(self: &Arc<Self>, router: &Router) {
         register_job::<JointJob>(router, self);
+        router.register_method(self, Self::list_share_shards);
         router.register_method(self, Self::follow_leader);
         router.register_method(self, async |service: Arc<Self>, peer, call| {
             service.joint_sessions.receive_message(peer, call).await
@@ -94,11 +112,10 @@ impl QueryService {
         query: Arc<AdmittedQuery>,
         team: Arc<Team>,
     ) -> Result<(LocalPiece, usize), RpcError> {
-        let request = Self::encode_request(&query);
         let call = ProveShare {
             session: rand::random(),
-            coordinator: query.request.message.coordinator,
-            job: (self.scheduler).build_job_call(&query.ticket, self.node, request, team.get_id()),
+            piece: self.build_follower_call(&query, team.get_id()),
+            shards: team.shares.iter().flat_map(list_shards).collect(),
         };
         let followers = team.nodes.iter().filter(|node| **node != self.node);
         let calls = Vec::from_iter(followers.map(|node| self.pool.call(*node, &call, JOB_TIMEOUT)));
@@ -110,20 +127,58 @@ impl QueryService {
         };
         let outcome = self.run_session(call.session, &team, prove).await;
         let outcome = outcome.and_then(|(piece, _)| piece.ok_or_else(share::report_invalid_proof));
-        outcome.map_err(|error| {
-            self.metrics.failed_joint_proofs.inc();
-            tracing::info!(statement = query.ticket.log_id, %error, "abandoned a joint piece");
-            // This kind brings the leader no penalty, so its share can go to it again.
-            RpcError::overloaded(format!("the joint proof failed: {error}"))
-        })
+        outcome.map_err(|error| self.abandon_piece(&query, &error))
     }
 
-    /// Answers [`ProveShare`]. The other provers see unmasked values, so they must have this operator.
-    async fn follow_leader(
-        self: Arc<Self>,
+    fn abandon_piece(&self, query: &AdmittedQuery, error: &RpcError) -> RpcError {
+        self.metrics.failed_joint_proofs.inc();
+        tracing::info!(statement = query.ticket.log_id, %error, "abandoned a joint piece");
+        // This kind brings the leader no penalty, so its share can go to it again.
+        RpcError::overloaded(format!("the joint proof failed: {error}"))
+    }
+
+    /// Returns the shards of `id` that only followers know.
+    async fn fetch_shards(
+        &self,
+        query: &AdmittedQuery,
+        id: &JointPieceId,
+    ) -> Result<Vec<Arc<Unit>>, RpcError> {
+        let call = &self.build_follower_call(query, id.clone());
+        let request_shards = |&(node, _): &(NodeId, PieceId)| async move {
+            tokio::select! {
+                shards = self.pool.call(node, call, JOB_TIMEOUT) => shards,
+                error = self.wait_until_silent(node) => Err(error),
+            }
+        };
+        let is_unknown = |(node, id): &&(NodeId, PieceId)| {
+            *node != self.node && PieceUnits::from_id(self, query, id).is_err()
+        };
+        let calls = Vec::from_iter(id.shares.iter().filter(is_unknown).map(request_shards));
+        let shards = try_join_all(calls).await;
+        Ok(shards
+            .map_err(|error| self.abandon_piece(query, &error))?
+            .concat())
+    }
+
+    async fn wait_until_silent(&self, node: NodeId) -> RpcError {
+        self.scheduler.failover.wait_until_silent(node).await;
+        RpcError::unavailable(format!("node {node} answers no probe"))
+    }
+
+    fn build_follower_call(&self, query: &AdmittedQuery, id: JointPieceId) -> ListShareShards {
+        let request = Self::encode_request(query);
+        ListShareShards {
+            coordinator: query.request.message.coordinator,
+            job: (self.scheduler).build_job_call(&query.ticket, self.node, request, id),
+        }
+    }
+
+    /// The other provers see unmasked values, so they must have this node's operator.
+    async fn admit_leader(
+        self: &Arc<Self>,
         peer: Option<NodeId>,
-        call: ProveShare,
-    ) -> Result<(), RpcError> {
+        call: &ListShareShards,
+    ) -> Result<Arc<AdmittedQuery>, RpcError> {
         let leader = call.job.id.shares.last().map(|(node, _)| *node);
         if peer != leader.filter(|x| x.cluster == self.node.cluster && *x != self.node) {
             return Err(RpcError::denied(
@@ -134,7 +189,37 @@ impl QueryService {
         let query = self.admit_forwarded_query(coordinator, request).await?;
         self.scheduler
             .adopt_rank(&query.ticket, coordinator, &call.job)?;
-        let team = Arc::new(Team::from_id(&self, &query, &call.job.id)?);
+        Ok(query)
+    }
+
+    async fn list_share_shards(
+        self: Arc<Self>,
+        peer: Option<NodeId>,
+        call: ListShareShards,
+    ) -> Result<Vec<Arc<Unit>>, RpcError> {
+        let query = self.admit_leader(peer, &call).await?;
+        let Some((_, id)) = call.job.id.shares.iter().find(|x| x.0 == self.node) else {
+            return Err(RpcError::invalid(format!(
+                "node {} has no share",
+                self.node
+            )));
+        };
+        Ok(list_shards(&PieceUnits::from_id(&self, &query, id)?))
+    }
+
+    /// Answers [`ProveShare`].
+    async fn follow_leader(
+        self: Arc<Self>,
+        peer: Option<NodeId>,
+        call: ProveShare,
+    ) -> Result<(), RpcError> {
+        let query = self.admit_leader(peer, &call.piece).await?;
+        let team = Arc::new(Team::from_id(
+            &self,
+            &query,
+            &call.piece.job.id,
+            call.shards,
+        )?);
         self.delay_if_slow().await;
         let prove = |channel| self.prove_share(&query, &team, channel);
         self.run_session(call.session, &team, prove).await.map(drop)
@@ -176,12 +261,13 @@ impl Job for JointJob {
         id: JointPieceId,
     ) -> Result<Arc<Self>, RpcError> {
         service.delay_if_slow().await;
-        let team = Arc::new(Team::from_id(service, &query, &id)?);
-        if team.nodes.last() != Some(&service.node) {
+        if Team::list_nodes(service, &query, &id)?.last() != Some(&service.node) {
             return Err(RpcError::invalid(
                 "the last share must be that of the called node",
             ));
         }
+        let shards = service.fetch_shards(&query, &id).await?;
+        let team = Arc::new(Team::from_id(service, &query, &id, shards)?);
         let ticket = query.ticket.clone();
         let build = move || {
             let piece = PieceUnits::unite(team.shares.clone());

@@ -184,11 +184,10 @@ impl Channel for SessionChannel {
             (self.outbox.unbounded_send((mailbox.nodes[index], call)))
                 .map_err(|_| ChannelError::Closed)?;
         }
-        // If this node has needed longer than expected, then so may the others.
+        // This ends only a proof without progress. The coordinator hedges one that is slow.
         let (start, wait_time) = (Instant::now(), self.wait_time.get());
         let own_time = (start - self.start).saturating_sub(wait_time);
-        let timeout = (self.expected_time + compute_hedge_delay(own_time.as_secs_f64()))
-            .saturating_sub(wait_time);
+        let timeout = self.expected_time + compute_hedge_delay(own_time.as_secs_f64());
         let messages = (mailbox.take_messages(timeout.min(MAX_CORE_IDLE_TIME))).or_else(|_| {
             let timeout = timeout.saturating_sub(MAX_CORE_IDLE_TIME);
             self.scheduler
@@ -238,15 +237,12 @@ impl QueryService {
             wait_time: Cell::default(),
         });
         let others = Vec::from_iter(team.nodes.iter().copied().filter(|x| *x != self.node));
-        let wait_until_silent =
-            |node: &NodeId| self.scheduler.failover.wait_until_silent(*node).boxed();
+        let wait_until_silent = |node: &NodeId| self.wait_until_silent(*node).boxed();
         let silence = select_all(Vec::from_iter(others.iter().map(wait_until_silent)));
         tokio::select! {
             biased;
             result = try_join(proof, send_messages) => Ok(result?.0),
-            ((), index, _) = silence => {
-                Err(RpcError::unavailable(format!("node {} answers no probe", others[index])))
-            }
+            (error, ..) = silence => Err(error),
         }
     }
 }
