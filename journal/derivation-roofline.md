@@ -29,10 +29,11 @@ and the rest from loads and carries. Multiplications are 56% of its profile. Che
 | Change | Reason | Gain by itself |
 |---|---|---|
 | Up to 16 shards are checked in one pass over the run | One shard has a row in most cache lines of its run, so each check read 1.5 GB. A claim's weight is now that of its page times that of its vector, so no vector is ever held in the order of the index | With the next two, 1.8 to 2.3 times for a segment (pinned) and about 2 for batches of 8 shards |
-| Claims carry [root hints](root-hints.md) | A square root for each of 9,000 points | Not timed alone. Claims grow by a quarter |
+| Claims carry [root hints](root-hints.md) | A square root for each of 9,000 points | Not timed alone. Claims grow by a quarter. A signer passes on wrong hints too, which cost the square roots again |
 | Sort keys are 32-bit ranks | Four keys of 128 bits took 64 MB a shard, so only one sort fitted in 2.5 GiB | Four sorts at once, by the memory estimate |
 | A partition sorts each block, and a run's rows are hashed once a minute | It searched 255 bounds for each row, and hashed the run again for each index | 99 to 24 ns, pinned |
 | One task for each thread, and one more | Two tasks left cores idle during sorts and downloads | Not timed: the machine was saturated |
+| A busy node waits for a full batch | On four nodes, most checks began as soon as their shard was signed, and so had one shard | Not timed |
 | Tables of subset sums for pages | All 51,000 planes of a shard share 4,096 bases. A plane takes 361 additions in place of about 510 | 13 to 15%, pinned |
 | Grouping in 64 bits, segment by segment | Bounds from the types forced 128 or 256 bits, on one thread, with 128 MB of group indexes | 1.7 to 4 times, and it uses all threads |
 | A minimum gap for joining a run | See below | |

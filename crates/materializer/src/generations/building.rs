@@ -79,6 +79,8 @@ pub(super) struct MergeProgress {
     pub certified_generation: Option<Generation>,
     /// The most signatures that the nodes have reported at one time.
     pub max_signature_count: usize,
+    /// Whether some node reports a signature on each shard.
+    pub is_computed: bool,
     /// Set if a run has too many groups. Queries then read its rows.
     pub is_oversized: bool,
     /// The nodes that sent wrong pages, or none in time. They are asked last.

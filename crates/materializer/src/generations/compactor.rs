@@ -317,7 +317,14 @@ impl Compactor {
             }
             let service = self.service.clone();
             let (keys, result) = match self.list_checked_shards(task, is_due) {
-                Some((merge, keys)) => {
+                Some((merge, keys, max_count)) => {
+                    // Each batch reads the whole run, so a busy node waits for more shards.
+                    if running_count > 0
+                        && keys.len() < max_count
+                        && !merge.progress.lock().is_computed
+                    {
+                        continue;
+                    }
                     let indexes = keys.iter().map(|(.., index)| *index).collect();
                     (
                         keys,
@@ -336,12 +343,13 @@ impl Compactor {
         }
     }
 
-    /// If `task` checks a shard of the index of a run, returns the tasks that run together with it.
+    /// If `task` checks a shard of the index of a run, returns the tasks that can run together with
+    /// it, and the limit on their number.
     fn list_checked_shards(
         &self,
         task: &Task,
         is_due: impl Fn(&TaskKey) -> bool,
-    ) -> Option<(Arc<Merge>, Vec<TaskKey>)> {
+    ) -> Option<(Arc<Merge>, Vec<TaskKey>, usize)> {
         let merge = task.find_signed_merge()?;
         let max_bytes = self.service.generations.task_memory.get_max_bytes();
         let count =
@@ -353,6 +361,10 @@ impl Compactor {
             .iter()
             .filter(is_in_merge)
             .map(Task::get_key);
-        Some((merge.clone(), keys.filter(is_due).take(count).collect()))
+        Some((
+            merge.clone(),
+            keys.filter(is_due).take(count).collect(),
+            count,
+        ))
     }
 }

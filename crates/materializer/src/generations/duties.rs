@@ -376,6 +376,7 @@ impl ViewPass<'_> {
             .escalations
             .entry(key)
             .or_insert(earlier.unwrap_or_default());
+        progress.is_computed = !signer_counts.contains(&0);
         let signature_count = signer_counts.iter().sum();
         if progress.max_signature_count < signature_count {
             (progress.max_signature_count, escalation.idle_time) =
