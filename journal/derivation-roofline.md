@@ -57,7 +57,7 @@ Smaller tables do not change. A parallel load of a table with only a few days no
 
 ## Estimate for 2 billion rows
 
-A segment took 134 core-seconds of merges on sixty machines, about half of it in checks. That should now be about 90. The fullest
+A segment took 134 core-seconds of merges on sixty machines, an estimated 40% of it in partitions and checks. That should now be about 90. The fullest
 node has an eighth of the work of 75 segments, so 3.5 minutes on its four cores, and 2 more for automatic views. No large
 network has run this code.
 
