@@ -53,3 +53,8 @@ The simulation of sixty machines slows each down to a half for 12% of the time, 
 Earlier hedges were expected to cost CPU time. They saved some, probably because fewer clients hedge the whole query.
 
 Load reports now carry the steal time's share. Placement and the list of slow coordinators use it. That was not measured alone.
+
+## Second run: the question
+
+Batched checks of shards, joint pieces, common cuts, merges of extremes by cell and early hedges have run only on one machine or in a
+simulation. With `f = 6`, does derivation now finish in time for setup L, and what is the p99 with six faulty clusters?
