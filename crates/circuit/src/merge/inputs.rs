@@ -69,9 +69,10 @@ impl<'a> PageReader<'a> {
         slices.sort_by_key(|slice| slice.partial);
         let read_table = |instances: &[TableSlice]| {
             let merged = merge_tables(&Vec::from_iter(instances))?;
+            let is_additive = self.is_additive(&merged, instances.len());
             let sources = match &statement.range {
-                Some(range) => range.read_slices(self, instances, &merged)?,
-                None => self.read_instances(instances)?,
+                Some(range) => range.read_slices(self, instances, &merged, is_additive)?,
+                None => self.read_instances(instances, is_additive)?,
             };
             let mut shape = merged.shape;
             if statement.range.is_some() {
@@ -92,6 +93,7 @@ impl<'a> PageReader<'a> {
     fn read_instances(
         &self,
         instances: &[TableSlice],
+        is_additive: bool,
     ) -> Result<Vec<SourceRows<'a>>, InvariantError> {
         let has_many_instances = instances.len() > MAX_SEPARATE_TABLES;
         // The prover skips the unused rows at the end of a table, but not between two instances.
@@ -103,7 +105,7 @@ impl<'a> PageReader<'a> {
             |left: &OutputTable, right: &OutputTable| match (left.layout, right.layout) {
                 (GroupLayout::Dense, GroupLayout::Dense) => {
                     left.shape.key_bounds == right.shape.key_bounds
-                        && (has_many_instances || self.is_additive(left, instances.len()))
+                        && (has_many_instances || is_additive)
                 }
                 (GroupLayout::Sparse { .. }, GroupLayout::Sparse { .. }) => {
                     has_many_instances && !is_long(left) && !is_long(right)
@@ -115,35 +117,31 @@ impl<'a> PageReader<'a> {
         });
         batches
             .iter()
-            .map(|x| {
-                self.read_batch(x, instances.len(), |shape, table| {
-                    shape.read_dense_keys(table)
-                })
-            })
+            .map(|x| self.read_batch(x, is_additive, |shape, table| shape.read_dense_keys(table)))
             .collect()
     }
 
-    /// Returns whether `instance_count` tables like `table` are combined cell by cell.
-    pub fn is_additive(&self, table: &OutputTable, instance_count: usize) -> bool {
+    /// Returns whether the dense ones of `instance_count` tables, whose united bounds are those of
+    /// `table`, are combined cell by cell.
+    fn is_additive(&self, table: &OutputTable, instance_count: usize) -> bool {
         let limb_counts = (table.extreme_bounds.iter()).map(|x| x.count_bits().div_ceil(u8::BITS));
         let vector_count = table.count_columns() + limb_counts.sum::<u32>() as usize;
-        table.layout == GroupLayout::Dense
-            && (table.extreme_bounds.is_empty()
-                || self.builder.has_version(FormatVersion::V4)
-                    && instance_count.saturating_mul(vector_count) <= MAX_ALIGNED_VECTORS)
+        table.extreme_bounds.is_empty()
+            || self.builder.has_version(FormatVersion::V4)
+                && instance_count.saturating_mul(vector_count) <= MAX_ALIGNED_VECTORS
     }
 
-    /// Reads compatible instances, of `instance_count` in all, as one table. Dense ones are combined
-    /// cell by cell, which costs no rows. Everything else is concatenated.
+    /// Reads compatible instances as one table. If `is_additive`, dense ones are combined cell by cell,
+    /// which costs no rows. Everything else is concatenated.
     pub fn read_batch(
         &self,
         batch: &[&TableSlice],
-        instance_count: usize,
+        is_additive: bool,
         read_dense_keys: impl FnOnce(&GroupShape, TableRef<'a>) -> Vec<Wire<'a>>,
     ) -> Result<SourceRows<'a>, InvariantError> {
         let merged = merge_tables(batch)?;
         let is_dense = merged.layout == GroupLayout::Dense;
-        let is_additive = self.is_additive(&merged, instance_count);
+        let is_additive = is_additive && is_dense;
         let summands = Vec::from_iter(batch.chunks(if is_additive { 1 } else { batch.len() }));
         let page_rows = self.builder.geometry.row_capacity(Level::Page);
         let row_count = (summands.try_get(0)?.iter()).fold(0usize, |end, instance| {

@@ -137,11 +137,12 @@ impl KeyRange {
         reader: &PageReader<'a>,
         slices: &[TableSlice],
         merged: &OutputTable,
+        is_additive: bool,
     ) -> Result<Vec<SourceRows<'a>>, InvariantError> {
         let (mut batches, mut sources) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for aligned in self.group_aligned_slices(reader, slices) {
+        for aligned in self.group_aligned_slices(reader, slices, is_additive) {
             let [slice] = aligned[..] else {
-                sources.push(self.read_aligned_slices(reader, &aligned, slices.len())?);
+                sources.push(self.read_aligned_slices(reader, &aligned)?);
                 continue;
             };
             for page in slice.pages.clone() {
@@ -165,12 +166,14 @@ impl KeyRange {
         &self,
         reader: &PageReader,
         slices: &'s [TableSlice<'t>],
+        is_additive: bool,
     ) -> Vec<Vec<&'s TableSlice<'t>>> {
         let are_aligned = |left: &TableSlice, right: &TableSlice| {
             reader.builder.has_version(FormatVersion::V4)
+                && is_additive
                 && [left, right]
                     .iter()
-                    .all(|x| reader.is_additive(x.table, slices.len()))
+                    .all(|x| x.table.layout == GroupLayout::Dense)
                 && left.table.shape.key_bounds == right.table.shape.key_bounds
                 && left.table.count_rows() >= reader.builder.geometry.row_capacity(Level::Page)
                 && left.pages == right.pages
@@ -186,11 +189,10 @@ impl KeyRange {
         &self,
         reader: &PageReader<'a>,
         aligned: &[&TableSlice],
-        slice_count: usize,
     ) -> Result<SourceRows<'a>, InvariantError> {
         let page_rows = reader.builder.geometry.row_capacity(Level::Page);
         let TableSlice { index, pages, .. } = *aligned.try_get(0)?;
-        let mut source = reader.read_batch(aligned, slice_count, |shape, table| {
+        let mut source = reader.read_batch(aligned, true, |shape, table| {
             let tabulate_key = |field: BitField| {
                 let rows = pages.start * page_rows..pages.end * page_rows;
                 let values = rows.map(|row| field.extract_value(I256::from(row as u64)));

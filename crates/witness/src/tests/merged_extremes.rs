@@ -1,7 +1,10 @@
 //! The extremes of partial tables, which dense ones compare cell by cell.
 
+use std::sync::Arc;
+
 use rayon::prelude::*;
-use tallyhouse_plan::{AggregateFunction::*, QueryResult};
+use tallyhouse_circuit::QueryCircuit;
+use tallyhouse_plan::{AggregateFunction::*, Interval, QueryResult};
 use tallyhouse_primitives::{I256, IntVector};
 
 use super::{
@@ -25,6 +28,50 @@ fn build_dense_table(scale: i128) -> TestTable {
     build_table(&Vec::from_iter((0..20).map(build_unit)))
 }
 
+fn check_ranges(
+    query: &QueryCircuit,
+    outputs: &[Outputs],
+    range_count: usize,
+    cheat: Cheat,
+) -> Vec<QueryResult> {
+    let (pieces, secrets) = split_outputs(outputs);
+    let ranges = KeyRanges::new(&KEY, query, &pieces, &secrets, range_count).unwrap();
+    let check_range = |(index, statement)| {
+        let secret = ranges.select_secret(GEOMETRY, &secrets, index).unwrap();
+        let pages = secret.pad_pages(GEOMETRY, statement).unwrap();
+        let parts = Vec::from_iter(pages.iter().map(IntVector::as_slice));
+        check_final(query, statement, None, &parts, cheat).unwrap()
+    };
+    ranges
+        .statements
+        .iter()
+        .enumerate()
+        .map(check_range)
+        .collect()
+}
+
+/// The bounds of each table have 32 bits, and their union 33. Only with the former would 300 tables be
+/// within the limit on vectors.
+#[test]
+fn ranges_are_exact_if_the_united_bounds_need_another_limb() {
+    let (table, plan) = (build_dense_table(1), build_plan(PORT, &[Min, Sum, Max]));
+    let query = table.compile_query(&plan).unwrap();
+    let outputs = table.check_pieces(&query, 1, None).unwrap();
+    let mut outputs = Vec::from_iter(outputs.into_iter().cycle().take(300));
+    let bounds = [
+        Interval::new(-(3i64 << 30), 1_000),
+        Interval::new(-1_000, 3i64 << 30),
+    ];
+    for (index, (piece, _)) in outputs.iter_mut().enumerate() {
+        Arc::make_mut(piece).tables[0]
+            .extreme_bounds
+            .fill(bounds[index % 2]);
+    }
+    let expected = table.check_fused_final(&query, &outputs, 0..0, Cheat::default());
+    let results = check_ranges(&query, &outputs, 2, Cheat::default());
+    assert_eq!(Ok(concatenate_results(results)), expected);
+}
+
 #[test]
 fn many_dense_tables_give_the_reference_extremes_whole_and_in_ranges() {
     [1, 50, 1 << 20].into_par_iter().for_each(|scale| {
@@ -38,9 +85,7 @@ fn many_dense_tables_give_the_reference_extremes_whole_and_in_ranges() {
             let result = table.check_fused_final(&query, &outputs[..19], 19..20, Cheat::default());
             assert_eq!(result.as_ref(), Ok(&expected));
 
-            let (pieces, secrets) = split_outputs(&outputs);
             for range_count in [2, 7] {
-                let ranges = KeyRanges::new(&KEY, &query, &pieces, &secrets, range_count).unwrap();
                 let aligned_count = std::cell::Cell::new(0);
                 let count_aligned = |label, _: &mut _| {
                     aligned_count.update(|count| count + usize::from(label == "aligned extreme"))
@@ -49,18 +94,7 @@ fn many_dense_tables_give_the_reference_extremes_whole_and_in_ranges() {
                     final_step: Some(&count_aligned),
                     ..Cheat::default()
                 };
-                let check_range = |(index, statement)| {
-                    let secret = ranges.select_secret(GEOMETRY, &secrets, index).unwrap();
-                    let pages = secret.pad_pages(GEOMETRY, statement).unwrap();
-                    let parts = Vec::from_iter(pages.iter().map(IntVector::as_slice));
-                    check_final(&query, statement, None, &parts, cheat).unwrap()
-                };
-                let results: Vec<QueryResult> = ranges
-                    .statements
-                    .iter()
-                    .enumerate()
-                    .map(check_range)
-                    .collect();
+                let results = check_ranges(&query, &outputs, range_count, cheat);
                 assert!(results.len() > 1 && aligned_count.get() == 2 * results.len());
                 assert_eq!(concatenate_results(results), expected);
             }
