@@ -45,9 +45,23 @@ The first figure is one run, and the second the best of two or three. They did n
 | No bit for positive counts | MIN, sparse tables of 16,384 rows | 558 | 436 |
 | Separate long sparse tables | Sums by origin and port | 605 | 509 |
 
+In three alternating single runs with all changes, the first query took 2,528, 2,836 and 3,069 ms before, and 865, 897 and
+867 after. Without the 200 ms of the groups themselves that is 260 ns a cell, for two limbs. A sparse row still costs
+about 600 ns. Four threads gave only 1.5 to 2.3 times the speed of one, since the witnesses are mostly sequential.
+
 A range now reads dense tables cell by cell too, if their cuts have the same mask. A step that fits a job is divided
 only into as many ranges as add half to the rows that are read: each further range reads one page of every table again,
 which is all of a small one. Before, the number followed twice an estimate that is itself twice too high.
+
+## After the last piece
+
+Logs of setup M showed three more waits before the ranges. None of these changes has run on many machines.
+
+| Wait | Change |
+|---|---|
+| Planning 14 ranges over 51 tables took 417 ms of CPU time, and compared the key of every row | A binary search for each cut. The cuts of 50 similar tables now take 33 ms here |
+| The newest rows became a piece only once the step proved too large: 0.6 s | They are one from the start, if over 8 pieces can have a block of groups |
+| Twelve ranges went to four clusters of 60, and waited up to 1.4 s there | Each range prefers its own clusters |
 
 ## Soundness
 
@@ -62,6 +76,13 @@ table fixes `c_p`, shows that it is not negative, and shows that `x_p` is right 
 No class is new. The width class of the distances is one for all tables, and that of `m` is the greater of the two
 that were named for distances and counts. A shared cut is the last of the cuts that the tables had. An earlier draft
 took the counts of the attaining rows only, which would have told something about those rows.
+
+## A bug found in review
+
+A range grouped its tables by whether each alone was within the limit on vectors. The reader then decided again, from their
+united bounds, which can need another limb. It then concatenated the tables under the keys and masks of one: a wrong
+circuit, for about 60 pieces with ten extremes of timestamps. A model found it by reading. The decision is now made
+once, and passed to both. `ranges_are_exact_if_the_united_bounds_need_another_limb` has that case.
 
 ## Wrong guesses
 

@@ -226,18 +226,25 @@ pub(crate) fn choose_table_cuts(
     let stride = query.geometry.row_capacity(Level::Page) / SAMPLES_PER_PAGE;
     // Each sample is the key of a group, with the number of rows since the table's previous sample.
     let mut samples = Vec::new();
-    for table in &tables {
+    let group_rows = Vec::from_iter(
+        tables
+            .iter()
+            .map(|x| Vec::from_iter(x.iter_group_rows().map(|row| row as u32))),
+    );
+    for (table, rows) in tables.iter().zip(&group_rows) {
         let mut sampled_count = 0;
-        for row in table.iter_group_rows() {
-            if row + 1 >= table.get_counts().len().min(sampled_count + stride) {
-                samples.push((read_keys(table, row), row + 1 - sampled_count));
-                sampled_count = row + 1;
+        for &row in rows {
+            if row as usize + 1 >= sampled_count + stride || Some(&row) == rows.last() {
+                samples.push((
+                    read_keys(table, row as usize),
+                    row as usize + 1 - sampled_count,
+                ));
+                sampled_count = row as usize + 1;
             }
         }
     }
     samples.sort_unstable();
     let total_row_count: usize = samples.iter().map(|(_, row_count)| row_count).sum();
-    let mut cursors = Vec::from_iter(tables.iter().map(|x| (0, x.iter_group_rows().peekable())));
     let (mut positions, mut passed_row_count) = (Vec::new(), 0);
     for equal_samples in samples.chunk_by(|left, right| left.0 == right.0) {
         let previous_range = passed_row_count * range_count / total_row_count;
@@ -247,15 +254,14 @@ pub(crate) fn choose_table_cuts(
             continue;
         }
         let keys = &equal_samples[0].0;
-        for (table, (row_count, rows)) in tables.iter().zip(&mut cursors) {
-            let is_before_cut =
-                |row: &usize| (table.iter_keys(*row).take(key_count)).le(keys.iter().copied());
-            while let Some(row) = rows.next_if(is_before_cut) {
-                *row_count = row + 1;
-            }
-        }
+        let count_rows_before_cut = |(table, rows): (&SecretTable, &Vec<u32>)| {
+            let is_before_cut = |row: &u32| {
+                (table.iter_keys(*row as usize).take(key_count)).le(keys.iter().copied())
+            };
+            (rows[..rows.partition_point(is_before_cut)].last()).map_or(0, |row| *row as usize + 1)
+        };
         positions.push(CutPosition {
-            row_counts: cursors.iter().map(|(row_count, _)| *row_count).collect(),
+            row_counts: Vec::from_iter(tables.iter().zip(&group_rows).map(count_rows_before_cut)),
             keys: Some(keys.clone()),
         });
     }

@@ -95,7 +95,9 @@ pub fn time_final_step(
         anyhow::Ok(())
     };
     if let Some(range_count) = options.ranges {
+        take_times();
         let ranges = KeyRanges::new(key, query, &pieces, &secrets, range_count)?;
+        eprintln!("the cuts took {:.0} ms", take_milliseconds());
         for (index, merged) in ranges.statements.iter().enumerate() {
             prove_step(merged, &|| {
                 ranges.select_secret(key.geometry(), &secrets, index)

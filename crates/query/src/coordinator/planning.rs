@@ -194,8 +194,12 @@ impl QueryService {
             local.holders = vec![self.node];
         }
         pieces.extend(tail.checkpoints);
-        if pieces.len() > MAX_PIECES_BEFORE_SCAN
-            && tail.scan.row_count > count_overhead_rows(geometry) / 2
+        // Key ranges scan nothing, and would wait for that piece after the last of the others.
+        let max_fused_rows = match merge.group_count >= geometry.row_capacity(Level::Block) {
+            true => 0,
+            false => count_overhead_rows(geometry) / 2,
+        };
+        if pieces.len() > MAX_PIECES_BEFORE_SCAN && tail.scan.row_count > max_fused_rows
             || query.join.is_some() && !tail.scan.units.is_empty()
         {
             pieces.push(std::mem::take(&mut tail.scan));

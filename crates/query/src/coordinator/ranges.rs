@@ -8,7 +8,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tallyhouse_circuit::MAX_RANGE_COUNT;
-use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_primitives::{ClusterId, Digest, NodeId};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_witness::KeyRanges;
 use tokio::sync::Mutex;
@@ -16,6 +16,7 @@ use tokio::sync::Mutex;
 use super::{
     final_step::ProvedStep,
     history::Subtree,
+    partition::rank_node,
     tree::{TreeProver, split_outputs},
 };
 use crate::{
@@ -59,10 +60,12 @@ impl TreeProver {
                 false => self.list_workers(&roots, key),
             };
         let (ranges, local_turn) = (Arc::new(ranges), Arc::new(Mutex::new(())));
+        let range_count = costs.len();
         let prove_range = |(index, cost): (usize, JobCost)| {
             let content = (self.query.context, &ranges.cuts[index]);
             let key = Digest::hash_value("tallyhouse/key-range/v2", &content);
             let workers = list_workers(key);
+            let clusters = assign_clusters(&workers[1..], self.query.context, index, range_count);
             let (roots, ranges, local_turn) = (roots.clone(), ranges.clone(), local_turn.clone());
             async move {
                 let input = self.run_planning(move |prover| {
@@ -73,8 +76,17 @@ impl TreeProver {
                 });
                 let input = input.await?;
                 let obtain_from = |workers: &[NodeId]| {
-                    let (input, workers) = (input.clone(), workers.to_vec());
-                    let job = PartialTableJob::<O>::new(&self.query, input, key, cost, workers);
+                    let is_preferred =
+                        |x: &&NodeId| **x == self.service.node || clusters.contains(&x.cluster);
+                    let (workers, fallbacks) = workers.iter().partition(is_preferred);
+                    let job = PartialTableJob::<O>::new(
+                        &self.query,
+                        input.clone(),
+                        key,
+                        cost,
+                        workers,
+                        fallbacks,
+                    );
                     self.service.obtain_job(job).boxed()
                 };
                 let (local, remote) = workers.split_at(1);
@@ -92,6 +104,38 @@ impl TreeProver {
         let jobs = Vec::from_iter(costs.into_iter().enumerate().map(prove_range));
         Ok(stream::iter(jobs).buffered(concurrency).boxed())
     }
+}
+
+/// Returns the clusters of `workers` among which range number `index` is placed. Ranges are placed at
+/// the same time and from the same load reports, so they would otherwise all choose the same node.
+fn assign_clusters(
+    workers: &[NodeId],
+    seed: Digest,
+    index: usize,
+    range_count: usize,
+) -> Vec<ClusterId> {
+    let mut clusters = Vec::from_iter(workers.iter().map(|node| node.cluster));
+    clusters.sort_by_cached_key(|cluster| {
+        rank_node(
+            seed,
+            NodeId {
+                cluster: *cluster,
+                index: 0,
+            },
+        )
+    });
+    clusters.dedup();
+    // Each range has a choice between two clusters.
+    let share_count = range_count
+        .min(MAX_CONCURRENT_RANGES)
+        .min(clusters.len() / 2)
+        .max(1);
+    Vec::from_iter(
+        clusters
+            .into_iter()
+            .skip(index % share_count)
+            .step_by(share_count),
+    )
 }
 
 /// Runs `local` if `local_turn` is free. Otherwise it starts `remote`, and also `local` once it has the
@@ -150,6 +194,26 @@ mod tests {
         let ranges =
             (0..4).map(|_| steal_work(&turn, prove("local", local), prove("remote", remote)));
         join_all(ranges).await.into_iter().map(Result::ok).collect()
+    }
+
+    #[test]
+    fn concurrent_ranges_prefer_different_clusters() {
+        let list_nodes = |cluster_count: u16| {
+            let to_node = |x: u16| NodeId {
+                cluster: ClusterId(x % cluster_count),
+                index: (x / cluster_count) as _,
+            };
+            Vec::from_iter((0..5 * cluster_count).map(to_node))
+        };
+        let assign = |cluster_count, index| {
+            assign_clusters(&list_nodes(cluster_count), Digest::default(), index, 14)
+        };
+        let mut clusters = Vec::from_iter((0..14).flat_map(|index| assign(60, index)));
+        clusters.sort();
+        assert_eq!(clusters, Vec::from_iter((0..60).map(ClusterId)));
+        for (cluster_count, expected_count) in [(1, 1), (3, 3), (4, 2)] {
+            assert!((0..14).all(|index| assign(cluster_count, index).len() == expected_count));
+        }
     }
 
     #[tokio::test(start_paused = true)]

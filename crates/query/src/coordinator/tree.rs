@@ -437,7 +437,7 @@ impl TreeProver {
                         secret.map_err(RpcError::internal)?,
                     ))
                 });
-                let job = MergeJob::new(&self.query, input.await?, key, cost, workers);
+                let job = MergeJob::new(&self.query, input.await?, key, cost, workers, Vec::new());
                 self.service.obtain_job(job).await?
             }
         };

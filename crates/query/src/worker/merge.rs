@@ -27,6 +27,7 @@ pub struct PartialTableJob<O> {
     key: Digest,
     cost: JobCost,
     workers: Vec<NodeId>,
+    fallbacks: Vec<NodeId>,
 }
 
 /// What differs between the two jobs, by the type of their output.
@@ -178,6 +179,7 @@ impl<O> PartialTableJob<O> {
         key: Digest,
         cost: JobCost,
         workers: Vec<NodeId>,
+        fallbacks: Vec<NodeId>,
     ) -> Arc<Self> {
         Arc::new(Self {
             query: query.clone(),
@@ -185,6 +187,7 @@ impl<O> PartialTableJob<O> {
             key,
             cost,
             workers,
+            fallbacks,
         })
     }
 }
@@ -235,7 +238,7 @@ impl<O: Step> Job for PartialTableJob<O> {
             key: self.key,
             cost: self.cost,
             holders: self.workers.clone(),
-            fallbacks: Vec::new(),
+            fallbacks: self.fallbacks.clone(),
         })
     }
 
@@ -253,6 +256,7 @@ impl<O: Step> Job for PartialTableJob<O> {
                 input,
                 Digest::default(),
                 cost,
+                Vec::new(),
                 Vec::new(),
             ))
         };
