@@ -17,52 +17,49 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{fixture::*, proof_trees::read_counter};
 
-/// Runs `sql` after each of some new ports, and checks that at most half of the repetitions prove the
-/// table again. The first forms of a plan do, and so may each coordinator that a failover reaches. Each of
-/// the `plan_count` plans scans the newest rows in any case.
-async fn assert_pieces_are_reused(sql: &str, plan_count: u64) {
+/// Runs `queries` after each of some new ports, and checks for each that at most half of the repetitions
+/// prove the table again. The first forms of a plan do, and so may each coordinator that a failover
+/// reaches. Each query has one plan that is not cached from an earlier one, so each plan has its own count.
+async fn assert_pieces_are_reused(queries: &[&str]) {
     let fixture = Fixture::start_with_rows().await;
-    let mut row_counts = Vec::new();
+    let (mut row_counts_by_query, mut total_count) = (vec![Vec::new(); queries.len()], 0);
     for index in 0..12 {
         let insert = format!(
             "INSERT INTO calls (id, port) VALUES (0, '{index}-{}')",
             index % 2
         );
         run_sql(&fixture.owner, &insert).await.unwrap();
-        query_lines(&fixture.owner, sql).await;
-        row_counts.push(read_counter(&fixture, "proved_rows") - row_counts.iter().sum::<u64>());
+        for (sql, row_counts) in queries.iter().zip(&mut row_counts_by_query) {
+            query_lines(&fixture.owner, sql).await;
+            let previous_count = total_count;
+            total_count = read_counter(&fixture, "proved_rows");
+            row_counts.push(total_count - previous_count);
+        }
     }
-    let full_scans = row_counts
-        .iter()
-        .filter(|x| **x > plan_count * ROW_COUNT as u64 / 2);
-    assert!(
-        full_scans.count() <= row_counts.len() / 2,
-        "the repetitions proved the table again: {row_counts:?} rows"
-    );
+    for (sql, row_counts) in queries.iter().zip(row_counts_by_query) {
+        let full_scans = row_counts.iter().filter(|x| **x > ROW_COUNT as u64 / 2);
+        assert!(
+            full_scans.count() <= row_counts.len() / 2,
+            "the repetitions of {sql} proved the table again: {row_counts:?} rows"
+        );
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_query_reuses_its_pieces_after_a_new_dimension_value() {
-    assert_pieces_are_reused(
-        "SELECT sum(dwell * id) FROM calls WHERE port NOT LIKE '%1'",
-        1,
-    )
-    .await;
+    assert_pieces_are_reused(&["SELECT sum(dwell * id) FROM calls WHERE port NOT LIKE '%1'"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_query_reuses_its_pieces_after_a_new_group_label() {
-    assert_pieces_are_reused(
-        "SELECT lower(port), sum(dwell * id) FROM calls GROUP BY 1",
-        1,
-    )
-    .await;
+    assert_pieces_are_reused(&["SELECT lower(port), sum(dwell * id) FROM calls GROUP BY 1"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_repeated_query_reuses_its_pieces_after_a_new_subquery_result() {
-    let sql = "SELECT sum(dwell * id) FROM calls WHERE id < (SELECT count(*) FROM calls WHERE port LIKE '%-%') + 4000";
-    assert_pieces_are_reused(sql, 2).await;
+    let subquery = "SELECT count(*) FROM calls WHERE port LIKE '%-%'";
+    let sql = format!("SELECT sum(dwell * id) FROM calls WHERE id < ({subquery}) + 4000");
+    assert_pieces_are_reused(&[subquery, &sql]).await;
 }
 
 /// Stands for a table so large that the first answer to each plan with a sum outlasts its header.
