@@ -21,6 +21,8 @@ const BLOCK_WITNESS_SIZES: [(usize, u32); 2] = [(4, 2), (96, 16)];
 const BLOCK_WITNESS_SIZES_V4: [(usize, u32); 2] = [(1, 2), (96, 16)];
 /// Pieces are proved in parallel, and verified one after the other.
 const PIECE_BLOCK_WITNESS_SIZES_V4: [(usize, u32); 2] = [(1, 2), (8, 16)];
+/// A third commitment repays itself only if it is nearly free, as for marks.
+const MAX_SEGMENT_WITNESS_BITS: u32 = 2;
 
 #[derive(Debug, Default)]
 pub struct Circuit {
@@ -123,7 +125,14 @@ impl Circuit {
             let is_useful = sizes.iter().any(|(min_count, max_bits)| {
                 block_count >= *min_count && bounds.fits_bits(*max_bits)
             });
-            shape.has_blocks = is_useful && !shape.is_output && !shifted.contains(&index);
+            let has_segments = self.version >= FormatVersion::V4
+                && self.is_piece
+                && bounds.fits_bits(MAX_SEGMENT_WITNESS_BITS);
+            shape.max_level = match is_useful && !shape.is_output && !shifted.contains(&index) {
+                true if has_segments => Level::Segment,
+                true => Level::Block,
+                false => Level::Page,
+            };
         }
     }
 

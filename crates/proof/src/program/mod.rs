@@ -51,9 +51,9 @@ pub struct WitnessShape {
     pub row_count: usize,
     /// Whether the page commitments are returned, for use as an input of a later program.
     pub is_output: bool,
-    /// Whether each full block has one commitment, in place of one for each page. That makes the
-    /// proof smaller and committing slower. It excludes `is_output` and [`Column::Next`].
-    pub has_blocks: bool,
+    /// The level of the largest units, which are full. A higher one makes the proof smaller and
+    /// committing slower. `is_output` and [`Column::Next`] need pages.
+    pub max_level: Level,
 }
 
 /// An index into [`Program::inputs`] or [`Program::witnesses`].
@@ -108,7 +108,7 @@ impl Program {
         self.witnesses.push(WitnessShape {
             row_count,
             is_output,
-            has_blocks: false,
+            max_level: Level::Page,
         });
         VectorId::Witness(self.witnesses.len() - 1)
     }
@@ -127,13 +127,19 @@ impl Program {
 
 impl WitnessShape {
     fn list_units(&self, geometry: Geometry) -> Vec<UnitShape> {
-        let block = UnitShape {
-            level: Level::Block,
-            row_count: geometry.row_capacity(Level::Block),
-        };
-        let block_count = usize::from(self.has_blocks) * (self.row_count / block.row_count);
-        let pages = UnitShape::list_pages(geometry, self.row_count - block_count * block.row_count);
-        [vec![block; block_count], pages].concat()
+        let (mut units, mut remaining_count) = (Vec::new(), self.row_count);
+        for level in [Level::Segment, Level::Block]
+            .into_iter()
+            .filter(|x| *x <= self.max_level)
+        {
+            let row_count = geometry.row_capacity(level);
+            units.extend(vec![
+                UnitShape { level, row_count };
+                remaining_count / row_count
+            ]);
+            remaining_count %= row_count;
+        }
+        [units, UnitShape::list_pages(geometry, remaining_count)].concat()
     }
 }
 

@@ -122,7 +122,7 @@ impl Program {
             }
         }
         for (index, witness) in self.witnesses.iter().enumerate() {
-            if witness.is_output && witness.has_blocks {
+            if witness.is_output && witness.max_level != Level::Page {
                 return Err(ProgramError::OutputWithBlocks { witness: index });
             }
             let limit = 1 << limits::ROW_BITS;

@@ -20,7 +20,7 @@ pub fn create_squares(row_count: usize) -> Instance {
     table.assert_zero("square", difference);
     instance.program.tables.push(table);
     instance.program.witnesses[0].is_output = false;
-    instance.program.witnesses[0].has_blocks = true;
+    instance.program.witnesses[0].max_level = Level::Block;
     instance
 }
 
@@ -46,11 +46,26 @@ fn every_row_of_a_block_and_of_the_padding_is_bound() {
 }
 
 #[test]
+fn segments_precede_blocks_and_pages_and_bind_their_rows() {
+    let mut instance = create_squares(3 * BLOCK + 5);
+    instance.program.witnesses[0].max_level = Level::Segment;
+    let units = instance.program.list_units(GEOMETRY, VectorId::Witness(0));
+    let levels = Vec::from_iter(units.iter().map(|unit| unit.level));
+    assert_eq!(levels, [Level::Segment, Level::Block, Level::Page]);
+    assert!(instance.is_provable());
+    for row in [0, 2 * BLOCK - 1, 2 * BLOCK, 3 * BLOCK, 3 * BLOCK + 5] {
+        let mut changed = instance.clone();
+        changed.change_witness(0, row, Scalar::ONE);
+        assert!(!changed.is_provable(), "row {row}");
+    }
+}
+
+#[test]
 fn a_block_is_not_accepted_as_pages_or_with_another_sub_unit() {
     let instance = create_squares(2 * BLOCK);
     let mut proof = instance.prove().proof;
     let mut other = instance.clone();
-    other.program.witnesses[0].has_blocks = false;
+    other.program.witnesses[0].max_level = Level::Page;
     assert!(other.verify(&proof).is_err());
     proof.opening.steps[1].parts.swap(0, 1);
     assert_eq!(
