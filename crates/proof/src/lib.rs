@@ -15,6 +15,7 @@
 )]
 
 pub mod closing;
+pub mod entry_weights;
 pub mod fractions;
 pub mod layers;
 pub mod layout;

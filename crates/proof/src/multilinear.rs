@@ -1,5 +1,7 @@
 //! Multilinear extensions of structured vectors, in time linear in the number of variables.
 
+use std::collections::BTreeMap;
+
 use tallyhouse_field::{Field, Scalar};
 
 /// Returns `1, base, base^2, ...`.
@@ -59,6 +61,59 @@ pub fn sum_shifted_eq_products(left: &[Scalar], right: &[Scalar]) -> Scalar {
     sum
 }
 
+/// Returns the sum over `j < end` of `eq(left, j) * eq(right, j + offset)`, where an index that is
+/// negative or too wide has the factor zero.
+pub fn sum_offset_eq_products(
+    left: &[Scalar],
+    right: &[Scalar],
+    offset: isize,
+    end: usize,
+) -> Scalar {
+    let get_factors = |point: &[Scalar], index| {
+        let coordinate = point.get(index).copied().unwrap_or_default();
+        [Scalar::ONE - coordinate, coordinate]
+    };
+    // Over the lower bits of `j`: by the upper bits of their sum with `offset`, and by whether they are
+    // below those of `end`. There are at most four such states.
+    let mut sums = BTreeMap::from([((offset, false), Scalar::ONE)]);
+    let bit_count = left.len().max(right.len());
+    for index in 0..bit_count {
+        let ([low, high], end_bit) = (get_factors(right, index), (end >> index & 1) as isize);
+        for ((carry, is_below), sum) in std::mem::take(&mut sums) {
+            for (bit, factor) in (0..).zip(get_factors(left, index)) {
+                let state = (
+                    (carry + bit) >> 1,
+                    bit < end_bit || bit == end_bit && is_below,
+                );
+                let right_factor = if (carry + bit) & 1 == 0 { low } else { high };
+                *sums.entry(state).or_default() += sum * factor * right_factor;
+            }
+        }
+    }
+    sums.retain(|(carry, is_below), _| *carry == 0 && (*is_below || end >> bit_count != 0));
+    sums.values().sum()
+}
+
+/// Returns the sum over `j < end` of `j * eq(point, j)`.
+pub fn sum_eq_indexes_below(point: &[Scalar], mut end: usize) -> Scalar {
+    // Each is a sum of `eq` over the lower bits, and the same with the factor `j`.
+    let (mut below, mut total) = ([Scalar::ZERO; 2], Scalar::ZERO);
+    for (high, power) in point.iter().zip(iterate_powers(Scalar::from(2))) {
+        let ([weight, sum], low) = (below, Scalar::ONE - high);
+        below = match end & 1 {
+            0 => [weight * low, sum * low],
+            _ => [
+                weight * high + low,
+                (sum + weight * power) * high + total * low,
+            ],
+        };
+        total += power * high;
+        end >>= 1;
+    }
+    let [_, sum] = below;
+    if end == 0 { sum } else { total }
+}
+
 #[cfg(test)]
 mod tests {
     use tallyhouse_field::{build_eq_table, compute_dot_product};
@@ -74,6 +129,8 @@ mod tests {
             let expected = left_table.get(end).copied().unwrap_or_default();
             assert_eq!(evaluate_eq_at_index(&left, end), expected);
             assert_eq!(sum_eq_below(&left, end), prefix.iter().sum());
+            let expected = compute_dot_product(prefix, &Vec::from_iter((0..8).map(Scalar::from)));
+            assert_eq!(sum_eq_indexes_below(&left, end), expected);
             let expected = compute_dot_product(prefix, &right_table);
             assert_eq!(sum_eq_products_below(&left, &right, end), expected);
         }

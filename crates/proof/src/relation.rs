@@ -6,6 +6,7 @@ use tallyhouse_field::{Field, Scalar, compute_dot_product, evaluate_eq};
 use tallyhouse_primitives::{CheckedSlice, InvariantError, Level, require_item};
 
 use crate::{
+    entry_weights::WeightRun,
     layout::Layout,
     multilinear::{evaluate_eq_at_index, sum_eq_products_below, sum_shifted_eq_products},
     program::VectorId,
@@ -39,6 +40,8 @@ pub enum PageWeight {
     /// `eq(r, j - 1)`.
     Shifted,
     Explicit(Vec<Scalar>),
+    /// The sum of these runs.
+    Runs(Vec<WeightRun>),
 }
 
 /// A weight for each row of a unit of any level: the page weight, times `eq` with the upper
@@ -99,6 +102,9 @@ impl Weight {
             }
             PageWeight::Shifted => sum_shifted_eq_products(&own, inner),
             PageWeight::Explicit(values) => compute_dot_product(page_table, values),
+            PageWeight::Runs(runs) => {
+                (runs.iter().map(|run| run.evaluate(inner, page_table))).sum::<Result<_, _>>()?
+            }
         };
         Ok(page_factor * evaluate_eq(&self.get_upper_point(page_bits, upper.len()), upper))
     }

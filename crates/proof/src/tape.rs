@@ -3,15 +3,12 @@
 //! A hidden value is an affine function of linear forms on committed vectors. The tape records
 //! how it was computed, and one backward pass turns all assertions into one linear relation.
 
-use std::{
-    ops::{Add, Mul, Neg, Sub},
-    sync::Arc,
-};
+use std::ops::{Add, Mul, Neg, Sub};
 
 use tallyhouse_field::{Field, Scalar};
-use tallyhouse_primitives::{CheckedSlice, IntVector, InvariantError};
+use tallyhouse_primitives::{CheckedSlice, InvariantError};
 
-use crate::{multilinear::iterate_powers, relation::Claim};
+use crate::{entry_weights::Weights, multilinear::iterate_powers, relation::Claim};
 
 /// `constant + coefficient * node`.
 #[derive(Debug, Clone, Copy, Default)]
@@ -37,12 +34,6 @@ pub enum Form {
         weights: Weights,
     },
     Vector(Claim),
-}
-
-#[derive(Debug)]
-pub enum Weights {
-    Int(Arc<IntVector>),
-    Field(Vec<Scalar>),
 }
 
 #[derive(Debug)]

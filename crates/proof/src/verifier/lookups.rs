@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tallyhouse_field::{Field, Scalar, build_eq_table, compute_dot_product, evaluate_eq};
+use tallyhouse_field::{Field, Scalar, evaluate_eq};
 use tallyhouse_primitives::{CheckedSlice, require_item};
 
 use super::{
@@ -15,10 +15,11 @@ use super::{
     sumcheck::{check_fraction_tree, check_round},
 };
 use crate::{
+    entry_weights::Weights,
     fractions::{LookupChallenges, PairChallenges},
     layout::{Layout, LookupSource},
-    multilinear::{iterate_powers, sum_eq_below},
-    tape::{Form, Value, Weights},
+    multilinear::{iterate_powers, sum_eq_below, sum_eq_indexes_below},
+    tape::{Form, Value},
     variables::{LANE_BITS, iterate_binding_order, split_slots},
 };
 
@@ -63,15 +64,13 @@ impl LookupVerifier<'_> {
             .tape
             .add(leaves.numerator, denominator * lambda);
         let mut weights = vec![Scalar::ZERO; self.layout.lookup_groups.len()];
-        let entry_denominators = self.challenges.list_entry_denominators(self.layout);
         for segment in &self.layout.lookup_tree.segments {
             let (point, weight) = segment.split_point(&leaves.point)?;
             claim = claim + lambda * weight;
             match &segment.source {
                 LookupSource::Group(group) => *weights.try_get_mut(*group)? = weight,
                 LookupSource::Pushforwards(range) => {
-                    let denominators = entry_denominators.try_get(range.clone())?;
-                    let entries = self.evaluate_entries(range.start, denominators, point, lambda);
+                    let entries = self.evaluate_entries(range, point, lambda);
                     claim = self.receiver.tape.add(claim, entries * -weight);
                 }
             }
@@ -95,22 +94,30 @@ impl LookupVerifier<'_> {
         Ok((point, pairs))
     }
 
-    /// Returns `numerator + lambda * denominator` at `point`, for the leaves of the pushforwards from
-    /// `first_entry` on.
+    /// Returns `numerator + lambda * denominator` at `point`, for the leaves of the pushforwards'
+    /// `entries`, which are those of whole groups.
     fn evaluate_entries(
         &mut self,
-        first_entry: usize,
-        denominators: &[Scalar],
+        entries: &Range<usize>,
         point: &[Scalar],
         lambda: Scalar,
     ) -> Value {
-        let mut weights = build_eq_table(point);
-        weights.truncate(denominators.len());
-        let padding = Scalar::ONE - sum_eq_below(point, weights.len());
-        let denominator = compute_dot_product(&weights, denominators) + padding;
+        let mut denominator = Scalar::ONE - sum_eq_below(point, entries.len());
+        let groups = self.layout.lookup_groups.iter().enumerate();
+        for (index, group) in groups.filter(|(_, x)| entries.contains(&x.entries.start)) {
+            // Leaf `j` has the denominator `-(offset + j - start)`.
+            let [start, end] = [group.entries.start, group.entries.end].map(|x| x - entries.start);
+            let constant = self.challenges.compute_offset(index) - Scalar::from(start as u64);
+            let sum_below =
+                |end| constant * sum_eq_below(point, end) + sum_eq_indexes_below(point, end);
+            denominator -= sum_below(end) - sum_below(start);
+        }
         let form = Form::Auxiliary {
-            start: self.pushforwards.start + first_entry,
-            weights: Weights::Field(weights),
+            start: self.pushforwards.start + entries.start,
+            weights: Weights::Eq {
+                point: point.into(),
+                length: entries.len(),
+            },
         };
         self.receiver.tape.read_form(form) + lambda * denominator
     }

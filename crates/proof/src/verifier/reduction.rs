@@ -2,8 +2,8 @@
 
 use std::rc::Rc;
 
-use tallyhouse_field::{Field, Scalar, scale_integers, scale_values};
-use tallyhouse_primitives::{CheckedSlice, Level};
+use tallyhouse_field::{Field, Scalar};
+use tallyhouse_primitives::{CheckedSlice, Level, require_item};
 
 use super::{
     Receiver, VerifyError,
@@ -16,8 +16,8 @@ use crate::{
     layout::Layout,
     multilinear::iterate_powers,
     program::{Expr, VectorId},
-    relation::{Claim, ClaimKind, Group, Relation, Weight},
-    tape::{Form, Value, Weights},
+    relation::{Claim, ClaimKind, Group, PageWeight, Relation, Weight},
+    tape::{Form, Value},
 };
 
 /// Reads the messages up to the second fraction tree, and records their checks on the tape.
@@ -123,26 +123,44 @@ pub fn build_relation(receiver: &mut Receiver, layout: &Layout) -> Result<Relati
     check_padding(receiver, layout);
     let base = receiver.transcript.draw_scalar();
     let mut relation = Relation::default();
-    let mut slot_weights = vec![Scalar::ZERO; receiver.count_auxiliary_entries()];
+    let pages = &receiver.auxiliary_pages;
+    // For each auxiliary page, the weights of single entries, and those of pushforwards.
+    let mut page_weights = vec![(Vec::new(), Vec::new()); pages.len()];
     let add_form = |coefficient, form: &Form| match form {
-        Form::Slot(slot) => (slot_weights.try_get_mut(*slot)).map(|sum| *sum += coefficient),
+        Form::Slot(slot) => {
+            let index = pages.partition_point(|page| page.end <= *slot);
+            let (page, (values, _)) = (pages.try_get(index)?, page_weights.try_get_mut(index)?);
+            values.resize(page.len(), Scalar::ZERO);
+            (values.try_get_mut(slot - page.start)).map(|sum| *sum += coefficient)
+        }
         Form::Auxiliary { start, weights } => {
-            let scaled = match weights {
-                Weights::Int(values) => scale_integers(values.as_slice(), coefficient),
-                Weights::Field(values) => scale_values(values, coefficient),
-            };
-            let sums = slot_weights.try_get_mut(*start..start + scaled.len())?;
-            (sums.iter_mut().zip(scaled)).for_each(|(sum, x)| *sum += x);
+            require_item(
+                pages
+                    .last()
+                    .filter(|x| start + weights.count_entries() <= x.end),
+            )?;
+            for (page, (_, runs)) in pages.iter().zip(&mut page_weights) {
+                runs.extend(weights.select_run(coefficient, *start, page));
+            }
             Ok(())
         }
         Form::Vector(claim) => relation.add_claim(layout, coefficient, claim),
     };
     relation.constant = receiver.tape.expand_assertions(base, add_form)?;
-    for (index, page) in receiver.auxiliary_pages.iter().enumerate() {
-        relation.groups.push(Group {
-            weight: Weight::from_values(slot_weights.try_get(page.clone())?.to_vec()),
-            units: vec![(Scalar::ONE, layout.units.len() + index)],
-        });
+    for (index, (values, runs)) in page_weights.into_iter().enumerate() {
+        let weights = [
+            (!values.is_empty()).then_some(PageWeight::Explicit(values)),
+            (!runs.is_empty()).then_some(PageWeight::Runs(runs)),
+        ];
+        relation
+            .groups
+            .extend(weights.into_iter().flatten().map(|page| Group {
+                weight: Weight {
+                    page,
+                    point: Vec::new(),
+                },
+                units: vec![(Scalar::ONE, layout.units.len() + index)],
+            }));
     }
     Ok(relation)
 }

@@ -6,12 +6,13 @@ use tallyhouse_field::{Field, Scalar, ScalarExt, evaluate_integers};
 use tallyhouse_primitives::{CheckedSlice, InvariantError, require_item};
 
 use crate::{
+    entry_weights::Weights,
     fractions::Combination,
     layout::Layout,
     multilinear::sum_eq_below,
     program::{Column, Expr, Node},
     relation::{Claim, ClaimKind},
-    tape::{Form, Tape, Value, Weights},
+    tape::{Form, Tape, Value},
 };
 
 /// One table at one point.

@@ -1,13 +1,13 @@
 //! The messages that prove the products and the linear relation.
 
 use tallyhouse_commit::{OpeningProof, UnitHint};
-use tallyhouse_field::{Field, Scalar, compute_dot_product, scale_integers};
+use tallyhouse_field::{Field, Scalar, compute_dot_product};
 use tallyhouse_proof::{
     closing::{ClosingClaim, count_masks},
     layout::Layout,
     multilinear::iterate_powers,
     relation::{Claim, Relation},
-    tape::{Form, Tape, Weights},
+    tape::{Form, Tape},
 };
 
 use super::{
@@ -31,12 +31,10 @@ pub(crate) fn prove_products(
         Form::Slot(_) => None,
         Form::Auxiliary { start, weights } => {
             let entries = &sender.auxiliary[*start..];
-            Some(match weights {
-                Weights::Int(weights) => {
-                    compute_dot_product(&scale_integers(weights.as_slice(), Scalar::ONE), entries)
-                }
-                Weights::Field(weights) => compute_dot_product(weights, entries),
-            })
+            Some(compute_dot_product(
+                &weights.scale_range(0..weights.count_entries(), Scalar::ONE),
+                entries,
+            ))
         }
         Form::Vector(claim) => Some(evaluate_claim(claim)),
     };

@@ -179,5 +179,13 @@ pub(crate) fn build_page_table(weight: &Weight, backend: Backend, page_bits: usi
             table
         }
         PageWeight::Explicit(values) => values.clone(),
+        PageWeight::Runs(runs) => {
+            let mut table = Vec::new();
+            for (first_row, values) in runs.iter().map(|run| (run.first_row, run.list_values())) {
+                table.resize(table.len().max(first_row + values.len()), Scalar::ZERO);
+                (table[first_row..].iter_mut().zip(values)).for_each(|(sum, x)| *sum += x);
+            }
+            table
+        }
     }
 }
