@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 
-from network import TIMEOUT_SECONDS, Network, Result, User, run_command, run_network
+from network import TIMEOUT_SECONDS, Network, Result, User, run_command, run_network, wait_until
 
 ROW_COUNT = 20_500
 SUM_QUERY = "SELECT count(*), sum(id) FROM numbers"
@@ -141,3 +141,16 @@ def test_a_quorum_changes_a_parameter(network: Network) -> None:
     network.owner.run_sql("GRANT SELECT ON numbers TO PUBLIC")
     refusal = network.owner.run_sql("GRANT INSERT ON numbers TO PUBLIC", expected_code=2)
     assert "expected at most 1" in refusal.stderr
+
+
+def test_conflicting_votes_are_evidence_against_their_signer_only(network: Network) -> None:
+    def list_accused_clusters() -> set[str]:
+        output = run_operation(network.buyer, "network", "evidence").stdout
+        return {line.split()[1] for line in output.splitlines()}
+
+    assert list_accused_clusters() == set()
+    network.assert_no_honest_rejection()
+    network.set_misbehavior("equivocate", [2])
+    wait_until(list_accused_clusters)
+    network.set_misbehavior("none", [2])
+    assert list_accused_clusters() == {"2"}

@@ -44,7 +44,7 @@ use crate::{
     submitter::Submitter,
 };
 pub use store::{check_stored_network, read_stored_state};
-pub use validator::elect_leader;
+pub use validator::{Equivocation, elect_leader, verify_equivocation};
 
 /// A voting validator reports that the chain has stopped when its tip is older than this.
 const STOPPED_CHAIN_AGE_MS: u64 = 2_500;

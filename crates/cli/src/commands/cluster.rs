@@ -100,7 +100,7 @@ pub struct ConnectionArguments {
     pub profile: ProfileArguments,
     /// The limit on each exchange with the network
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_timeout)]
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 #[derive(clap::Args)]

@@ -1,14 +1,20 @@
 //! `tallyhouse network`.
 
-use std::path::PathBuf;
+use std::{
+    collections::BTreeSet,
+    io::{self, Write},
+    path::PathBuf,
+};
 
 use anyhow::{Context, ensure};
-use tallyhouse_deploy::read_request_file;
+use tallyhouse_consensus::{Equivocation, verify_equivocation};
+use tallyhouse_deploy::{query_statuses, read_request_file};
 use tallyhouse_ledger::{MembershipAction, MembershipChange};
-use tallyhouse_primitives::{ClusterId, Digest, Identity};
+use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
+use tallyhouse_rpc::messages::membership::ListConflictingVotes;
 
 use super::cluster::ConnectionArguments;
-use crate::output::{OutputArguments, print_note};
+use crate::output::{OutputArguments, format_count, print_note};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -23,6 +29,8 @@ pub enum Arguments {
     Proposals(ListingArguments),
     /// Print the parameters that a proposal can change
     Parameters(ListingArguments),
+    /// Print the verified conflicting votes that validators have kept
+    Evidence(ConnectionArguments),
 }
 
 #[derive(clap::Subcommand)]
@@ -151,6 +159,57 @@ async fn approve_proposal(
     Ok(())
 }
 
+async fn print_evidence(connection: &ConnectionArguments) -> anyhow::Result<()> {
+    let session = connection.open_session()?;
+    let membership = session
+        .read_membership_state(0, connection.get_deadline())
+        .await?
+        .membership;
+    let validators = Vec::from_iter(
+        membership
+            .list_voting_clusters()
+            .map(|(cluster, _)| NodeId { cluster, index: 0 }),
+    );
+    let replies = query_statuses(
+        session.pool(),
+        &validators,
+        &ListConflictingVotes,
+        connection.timeout,
+    )
+    .await;
+    let lists = Vec::from_iter(replies.into_iter().flatten());
+    let pairs = BTreeSet::from_iter(
+        lists
+            .iter()
+            .flat_map(|x| x.iter().take(membership.cluster_count())),
+    );
+    let epochs = session.tracker().get_epochs();
+    let verified = BTreeSet::from_iter(
+        pairs
+            .into_iter()
+            .filter_map(|x| verify_equivocation(&epochs, x.clone())),
+    );
+    for Equivocation {
+        cluster,
+        epoch,
+        view,
+        description,
+    } in &verified
+    {
+        writeln!(
+            io::stdout(),
+            "cluster {cluster} {description} in view {view} of epoch {epoch}"
+        )?;
+    }
+    print_note(format!(
+        "{} verified; {} of {} validators answered",
+        format_count(verified.len() as u64, "conflict"),
+        lists.len(),
+        validators.len()
+    ));
+    Ok(())
+}
+
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
@@ -172,6 +231,7 @@ impl Arguments {
                     .execute_membership_action(action, connection.get_deadline())
                     .await?;
             }
+            Self::Evidence(connection) => print_evidence(&connection).await?,
             Self::Proposals(ListingArguments { connection, output }) => {
                 let client = connection.profile.open_client()?;
                 output.print_response(&client.show_proposals(connection.get_deadline()).await?)?;

@@ -21,6 +21,7 @@ fn encodings_match_their_pins() {
     let pins = tallyhouse_fuzz::pin_calls! {
         CreateNoiseSecret, StoreNoiseSecret, FetchNoiseSecret,
         tallyhouse_rpc::messages::membership::GetMembership,
+        tallyhouse_rpc::messages::membership::ListConflictingVotes,
         SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion, ListQuotas, SubmitBatches, GetReceipt,
         ProposeChunk, CheckPendingChunk, ProbeLink, FetchObject, AnswerQuery, FetchAnswer,
         ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts, AuditView, LockAccount, PayVoucher,

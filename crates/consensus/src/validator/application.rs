@@ -427,7 +427,11 @@ impl Reporter for Application {
             Activity::ConflictingNotarize(_)
             | Activity::ConflictingFinalize(_)
             | Activity::NullifyFinalize(_) => {
-                tracing::warn!(view, "a validator sent conflicting votes");
+                let validator = self.validator.clone();
+                tokio::task::spawn_blocking(move || {
+                    let epochs = validator.node.config.tracker.get_epochs();
+                    validator.equivocations.record_activity(&epochs, &activity)
+                });
             }
             _ => {}
         }

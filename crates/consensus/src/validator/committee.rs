@@ -49,20 +49,28 @@ pub(super) struct Committee {
     pub members: Vec<(PublicKey, ClusterId)>,
 }
 
+/// The [`Committee::members`], and the validator key of each.
+type Participants = (Vec<(PublicKey, ClusterId)>, BiMap<PublicKey, G2>);
+
+pub(super) fn list_participants(validators: &ValidatorSet) -> anyhow::Result<Participants> {
+    let (mut members, mut signing_keys) = (Vec::new(), Vec::new());
+    for validator in validators.as_slice() {
+        let node_key = PublicKey::decode(validator.identity.0.to_vec())?;
+        signing_keys.push((
+            node_key.clone(),
+            G2::decode(validator.validator_key.key.to_vec())?,
+        ));
+        members.push((node_key, validator.cluster));
+    }
+    members.sort();
+    let participants = BiMap::try_from(signing_keys).map_err(|error| anyhow!("{error}"))?;
+    Ok((members, participants))
+}
+
 impl Committee {
     /// Returns `None` if `key` is not among `validators`, whose proofs of possession were checked.
     pub fn new(validators: &Arc<ValidatorSet>, key: &ValidatorKey) -> anyhow::Result<Option<Self>> {
-        let (mut members, mut signing_keys) = (Vec::new(), Vec::new());
-        for validator in validators.as_slice() {
-            let node_key = PublicKey::decode(validator.identity.0.to_vec())?;
-            signing_keys.push((
-                node_key.clone(),
-                G2::decode(validator.validator_key.key.to_vec())?,
-            ));
-            members.push((node_key, validator.cluster));
-        }
-        members.sort();
-        let participants = BiMap::try_from(signing_keys).map_err(|error| anyhow!("{error}"))?;
+        let (members, participants) = list_participants(validators)?;
         let private_key = Private::decode(key.to_scalar_bytes().to_vec())?;
         let scheme = Scheme::signer(
             &validators.get_consensus_namespace(),

@@ -10,6 +10,7 @@ mod compact_block;
 mod dialing;
 mod elector;
 mod engine;
+mod equivocations;
 mod journal;
 mod mempool;
 mod mesh;
@@ -44,6 +45,7 @@ use tallyhouse_ledger::Block;
 use tallyhouse_primitives::{ClusterId, Digest};
 use tallyhouse_rpc::{
     Pool, Router,
+    messages::membership::ListConflictingVotes,
     messages::sync::{
         ForwardRecord, GetCandidate, GetPendingRecord, GetRecoveryReport, GetViewEvidence,
         RecoveryReport,
@@ -56,6 +58,7 @@ use self::{
     candidates::{BlockId, Candidates},
     committee::Committee,
     engine::{EngineExit, EngineStart},
+    equivocations::Equivocations,
     mempool::Mempool,
     peer_votes::PeerVotes,
     recovery::Resumption,
@@ -63,6 +66,7 @@ use self::{
 };
 use crate::{Node, ValidatorConfig, run_blocking};
 pub use elector::elect_leader;
+pub use equivocations::{Equivocation, verify_equivocation};
 
 const WRITE_PROBE_BYTES: usize = 256 << 10;
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(600);
@@ -83,6 +87,7 @@ pub(crate) struct Validator {
     /// Wakes the replication task when it may have a record to announce or to fetch.
     replication_change: Notify,
     peer_votes: PeerVotes,
+    equivocations: Equivocations,
     /// While it is set, other validators do not count this one toward resuming a stopped chain. A
     /// quorum with I/O errors would otherwise finalize a second branch over its intact files.
     has_unreadable_files: AtomicBool,
@@ -105,6 +110,7 @@ impl Validator {
             record_arrival: Notify::new(),
             replication_change: Notify::new(),
             peer_votes: PeerVotes::load(node.config.directory.join("peer-votes.v1")),
+            equivocations: Equivocations::load(node.config.directory.join("conflicting-votes.v1")),
             has_unreadable_files: AtomicBool::new(false),
             node,
         });
@@ -145,6 +151,10 @@ impl Validator {
             async |this: Arc<Self>, _, GetViewEvidence { view }| {
                 Ok(this.peer_votes.get_view_evidence(view))
             },
+        );
+        router.register_method(
+            &validator,
+            async |this: Arc<Self>, _, ListConflictingVotes| Ok(this.equivocations.list_evidence()),
         );
         Ok(validator)
     }

@@ -1,5 +1,6 @@
 //! The call by which nodes and clients learn the later validator sets and the current membership.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{EpochChange, StateQuery};
 
@@ -48,4 +49,14 @@ impl GetMembership {
             },
         })
     }
+}
+
+/// Returns the pairs of conflicting votes that a validator has kept, in commonware's encoding: at most
+/// one for each cluster.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListConflictingVotes;
+
+impl Rpc for ListConflictingVotes {
+    const METHOD: &'static str = "/tallyhouse.v1.Chain/ListConflictingVotes";
+    type Response = Vec<Bytes>;
 }
