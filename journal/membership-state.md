@@ -66,6 +66,8 @@ The rest was checked by reading only:
 
 ## Left for epochs and operators' commands
 
+[A later entry](membership-changes.md) has what became of these.
+
 No record changes the membership. Tests edit the state with `TestChain::change_membership`, so no network of processes has run with a changed one, and neither has the validators' second check of records from another version.
 
 - A change must be validated: new keys, `3f + 1` active clusters, and a size that one `ReadState` response holds.

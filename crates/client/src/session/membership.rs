@@ -94,8 +94,8 @@ impl Session {
             });
             read = stored.await?;
         }
-        self.pool.update_membership(&read.value);
-        self.tracker.adopt_membership(&read.value);
+        self.tracker.record_membership(read.header(), &read.value);
+        self.pool.update_membership(&self.get_membership());
         Ok(read)
     }
 

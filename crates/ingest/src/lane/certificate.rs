@@ -83,9 +83,10 @@ pub(super) fn request_signatures(
     proposal: &Arc<ProposeChunk>,
 ) -> mpsc::Receiver<Reply> {
     let mut replicas = lane.candidates.clone();
-    replicas.retain(|candidate| *candidate != node.context.node);
-    // The holders of the open segment come first, because they need no download.
+    // An expelled node stays a candidate until the ledger's cursor reaches the lane.
     let state = node.get_state();
+    replicas.retain(|x| *x != node.context.node && state.membership().is_authorized(*x));
+    // The holders of the open segment come first, because they need no download.
     let holders = state.get_holders(lane.get_open_segment(state.genesis().geometry()));
     replicas.sort_by_cached_key(|replica| {
         let is_holder = holders.is_some_and(|holders| holders.nodes.contains(replica));
@@ -100,7 +101,7 @@ pub(super) fn request_signatures(
     };
     let row_bytes: usize = proposal.batches.iter().map(|batch| batch.rows.len()).sum();
     let transfer_time = estimate_replication_time(lane, row_bytes + proposal.block_hints.len());
-    let (sender, receiver) = mpsc::channel(replicas.len());
+    let (sender, receiver) = mpsc::channel(lane.candidates.len() - 1);
     let replicas = Arc::new(replicas);
     let first_signing_time = Arc::new(OnceLock::<Duration>::new());
     for &replica in replicas.iter() {

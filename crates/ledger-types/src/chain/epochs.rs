@@ -73,7 +73,14 @@ impl EpochHistory {
 
     /// Verifies and appends `change`, unless it is known.
     pub fn add_change(&mut self, change: &EpochChange) -> Result<(), CertificateError> {
-        let validators = self.get_validators(change.boundary.header.epoch)?;
+        let epoch = change.boundary.header.epoch;
+        if self
+            .get_ended_epoch(epoch)
+            .is_some_and(|(_, known)| **known == *change)
+        {
+            return Ok(());
+        }
+        let validators = self.get_validators(epoch)?;
         change.boundary.verify_signature(validators)?;
         self.add_trusted_change(change)
     }

@@ -57,8 +57,8 @@ impl MembershipTracker {
             .proof
             .verify(&header, |state| state.find_membership().cloned())?;
         if let Some(membership) = membership.filter(|_| header.timestamp_ms >= min_timestamp_ms) {
-            pool.update_membership(&membership);
-            self.adopt_membership(&membership);
+            self.record_membership(&header, &membership);
+            pool.update_membership(&self.get_membership());
         }
         self.save_or_warn();
         Ok(header)

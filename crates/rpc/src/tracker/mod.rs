@@ -123,7 +123,15 @@ impl MembershipTracker {
         })
     }
 
-    /// Makes the verified `membership` the current one, if it is newer.
+    /// Adopts the `membership` of the state of a verified `header`, unless its epoch has ended. Retired
+    /// keys can still sign a header before that end, and with it any keys, addresses and version.
+    pub fn record_membership(&self, header: &Header, membership: &Arc<Membership>) {
+        if header.get_next_epoch() >= self.get_position().0 {
+            self.adopt_membership(membership);
+        }
+    }
+
+    /// Makes the trusted `membership` the current one, if it is newer.
     pub fn adopt_membership(&self, membership: &Arc<Membership>) {
         self.membership.send_if_modified(|known| {
             let is_newer = membership.version > known.version;
@@ -143,7 +151,7 @@ impl MembershipTracker {
                     .add_trusted_change(&epochs.derive_change(block.certified.clone(), membership)?)
             })?;
         }
-        self.adopt_membership(membership);
+        self.record_membership(block.header(), membership);
         if self.get_position() != position {
             self.save_or_warn();
         }

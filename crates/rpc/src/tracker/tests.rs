@@ -128,3 +128,21 @@ async fn conflicting_ends_of_an_epoch_stop_a_tracker() {
         );
     }
 }
+
+#[tokio::test]
+async fn retired_validators_cannot_replace_the_membership() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut chain = TestChain::new(5, 1);
+    chain.next_timestamp_ms = get_future_time_ms();
+    let mut fork = chain.clone();
+    chain
+        .approve_change(&MembershipChange::Expel(ClusterId(0)))
+        .unwrap();
+    fork.change_membership(|membership| membership.version = u64::MAX);
+    fork.commit_records(&[]);
+    for source in [&chain, &fork] {
+        let tracker = MembershipTracker::open(start_seed(source).await, directory.path());
+        search_network(&tracker).await;
+        assert_eq!(tracker.get_membership(), *chain.state.membership());
+    }
+}
