@@ -21,8 +21,14 @@
 
 Two mistakes were found by reading, both about retired keys:
 
-- Any second last header of an epoch stopped a process. A quorum of former operators could so have stopped every node. Now only two different extensions of the known history stop it, and a header that contradicts a known epoch is merely rejected.
+- Any second last header of an epoch stopped a process. A quorum of former operators could so have stopped every node. Now a node merely rejects a header that contradicts a known epoch.
 - A membership was adopted from any valid header. Retired keys can sign one before their epoch's end, with any state, so one member could have planted its own keys at the highest version. Now only a header of the latest known epoch supplies a membership.
+
+A second reader traced the handover without a finding, but did not read the mesh, relays or repair. It found the second mistake too, and these:
+
+- A client on a forged branch never saw the conflict, since it fetched only later epochs. It now compares all epochs with a node whose header it rejects, and stores the conflict.
+- A flood of transactions could fill the limit on outcomes, and so block an expulsion. Each operator now has a reserve of one action in 10 s.
+- Left as they are: overlapping rotations of validator keys stop the chain until those nodes restart, and a directory whose owner files and membership file are all damaged is refused as foreign. Accepting it could delete another network's rows.
 
 ## Moving assignments
 

@@ -251,7 +251,7 @@ impl Session {
         read: impl Fn(&ProvenState<'_>) -> T,
     ) -> Result<StateRead<T>, ClientError> {
         let evidence = self.pool.call(node, request, CALL_TIMEOUT).await?;
-        self.follow_header(node, &evidence.certified.header).await?;
+        self.verify_header_from(node, &evidence.certified).await?;
         let read = self.verify_state(evidence, read)?;
         if !request.header.accepts_header(read.header()) {
             return Err(ClientError::unavailable(format!(

@@ -6,14 +6,14 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{
-    Header, Lane, LaneId, Membership, Replication, StateQuery, StateReader, TableHead,
-    TablePlacement,
+    CertifiedHeader, Header, Lane, LaneId, Membership, Replication, StateQuery, StateReader,
+    TableHead, TablePlacement,
 };
 use tallyhouse_primitives::{Geometry, NodeId};
 use tallyhouse_rpc::{MembershipTracker, messages::state::HeaderChoice};
 
 use super::{Session, StateRead};
-use crate::ClientError;
+use crate::{ClientError, ErrorKind};
 
 const MEMBER_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -58,6 +58,23 @@ impl Session {
             Box::pin(self.tracker.fetch_membership(&self.pool, node, 0)).await?;
         }
         Ok(())
+    }
+
+    /// Verifies a header of any epoch that `node` has sent.
+    pub(crate) async fn verify_header_from(
+        &self,
+        node: NodeId,
+        certified: &CertifiedHeader,
+    ) -> Result<(), ClientError> {
+        let result = self.follow_header(node, &certified.header).await;
+        let result = result.and_then(|()| self.verify_header(certified));
+        if result
+            .as_ref()
+            .is_err_and(|error| error.kind == ErrorKind::Verification)
+        {
+            Box::pin(self.tracker.compare_epochs(&self.pool, node)).await?;
+        }
+        result
     }
 
     /// Looks for the current members in the background, unless a node has recently shown a fresh header.

@@ -103,9 +103,7 @@ pub(super) async fn fetch_recent_receipt(
         session.call_any_node(hedge_delay, move |node| async move {
             let timeout = Duration::from_millis(request.wait_ms.into()) + CALL_TIMEOUT;
             let receipt = session.pool().call(node, request, timeout).await?;
-            session
-                .follow_header(node, &receipt.certified.header)
-                .await?;
+            session.verify_header_from(node, &receipt.certified).await?;
             let proven = verify_receipt(session, request, receipt)?;
             let has_new_batches = proven.mark.next_sequence > request.saved_count;
             if proven.header.timestamp_ms < min_timestamp_ms {

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use tallyhouse_primitives::{ClusterId, Digest, Identity};
+use tallyhouse_primitives::{ClusterId, Digest, Identity, Signed};
 
 use super::Executor;
 use crate::{
     MILLISECONDS_PER_DAY, Membership, MembershipAction, MembershipChange, MembershipProposal,
-    Rejection, StateReader, internal::check_limit, state::entry::Proposals,
+    Operation, Rejection, StateReader, Transaction,
+    internal::check_limit,
+    state::entry::{NetworkTotals, Proposals, StatementFence, StatementFences},
 };
 
 const PROPOSAL_LIFETIME_MS: u64 = 7 * MILLISECONDS_PER_DAY;
@@ -16,6 +18,8 @@ const MAX_PROPOSALS_PER_CLUSTER: usize = 16;
 const VALIDATOR_ROTATION_INTERVAL_MS: u64 = 30 * MILLISECONDS_PER_DAY;
 /// Each change makes every client read the membership, and restarts the rebalancing.
 const MAX_CHANGES_PER_DAY: u64 = 128;
+/// Outcomes last up to 15 minutes, so each operator key has at most 90 above the limit.
+const RESERVE_INTERVAL_MS: u64 = 10_000;
 
 impl Executor {
     pub(super) fn apply_membership_action(
@@ -46,6 +50,28 @@ impl Executor {
                 Ok(())
             }
         }
+    }
+
+    /// Admits an operator's action above the limit on outcomes, so that a flood of transactions cannot
+    /// prevent an expulsion. Returns `None` for any other transaction, or if the reserve is in use.
+    pub(super) fn use_operator_reserve(&mut self, signed: &Signed<Transaction>) -> Option<()> {
+        let [Operation::Membership(_)] = signed.message.operations[..] else {
+            return None;
+        };
+        self.find_voting_cluster(signed.signer).ok()?;
+        // A fence counts as an outcome and expires by itself, so one marks the reserve as in use.
+        let scope = Digest::hash_value("tallyhouse/operator-reserve/v1", &());
+        if (self.state.get::<StatementFences>(&signed.signer, &scope)).is_some() {
+            return None;
+        }
+        let fence = StatementFence {
+            observed_height: 0,
+            expires_at_ms: self.timestamp_ms + RESERVE_INTERVAL_MS,
+        };
+        self.state
+            .put::<StatementFences>(signed.signer, scope, fence);
+        (self.state).update::<NetworkTotals>((), (), |totals| totals.outcome_count += 1);
+        Some(())
     }
 
     fn apply_own_change(

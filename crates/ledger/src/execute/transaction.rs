@@ -107,7 +107,7 @@ impl Executor {
             "the network's count of recent transactions, whose limit rises with the signer's credits,",
             self.state.get_totals().outcome_count + 1,
             limit,
-        )?;
+        ).or_else(|rejection| self.use_operator_reserve(signed).ok_or(rejection))?;
         self.state
             .update::<NetworkTotals>((), (), |totals| totals.outcome_count += 1);
         Ok(())

@@ -315,3 +315,20 @@ fn a_network_of_format_3_changes_only_after_its_upgrade() {
         state.membership().version
     );
 }
+
+#[test]
+fn a_flood_of_transactions_does_not_prevent_an_expulsion() {
+    let mut config = build_genesis_config(5, 1);
+    config.parameters.max_unfunded_outcomes = 3;
+    let (mut chain, faulty) = (TestChain::from_config(config), ClusterId(0));
+    let accepted = (0..10).filter(|_| {
+        chain
+            .execute_as_operator(faulty, Propose(SET_DEPOSIT))
+            .is_ok()
+    });
+    assert_eq!(accepted.count(), 4);
+    chain
+        .approve_change(&MembershipChange::Expel(faulty))
+        .unwrap();
+    assert!(chain.state.header().is_epoch_boundary());
+}

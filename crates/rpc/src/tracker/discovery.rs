@@ -64,6 +64,34 @@ impl MembershipTracker {
         Ok(header)
     }
 
+    /// Compares the known epochs with those of `node`, whose header they have rejected. If both ends of
+    /// an epoch are signed, either could be forged, so this tracker and its file accept nothing more.
+    ///
+    /// Only clients call this. One member with a quorum of retired keys could otherwise stop every node.
+    pub async fn compare_epochs(&self, pool: &Pool, node: NodeId) -> Result<(), CertificateError> {
+        self.check_conflict()?;
+        for known_epoch in (0..self.get_position().0).step_by(MAX_EPOCH_CHANGES) {
+            let response = pool
+                .call(node, &GetMembership { known_epoch }, CALL_TIMEOUT)
+                .await;
+            let mut changes = response
+                .iter()
+                .flat_map(|x| &x.changes)
+                .take(MAX_EPOCH_CHANGES);
+            if changes.any(|change| {
+                self.extend_epochs(|epochs| epochs.add_change(change))
+                    .is_err()
+            }) {
+                break;
+            }
+        }
+        self.check_conflict().inspect_err(|_| {
+            if let Some(Err(error)) = self.path.as_ref().map(|path| self.write_file(path)) {
+                tracing::warn!(%error, "cannot store the conflict of epochs");
+            }
+        })
+    }
+
     /// Asks a sample of the known members, of the genesis file's addresses and of its seeds, until
     /// `is_sufficient` accepts the header of a reply. It updates `pool`.
     ///

@@ -1,4 +1,4 @@
-//! The file of a tracker: a checksum, the epoch changes and the membership. Its content was verified
+//! The file of a tracker: a checksum, the epoch changes, the membership and any conflict. Its content was verified
 //! before it was written.
 
 use std::{
@@ -18,7 +18,7 @@ fn compute_checksum(body: &[u8]) -> Digest {
     Digest::hash_bytes("tallyhouse/membership-file/v1", body)
 }
 
-fn read_file(path: &Path) -> io::Result<(Vec<EpochChange>, Arc<Membership>)> {
+fn read_file(path: &Path) -> io::Result<(Vec<EpochChange>, Arc<Membership>, Option<u64>)> {
     match fs::read(path)?.split_first_chunk() {
         Some((checksum, body)) if compute_checksum(body).0 == *checksum => {
             codec::decode(body).map_err(io::Error::other)
@@ -29,7 +29,10 @@ fn read_file(path: &Path) -> io::Result<(Vec<EpochChange>, Arc<Membership>)> {
 
 impl MembershipTracker {
     pub(super) fn merge_file(&self, path: &Path) {
-        let result = read_file(path).and_then(|(changes, membership)| {
+        let result = read_file(path).and_then(|(changes, membership, conflicting_epoch)| {
+            if let Some(epoch) = conflicting_epoch {
+                _ = self.conflicting_epoch.set(epoch);
+            }
             self.extend_epochs(|epochs| {
                 changes
                     .iter()
@@ -53,7 +56,11 @@ impl MembershipTracker {
         // Another process may have stored later epochs.
         self.merge_file(path);
         let (epochs, membership) = (self.get_epochs(), self.get_membership());
-        let body = codec::encode(&(Vec::from_iter(epochs.list_changes()), membership));
+        let body = codec::encode(&(
+            Vec::from_iter(epochs.list_changes()),
+            membership,
+            self.conflicting_epoch.get(),
+        ));
         let temporary_path = path.with_extension("tmp");
         let mut file = File::create(&temporary_path)?;
         file.write_all(&[compute_checksum(&body).0.as_slice(), &body].concat())?;

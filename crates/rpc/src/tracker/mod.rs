@@ -25,9 +25,8 @@ pub struct MembershipTracker {
     genesis: Arc<Genesis>,
     epochs: Mutex<Arc<EpochHistory>>,
     membership: watch::Sender<Arc<Membership>>,
-    /// Set once two sources have extended the history differently. No header is accepted from then on.
-    /// A header that contradicts a known epoch is only rejected, so retired keys stop nobody who knows it.
-    conflict: OnceLock<CertificateError>,
+    /// An epoch of which two different ends were fetched. No header is accepted once it is set.
+    conflicting_epoch: OnceLock<u64>,
     path: Option<PathBuf>,
     /// The epoch and the membership version that the file is known to have.
     saved_position: Mutex<(u64, u64)>,
@@ -39,7 +38,7 @@ impl MembershipTracker {
         Self {
             epochs: Mutex::new(Arc::new(EpochHistory::new(&genesis))),
             membership: watch::Sender::new(genesis.initial_membership().clone()),
-            conflict: OnceLock::new(),
+            conflicting_epoch: OnceLock::new(),
             path: None,
             saved_position: Mutex::default(),
             genesis,
@@ -107,7 +106,9 @@ impl MembershipTracker {
     }
 
     fn check_conflict(&self) -> Result<(), CertificateError> {
-        self.conflict.get().cloned().map_or(Ok(()), Err)
+        (self.conflicting_epoch.get()).map_or(Ok(()), |epoch| {
+            Err(CertificateError::ConflictingEpochs(*epoch))
+        })
     }
 
     /// The history keeps what `extend` has added, even if it fails.
@@ -117,8 +118,8 @@ impl MembershipTracker {
     ) -> Result<(), CertificateError> {
         let mut epochs = self.epochs.lock();
         extend(Arc::make_mut(&mut epochs)).inspect_err(|error| {
-            if matches!(error, CertificateError::ConflictingEpochs(_)) {
-                _ = self.conflict.set(error.clone());
+            if let CertificateError::ConflictingEpochs(epoch) = error {
+                _ = self.conflicting_epoch.set(*epoch);
             }
         })
     }

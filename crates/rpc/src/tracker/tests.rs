@@ -117,10 +117,20 @@ async fn a_seed_with_an_old_header_supplies_epochs_but_no_addresses() {
 async fn conflicting_ends_of_an_epoch_stop_a_tracker() {
     let directory = tempfile::tempdir().unwrap();
     let chains = [0, 1].map(|cluster| build_chain(cluster, get_future_time_ms()));
-    let first = MembershipTracker::open(start_seed(&chains[0]).await, directory.path());
-    let second = MembershipTracker::open(start_seed(&chains[1]).await, directory.path());
+    let genesis = start_seed(&chains[0]).await;
+    let first = MembershipTracker::open(genesis.clone(), directory.path());
     search_network(&first).await;
-    search_network(&second).await;
+    for (chain, expected) in chains
+        .iter()
+        .zip([Ok(()), Err(CertificateError::ConflictingEpochs(0))])
+    {
+        let seed = start_seed(chain).await.seeds()[0].clone();
+        let (pool, node) = Pool::new(genesis.clone(), None)
+            .connect_unpinned(&seed)
+            .unwrap();
+        assert_eq!(first.compare_epochs(&pool, node).await, expected);
+    }
+    let second = MembershipTracker::open(genesis, directory.path());
     for chain in chains {
         assert_eq!(
             second.verify_header(&chain.certify_head()),
