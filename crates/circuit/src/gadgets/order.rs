@@ -3,7 +3,7 @@
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::I256;
 
-use super::pack_wires;
+use super::{GroupShape, Grouping, Rows, pack_wires};
 use crate::{
     builder::{FormatVersion, Wire},
     interval::IntervalExt,
@@ -13,6 +13,8 @@ use crate::{
 
 /// A prover can name a width for the gaps of wider keys than this.
 const MAX_NARROW_KEY_BITS: u32 = 24;
+/// With fewer rows for each distinct gap, every row has its own range check.
+const MIN_ROWS_PER_GAP: usize = 4;
 /// The last four are those of texts of 7, 11, 15 and 23 bytes.
 pub const NAMED_GAP_BITS: [u32; 8] = [24, 32, 36, 48, 64, 96, 128, 192];
 
@@ -74,7 +76,40 @@ pub fn assert_increasing_where<'a>(
         let named_gap = named_gap.filter(|_| packing.count_bits() > MAX_NARROW_KEY_BITS);
         max_gap = max_gap.max(named_gap.unwrap_or(word.bounds.max));
     }
-    gap.assert_small(max_gap);
+    let gap = gap.with_bounds(Interval::new(0, max_gap));
+    list_distinct_gaps(gap).unwrap_or(gap).assert_small(max_gap);
+}
+
+/// Returns a short column that has every value of `gap`, or `None` if the prover declines.
+/// Serial numbers and formatted codes have few distinct gaps, however wide.
+///
+/// # Soundness
+///
+/// Every row has the weight 1, so no gap cancels on the bus.
+fn list_distinct_gaps<'a>(gap: Wire<'a>) -> Option<Wire<'a>> {
+    let (table, builder) = (gap.table, gap.table.builder);
+    let max_count = table.row_count() / MIN_ROWS_PER_GAP;
+    if !builder.has_version(FormatVersion::V4)
+        || !(MAX_NARROW_KEY_BITS + 1..=MAX_WORD_BITS).contains(&gap.bounds.count_bits())
+        || max_count < builder.get_least_capacity()
+    {
+        return None;
+    }
+    let sources = [Rows {
+        table,
+        row_count: table.row_count(),
+        keys: vec![gap],
+        sums: vec![table.add_constant(1)],
+        has_unproved_sums: false,
+    }];
+    let shape = GroupShape {
+        key_bounds: vec![gap.bounds],
+        sum_bounds: vec![Interval::new(0, table.row_count() as u64)],
+        max_group_count: table.row_count(),
+    };
+    let grouping = Grouping::new(builder, &sources, &shape);
+    let layout = grouping.choose_small_layout(max_count)?;
+    Some(grouping.commit_groups(layout).rows.get_key(0))
 }
 
 /// Lets the prover name a bound on the gaps of the wide keys, each of which is then a word of its own.

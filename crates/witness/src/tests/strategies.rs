@@ -282,6 +282,40 @@ fn cells_that_cancel_change_no_deferred_result() {
 }
 
 #[test]
+fn a_table_of_distinct_gaps_cannot_repeat_a_text() {
+    let (table, mut plan) = (
+        build_table(2, 10),
+        build_plan(Expr::TRUE, &[(CountDistinct, LABEL)]),
+    );
+    plan.group_keys.clear();
+    // The keys are the sorted texts and then their distinct gaps. The sums follow two of the totals.
+    let split_text = |lists_gap: bool| {
+        let is_split = Cell::new(false);
+        let tamper = count_occurrences(|label, index, values| match (label, index) {
+            ("group key" | "is_active", 0) => values.insert(0, values[0]),
+            ("group key", 1) => values[0] = I256::from(-i32::from(lists_gap)),
+            ("group sum", 3) => {
+                values[0] -= 1;
+                values.insert(0, I256::ONE);
+                is_split.set(true);
+            }
+            _ => {}
+        });
+        let cheat = Cheat {
+            final_step: Some(&tamper),
+            ..Cheat::default()
+        };
+        let outcome = table.check_query(&plan, 2, cheat);
+        assert!(is_split.get());
+        outcome
+    };
+    for lists_gap in [false, true] {
+        assert!(split_text(lists_gap).unwrap_err().contains("on bus"));
+    }
+    assert!(perturb_witnesses(&table, &plan, Stage::Final, 2, 0, usize::MAX) > 0);
+}
+
+#[test]
 fn a_named_gap_cannot_repeat_a_text() {
     let (table, plan) = (
         build_table(1, 10),
@@ -291,7 +325,7 @@ fn a_named_gap_cannot_repeat_a_text() {
         let limb_count = Cell::new(0);
         let tamper = |label: &'static str, values: &mut Vec<I256>| match label {
             "gap class" => values[0] = class.into(),
-            "limb" => limb_count.set(limb_count.get() + 1),
+            "limb" => limb_count.set(limb_count.get() + values.len()),
             _ => {}
         };
         let cheat = Cheat {
@@ -303,7 +337,9 @@ fn a_named_gap_cannot_repeat_a_text() {
         Ok::<_, String>(limb_count.get())
     };
     assert!(run_class(4).unwrap_err().contains("on bus"));
-    assert!(run_class(5).unwrap() + 30 < run_class(u8::MAX).unwrap());
+    assert!(
+        run_class(5).unwrap() + 30 * UNIT_ROWS.next_power_of_two() < run_class(u8::MAX).unwrap()
+    );
     // Repeats the first text with the count 0, which keeps the bus of the groups balanced.
     let repeat_text = count_occurrences(|label, index, values| match (label, index) {
         ("group key" | "is_active", _) => values.insert(0, values[0]),
