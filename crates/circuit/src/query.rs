@@ -57,8 +57,14 @@ pub struct Partials {
     pub group_key_count: usize,
     pub sum_count: usize,
     pub extremes: Vec<(Direction, Sample)>,
+    /// The indexes of the histograms that have [intervals](crate::piece::intervals).
+    #[serde(with = "codec::Extension::<4>")]
+    pub interval_histograms: Vec<usize>,
     pub histograms: Vec<Sample>,
 }
+
+/// The indexes of the keys and of the sums of a partial table.
+pub type TableColumns = (Vec<usize>, Vec<usize>);
 
 /// The values of an argument on the rows that one of the sums counts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -116,7 +122,7 @@ impl QueryCircuit {
             let bounds = circuit.bounds.bound_groups(plan)?;
             circuit.outer = Some(Self::decompose_plan(geometry, &outer, &schema, bounds)?.into());
         }
-        Ok(circuit)
+        Ok(circuit.select_interval_histograms())
     }
 
     pub(crate) fn decompose_plan(
@@ -194,6 +200,7 @@ impl QueryCircuit {
                 group_key_count,
                 sum_count: sums.len(),
                 extremes,
+                interval_histograms: Vec::new(),
                 histograms,
             },
             sums,
@@ -228,6 +235,7 @@ impl QueryCircuit {
             has_fixed_classes: is_allowed_by_default(&self.plan, &self.schema, version),
             ..self
         }
+        .select_interval_histograms()
     }
 
     /// Returns a circuit with the pieces and merges of this one, whose final step proves `coarser`.
@@ -361,8 +369,8 @@ impl Partials {
         (0..self.group_key_count).collect()
     }
 
-    /// Returns the indexes of the keys and of the sums of the totals, and then of each histogram.
-    pub fn list_table_columns(&self) -> Vec<(Vec<usize>, Vec<usize>)> {
+    /// Returns the columns of the totals, and then of each histogram.
+    pub fn list_table_columns(&self) -> Vec<TableColumns> {
         let histograms = self.histograms.iter().map(|sample| {
             let keys = [&self.list_group_keys()[..], &[sample.argument]].concat();
             (keys, vec![sample.count])

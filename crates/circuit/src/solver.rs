@@ -15,6 +15,7 @@ use crate::{
     piece::{
         audit::InputTable,
         coarsening::Coding,
+        intervals::RankedArgument,
         scan::{RowTerms, ScanRows},
         scan_table::ScanTable,
     },
@@ -50,6 +51,12 @@ pub trait Optimizer {
         group_bounds: &[Interval],
         splits: &[(usize, usize)],
     ) -> (usize, Option<MarkSolution>);
+    /// Chooses a class of [intervals](crate::piece::intervals), and returns its witnesses.
+    fn choose_intervals(
+        &self,
+        argument: &RankedArgument,
+        group_bounds: &[Interval],
+    ) -> (usize, Option<IntervalSolution>);
 }
 
 /// Computes and stores the witnesses of one program.
@@ -203,6 +210,13 @@ pub type CodeSolution<'a> = Box<dyn Fn(usize, Coding) -> Vec<Vec<u16>> + 'a>;
 
 /// Maps the index of a digit to its marks.
 pub type MarkSolution = Box<dyn Fn(usize) -> IntVector>;
+
+pub struct IntervalSolution {
+    /// Whether each row has an interval.
+    pub marks: IntVector,
+    /// The committed part of the offset of each value from the start of its interval.
+    pub offsets: IntVector,
+}
 
 /// The argument of MIN, MAX or both, as a sum of digits with these `weights`.
 pub struct TruncatedArgument<'a> {

@@ -191,5 +191,7 @@ define_format_rules! {
         has_noise,
         /// A saved answer can have the proof of a stable form of a plan that a stream changes.
         has_plan_rewrites,
+        /// The histogram of a percentile can have intervals in place of the values far from its ranks.
+        has_interval_histograms,
     }
 }

@@ -10,17 +10,24 @@ use tallyhouse_primitives::{NodeId, codec};
 use tallyhouse_rpc::messages::query::MAX_REPLY_BYTES;
 use tallyhouse_verifier::RootHint;
 use tallyhouse_views::Cover;
-use tallyhouse_witness::{MergeSecret, NoiseSecret, PieceSecret};
+use tallyhouse_witness::{MergeSecret, NoiseSecret, PieceSecret, RankWindows, ValueSummary};
 
 pub use crate::scheduler::messages::{GetWorkerLoad, JobId, RunJob, SetWaiterCount, ShareDemand};
 
 pub type ProvePiece = RunJob<PieceId>;
 pub type ProveMerge = RunJob<Arc<MergeInput<ProvedPiece>>>;
+pub type SummarizeValues = RunJob<SummaryId>;
 pub type ReadTexts = RunJob<TextsId>;
 
-/// The units of a piece, in increasing order.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct PieceId(pub Vec<UnitId>);
+pub(crate) const MAX_WINDOW_BYTES: usize = 8 << 20;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct PieceId {
+    #[serde(with = "codec::Extension::<4>")]
+    pub windows: Option<Arc<RankWindows>>,
+    /// In increasing order.
+    pub units: Vec<UnitId>,
+}
 
 /// The proof of a piece or a merge, with its hidden partial result.
 #[derive(Serialize, Deserialize)]
@@ -45,7 +52,7 @@ impl ProvedPiece {
 
 impl JobId for PieceId {
     const METHOD: &'static str = "/tallyhouse.v1.Query/ProvePiece";
-    const MAX_ENCODED_BYTES: usize = 1 << 20;
+    const MAX_ENCODED_BYTES: usize = (1 << 20) + MAX_WINDOW_BYTES;
     type Output = ProvedPiece;
 }
 
@@ -112,6 +119,16 @@ impl tallyhouse_rpc::Rpc for SendShareMessage {
     const MAX_REQUEST_BYTES: usize = MAX_REPLY_BYTES;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = ();
+}
+
+/// The first pass of the percentiles of a piece.
+#[derive(Serialize, Deserialize)]
+pub struct SummaryId(pub PieceId);
+
+impl JobId for SummaryId {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/SummarizeValues";
+    const MAX_ENCODED_BYTES: usize = 1 << 20;
+    type Output = ValueSummary;
 }
 
 /// The partial tables that a job with the output `O` reads.

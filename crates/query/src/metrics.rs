@@ -13,6 +13,8 @@ pub struct Metrics {
     pub failed_joint_proofs: Counter,
     pub rejected_pieces: Counter,
     pub proved_rows: Counter,
+    pub two_pass_percentiles: Counter,
+    pub unresolved_percentiles: Counter,
 }
 
 impl Metrics {
@@ -51,6 +53,16 @@ impl Metrics {
                 "proved_rows",
                 "Rows in the pieces proved",
                 &metrics.proved_rows,
+            ),
+            (
+                "two_pass_percentiles",
+                "First passes of percentiles after which pieces have intervals",
+                &metrics.two_pass_percentiles,
+            ),
+            (
+                "unresolved_percentiles",
+                "Answers that proved such pieces again with exact values",
+                &metrics.unresolved_percentiles,
             ),
         ] {
             registry.register(name, help, counter.clone());

@@ -10,6 +10,7 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_runtime::{Consumer, MemoryPool};
 use tallyhouse_storage::Store;
+use tallyhouse_witness::RankWindows;
 
 use crate::{
     audit::generations::{Fingerprints, create_fingerprint_cache},
@@ -24,7 +25,9 @@ use crate::{
     noise::NoiseSecrets,
     precomputation::start_precomputing_masks,
     scheduler::{JointProving, Machine, Scheduler, register_job},
-    worker::{CheckedPiece, LocalPiece, MergeJob, PieceTask, RangeJob, Sessions, TextsJob},
+    worker::{
+        CheckedPiece, LocalPiece, MergeJob, PieceTask, RangeJob, Sessions, SummaryJob, TextsJob,
+    },
 };
 
 const MAX_REMEMBERED_REQUESTS: u64 = 1 << 20;
@@ -57,6 +60,9 @@ pub(crate) struct QueryService {
     pub histories: moka::sync::Cache<(Digest, Digest), Arc<PlanHistory>>,
     /// By the id of the plan.
     pub extreme_selections: moka::sync::Cache<Digest, ExtremeSelection>,
+    /// By [`AdmittedQuery::compute_sharing_key`](crate::admission::AdmittedQuery). Empty ones under
+    /// other keys mark queries that skip their first pass.
+    pub rank_windows: ProofCache<RankWindows>,
     pub memory: MemoryPool,
     /// The requests that this node has coordinated and whose headers may still be fresh.
     pub served_requests: moka::sync::Cache<Digest, ()>,
@@ -120,9 +126,10 @@ pub fn start_service(
         checked_pieces: ProofCache::new(memory, 23),
         pending_pieces: ProofCache::new(memory, 0),
         answers: ProofCache::new(memory, 10),
+        rank_windows: ProofCache::new(memory, 4),
         histories: memory.build_partial_cache(
             Consumer::QueryCaches,
-            44,
+            40,
             |_, x: &Arc<PlanHistory>| x.count_bytes(),
         ),
         extreme_selections: memory.build_partial_cache(
@@ -150,6 +157,7 @@ pub fn start_service(
     service.register_joint_pieces(&context.router);
     register_job::<MergeJob>(&context.router, &service);
     register_job::<RangeJob>(&context.router, &service);
+    register_job::<SummaryJob>(&context.router, &service);
     register_job::<TextsJob>(&context.router, &service);
     context.router.register_method(
         &service,

@@ -8,6 +8,7 @@ use std::{
 use tallyhouse_ledger::{ManifestQuery, ManifestUnit, SegmentId, State, TableId, Unit, UnitId};
 use tallyhouse_primitives::{Geometry, Level, NodeId};
 use tallyhouse_rpc::RpcError;
+use tallyhouse_witness::RankWindows;
 
 use crate::{admission::AdmittedQuery, messages::PieceId, service::QueryService};
 
@@ -19,6 +20,8 @@ pub struct PieceUnits {
     pub holders: Vec<NodeId>,
     /// The estimated number of rows that a proof reads, after the choice of views.
     pub row_count: u64,
+    /// If set, the piece may have intervals in place of the values outside these windows.
+    pub windows: Option<Arc<RankWindows>>,
 }
 
 /// Returns the level of a streamed page or block, which a larger unit soon replaces, and
@@ -56,7 +59,10 @@ impl PieceUnits {
     pub fn with_shards(
         service: &QueryService,
         query: &AdmittedQuery,
-        PieceId(ids): &PieceId,
+        PieceId {
+            windows,
+            units: ids,
+        }: &PieceId,
         shards: &BTreeMap<UnitId, Arc<Unit>>,
     ) -> Result<Self, RpcError> {
         if ids.is_empty() || !ids.is_sorted_by(|left, right| left < right) {
@@ -75,12 +81,16 @@ impl PieceUnits {
         };
         Ok(Self {
             units: ids.iter().map(find_unit).collect::<Result<_, _>>()?,
+            windows: windows.clone(),
             ..Self::default()
         })
     }
 
     pub fn get_id(&self) -> PieceId {
-        PieceId(self.units.iter().map(|unit| unit.id).collect())
+        PieceId {
+            windows: self.windows.clone(),
+            units: self.units.iter().map(|unit| unit.id).collect(),
+        }
     }
 
     pub fn get_lifetime(&self) -> Level {
@@ -138,6 +148,7 @@ impl QueryService {
                 row_count: (query.views).estimate_row_count(query.get_geometry(), &units) as u64,
                 units,
                 holders: holders.into_iter().collect(),
+                windows: None,
             }
         };
         Vec::from_iter(units.iter().map(|x| {

@@ -11,7 +11,7 @@ use tallyhouse_field::Scalar;
 use tallyhouse_primitives::{Geometry, IntSlice, IntVector};
 use tallyhouse_prover::{Assignment, CommittedPage, InputUnit, Values, prove};
 
-use crate::WitnessError;
+use crate::{RankWindows, WitnessError};
 
 /// Changes a witness, given its label, before anything else is derived from it.
 #[cfg(test)]
@@ -32,6 +32,8 @@ pub struct WitnessGenerator<'a> {
     pub(crate) witnesses: RefCell<Vec<Witness>>,
     /// Set at more than [`Builder::max_group_count`] groups. The witnesses are then meaningless.
     pub(crate) has_excess_groups: Cell<bool>,
+    /// Without any, every value of a histogram is exact.
+    pub(crate) windows: Option<&'a RankWindows>,
     #[cfg(test)]
     pub(crate) tamper: Option<Tamper<'a>>,
     #[cfg(test)]

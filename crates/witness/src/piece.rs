@@ -15,8 +15,8 @@ use tallyhouse_proof::check_length;
 use tallyhouse_prover::InputUnit;
 
 use crate::{
-    Cost, InputData, PieceSecret, WitnessError, WitnessGenerator, cost::estimate_bounded_cost,
-    input::UnitRows,
+    Cost, InputData, PieceSecret, RankWindows, WitnessError, WitnessGenerator,
+    cost::estimate_bounded_cost, input::UnitRows,
 };
 
 /// Estimates for a piece.
@@ -144,7 +144,7 @@ pub fn prove_piece(
     statement: &PieceStatement,
     inputs: &[InputData],
 ) -> Result<(PieceProof, PieceSecret), WitnessError> {
-    prove_bounded_piece(key, statement, inputs, usize::MAX)
+    prove_bounded_piece(key, statement, inputs, None, usize::MAX)
 }
 
 /// As [`prove_piece`], within the memory of [`PieceStatement::estimate_bounded_cost`]. It fails before
@@ -153,11 +153,13 @@ pub fn prove_bounded_piece(
     key: &ProverKey,
     statement: &PieceStatement,
     inputs: &[InputData],
+    windows: Option<&RankWindows>,
     max_group_count: usize,
 ) -> Result<(PieceProof, PieceSecret), WitnessError> {
     let (vectors, units) = open_inputs(statement, inputs)?;
     let parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
-    let generator = WitnessGenerator::new(&parts);
+    let mut generator = WitnessGenerator::new(&parts);
+    generator.windows = windows;
     let mut builder = generator.create_builder(statement.geometry);
     builder.max_group_count = max_group_count;
     let circuit = tracing::trace_span!("witnesses").in_scope(|| {

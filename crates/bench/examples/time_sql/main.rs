@@ -24,14 +24,16 @@ use tallyhouse_commit::BatchVerifier;
 use tallyhouse_plan::{QueryPlan, QueryResult, reference::execute_plan};
 use tallyhouse_primitives::{Geometry, Level, codec};
 use tallyhouse_schema::{Layout, RowBatch};
-use tallyhouse_witness::{PieceStatementExt, prove_final, prove_piece};
+use tallyhouse_witness::{
+    PieceStatementExt, RankWindows, ValueSummary, prove_bounded_piece, prove_final,
+};
 use tracing_subscriber::prelude::*;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const EXTRA_COLUMNS: [&str; 7] = [
-    "krows", "final", "verify", "KB", "finalKB", "est.ms", "est.MB",
+const EXTRA_COLUMNS: [&str; 8] = [
+    "krows", "final", "verify", "KB", "finalKB", "est.ms", "est.MB", "summary",
 ];
 
 #[derive(Parser)]
@@ -63,6 +65,9 @@ struct Options {
     /// Also compares each answer with the reference executor's.
     #[arg(long)]
     check: bool,
+    /// Proves percentiles from exact histograms, without a first pass.
+    #[arg(long)]
+    single_pass: bool,
 }
 
 fn parse_table(text: &str) -> anyhow::Result<(String, PathBuf)> {
@@ -120,7 +125,9 @@ fn main() -> anyhow::Result<()> {
             let expected = options
                 .check
                 .then(|| execute_plan(plan, &Layout::new(&info.schema), &rows));
-            let run_query = || pool.install(|| time_query(&table, plan, expected.as_ref()));
+            let run_query = || {
+                pool.install(|| time_query(&table, plan, expected.as_ref(), options.single_pass))
+            };
             let mut figures = run_query().context(label.clone())?;
             for _ in 1..options.runs.get() {
                 (figures.iter_mut().zip(run_query()?)).for_each(|(x, y)| *x = x.min(y));
@@ -141,14 +148,26 @@ fn time_query(
     table: &StoredTable,
     plan: &QueryPlan,
     expected: Option<&QueryResult>,
+    is_single_pass: bool,
 ) -> anyhow::Result<Vec<f64>> {
     let take_milliseconds = || take_times().iter().sum::<f64>() / 1e6;
     let compiled = table.compile_query(plan)?;
     let (key, query) = (&table.key, compiled.circuit());
     take_times();
+    let mut windows = None;
+    if !is_single_pass && !query.partials.interval_histograms.is_empty() {
+        let summary =
+            table.with_piece(&compiled, 0..table.count_units(), |statement, inputs, _| {
+                Ok(ValueSummary::new(&statement, inputs)?)
+            })?;
+        windows = Some(RankWindows::new(query, &[summary.into()], &[], &[])?);
+    }
+    let first_pass_time = take_milliseconds();
     let ((proof, secret), statement) =
         table.with_piece(&compiled, 0..table.count_units(), |statement, inputs, _| {
-            Ok((prove_piece(key, &statement, inputs)?, statement))
+            let proved =
+                prove_bounded_piece(key, &statement, inputs, windows.as_ref(), usize::MAX)?;
+            Ok((proved, statement))
         })?;
     let stage_times = take_times().map(|nanoseconds| nanoseconds / 1e6);
 
@@ -173,6 +192,7 @@ fn time_query(
         codec::encode(&final_proof).len() as f64 / 1e3,
         cost.cpu_nanoseconds as f64 / 1e6,
         cost.memory_bytes as f64 / 1e6,
+        first_pass_time,
     ];
     Ok([
         &[stage_times.iter().sum()][..],

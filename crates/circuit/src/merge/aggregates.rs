@@ -3,11 +3,11 @@
 use tallyhouse_plan::{AVERAGE_FACTOR, AggregateFunction, Fraction, Interval};
 use tallyhouse_primitives::{CheckedSlice, I256, InvariantError};
 
-use super::text_width::narrow_text_values;
+use super::histogram::Histogram;
 use crate::{
     QueryCircuit,
     builder::Wire,
-    gadgets::{GroupTable, Grouping, RankSelector, Rows},
+    gadgets::GroupTable,
     partial::TableSources,
     query::{AggregateParts, Partials},
 };
@@ -20,13 +20,6 @@ pub(super) struct Aggregator<'a, 's> {
     histograms: Vec<Histogram<'a>>,
 }
 
-/// Exact counts by group and value, in sorted order.
-struct Histogram<'a> {
-    rows: Rows<'a>,
-    distinct_count: Option<Wire<'a>>,
-    selector: Option<RankSelector<'a>>,
-}
-
 impl<'a, 's> Aggregator<'a, 's> {
     pub fn new(
         query: &QueryCircuit,
@@ -37,20 +30,13 @@ impl<'a, 's> Aggregator<'a, 's> {
     ) -> Result<Self, InvariantError> {
         let extremes = (partials.extremes.iter().enumerate())
             .map(|(index, x)| totals.prove_extreme(partials, index, &[x.1.count], &groups.rows));
-        let merge_histogram = |(index, input): (usize, &TableSources<'a>)| {
-            let (builder, sources) = (groups.rows.table.builder, input.list_rows());
-            let shape = narrow_text_values(builder, query, index, &sources, input.shape.clone());
-            Histogram {
-                rows: (Grouping::new(builder, &sources, &shape).commit_sorted_groups()).rows,
-                distinct_count: None,
-                selector: None,
-            }
-        };
+        let histograms = (histograms.iter().enumerate())
+            .map(|(index, input)| Histogram::new(groups.rows.table.builder, query, index, input));
         Ok(Self {
             groups,
             totals,
             extremes: extremes.collect::<Result<_, _>>()?,
-            histograms: histograms.iter().enumerate().map(merge_histogram).collect(),
+            histograms: histograms.collect::<Result<_, _>>()?,
         })
     }
 
@@ -58,7 +44,9 @@ impl<'a, 's> Aggregator<'a, 's> {
     /// groups. Whole pieces imply that, and the pages of a key range do not.
     pub fn match_histogram_totals(&self, partials: &Partials) {
         let groups = &self.groups.rows;
-        for (Histogram { rows, .. }, sample) in self.histograms.iter().zip(&partials.histograms) {
+        let tables = (self.histograms.iter().zip(&partials.histograms))
+            .flat_map(|(histogram, sample)| histogram.iter_tables().map(move |x| (x, sample)));
+        for (rows, sample) in tables {
             rows.get_sum(0).is_positive();
             let bus = groups.table.builder.add_bus();
             (rows.table).add_interaction(
@@ -96,14 +84,14 @@ impl<'a, 's> Aggregator<'a, 's> {
                 let decrement = count.is_positive() * fraction.numerator.min(1);
                 let (index, _) =
                     divide_by_denominator(count * fraction.numerator - decrement, fraction);
-                self.get_selector(parts.source, count)?.select_value(index)
+                (self.histograms.try_get_mut(parts.source)?).select_value(count, index)
             }
             AggregateFunction::PercentileContinuous(fraction) => {
                 let scaled_index = (count - count.is_positive()) * fraction.numerator;
                 let (index, remainder) = divide_by_denominator(scaled_index, fraction);
-                let selector = self.get_selector(parts.source, count)?;
-                let low = selector.select_value(index);
-                let high = selector.select_value(index + remainder.is_at_least(1));
+                let histogram = self.histograms.try_get_mut(parts.source)?;
+                let low = histogram.select_value(count, index);
+                let high = histogram.select_value(count, index + remainder.is_at_least(1));
                 low * fraction.denominator + (high - low) * remainder
             }
         })
@@ -127,18 +115,7 @@ impl<'a, 's> Aggregator<'a, 's> {
     }
 
     pub fn finish(self) {
-        let selectors = self.histograms.into_iter().filter_map(|x| x.selector);
-        selectors.for_each(RankSelector::finish);
-    }
-
-    fn get_selector(
-        &mut self,
-        histogram: usize,
-        count: Wire<'a>,
-    ) -> Result<&mut RankSelector<'a>, InvariantError> {
-        let Histogram { rows, selector, .. } = self.histograms.try_get_mut(histogram)?;
-        let value = rows.get_key(self.groups.rows.keys.len());
-        Ok(selector.get_or_insert_with(|| RankSelector::new(value, rows.get_sum(0), count)))
+        self.histograms.into_iter().for_each(Histogram::finish);
     }
 }
 

@@ -2,6 +2,7 @@
 //! final steps, which reveal a result.
 
 mod aggregates;
+mod histogram;
 mod inputs;
 pub mod join;
 pub mod joint;

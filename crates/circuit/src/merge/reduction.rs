@@ -65,6 +65,7 @@ impl Reduction {
                 group_key_count: query.partials.group_key_count,
                 sum_count: 1,
                 extremes: Vec::new(),
+                interval_histograms: Vec::new(),
                 histograms: Vec::new(),
             },
         }

@@ -250,6 +250,7 @@ fn has_valid_shape(piece: &VerifiedPiece, partials: &Partials, geometry: Geometr
     let is_valid_table = |(partial, (table, columns)): (usize, (&OutputTable, Range<usize>))| {
         let expected_counts = match partial {
             0 => [key_count, partials.sum_count, partials.extremes.len()],
+            _ if partials.interval_histograms.contains(&(partial - 1)) => [key_count + 2, 1, 0],
             _ => [key_count + 1, 1, 0],
         };
         let shape = &table.shape;

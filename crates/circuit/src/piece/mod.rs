@@ -7,6 +7,7 @@ mod comparisons;
 pub(crate) mod computed;
 pub mod deferral;
 pub mod emitter;
+pub mod intervals;
 mod narrowing;
 pub mod outputs;
 mod rollup;

@@ -1,10 +1,12 @@
 //! The circuit of a piece: scans, an optional compaction, and the output tables.
 
+use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{CheckedSlice, InvariantError};
 
 use super::{
     PieceStatement,
     coarsening::{can_coarsen, coarsen_rows},
+    intervals::add_interval_keys,
     scan::ScanRows,
     truncation::truncate_arguments,
 };
@@ -52,32 +54,29 @@ pub fn read_scans<'a>(
         return Ok(Vec::new());
     }
     builder.set_fixed_classes(statement.has_fixed_classes);
-    let shape = GroupShape::merge(Vec::from_iter(scans.iter().map(|x| x.compute_shape())).iter());
-    let mut scan_rows = Vec::new();
-    let mut first_part = 0;
-    for scan in scans {
-        scan_rows.push(scan.build_rows(builder, first_part));
-        first_part += scan.count_parts();
-    }
+    let (mut scan_rows, mut shape) = statement.build_scan_rows(builder);
+    let columns = add_interval_keys(&mut scan_rows, &mut shape, partials)?.into_iter();
     let (sources, total_sources) = reduce_rows(builder, scan_rows, &shape, partials);
 
-    let select_table = |((keys, sums), shape): ((Vec<usize>, Vec<usize>), GroupShape)| {
+    let select_table = |((keys, sums), mut table_shape): ((Vec<usize>, Vec<usize>), GroupShape)| {
         let select_source = |source: &Rows<'a>| SourceRows {
             rows: source.select_columns(&keys, &sums),
             extremes: Vec::new(),
         };
-        TableSources {
-            shape,
+        let key_bounds = shape.key_bounds.try_select(&keys)?;
+        if key_bounds != table_shape.key_bounds {
+            // The prover has named a class of intervals.
+            table_shape.key_bounds = key_bounds;
+            table_shape.max_group_count = shape.max_group_count;
+        }
+        Ok(TableSources {
+            shape: table_shape,
             extreme_bounds: Vec::new(),
             sources: sources.iter().map(select_source).collect(),
-        }
+        })
     };
-    let columns = partials.list_table_columns().into_iter();
-    let mut tables = Vec::from_iter(
-        columns
-            .zip(statement.list_output_shapes()?)
-            .map(select_table),
-    );
+    let tables = columns.zip(statement.list_output_shapes()?);
+    let mut tables = (tables.map(select_table)).collect::<Result<Vec<_>, InvariantError>>()?;
     let arguments = partials.extremes.iter().map(|(_, sample)| sample.argument);
     let totals = tables.try_get_mut(0)?;
     totals.extreme_bounds = shape.key_bounds.try_select(&Vec::from_iter(arguments))?;
@@ -86,7 +85,18 @@ pub fn read_scans<'a>(
 }
 
 impl PieceStatement {
-    /// Returns the shape of each output table.
+    /// Adds the scans, whose parts come first. Returns their rows, and the shape of all of those.
+    pub fn build_scan_rows<'a>(&self, builder: &'a Builder<'a>) -> (Vec<ScanRows<'a>>, GroupShape) {
+        let (mut scan_rows, mut shapes, mut first_part) = (Vec::new(), Vec::new(), 0);
+        for scan in &self.scans {
+            scan_rows.push(scan.build_rows(builder, first_part));
+            shapes.push(scan.compute_shape());
+            first_part += scan.count_parts();
+        }
+        (scan_rows, GroupShape::merge(shapes.iter()))
+    }
+
+    /// Returns the shape of each output table, for a prover that names no class of intervals.
     pub fn list_output_shapes(&self) -> Result<Vec<GroupShape>, InvariantError> {
         let merge_scans = |(keys, sums): (Vec<usize>, Vec<usize>)| {
             let shapes = self.scans.iter().map(|x| x.select_shape(&keys, &sums));
@@ -95,7 +105,14 @@ impl PieceStatement {
             ))
         };
         let columns = self.partials.list_table_columns().into_iter();
-        (columns.filter(|_| !self.scans.is_empty()).map(merge_scans)).collect()
+        let shapes = columns.filter(|_| !self.scans.is_empty()).map(merge_scans);
+        let mut shapes = shapes.collect::<Result<Vec<_>, InvariantError>>()?;
+        for (histogram, shape) in shapes.iter_mut().skip(1).enumerate() {
+            if self.partials.interval_histograms.contains(&histogram) {
+                shape.key_bounds.push(Interval::from_point(0));
+            }
+        }
+        Ok(shapes)
     }
 }
 

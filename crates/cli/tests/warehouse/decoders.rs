@@ -9,7 +9,7 @@ use tallyhouse_ledger::{
 use tallyhouse_materializer::{GetViewCommitments, SignViews, ViewData};
 use tallyhouse_primitives::Signed;
 use tallyhouse_query::messages::{
-    GetWorkerLoad, ProveMerge, ProvePiece, ReadTexts, SetWaiterCount, ShareDemand,
+    GetWorkerLoad, ProveMerge, ProvePiece, ReadTexts, SetWaiterCount, ShareDemand, SummarizeValues,
 };
 use tallyhouse_rpc::{
     Rpc, RpcError,
@@ -35,7 +35,7 @@ macro_rules! fuzz_calls {
 fuzz_calls! {
     chain_calls: SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion, ListQuotas;
     ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, CheckPendingChunk, ProbeLink, FetchObject;
-    query_calls: AnswerQuery, FetchAnswer, ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts;
+    query_calls: AnswerQuery, FetchAnswer, ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts, SummarizeValues;
     stream_calls: AwaitStream, FetchFrame;
     scheduler_calls: SetWaiterCount, ShareDemand;
     audit_calls: DiscloseShards, CompareFingerprints;

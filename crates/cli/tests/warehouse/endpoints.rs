@@ -15,7 +15,7 @@ use tallyhouse_ledger::{LaneId, ManifestQuery, StateQuery};
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_query::messages::{
-    GetWorkerLoad, PieceId, ProveMerge, ProvePiece, ReadTexts, TextsId,
+    GetWorkerLoad, PieceId, ProveMerge, ProvePiece, ReadTexts, SummarizeValues, TextsId,
 };
 use tallyhouse_rpc::{
     ErrorKind, Pool, Rpc, RpcError,
@@ -40,7 +40,7 @@ const SECRET_ID: i64 = 7_777_777_777_123;
 const SECRET_DWELL: i64 = 1_987_654_321;
 const SECRET_NOTES: [&str; 2] = ["short secret", "longer than thirty bytes"];
 
-const NODE_METHODS: [&str; 20] = [
+const NODE_METHODS: [&str; 21] = [
     ProvePiece::METHOD,
     ReadTexts::METHOD,
     FetchObject::METHOD,
@@ -61,6 +61,7 @@ const NODE_METHODS: [&str; 20] = [
     "/tallyhouse.v1.Views/SignGenerationChange",
     "/tallyhouse.v1.Views/ReportTraffic",
     "/tallyhouse.v1.Views/SignViewSelection",
+    SummarizeValues::METHOD,
 ];
 
 /// Returns the piece of one of the smallest units of `table`, which every stream candidate holds.
@@ -82,9 +83,10 @@ pub async fn find_tail_piece(fixture: &Fixture, table: &TableSnapshot) -> PieceI
     let read_manifest = || async { Ok(pool.call(node, &request, TIMEOUT).await?) };
     let proof = (retry_until(Instant::now() + TIMEOUT, read_manifest).await).unwrap();
     let units = proof.verify(table.header(), &request.query).unwrap().units;
-    PieceId(Vec::from_iter(
-        units.iter().map(|unit| unit.id).min_by_key(|id| id.level),
-    ))
+    PieceId {
+        windows: None,
+        units: Vec::from_iter(units.iter().map(|unit| unit.id).min_by_key(|id| id.level)),
+    }
 }
 
 /// A call without a body to `NODE_METHODS[INDEX]`.
@@ -175,6 +177,7 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
         assert_denied(user, node, &EmptyCall::<17>).await;
         assert_denied(user, node, &EmptyCall::<18>).await;
         assert_denied(user, node, &EmptyCall::<19>).await;
+        assert_denied(user, node, &EmptyCall::<20>).await;
         assert_denied(user, node, &GetWorkerLoad(Vec::new())).await;
         if node.index == 0 {
             assert_denied(user, node, &EmptyCall::<6>).await;

@@ -143,7 +143,7 @@ async fn joint_pieces_read_rows_and_indexes_and_stay_within_their_cluster() {
             .request;
         let id = JointPieceId {
             shares: [follower, leader]
-                .map(|node| (node, PieceId(Vec::new())))
+                .map(|node| (node, PieceId::default()))
                 .into(),
             expected_ms: 0,
         };

@@ -27,6 +27,7 @@ mod operator_commands;
 mod outages;
 mod partial_results;
 mod payments;
+mod percentiles;
 mod proof_trees;
 mod queries;
 #[cfg(feature = "byzantine")]

@@ -70,8 +70,8 @@ pub async fn request_foreign_piece(fixture: &Fixture, signer: &Client) -> Result
     let request_piece = async |worker| {
         let table = fixture.read_table(signer).await;
         let mut piece = find_tail_piece(fixture, &table).await;
-        piece.0[0].level = Level::Segment;
-        piece.0[0].first_row = Geometry::SMALLEST.row_capacity(Level::Segment) as u64;
+        piece.units[0].level = Level::Segment;
+        piece.units[0].first_row = Geometry::SMALLEST.row_capacity(Level::Segment) as u64;
         let call = fixture.sign_request(signer, &table, &build_allowed_plan());
         let call = ProvePiece::new(&call.request, piece);
         match pool.call(worker, &call, TIMEOUT).await {

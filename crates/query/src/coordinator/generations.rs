@@ -297,6 +297,7 @@ impl QueryService {
             .for_view(usable.view.layout.get_keys(), &days);
         let page_count = directory.count_pages(index, &filter, usable.key_count, usize::MAX)?;
         Some(PieceUnits {
+            windows: None,
             units: vec![unit.clone()],
             holders: self.materializer.list_shard_holders(&directory, index),
             row_count: (page_count as u64) << query.get_geometry().page_bits,

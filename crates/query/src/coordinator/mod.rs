@@ -8,6 +8,7 @@ mod generations;
 mod history;
 mod join;
 mod partition;
+mod percentiles;
 mod pipeline;
 mod planning;
 mod ranges;

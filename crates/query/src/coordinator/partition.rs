@@ -131,6 +131,7 @@ pub(super) mod tests {
             views: Vec::new(),
         };
         PieceUnits {
+            windows: None,
             units: vec![unit.into()],
             holders: clusters.iter().map(to_node).collect(),
             row_count,
@@ -151,7 +152,7 @@ pub(super) mod tests {
     }
 
     fn assert_exact_cover(pieces: &[PieceUnits]) {
-        let ids = Vec::from_iter(pieces.iter().flat_map(|piece| piece.get_id().0));
+        let ids = Vec::from_iter(pieces.iter().flat_map(|piece| piece.get_id().units));
         assert_eq!((ids.len(), BTreeSet::from_iter(&ids).len()), (80, 80));
     }
 
@@ -216,7 +217,7 @@ pub(super) mod tests {
             let pieces = cut_pieces(&parts, 100, Digest::default(), node, is_avoided);
             assert_exact_cover(&pieces);
             assert!((pieces.iter()).all(|piece| piece.holders.iter().any(|x| !is_avoided(*x))));
-            BTreeSet::from_iter(pieces.iter().map(|piece| piece.get_id().0))
+            BTreeSet::from_iter(pieces.iter().map(|piece| piece.get_id().units))
         };
         let expected = cut_parts(0, None);
         for index in 0..40 {

@@ -253,6 +253,7 @@ impl QueryService {
                 .collect();
         }
         let mut parts = self.describe_units(query, &task.piece.units);
+        (parts.iter_mut()).for_each(|part| part.windows.clone_from(&task.piece.windows));
         parts.sort_by(|left, right| left.holders.cmp(&right.holders));
         let get_segment = |part: &PieceUnits| query.get_segment(part.units[0].id);
         let divisions = [

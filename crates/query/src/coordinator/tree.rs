@@ -84,13 +84,18 @@ impl QueryService {
         let (ticket, version) = (&query.ticket, query.compiled.table().head.version);
         self.wait_for_tail(&query, &units).await;
         ticket.end_stage("tail");
-        let history_key = (query.stable_plan_id, query.views.compute_digest());
+        let history_key = (query.compute_sharing_key(), query.views.compute_digest());
         let history = self.histories.get(&history_key).unwrap_or_default();
         let plan = {
             let (service, query) = (self.clone(), query.clone());
             let (units, history) = (units.clone(), history.clone());
             move || {
                 let plan = service.plan_pieces(&query, &units, &history)?;
+                let plan = service.apply_cached_windows(&query, plan)?;
+                if service.may_use_windows(&query, &plan) {
+                    // The shares of a joint piece have no intervals.
+                    return Ok((Vec::new(), plan));
+                }
                 Ok::<_, RpcError>((service.list_joint_options(&query, &plan.tasks)?, plan))
             }
         };
@@ -113,6 +118,7 @@ impl QueryService {
             prover.prepare_pieces(plan.tasks).await?;
             return Err(denial);
         }
+        let plan = prover.run_first_pass(plan).await?;
         let reused_count = plan.reused.iter().flat_map(Subtree::list_leaves).count();
         self.metrics.piece_requests.inc_by(reused_count as u64);
         tracing::debug!(
@@ -127,8 +133,11 @@ impl QueryService {
         if let Some(stream) = query.get_stream() {
             stream.offer_pieces(&plan.reused, plan.tasks.len());
         }
-        let (mut roots, early_step) =
+        let (mut roots, mut early_step) =
             (prover.obtain_roots(plan.reused, plan.tasks, plan.scan.clone())).await?;
+        if prover.resolve_ranks(&mut roots).await? {
+            early_step = None;
+        }
         while roots.len() > MAX_FAN_IN
             && let Some(merged) = prover.merge_level(&roots, TreeStorage::Default).await?
         {

@@ -1,5 +1,4 @@
 //! The encodings of release 0.3.0, which its nodes exchange with newer ones until format 4 starts.
-//! These tests pass on that release unchanged.
 
 use tallyhouse_rpc::Rpc;
 
@@ -47,7 +46,7 @@ fn decode_output<I: JobId>(output: &[&str]) -> Arc<I::Output> {
 
 #[test]
 fn piece_jobs_keep_their_encoding() {
-    let PieceId(units) = decode_job("ProvePiece", &[PIECE_ID]);
+    let PieceId { units, .. } = decode_job("ProvePiece", &[PIECE_ID]);
     assert_eq!(units[0].first_row, 1_024);
     let piece = decode_output::<PieceId>(&["0100", PROOF, SECRET]);
     assert_eq!((piece.code_limits.len(), piece.covers.len()), (0, 1));

@@ -9,13 +9,14 @@ use prometheus_client::{
 
 use super::TaskKind;
 
-const KINDS: [(TaskKind, &str); 6] = [
+const KINDS: [(TaskKind, &str); 7] = [
     (TaskKind::Plan, "plan"),
     (TaskKind::Piece, "piece"),
     (TaskKind::Merge, "merge"),
     (TaskKind::Final, "final"),
     (TaskKind::Check, "check"),
     (TaskKind::Texts, "texts"),
+    (TaskKind::Summary, "summary"),
 ];
 
 type ByLabel = Family<[(&'static str, &'static str); 1], Counter<f64, AtomicU64>>;

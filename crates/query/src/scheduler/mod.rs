@@ -83,6 +83,8 @@ pub enum TaskKind {
     /// Verifying another node's result.
     Check,
     Texts,
+    /// The first pass of a percentile.
+    Summary,
 }
 
 /// An estimate, before its correction by measured times.

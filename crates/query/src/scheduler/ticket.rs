@@ -68,7 +68,7 @@ impl TicketState {
             TaskKind::Plan => 0.0,
             // A result holds memory while it waits, and its query's header ages.
             TaskKind::Check => (self.query_seconds / 4.0).min(1.0),
-            TaskKind::Piece => self.query_seconds,
+            TaskKind::Piece | TaskKind::Summary => self.query_seconds,
             _ => self.later_seconds.max(self.query_seconds / 4.0),
         }
     }
@@ -104,6 +104,14 @@ impl Ticket {
         self
     }
 
+    /// Gives the placement of an admitted job to the one that replaces it.
+    pub fn move_placement(&self, old_key: Digest, new_key: Digest) {
+        let placements = &mut self.state.lock().placements;
+        if let Some(placement) = placements.remove(&old_key) {
+            placements.insert(new_key, placement);
+        }
+    }
+
     pub fn with_continuation(mut self, is_continuation: bool) -> Self {
         self.is_continuation = is_continuation;
         self.state.get_mut().weight.is_continuation = is_continuation;
@@ -119,7 +127,7 @@ impl Ticket {
 
     /// Returns whether the admitted query is a scan whose refusal would still waste little. Cheaper
     /// queries add little load between two reports.
-    pub(super) fn is_refusable(&self) -> bool {
+    pub fn is_refusable(&self) -> bool {
         let state = self.state.lock();
         !self.is_continuation
             && state.query_seconds > super::MIN_SCAN_SECONDS

@@ -4,6 +4,7 @@ mod deferred;
 mod joint;
 mod merge;
 mod piece;
+mod summary;
 mod texts;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -29,6 +30,7 @@ pub(crate) use self::{
     joint::{JointJob, Sessions, Team},
     merge::{MergeJob, PartialTableJob, RangeJob, Step},
     piece::{LocalPiece, PieceTask},
+    summary::SummaryJob,
     texts::TextsJob,
 };
 

@@ -13,7 +13,7 @@ use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{ErrorCause, RpcError};
 use tallyhouse_views::Cover;
 use tallyhouse_witness::{
-    PieceSecret, PieceStatementExt, TreeStorage, WitnessError, prove_bounded_piece,
+    PieceSecret, PieceStatementExt, TreeStorage, WitnessError, has_intervals, prove_bounded_piece,
 };
 
 use super::{CheckError, CheckedPiece, Team};
@@ -62,10 +62,15 @@ impl PieceTask {
         let code_limits = &query.request.message.first_dictionary_lengths;
         let statement = query.build_limited_statement(&piece.project_units(query), code_limits)?;
         let stable_plan_id = query.has_code_limits().then_some(query.stable_plan_id);
+        let mut cache_key =
+            (query.views).compute_cache_key(&piece, statement.digest(), stable_plan_id);
+        if piece.windows.is_some() {
+            // The windows of another attempt serve as well, unless the coordinator finds a rank outside them.
+            let content = (cache_key, query.compute_sharing_key());
+            cache_key = Digest::hash_value("tallyhouse/interval-piece-key/v4", &content);
+        }
         Ok(Self {
-            cache_key: query
-                .views
-                .compute_cache_key(&piece, statement.digest(), stable_plan_id),
+            cache_key,
             query: query.clone(),
             piece,
             cost,
@@ -134,6 +139,7 @@ impl PieceTask {
                     &service.prover_key,
                     &sources.statement,
                     inputs,
+                    self.piece.windows.as_deref(),
                     max_group_count,
                 ))
             })?;
@@ -166,6 +172,9 @@ impl PieceTask {
             &proved.code_limits,
         )?;
         let verified = verify_piece(&statement, &proved.proof, &mut batch)?;
+        if self.piece.windows.is_none() && has_intervals(&verified) {
+            return Err("it has intervals in place of the requested exact values".into());
+        }
         let checked = CheckedPiece {
             statement_digest: statement.digest(),
             unit_vectors: list_unit_vectors(&statement, &sources, |x| proved.covers[x].is_some()),
@@ -303,6 +312,8 @@ pub(super) fn choose_group_limit(
     };
     let counts = std::iter::successors(Some(first_count), |count| Some(count / 2));
     let counts = counts.take_while(|count| *count > exceeded_count.unwrap_or(0));
+    let interval_bytes =
+        (piece.windows.as_ref()).map_or(0, |x| x.estimate_memory(sources.statement.count_rows()));
     let limits = std::iter::once((usize::MAX, worst_case_bytes));
     for (count, limit_bytes) in limits.chain(counts.map(|count| (count, max_bytes))) {
         // Smaller pieces, or an assumed number of groups, cost less than a compact tree.
@@ -311,7 +322,9 @@ pub(super) fn choose_group_limit(
             false => u64::MAX,
         };
         let (storage, cost) = choose_tree_storage(max_default_bytes, || {
-            sources.statement.estimate_bounded_cost(count)
+            let mut cost = sources.statement.estimate_bounded_cost(count)?;
+            cost.memory_bytes = cost.memory_bytes.saturating_add(interval_bytes);
+            Ok(cost)
         })?;
         if cost.memory_bytes <= limit_bytes {
             return Ok((count, storage, cost));

@@ -12,17 +12,18 @@ use tallyhouse_circuit::{
     interval::{IntervalExt, count_bits},
     piece::{
         coarsening::{CODINGS, MAX_VALUE_BITS},
+        intervals::{INTERVAL_CLASS_COUNT, RankedArgument},
         scan::{RowTerms, ScanRows},
         scan_table::ScanTable,
     },
     query::Partials,
-    solver::{CodeSolution, MarkSolution, Optimizer, TruncatedArgument},
+    solver::{CodeSolution, IntervalSolution, MarkSolution, Optimizer, TruncatedArgument},
 };
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntVector};
 
 use self::{code_search::CodeSearch, mark_search::MarkSearch};
-use crate::{WitnessGenerator, wires::WireExt};
+use crate::{WitnessGenerator, ranks::compute_intervals, wires::WireExt};
 
 /// An entry that a row reads costs the prover as much as this many rows of one more look-up.
 const ENTRY_COST_ROWS: usize = 48;
@@ -108,6 +109,19 @@ impl Optimizer for WitnessGenerator<'_> {
             self.intercept_class("truncation class", class.unwrap_or(splits.len())),
             search.map(to_solution),
         )
+    }
+
+    fn choose_intervals(
+        &self,
+        argument: &RankedArgument,
+        group_bounds: &[Interval],
+    ) -> (usize, Option<IntervalSolution>) {
+        let solve = || {
+            let windows = self.windows?.0.get(argument.index)?.as_ref()?;
+            let solution = compute_intervals(windows, argument, group_bounds)?;
+            Some((windows.class.into(), Some(solution)))
+        };
+        solve().unwrap_or((INTERVAL_CLASS_COUNT, None))
     }
 }
 

@@ -63,6 +63,8 @@ pub struct TestTable {
     /// The classes that [`Self::check_pieces`] names in place of the prover's, by label.
     pub forced_classes: Vec<(&'static str, u8)>,
     pub format_version: u16,
+    /// Those of every piece.
+    pub windows: Option<RankWindows>,
 }
 
 /// How a prover deviates in [`TestTable::check_query`].
@@ -117,6 +119,7 @@ impl TestTable {
             rows,
             forced_classes: Vec::new(),
             format_version: FORMAT_VERSION,
+            windows: None,
         }
     }
 
@@ -186,7 +189,9 @@ impl TestTable {
                 true => tamper,
                 false => Some(&force_class as Tamper),
             };
-            check_outputs(query.partials.clone(), &parts, tamper, |x| {
+            let mut generator = WitnessGenerator::new(&parts);
+            (generator.tamper, generator.windows) = (tamper, self.windows.as_ref());
+            check_generated_outputs(query.partials.clone(), &generator, |x| {
                 build_outputs(x, &statement).unwrap()
             })
         };
@@ -255,8 +260,9 @@ impl TestTable {
                     hint: commit(id.unit, id.vector).1,
                 }
             });
-        let (proof, secret) =
-            transmit(&prove_piece(&KEY, &statement, &Vec::from_iter(inputs)).unwrap());
+        let (inputs, windows) = (Vec::from_iter(inputs), self.windows.as_ref());
+        let proved = prove_bounded_piece(&KEY, &statement, &inputs, windows, usize::MAX);
+        let (proof, secret) = transmit(&proved.unwrap());
         (statement, proof, secret)
     }
 
@@ -346,12 +352,20 @@ pub fn check_outputs(
 ) -> Result<Outputs, String> {
     let mut generator = WitnessGenerator::new(parts);
     generator.tamper = tamper;
+    check_generated_outputs(partials, &generator, build)
+}
+
+fn check_generated_outputs(
+    partials: Partials,
+    generator: &WitnessGenerator,
+    build: impl for<'a> Fn(&'a Builder<'a>) -> Vec<OutputTable>,
+) -> Result<Outputs, String> {
     let prover = generator.create_builder(GEOMETRY);
     build(&prover);
     let circuit = prover.finish().unwrap();
     let verifier = create_verifier(&circuit);
     let tables = build(&verifier);
-    check_circuit(&verifier.finish().unwrap(), &circuit, &generator, true)?;
+    check_circuit(&verifier.finish().unwrap(), &circuit, generator, true)?;
     let commitment = CompressedPoint([0; 48]);
     let create_page = |_| CommittedPage {
         commitment,
@@ -367,7 +381,7 @@ pub fn check_outputs(
     let pages = page_counts.map(|count| (0..count).map(create_page).collect());
     Ok((
         piece.into(),
-        PieceSecret::new(&generator, &circuit, pages.collect()),
+        PieceSecret::new(generator, &circuit, pages.collect()),
     ))
 }
 

@@ -11,6 +11,7 @@ mod fixture;
 mod format3;
 mod gadgets;
 mod generator;
+mod intervals;
 pub(crate) mod joins;
 mod joint;
 mod key_ranges;

@@ -124,7 +124,7 @@ fn a_bounded_prover_needs_less_memory_and_stops_at_more_groups() {
             runs: vec![(0, values)],
             hint: table.commit_vector(0, input.vector).1,
         }));
-        let (proof, secret) = prove_bounded_piece(&KEY, &statement, &inputs, 64)?;
+        let (proof, secret) = prove_bounded_piece(&KEY, &statement, &inputs, None, 64)?;
         let mut batch = BatchVerifier::new(KEY.verifier_key());
         let piece = verify_piece(&statement, &proof, &mut batch)?;
         batch.verify().unwrap();

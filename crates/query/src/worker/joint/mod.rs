@@ -52,7 +52,7 @@ impl Team {
         id: &JointPieceId,
     ) -> Result<Vec<NodeId>, RpcError> {
         let nodes = Vec::from_iter(id.shares.iter().map(|(node, _)| *node));
-        let unit_ids = Vec::from_iter(id.shares.iter().flat_map(|(_, piece)| &piece.0));
+        let unit_ids = Vec::from_iter(id.shares.iter().flat_map(|(_, piece)| &piece.units));
         if !query.compiled.table().head.get_rules().has_joint_pieces
             || !(2..=MAX_SHARE_COUNT).contains(&nodes.len())
             || nodes
