@@ -1,6 +1,9 @@
 //! The prover's computation of groups. Nothing here adds a constraint.
 
-use std::{hash::Hash, ops::Range};
+use std::{
+    hash::Hash,
+    ops::{Range, Shr},
+};
 
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -48,6 +51,7 @@ pub(super) fn compute_groups(
     shape: &GroupShape,
     max_count: usize,
 ) -> Option<Groups> {
+    let shape = &narrow_key_bounds(sources, shape);
     let fits_word = |bits| (sources.iter().flat_map(|x| &x.sums)).all(|sum| sum.fits_bits(bits));
     let has_narrow_rows = fits_word(63);
     if has_narrow_rows && shape.sum_bounds.iter().all(|x| x.fits_bits(63)) {
@@ -59,6 +63,20 @@ pub(super) fn compute_groups(
     } else {
         sum_sources::<I256, I256>(sources, shape, max_count)
     }
+}
+
+/// Returns `shape` with the bounds that follow from the actual inputs, if its keys need several words.
+/// The declared bounds of a text take five, and most texts two.
+fn narrow_key_bounds(sources: &[Rows], shape: &GroupShape) -> GroupShape {
+    let mut narrowed = shape.clone();
+    let is_wide = shape.pack_keys().count_bits() > WORD_BITS;
+    let keys = narrowed.key_bounds.iter_mut().enumerate();
+    for (index, bounds) in keys.filter(|(_, x)| is_wide && x.count_bits() >= WORD_BITS / 2) {
+        let bound_key = |x: &Rows| Evaluator::new(x.table, &[x.keys[index]]).compute_bounds()[0];
+        let actual = sources.iter().map(bound_key).reduce(Interval::union);
+        *bounds = actual.map_or(*bounds, |actual| actual.clamp_to(*bounds));
+    }
+    narrowed
 }
 
 /// A row's weights fit the word `W`, and a group's sums the word `S`.
@@ -105,6 +123,22 @@ fn sum_sources<W: Word, S: Word>(
 
 fn count_words(packing: &Packing) -> usize {
     packing.count_bits().div_ceil(WORD_BITS).max(1) as usize
+}
+
+/// Appends a column to `words` for each word of the key that `evaluator` computes on `batch`, the most
+/// significant first. The key fits `K`.
+fn split_keys<K: Word + Shr<u32, Output = K>>(
+    evaluator: &Evaluator,
+    batch: Range<usize>,
+    word_count: usize,
+    words: &mut Vec<i64>,
+) {
+    evaluator.visit_batches(batch, |keys: &[&[K]]| {
+        for shift in (0..word_count as u32).rev().map(|x| x * WORD_BITS) {
+            let extract_word = |key: &K| (*key >> shift).to_index() as i64 & ((1 << WORD_BITS) - 1);
+            words.extend(keys[0].iter().map(extract_word));
+        }
+    });
 }
 
 struct SourceReader<'a> {
@@ -175,20 +209,11 @@ impl<S: Word> Totals<S> {
             select_rows(weights, &mut selected);
             words.clear();
             for (low_word, (word_count, evaluator)) in low_words.iter().zip(&reader.packings) {
-                if *word_count == 1 {
-                    words.extend(low_word.iter().map(|word| word.to_index() as i64));
-                    continue;
+                match *word_count {
+                    1 => words.extend(low_word.iter().map(|word| word.to_index() as i64)),
+                    2 => split_keys::<i128>(evaluator, batch.clone(), 2, &mut words),
+                    count => split_keys::<I256>(evaluator, batch.clone(), count, &mut words),
                 }
-                evaluator.visit_batches(batch.clone(), |keys: &[&[I256]]| {
-                    for shift in (0..*word_count as u32).rev().map(|x| x * WORD_BITS) {
-                        let start = words.len();
-                        words.resize(start + batch.len(), 0);
-                        for row in selected.iter().map(|row| *row as usize) {
-                            words[start + row] =
-                                (keys[0][row] >> shift).as_i64() & ((1 << WORD_BITS) - 1);
-                        }
-                    }
-                });
             }
             let columns = Vec::from_iter(words.chunks(batch.len()));
             self.assign_slots(&columns, &selected, &mut slots);
@@ -278,6 +303,11 @@ impl<S: Word> Totals<S> {
                         |word: &i64| (word >> field.shift & ((1 << field.width) - 1)).min(max);
                     collect_narrowest(packed.iter().map(extract), field.bounds.min)
                 }));
+            } else if let (2, [field]) = (words.len(), &packing.fields[..]) {
+                let max = field.bounds.get_span().as_i128();
+                let join =
+                    |key: &[i64]| max.min(i128::from(key[0]) << WORD_BITS | i128::from(key[1]));
+                keys.push(collect_narrowest(sorted_keys.map(join), field.bounds.min));
             } else {
                 let join = |high: I256, word: &i64| high << WORD_BITS | I256::from(*word);
                 let packed = Vec::from_iter(sorted_keys.map(|x| x.iter().fold(I256::ZERO, join)));
