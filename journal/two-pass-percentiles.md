@@ -64,3 +64,10 @@ A bound that is carried down one sorted table would save about a quarter of this
 - **A 16-bit offset was expected to cost 90 ns a row, and cost about 250**, of which 170 were its commitment. With that as the usual class, the 67 histogram queries above gained 8%. The attested digit is free, so the classes now combine it with 8 committed bits.
 - **Groups of a few rows gain nothing**, and still pay for the first pass: 10 to 30% on 2^21 rows spread over two years.
 - **The levels of a `ROLLUP` have different windows**, so each proves its own pieces if the finest has intervals.
+- **A query with a first pass uses no joint pieces.**
+
+## Few values in many rows
+
+The slow percentiles of `freight` at 500 million rows were of another kind: up to 80 million rows of one port, at about 260 ns each, with partial tables of only 100 to 200 KB a piece. Intervals cannot help there, but a declared view by port and value, without the day, does. On 2^22 similar rows in 16 segments, it lowered the rows proved at the busiest port from 786,000 to 20,000 for the whole table, and from 393,000 to 131,000 for its last half.
+
+Boundary buckets for arbitrary thresholds remain [unbuilt](automatic-views.md#not-built).
