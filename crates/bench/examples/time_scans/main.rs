@@ -4,6 +4,7 @@
 
 mod merges;
 mod run;
+mod shares;
 mod stages;
 mod stored;
 mod table;
@@ -73,6 +74,9 @@ struct Options {
     /// the critical path.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     threads: u32,
+    /// Proves a joint piece with this many provers. The times of stages then omit their threads.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
+    shares: u8,
     /// Proofs of each query. The fastest is reported.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
@@ -225,7 +229,11 @@ fn time_query(
             &compiled,
             0..stored.count_units(),
             |statement, inputs, covers| {
-                Ok((prove_piece(key, &statement, inputs)?, statement, covers))
+                let proved = match options.shares {
+                    1 => prove_piece(key, &statement, inputs)?,
+                    count => shares::prove_shares(key, &statement, inputs, count.into())?,
+                };
+                Ok((proved, statement, covers))
             },
         )?;
         let end_times = read_process_times();
