@@ -46,7 +46,8 @@ fn join_instances(shares: &[Instance]) -> Instance {
     joint
 }
 
-/// Returns the outcome of each prover with its exchanges. The first makes at most `max_count`.
+/// Returns the outcome of each prover with its exchanges. The first makes at most `max_count`. The
+/// bits of `seed` select the provers with compact trees.
 fn run_provers(
     shares: &[Instance],
     seed: u64,
@@ -80,7 +81,9 @@ fn run_provers(
             exchange_count: Cell::new(0),
             max_count: if index == 0 { max_count } else { usize::MAX },
         };
-        let proof = prove_jointly(key, CONTEXT, &program, &parts, &channel, rng);
+        let storage = [TreeStorage::Default, TreeStorage::Compact][seed as usize >> index & 1];
+        let proof =
+            storage.run_scope(|| prove_jointly(key, CONTEXT, &program, &parts, &channel, rng));
         (proof, channel.exchange_count.get())
     })
 }
@@ -164,6 +167,23 @@ fn long_and_unequal_shares_verify_after_the_predicted_exchanges() {
         predicted_count.abs_diff(exchange_count) <= 3,
         "{predicted_count}, {exchange_count}"
     );
+}
+
+#[test]
+fn provers_that_store_different_levels_make_the_same_exchanges() {
+    for (seed, row_bits) in [(0, 17), (1, 17), (1, 13), (2, 18)] {
+        let shares = [
+            create_long_instance(row_bits, (1 << row_bits) - 5_000),
+            create_long_instance(14, 9_000),
+        ];
+        assert_eq!(
+            join_instances(&shares)
+                .verify(&prove_shares(&shares, seed))
+                .err(),
+            None,
+            "seed {seed}"
+        );
+    }
 }
 
 #[test]

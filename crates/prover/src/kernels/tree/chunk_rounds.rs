@@ -179,14 +179,31 @@ impl<P: Packed> ChunkRounds<P> {
         sums
     }
 
-    /// Returns whether all chunks are in memory in `round`.
-    pub fn stores_rows(&self, tree: &Levels<P>, round: usize) -> bool {
-        self.level >= tree.first_stored_level
-            || round >= GRID_ROUND_COUNT.max(tree.levels[self.level].stored_round)
+    /// As [`Self::copy_rows`], for a round in which some chunks are not in memory yet.
+    fn recompute_rows(
+        &self,
+        tree: &Levels<P>,
+        lambda: &Challenge,
+        challenges: &[Challenge],
+        rows: &mut [P],
+    ) {
+        let mut scratch = create_scratch(self.level + 1);
+        let (nodes, scratch) = scratch.split_at_mut(CHUNK_LENGTH * NODE_WIDTH);
+        for (index, rows) in rows.chunks_mut(nodes.len() >> challenges.len()).enumerate() {
+            match &tree.levels[self.level].constants[index] {
+                Some(node) => fill_constant(nodes, node),
+                None => (tree.leaves).fill_nodes(self.level, index * CHUNK_LENGTH, nodes, scratch),
+            }
+            fold_lambda(nodes, lambda);
+            for (round, challenge) in challenges.iter().enumerate() {
+                bind_rows(nodes, ROW_WIDTH, 0..CHUNK_LENGTH >> (round + 2), challenge);
+            }
+            rows.copy_from_slice(&nodes[..rows.len()]);
+        }
     }
 
     /// Ends the rounds early, and writes the folded rows with `challenges` bound. It replaces a call of
-    /// [`Self::sum_round`] for which [`Self::stores_rows`] holds.
+    /// [`Self::sum_round`].
     pub fn copy_rows(
         &mut self,
         tree: &mut Levels<P>,
@@ -194,7 +211,10 @@ impl<P: Packed> ChunkRounds<P> {
         challenges: &[Challenge],
         rows: &mut [P],
     ) {
-        if !challenges.is_empty() {
+        let stored_round = GRID_ROUND_COUNT.max(tree.levels[self.level].stored_round);
+        if self.level < tree.first_stored_level && challenges.len() < stored_round {
+            return self.recompute_rows(tree, lambda, challenges, rows);
+        } else if !challenges.is_empty() {
             self.sum_round(tree, lambda, challenges);
         }
         self.write_chunks(tree, lambda, rows, |memory, rows| {

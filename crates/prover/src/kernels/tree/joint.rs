@@ -166,34 +166,26 @@ impl<P: Packed> JointTree<'_, '_, P> {
     }
 
     /// Proves the rounds of a layer of `2^row_bits` rows that precede its grids. Returns the folded rows.
+    /// All provers must make the same exchanges, whichever levels each of them stores.
     fn prove_single_rounds(&mut self, row_bits: usize, weight: Scalar) -> Buffer<P> {
-        loop {
-            let TreeProver {
-                tree,
-                lambda,
-                challenges,
-                stage,
-                ..
-            } = &mut self.subtree;
-            let unbound_bits = row_bits - challenges.len();
-            if unbound_bits <= GRID_ROW_BITS[0] {
-                let mut rows = Buffer::new(ROW_WIDTH << unbound_bits);
-                match stage {
-                    Stage::Dense(dense) => {
-                        rows.copy_from_slice(dense.get_pairs().0);
-                        return rows;
-                    }
-                    Stage::Chunks(chunks) if chunks.stores_rows(tree, challenges.len()) => {
-                        chunks.copy_rows(tree, lambda, challenges, &mut rows);
-                        return rows;
-                    }
-                    Stage::Chunks(_) | Stage::Idle => {}
-                }
-            }
+        let unbound_bits = row_bits.min(GRID_ROW_BITS[0]);
+        for _ in unbound_bits..row_bits {
             let mut coefficients = self.subtree.compute_round().map(|x| x * weight);
             self.channel.sum_values(&mut coefficients);
             (self.subtree).bind(self.channel.send_coefficients(coefficients));
         }
+        let (subtree, mut rows) = (&mut self.subtree, Buffer::new(ROW_WIDTH << unbound_bits));
+        match &mut subtree.stage {
+            Stage::Idle => unreachable!("the layer has begun"),
+            Stage::Dense(dense) => rows.copy_from_slice(dense.get_pairs().0),
+            Stage::Chunks(chunks) => chunks.copy_rows(
+                &mut subtree.tree,
+                &subtree.lambda,
+                &subtree.challenges,
+                &mut rows,
+            ),
+        }
+        rows
     }
 
     /// Returns the `vectors` of all shares. Those that pad the shares to a power of two repeat `padding`.
