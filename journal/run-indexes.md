@@ -51,6 +51,21 @@ that. At 2 billion rows a node has two or three such runs: 14 to 21 minutes at t
 A load in time order made each segment one of the 32 replicated ones for a while, and so derived the indexes
 that runs then replaced. They are now deferred once more segments await their numbers than are replicated.
 
+## Gathering
+
+Each shard read every block of its run, in ranges of 8 to 16 rows. All shards of a piece are now gathered in
+one pass, from unpacked tiles of eight blocks, and the proof's threads load their row lists. These were not timed
+separately. Figures are thread CPU ns a table row for the queries above, from a development build on a loaded Zen 5,
+in one process each and as the best of two or three proofs.
+
+| | Each segment | One run, before | One run, now |
+|---|---|---|---|
+| `ifma`: outside the proof; total | 11.5; 94 | 21.9; 94 | 12.8; 81 |
+| `avx2`, seven queries: outside the proof; total | | 27.6; 126 | 17.4; 120 |
+
+So only the gathering was slower, and the rest of the first 36% was the machine's load. A table-driven decoder of
+the row lists gained nothing, and was removed.
+
 ## Merges on all nodes
 
 None of these changes was timed by itself.
@@ -68,7 +83,5 @@ None of these changes was timed by itself.
 
 - No network had 2,000 segments. Scaling the table above, 63 to 120 runs have 0.7 to 1.3 MB of covers for a
   threshold, and 37 pieces add 2 MB. So 1.5 MB needs fewer pieces and longer runs.
-- A shard gathers its rows from all segments of its run, once for each shard of a piece. Time outside
-  the proof rose from 19 to 38 ns a row. The other 39 ns are unexplained: the estimates are equal, and the
-  load of the machine differed.
+- The openings of an index decompress 256 points for each vector of a shard, which is about 4% of a scan.
 - Bursts of merges of a merged index precede all runs.

@@ -101,9 +101,17 @@ impl QueryService {
         register_job::<JointJob>(router, self);
         router.register_method(self, Self::list_share_shards);
         router.register_method(self, Self::follow_leader);
-        router.register_method(self, async |service: Arc<Self>, peer, call| {
-            service.joint_sessions.receive_message(peer, call).await
-        });
+        router.register_method(
+            self,
+            async |service: Arc<Self>, peer: Option<NodeId>, call| {
+                if peer.is_none_or(|node| node.cluster != service.node.cluster) {
+                    return Err(RpcError::denied(
+                        "the provers of a joint piece are in one cluster",
+                    ));
+                }
+                service.joint_sessions.receive_message(peer, call).await
+            },
+        );
     }
 
     /// Proves a piece as the leader of `team`. Returns it with its size in bytes.
