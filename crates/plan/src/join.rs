@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Identity;
-use tallyhouse_schema::{Column, ColumnHistory, MAX_COLUMNS, Role, TableSchema};
+use tallyhouse_schema::{Column, ColumnHistory, ColumnIndex, MAX_COLUMNS, Role, TableSchema};
 
 use crate::{
-    AggregateFunction, Expr, OuterSource, PlanError, QueryPlan, TableBounds,
+    Aggregate, AggregateFunction, Expr, OuterSource, PlanError, QueryPlan, TableBounds,
     bounds::{MAX_ARITHMETIC_BITS, MAX_ROW_COUNT},
 };
 
@@ -27,6 +27,9 @@ pub struct Join {
     pub table_name: String,
     pub filter: Expr,
     pub group_keys: Vec<Expr>,
+    /// In a mark join: aggregates of all matches of a left row, which are NULL without any. The outer
+    /// aggregation reads them last.
+    pub aggregates: Vec<Aggregate>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -69,14 +72,14 @@ impl JoinKind {
     }
 
     /// Returns the schema of a joined row: the columns of `first`, and then those of the other side.
-    pub fn concatenate_schemas(
+    pub fn concatenate_columns(
         self,
-        schemas: [&TableSchema; 2],
+        side_columns: [&[Column]; 2],
         first: JoinSide,
     ) -> Result<TableSchema, PlanError> {
         let mut columns = Vec::<Column>::new();
         for side in [first, first.get_opposite()] {
-            for column in side.select_item(schemas).columns() {
+            for column in side.select_item(side_columns) {
                 let numbered = (2..).map(|number| format!("{:.14} ({number})", column.name));
                 let name = (std::iter::once(column.name.clone()).chain(numbered))
                     .find(|name| columns.iter().all(|other| other.name != *name));
@@ -116,9 +119,30 @@ impl QueryPlan {
         Some(Self {
             filter: side.select_item([&self.filter, &join.filter]).clone(),
             group_keys: (side.select_item([&self.group_keys, &join.group_keys])).clone(),
-            aggregates: Vec::new(),
+            aggregates: (side.select_item([&self.aggregates, &join.aggregates])).clone(),
             outer: None,
             suppression: None,
+        })
+    }
+
+    /// Returns, for each key of the result that is the value of a stored column, that column and its table.
+    /// A plan without a join has only the left one.
+    pub fn trace_result_keys(&self) -> impl Iterator<Item = Option<(JoinSide, ColumnIndex)>> {
+        let find_column = |key: &Expr| match key {
+            Expr::Value(column) => Some(*column),
+            _ => None,
+        };
+        self.get_result_columns().0.iter().map(move |key| {
+            let right_keys = match self.outer.as_ref().map(|outer| &outer.source) {
+                None => return Some((JoinSide::Left, find_column(key)?)),
+                Some(OuterSource::Groups) => return None,
+                Some(OuterSource::LastGroups { .. }) => &[][..],
+                Some(OuterSource::Join(join)) => &join.group_keys,
+            };
+            let mut columns = (self.group_keys.iter().map(|key| (JoinSide::Left, key)))
+                .chain(right_keys.iter().map(|key| (JoinSide::Right, key)));
+            let (side, key) = columns.nth(find_column(key)?.into())?;
+            Some((side, find_column(key)?))
         })
     }
 
@@ -162,6 +186,18 @@ impl QueryPlan {
                 "a join has inner aggregates, or counts contributors",
             ));
         }
+        for aggregate in &join.aggregates {
+            if join.kind != JoinKind::Mark || !aggregate.is_joinable() {
+                return Err(PlanError::Malformed(
+                    "only a mark join has right aggregates, each COUNT(*) or the SUM, MIN or MAX of a column",
+                ));
+            }
+            values.push(
+                JoinSide::Right
+                    .select_item(bounds)
+                    .bound_aggregate(aggregate)?,
+            );
+        }
         let joined = TableBounds::from_values(values);
         outer.validate(&joined)?;
         // A policy checks a key where it is read, and the classes of a proof depend on every key.
@@ -194,6 +230,19 @@ impl QueryPlan {
             }
         }
         Ok(joined)
+    }
+}
+
+impl Aggregate {
+    /// Suppression does not count the rows that such an aggregate leaves out, so it has no condition.
+    fn is_joinable(&self) -> bool {
+        use AggregateFunction::{Max, Min, Sum};
+        match (self.function, &self.argument) {
+            (Sum | Min | Max, Expr::Value(column)) => {
+                *self == Self::from_column(self.function, *column)
+            }
+            _ => *self == Self::COUNT_ROWS,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! A second GROUP BY over the groups of a plan, which then stay hidden.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_schema::{Column, DataType, MAX_COLUMNS, Role, TableSchema};
+use tallyhouse_schema::{Column, ColumnIndex, DataType, MAX_COLUMNS, Role, TableSchema};
 
 use crate::{Aggregate, Expr, Join, PlanError, QueryPlan};
 
@@ -46,9 +46,13 @@ impl OuterAggregation {
         }
     }
 
-    /// Returns the aggregation over table rows, if each of its columns is the one of `keys` at its index.
-    pub(crate) fn substitute_keys(&self, keys: &[Expr]) -> Self {
+    /// Returns the aggregation over table rows, if its columns are `keys` and then the nullable `columns`.
+    pub(crate) fn substitute_keys(&self, keys: &[Expr], columns: &[ColumnIndex]) -> Self {
+        let find_column =
+            |index: &ColumnIndex| columns.get(usize::from(*index).checked_sub(keys.len())?);
         let substitute = |leaf: &Expr| match leaf {
+            Expr::Value(index) if let Some(column) = find_column(index) => Expr::Value(*column),
+            Expr::IsValid(index) if let Some(column) = find_column(index) => Expr::IsValid(*column),
             Expr::Value(index) => keys
                 .get(usize::from(*index))
                 .cloned()
@@ -91,7 +95,9 @@ impl QueryPlan {
     /// Returns one nullable integer column with `role` for each key and aggregate. Their ranges are
     /// those of [`TableBounds::bound_groups`](crate::TableBounds::bound_groups), not of their type.
     pub fn build_group_schema(&self, role: Role) -> Result<TableSchema, PlanError> {
-        let joined_count = self.get_join().map_or(0, |join| join.group_keys.len());
+        let joined_count = self
+            .get_join()
+            .map_or(0, |join| join.group_keys.len() + join.aggregates.len());
         let column_count = self.group_keys.len() + self.aggregates.len() + joined_count;
         let names = (0..column_count.max(1)).map(|index| format!("inner_{}", index + 1));
         let columns = names.map(|name| Column::new(name, DataType::BigInt, role));

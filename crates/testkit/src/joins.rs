@@ -73,6 +73,21 @@ const JOIN_CONDITIONS: [&str; 9] = [
     "a.k = b.k AND a.port = b.port",
     "a.kind = b.kind AND a.code = b.code",
 ];
+const GROUP_CONDITIONS: [&str; 6] = [
+    "g.n > 1",
+    "g.total > a.amount",
+    "g.total IS NULL",
+    "g.k IS NULL",
+    "g.latest = a.at",
+    "coalesce(g.least, 0) < 30",
+];
+/// `#` is the `FROM` and `WHERE` of a correlated subquery.
+const CORRELATED_CONDITIONS: [&str; 4] = [
+    "(SELECT count(*) #) < 2",
+    "a.at = (SELECT max(b.at) #)",
+    "a.amount < (SELECT sum(b.amount) - count(*) #)",
+    "(SELECT min(b.amount) #) IS NULL",
+];
 const ORDERS: [&str; 5] = [
     "at DESC",
     "at",
@@ -188,7 +203,37 @@ impl JoinWorkload {
         };
         let filter = |test| (table.clone(), vec![test], false);
         let exists = format!("EXISTS (SELECT 1 FROM {right} b WHERE {condition})");
-        match self.rng.random_range(0..15) {
+        let grouped = format!(
+            "(SELECT b.k, count(*) AS n, sum(b.amount) AS total, min(b.price) AS least, max(b.at) AS latest \
+             FROM {rows} GROUP BY 1 {}) g",
+            self.choose_text(
+                &["", "HAVING count(*) > 1", "HAVING sum(b.price) < 60"],
+                &[""]
+            )
+        );
+        let group_condition = self.choose_text(&GROUP_CONDITIONS, &[""]);
+        let correlated = self.choose_text(
+            &CORRELATED_CONDITIONS,
+            &[&format!("FROM {right} b WHERE {condition}")],
+        );
+        match self.rng.random_range(0..21) {
+            15 => (
+                format!("{table} JOIN {grouped} USING (k)"),
+                vec![group_condition],
+                false,
+            ),
+            16 => (
+                format!("{table} LEFT JOIN {grouped} ON a.k = g.k"),
+                vec![group_condition],
+                false,
+            ),
+            17 => {
+                let source =
+                    format!("{table} LEFT JOIN {grouped} ON a.part = g.k AND {group_condition}");
+                (source, vec!["g.least IS NULL".into()], false)
+            }
+            18 => filter(format!("a.k IN (SELECT k FROM {grouped} WHERE n < 3)")),
+            19.. => filter(correlated),
             0..4 => join("INNER"),
             4..7 => join("LEFT"),
             7 => filter(exists),

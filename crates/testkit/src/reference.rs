@@ -203,7 +203,9 @@ impl UserCatalog<'_> {
         self.database.executed_plans.lock().push(plan.clone());
         Ok(Arc::new(PlanOutput {
             result,
-            long_texts: Vec::new(),
+            long_texts: (tables.iter().flat_map(|table| &table.batches))
+                .flat_map(|batch| batch.long_texts.clone())
+                .collect(),
         }))
     }
 }

@@ -13,11 +13,11 @@ use tallyhouse_ledger_types::{
     Genesis, MAX_AUTOMATIC_VIEWS, MAX_DEFAULT_INDEXES, ManifestQuery, Retention, SegmentInterval,
     SegmentSet, Table, TableHead,
 };
-use tallyhouse_plan::{Expr, QueryPlan, QueryResult, noise::NoiseKey, round_sample_size};
+use tallyhouse_plan::{Expr, JoinSide, QueryPlan, QueryResult, noise::NoiseKey, round_sample_size};
 use tallyhouse_primitives::{Digest, FormatRules, Geometry, I256};
 use tallyhouse_schema::{
-    ColumnDays, ColumnIndex, DayRange, Dictionaries, Encoding, Layout, TableSchema, UnitInfo,
-    VectorIndex, decode_short_text,
+    ColumnDays, ColumnIndex, DayRange, Dictionaries, TableSchema, UnitInfo, VectorIndex,
+    decode_short_text,
 };
 use tallyhouse_views::RowFilter;
 
@@ -139,14 +139,13 @@ impl CompiledQuery {
     ) -> Result<Self, CircuitError> {
         let (schema, head, plan) = (&table.definition.schema, &table.head, inputs.plan);
         let circuit = inputs.build_circuit()?;
-        let layout = Layout::new(schema);
-        let is_text = |key: &Expr| match key {
-            Expr::Value(column) => layout
-                .get_column(*column)
-                .is_some_and(|column| matches!(column.encoding, Encoding::Text(_))),
-            _ => false,
+        let right_schema = inputs.joined.as_ref().map_or(schema, |right| right.schema);
+        let is_text = |key: &Option<(JoinSide, ColumnIndex)>| {
+            let column =
+                key.and_then(|(side, x)| side.select_item([schema, right_schema]).get_column(x));
+            column.is_some_and(|x| x.integer_range().is_none() && !x.has_dictionary())
         };
-        let keys = (plan.group_keys.iter().enumerate()).filter(|_| plan.outer.is_none());
+        let keys = plan.trace_result_keys().enumerate();
         let filter = RowFilter::new(table, &Dictionaries::new(), &plan.filter);
         Ok(Self {
             table: table.clone(),

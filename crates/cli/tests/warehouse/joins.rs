@@ -62,6 +62,7 @@ impl TwoTables {
         let join = Join {
             kind: JoinKind::Inner,
             key_count: 1,
+            aggregates: Vec::new(),
             namespace: Some(self.fee_owner.session().identity()),
             table_name: "fees".into(),
             filter: Expr::IsValid(0),
@@ -165,6 +166,14 @@ async fn a_join_pays_and_claims_on_both_tables_and_follows_their_changes() {
         (format_rows(&response), response.price),
         (vec![ROW_COUNT.to_string()], 5)
     );
+
+    // The owner of the right table reads its long texts, and pays only for the left one.
+    let notes = format!(
+        "SELECT note, count(*) FROM {fees} LEFT JOIN calls USING (id) GROUP BY 1 ORDER BY 1"
+    );
+    let response = run_sql(&fixture.owner, &notes).await.unwrap();
+    let expected = Vec::from_iter((0..5).map(|id| format!("{},{}", get_note(id), FEE_COUNT / 5)));
+    assert_eq!((format_rows(&response), response.price), (expected, 7));
 
     // The left table keeps its version. The buyer's own write makes it read the new right one.
     tables

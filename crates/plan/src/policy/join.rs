@@ -4,7 +4,7 @@
 //! buyer may control those, so the rules must hold for any of their values. An expression that reads
 //! only them is left to the other table's grant.
 
-use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
+use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 
 use super::{AggregatePolicy, PolicyViolation, checker::PlanChecker, time::TimeBounds};
 use crate::{AggregateFunction, DimensionUse, Expr, JoinSide, QueryPlan, Suppression};
@@ -34,24 +34,36 @@ impl AggregatePolicy {
             return Err(PolicyViolation::new("this plan", "expected a join"));
         };
         self.check_join_suppression(plan.suppression)?;
+        // As for hidden groups, an aggregate stands for its column, and a count for a further measure.
+        let mut side_columns = schemas.map(|schema| schema.columns().to_vec());
+        let [_, right_columns] = &mut side_columns;
+        let count_column = right_columns.len() as ColumnIndex;
+        if !join.aggregates.is_empty() {
+            right_columns.push(Column::new("count", DataType::BigInt, Role::Measure));
+        }
+        let side_columns = side_columns.each_ref().map(Vec::as_slice);
         let concatenate = |side: &JoinSide| {
-            (join.kind.concatenate_schemas(schemas, *side))
+            (join.kind.concatenate_columns(side_columns, *side))
                 .map_err(|error| PolicyViolation::new("this join", &error.to_string()))
         };
         let joined_schemas: Vec<_> = sides.iter().map(concatenate).collect::<Result<_, _>>()?;
         let schema = first.select_item(schemas);
         let mut checker = PlanChecker::new(self, schema);
         checker.time_bounds = TimeBounds::Inclusive;
-        checker.first_foreign_column = schema.columns().len() as ColumnIndex;
         let side_keys = [&plan.group_keys, &join.group_keys];
         for (&side, joined_schema) in sides.iter().zip(&joined_schemas) {
             checker.schema = schema;
+            checker.first_foreign_column = side.select_item(side_columns).len() as ColumnIndex;
             (side
                 .select_item(side_keys)
                 .iter()
                 .take(join.key_count.into()))
             .try_for_each(|key| checker.check_join_key(key))?;
             checker.check_classifier(side.select_item([&plan.filter, &join.filter]))?;
+            (side
+                .select_item([&plan.aggregates, &join.aggregates])
+                .iter())
+            .try_for_each(|aggregate| checker.check_aggregate(aggregate))?;
 
             checker.schema = joined_schema;
             let mut columns = Vec::new();
@@ -64,7 +76,15 @@ impl AggregatePolicy {
                         .map(|x| x.shift_columns(offset)),
                 );
             }
-            let rows = outer.substitute_keys(&columns);
+            let right_offset = side.select_item([checker.first_foreign_column, 0]);
+            let aggregated = Vec::from_iter(join.aggregates.iter().map(|x| {
+                right_offset
+                    + x.argument
+                        .list_columns()
+                        .pop_first()
+                        .unwrap_or(count_column)
+            }));
+            let rows = outer.substitute_keys(&columns, &aggregated);
             (std::iter::once(&rows.filter).chain(&rows.group_keys))
                 .try_for_each(|classifier| checker.check_classifier(classifier))?;
             for aggregate in &rows.aggregates {

@@ -41,7 +41,7 @@ pub(super) fn list_row_aggregates(
     schema: &TableSchema,
 ) -> Result<Vec<Aggregate>, PolicyViolation> {
     if let Some(outer) = plan.count_partition_keys().and(plan.outer.as_ref()) {
-        return Ok(outer.substitute_keys(&plan.group_keys).aggregates);
+        return Ok(outer.substitute_keys(&plan.group_keys, &[]).aggregates);
     }
     let row = RowExpressions::new(plan, schema);
     let aggregates = plan.outer.iter().flat_map(|outer| &outer.aggregates);

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{ColumnIndex, EncodedRows, Layout};
 
-use super::group_rows;
-use crate::{Cell, Expr, JoinKind, QueryPlan, QueryResult};
+use super::{aggregate_values, group_rows};
+use crate::{Cell, Expr, JoinKind, JoinSide, QueryPlan, QueryResult};
 
 /// The values of a joined row, and the indexes of the rows that it derives from.
 struct JoinedRow<'a> {
-    values: Vec<I256>,
+    values: Vec<Option<I256>>,
     left_index: usize,
     /// Empty without a match, and all matches in a mark join.
     right_indexes: &'a [usize],
@@ -18,7 +18,7 @@ struct JoinedRow<'a> {
 
 impl JoinedRow<'_> {
     fn read_column(&self, column: ColumnIndex) -> Option<I256> {
-        self.values.get(usize::from(column)).copied()
+        self.values.get(usize::from(column)).copied()?
     }
 
     fn evaluate(&self, expression: &Expr) -> I256 {
@@ -26,17 +26,19 @@ impl JoinedRow<'_> {
     }
 }
 
-/// Returns the values of `keys` on each row that passes `filter`.
+/// Returns the group keys and the aggregates' arguments of each row that passes the filter of `plan`.
 fn read_rows(
-    filter: &Expr,
-    keys: &[Expr],
+    plan: &QueryPlan,
     (layout, batches): (&Layout, &[EncodedRows]),
-) -> Vec<Vec<I256>> {
+) -> Vec<Vec<Option<I256>>> {
     let rows = (batches.iter()).flat_map(|batch| (0..batch.row_count).map(move |row| (batch, row)));
     let read_row = |(batch, row): (&EncodedRows, usize)| {
         let read_column = |x| (layout.get_column(x)?).read_row(|x| batch.get_vector(x), row);
-        (filter.evaluate(&read_column) == 1)
-            .then(|| keys.iter().map(|key| key.evaluate(&read_column)).collect())
+        let evaluate = |expression: &Expr| expression.evaluate(&read_column);
+        let keys = plan.group_keys.iter().map(|key| Some(evaluate(key)));
+        let arguments = (plan.aggregates.iter())
+            .map(|x| (evaluate(&x.is_valid) == 1).then(|| evaluate(&x.argument)));
+        (evaluate(&plan.filter) == 1).then(|| keys.chain(arguments).collect())
     };
     rows.filter_map(read_row).collect()
 }
@@ -58,7 +60,7 @@ pub fn execute_join(
 ) -> Option<QueryResult> {
     let (join, mut outer) = plan.get_join().zip(plan.to_outer_plan())?;
     let key_count = usize::from(join.key_count);
-    let right_rows = read_rows(&join.filter, &join.group_keys, right);
+    let right_rows = read_rows(&plan.to_side_plan(JoinSide::Right)?, right);
     let mut matches = BTreeMap::<_, Vec<_>>::new();
     for (index, row) in right_rows.iter().enumerate() {
         matches
@@ -66,8 +68,8 @@ pub fn execute_join(
             .or_default()
             .push(index);
     }
-    let (mut rows, zeros) = (Vec::new(), vec![I256::ZERO; join.group_keys.len()]);
-    for (left_index, row) in (read_rows(&plan.filter, &plan.group_keys, left).iter()).enumerate() {
+    let (mut rows, zeros) = (Vec::new(), vec![Some(I256::ZERO); join.group_keys.len()]);
+    for (left_index, row) in (read_rows(plan, left).iter()).enumerate() {
         let index_lists = match (matches.get(row.get(..key_count)?), join.kind) {
             (None, JoinKind::Inner) => Vec::new(),
             (None, JoinKind::Left | JoinKind::Mark) => vec![&[][..]],
@@ -76,8 +78,17 @@ pub fn execute_join(
         };
         for right_indexes in index_lists {
             let right_row = right_indexes.first().and_then(|x| right_rows.get(*x));
+            let mut values = [row, right_row.unwrap_or(&zeros).get(..zeros.len())?].concat();
+            for (column, aggregate) in (zeros.len()..).zip(&join.aggregates) {
+                let arguments = right_indexes
+                    .iter()
+                    .filter_map(|x| *right_rows.get(*x)?.get(column)?);
+                let value =
+                    aggregate_values(aggregate.function, arguments.map(|x| (x, 1)).collect());
+                values.push(right_row.and(value));
+            }
             rows.push(JoinedRow {
-                values: [&row[..], right_row.unwrap_or(&zeros)].concat(),
+                values,
                 left_index,
                 right_indexes,
             });

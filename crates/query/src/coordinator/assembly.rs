@@ -26,7 +26,7 @@ pub struct ProvedAnswer {
     tree: FlatTree,
     final_step: FinalStep,
     pub(super) result: EncodedResult,
-    long_texts: Vec<String>,
+    pub(super) long_texts: Vec<String>,
     /// Set for a side of a join, until its ranges take them.
     pub(super) hidden_roots: Option<HiddenRoots>,
     /// If set, it replaces `final_step`.

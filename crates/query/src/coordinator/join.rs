@@ -110,7 +110,17 @@ async fn join_sides(
     let (inputs, ranges) = prover.prove_join_ranges(left_roots, right_roots).await?;
     prover.query.ticket.end_stage("ranges");
     let (result, proof) = prover.prove_join_result(inputs).await?;
-    left.result = result;
+    let digests = result
+        .text_digests
+        .iter()
+        .map(|(_, digest)| *digest)
+        .collect();
+    let reserve_memory = |byte_count| prover.reserve_memory(byte_count);
+    left.long_texts = (prover
+        .service
+        .collect_texts(&prover.query, digests, reserve_memory))
+    .await?;
+    left.result.append_rows(result);
     left.join = Some(Box::new(ProvedJoin {
         right,
         ranges,

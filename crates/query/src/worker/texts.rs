@@ -45,21 +45,33 @@ impl QueryService {
         if missing.is_empty() {
             return Ok(Vec::new());
         }
-        // Shards have only the digests.
-        let units = query.list_units(query.compiled.manifest_query())?;
         let (service, admitted) = (self.clone(), query.clone());
-        let plan = move || {
-            partition_units(service.describe_units(&admitted, &units), u64::MAX, |_| {
-                None::<()>
-            })
-        };
+        let plan =
+            move || {
+                let mut pieces = Vec::new();
+                // Only a table that the requester may read has keys that are texts.
+                for side in [&admitted]
+                    .into_iter()
+                    .chain(&admitted.joined)
+                    .filter(|x| x.terms.is_none())
+                {
+                    // Shards have only the digests.
+                    let units = side.list_units(side.compiled.manifest_query())?;
+                    let parts =
+                        partition_units(service.describe_units(side, &units), u64::MAX, |_| {
+                            None::<()>
+                        });
+                    pieces.extend(parts.into_iter().map(|piece| (side.clone(), piece)));
+                }
+                Ok::<_, RpcError>(pieces)
+            };
         let pieces = (self.scheduler).run_task(&query.ticket, TaskKind::Plan, JobCost::SHORT, plan);
-        let pieces = pieces.await?;
+        let pieces = pieces.await??;
         let (mut texts, mut byte_count, mut round) = (Vec::new(), 0, 0);
         while !missing.is_empty() {
             let digests: Arc<[_]> = missing.iter().map(|digest| digest.to_le_bytes()).collect();
             let mut jobs = Vec::new();
-            for piece in &pieces {
+            for (query, piece) in &pieces {
                 let workers = [piece.holders.clone(), query.list_fallbacks(piece)].concat();
                 if round < workers.len() {
                     jobs.push(self.obtain_job(Arc::new(TextsJob {

@@ -33,7 +33,7 @@ use crate::{
 const MAX_REQUESTS: usize = 128;
 
 const RAW_SELECT: &str = "a SELECT without aggregation";
-pub(super) const LARGE_JOIN: &str = "a join of two large tables, or with the large table on the nullable side, unless one aggregation reads two tables that are joined on equal columns";
+pub(super) const LARGE_JOIN: &str = "a join of two large tables (other than one aggregation of two tables that are joined on equal columns), or with the large table on the nullable side";
 const LATEST_ROW: &str = "\"latest row per key\" (a window function or DISTINCT ON over rows)";
 
 /// One round of planning.

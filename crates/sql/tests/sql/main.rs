@@ -6,6 +6,7 @@ mod distant_dates;
 mod freight;
 mod grant_options;
 mod interval_fields;
+mod large_joins;
 mod limits;
 mod nesting;
 mod noise;

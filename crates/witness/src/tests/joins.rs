@@ -98,7 +98,7 @@ fn build_large_tables() -> [TestTable; 2] {
     })
 }
 
-/// Groups by the left label. Except in a mark join, it also reads the right label and amount.
+/// Groups by the left label. It also reads the right label and amount, or in a mark join their aggregates.
 fn build_join(kind: JoinKind, min_group_size: Option<u32>) -> QueryPlan {
     let aggregate = |function, argument| Aggregate {
         function,
@@ -111,13 +111,22 @@ fn build_join(kind: JoinKind, min_group_size: Option<u32>) -> QueryPlan {
         aggregate(Max, Expr::Value(4)),
     ];
     let mut right_keys = vec![Expr::Value(0), Expr::IsValid(0)];
-    if kind != JoinKind::Mark {
+    let mut right_aggregates = Vec::new();
+    if kind == JoinKind::Mark {
+        right_aggregates = vec![
+            Aggregate::COUNT_ROWS,
+            Aggregate::from_column(Sum, 2),
+            Aggregate::from_column(Min, 2),
+        ];
+        aggregates.extend((5..8).map(|column| Aggregate::from_column(Sum, column)));
+    } else {
         right_keys = COLUMNS.into();
         aggregates.push(aggregate(Sum, Expr::Value(2) * Expr::Value(5)));
     }
     let join = Join {
         kind,
         key_count: 1,
+        aggregates: right_aggregates,
         namespace: None,
         table_name: "right".into(),
         filter: Expr::IsValid(0),

@@ -3,7 +3,7 @@
 //! A value that is only a factor of sums need not be a key of its table's groups. The pieces sum it, and
 //! a range multiplies the sums of both sides. So all lines of an order are one group.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, Expr, JoinKind, JoinSide, PlanError, QueryPlan, TableBounds,
@@ -28,7 +28,7 @@ impl SideColumns<'_> {
         (self.first_column..).zip(&self.input.group_keys)
     }
 
-    /// Returns the plan of the side's pieces. It has one aggregate for each of `sums`.
+    /// Returns the plan of the side's pieces. It has one aggregate for each of `sums`, and then its own.
     fn build_plan(&self, sums: &[Expr]) -> QueryPlan {
         let (keys, summed): (Vec<_>, Vec<_>) =
             (self.iter_columns()).partition(|(column, _)| self.key_columns.contains(column));
@@ -44,7 +44,11 @@ impl SideColumns<'_> {
         };
         QueryPlan {
             group_keys: keys.into_iter().map(|(_, key)| key.clone()).collect(),
-            aggregates: sums.iter().map(sum_factors).collect(),
+            aggregates: (sums
+                .iter()
+                .map(sum_factors)
+                .chain(self.input.aggregates.clone()))
+            .collect(),
             ..self.input.clone()
         }
     }
@@ -77,7 +81,7 @@ impl QueryCircuit {
         let left_count = plan.group_keys.len() as ColumnIndex;
         let right_key_count = match join.kind {
             JoinKind::Inner | JoinKind::Left => join.key_count,
-            JoinKind::Mark => join.group_keys.len() as ColumnIndex,
+            JoinKind::Mark => (join.group_keys.len() + join.aggregates.len()) as ColumnIndex,
         };
         let mut key_columns = outer.list_nonlinear_columns();
         key_columns.extend((0..join.key_count).chain(left_count..left_count + right_key_count));
@@ -93,9 +97,9 @@ impl QueryCircuit {
             let (input, bounds) = (columns.build_plan(&outer.sums), side.select_item(bounds));
             let mut circuit =
                 Self::decompose_plan(geometry, &input, side.select_item(schemas), bounds.clone())?;
-            let mut sources = BTreeSet::from([0]);
-            let mut is_new = (circuit.aggregates.iter()).map(|x| sources.insert(x.source));
-            (circuit.plan.aggregates).retain(|_| is_new.next() == Some(true));
+            let mut listed = HashSet::new();
+            (circuit.plan.aggregates)
+                .retain(|x| x.argument != Expr::TRUE && listed.insert(x.clone()));
             circuit.plan.validate(bounds)?;
             Ok::<_, PlanError>(circuit)
         });
@@ -108,7 +112,14 @@ impl QueryCircuit {
             factors.retain(|factor| factor.list_columns().is_subset(&key_columns));
             *sum = (factors.into_iter()).fold(Expr::TRUE, |product, x| product * x.clone());
         }
+        let own_parts = right.aggregates.into_iter().skip(sum_factors.len());
         let join = JoinCircuit {
+            right_aggregates: join
+                .aggregates
+                .iter()
+                .map(|x| x.function)
+                .zip(own_parts)
+                .collect(),
             kind: join.kind,
             key_count: join.key_count.into(),
             // It selects the views whose separators the grant covers.

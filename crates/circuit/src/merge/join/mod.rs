@@ -9,7 +9,7 @@ pub mod pairs;
 mod side_counts;
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_plan::{Interval, JoinKind, JoinSide, QueryPlan};
+use tallyhouse_plan::{AggregateFunction, Interval, JoinKind, JoinSide, QueryPlan};
 use tallyhouse_primitives::CheckedSlice;
 use tallyhouse_proof::program::limits;
 
@@ -21,7 +21,10 @@ use super::{
     reduction::{evaluate_outer_terms, select_outer_tables},
 };
 use crate::{
-    CircuitError, QueryCircuit, interval::IntervalExt, partial::TableSources, query::Partials,
+    CircuitError, QueryCircuit,
+    interval::IntervalExt,
+    partial::TableSources,
+    query::{AggregateParts, Partials},
 };
 
 /// How an outer aggregation reads the partial tables of the two sides of a join.
@@ -32,7 +35,9 @@ pub struct JoinCircuit {
     /// The plan of the right table's pieces.
     pub right_plan: QueryPlan,
     pub right_partials: Partials,
-    /// For each column of the outer aggregation, the key that holds it, unless the pieces sum it.
+    /// The last columns of the outer aggregation.
+    right_aggregates: Vec<(AggregateFunction, AggregateParts)>,
+    /// For each of its other columns, the key that holds it, unless the pieces sum it.
     column_keys: Vec<Option<(JoinSide, usize)>>,
     /// For each outer sum, the index of the sum of each side that multiplies it.
     sum_factors: Vec<[usize; 2]>,
@@ -91,7 +96,7 @@ impl MergeStatement {
             ));
         }
         let sides = (inputs.try_get(0)?, inputs.get(1));
-        let pairs = PairTable::new(reader, key_range, join, range.pair_class, sides);
+        let pairs = PairTable::new(reader, key_range, join, range.pair_class, sides)?;
         let [left, right] = &pairs.sides;
         let table = left.table;
 
@@ -102,7 +107,8 @@ impl MergeStatement {
                 table.add_constant(1),
             ]
         };
-        let columns = Vec::from_iter(join.column_keys.iter().map(read_column));
+        let mut columns = Vec::from_iter(join.column_keys.iter().map(read_column));
+        columns.extend(&pairs.aggregates);
         let (terms, mut rows) = evaluate_outer_terms(outer, left, &columns)?;
         let right_count = match join.kind {
             JoinKind::Inner => right.get_sum(0),

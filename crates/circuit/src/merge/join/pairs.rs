@@ -4,8 +4,8 @@
 //! groups have gets one empty entry. Each left group is a *run* of consecutive pairs, which look up the
 //! entries of its key from the first to the last.
 
-use tallyhouse_plan::Interval;
-use tallyhouse_primitives::IntVector;
+use tallyhouse_plan::{AggregateFunction, Interval};
+use tallyhouse_primitives::{IntVector, InvariantError};
 
 use super::{JoinCircuit, PairClass};
 use crate::{
@@ -34,6 +34,8 @@ pub(super) struct PairTable<'a> {
     /// The keys and sums of each pair's left and right group. Those of an empty entry are 0. So are the
     /// left sums and `is_matched` of a row that holds no pair, whose other columns are unconstrained.
     pub sides: [Rows<'a>; 2],
+    /// The value and the validity of each right aggregate of a mark join.
+    pub aggregates: Vec<[Wire<'a>; 2]>,
     pub is_pair: Wire<'a>,
     pub is_matched: Wire<'a>,
     /// For each side, a number that identifies the pair's group, unless no two pairs have the same.
@@ -149,6 +151,34 @@ impl<'a> EntryTable<'a> {
             is_repeat,
         }
     }
+
+    /// Returns the value and the validity of each right aggregate. No key may repeat, so that each
+    /// entry has the exact sums of its key.
+    fn compute_aggregates(
+        &self,
+        join: &JoinCircuit,
+        sources: Option<&TableSources<'a>>,
+    ) -> Result<Vec<[Wire<'a>; 2]>, InvariantError> {
+        let mut columns = Vec::new();
+        for (function, parts) in &join.right_aggregates {
+            let value = match (function, sources) {
+                (_, None) => self.rows.table.add_constant(0),
+                (AggregateFunction::Min | AggregateFunction::Max, Some(sources)) => {
+                    let counts = [parts.contributing_count];
+                    sources.prove_extreme(
+                        &join.right_partials,
+                        parts.source,
+                        &counts,
+                        &self.rows,
+                    )?
+                }
+                (_, Some(_)) => self.rows.get_sum(parts.source),
+            };
+            let has_value = self.rows.get_sum(parts.contributing_count).is_positive();
+            columns.push([has_value * value, has_value]);
+        }
+        Ok(columns)
+    }
 }
 
 /// One look-up of the entries by all pairs.
@@ -196,7 +226,7 @@ impl<'a> PairTable<'a> {
         join: &JoinCircuit,
         class: PairClass,
         (left, right): (&TableSources<'a>, Option<&TableSources<'a>>),
-    ) -> Self {
+    ) -> Result<Self, InvariantError> {
         let (builder, key_count) = (reader.builder, join.key_count);
         let (left_sources, right_sources) = (
             left.list_rows(),
@@ -234,6 +264,10 @@ impl<'a> PairTable<'a> {
         let mut keys = Vec::from_iter(join_keys.iter().map(|key| *key * is_matched));
         keys.extend((entries.rows.keys.iter().skip(key_count)).map(|x| lookup.read_column(*x)));
         let sums = Vec::from_iter(entries.rows.sums.iter().map(|x| lookup.read_column(*x)));
+        let aggregates = entries.compute_aggregates(join, right)?.into_iter();
+        let aggregates = aggregates
+            .map(|x| x.map(|column| lookup.read_column(column)))
+            .collect();
         let right = Rows { keys, sums, ..left };
 
         let (entry_table, counts_rows) = (entries.rows.table, join.side_counts.is_some());
@@ -263,12 +297,13 @@ impl<'a> PairTable<'a> {
         }
         connect_sources(&left_sources, &left, starts_run);
         let is_injective = lookup.finish(is_pair, &entries, counts_rows);
-        Self {
+        Ok(Self {
             sides: [left, right],
+            aggregates,
             is_pair,
             is_matched,
             group_ids: [run_start, entry_row.filter(|_| !is_injective)],
-        }
+        })
     }
 }
 

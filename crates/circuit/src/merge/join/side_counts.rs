@@ -64,7 +64,12 @@ impl SideCounts {
         let row_counts = pairs.sides.each_ref().map(|side| side.get_sum(0));
         let mut sums = Vec::new();
         for side in JoinSide::BOTH {
-            let is_own = |column: &u16| matches!(join.column_keys.get(usize::from(*column)), Some(Some(key)) if key.0 == side);
+            let is_own = |column: &u16| {
+                (join.column_keys.get(usize::from(*column)))
+                    .map_or(side == JoinSide::Right, |key| {
+                        key.is_some_and(|key| key.0 == side)
+                    })
+            };
             // The group of a side determines the outer keys that read only that side.
             let other_keys = (outer.plan.group_keys.iter().zip(&rows.keys))
                 .filter(|(key, _)| !key.list_columns().iter().all(is_own))

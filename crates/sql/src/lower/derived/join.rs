@@ -3,23 +3,25 @@
 use std::sync::Arc;
 
 use tallyhouse_plan::{
-    AggregatePolicy, Expr, Join, JoinKind, JoinSide, OuterAggregation, OuterSource,
+    Aggregate, AggregatePolicy, Expr, Join, JoinKind, JoinSide, OuterAggregation, OuterSource,
     PolicyViolation, QueryPlan, StepFunction, Suppression,
 };
-use tallyhouse_primitives::I256;
-use tallyhouse_schema::{ColumnIndex, MAX_COLUMNS};
+use tallyhouse_primitives::{I256, Identity};
+use tallyhouse_schema::{Column, ColumnIndex, MAX_COLUMNS};
 
-use super::{Derivation, DerivedInput, read_key};
+use super::{Derivation, DerivedInput, read_key, recognition::reads_only};
 use crate::{
     Access, SqlType, TableInfo,
     error::{Result, bail},
     local::Evaluator,
-    logical::{Scalar, Scan},
+    logical::{ColumnId, Operator, Scalar, Scan},
     lower::Lowerer,
 };
 
 /// While the left keys are still being added, the outer aggregation reads the right ones from here on.
 const FIRST_RIGHT_COLUMN: ColumnIndex = 64 * MAX_COLUMNS as ColumnIndex;
+/// The same for the right aggregates.
+const FIRST_AGGREGATE_COLUMN: ColumnIndex = 96 * MAX_COLUMNS as ColumnIndex;
 
 /// A join of two stored tables. Each of its `keys` reads one column of its side, and is NULL where that is.
 pub struct TableJoin {
@@ -28,6 +30,15 @@ pub struct TableJoin {
     pub keys: Vec<[Scalar; 2]>,
     /// The conditions on a right row. Those of an inner join can also stay above it.
     pub right_conjuncts: Vec<Scalar>,
+    /// In a mark join, further right columns.
+    pub aggregates: Vec<AggregateColumn>,
+}
+
+/// An aggregate of all right rows that match a left row.
+pub struct AggregateColumn {
+    pub id: ColumnId,
+    pub column: Column,
+    pub aggregate: Aggregate,
 }
 
 /// Returns the index of the only column of `scan` that `key` reads.
@@ -76,8 +87,32 @@ fn lower_equality(lowerers: &[Lowerer; 2], keys: &[Scalar; 2]) -> Result<([Expr;
 }
 
 impl TableJoin {
+    /// A node has no default namespace, so a plan spells out that of its right table.
+    pub fn qualify_names(&mut self, default_namespace: Option<Identity>) {
+        for Scan { name, .. } in &mut self.scans {
+            name.namespace = name.namespace.or(default_namespace);
+        }
+    }
+
+    /// Returns whether a joined row has a right row.
+    pub fn build_match_test(&self) -> Scalar {
+        let key = &self.keys[0][1];
+        (key.operands
+            .first()
+            .unwrap_or(key)
+            .clone()
+            .test(Operator::IsNull))
+        .negate()
+    }
+
     pub fn to_scan(&self, evaluator: &Evaluator) -> Result<Scan> {
         let [left, right] = &self.scans;
+        if !self.right_conjuncts.iter().all(|x| reads_only(x, right)) {
+            bail!(
+                Unsupported,
+                "the condition of a left join or a subquery can relate the two tables only by equal columns"
+            );
+        }
         let lowerers =
             (self.scans.each_ref()).map(|x| Lowerer::new(&x.table, &x.columns, evaluator, true));
         let condition = Scalar::all(self.right_conjuncts.clone());
@@ -101,21 +136,38 @@ impl TableJoin {
         let ([left_filter, right_filter], [left_keys, right_keys]) = (filters.map(Expr::all), keys);
         let inputs = [
             DerivedInput::new(left, left_filter, left_keys),
-            DerivedInput::new(right, right_filter, right_keys),
+            DerivedInput {
+                aggregates: self
+                    .aggregates
+                    .iter()
+                    .map(|x| x.aggregate.clone())
+                    .collect(),
+                ..DerivedInput::new(right, right_filter, right_keys)
+            },
         ];
         Ok(Scan {
-            columns: [&left.columns[..], &right.columns].concat(),
+            columns: [
+                &left.columns[..],
+                &right.columns,
+                &Vec::from_iter(self.aggregates.iter().map(|x| x.id)),
+            ]
+            .concat(),
             name: left.name.clone(),
-            table: describe_joined_table(self.kind, &left.table, &right.table)?.into(),
+            table: describe_joined_table(self)?.into(),
             derivation: Some(Arc::new(Derivation::Join(self.kind, inputs))),
         })
     }
 }
 
-fn describe_joined_table(kind: JoinKind, left: &TableInfo, right: &TableInfo) -> Result<TableInfo> {
+fn describe_joined_table(join: &TableJoin) -> Result<TableInfo> {
+    let [left, right] = join.scans.each_ref().map(|scan| &*scan.table);
+    let mut right_columns = right.schema.columns().to_vec();
+    right_columns.extend(join.aggregates.iter().map(|x| x.column.clone()));
     let offset = left.schema.columns().len() as ColumnIndex;
     let mut table = TableInfo {
-        schema: kind.concatenate_schemas([&left.schema, &right.schema], JoinSide::Left)?,
+        schema: join
+            .kind
+            .concatenate_columns([left.schema.columns(), &right_columns], JoinSide::Left)?,
         row_count: left.row_count + right.row_count,
         access: combine_access([left, right], offset as i16),
         ..left.clone()
@@ -132,6 +184,15 @@ fn describe_joined_table(kind: JoinKind, left: &TableInfo, right: &TableInfo) ->
         .map(|(index, _)| (index, right.days));
     let days = right.other_days.clone().into_iter().chain(time_days);
     (table.other_days).extend(days.map(|(index, days)| (index + offset, days)));
+    for (index, column) in
+        (offset + right.schema.columns().len() as ColumnIndex..).zip(&join.aggregates)
+    {
+        if let Expr::Value(argument) = column.aggregate.argument
+            && let Some(days) = table.other_days.get(&(offset + argument))
+        {
+            table.other_days.insert(index, *days);
+        }
+    }
     Ok(table)
 }
 
@@ -179,6 +240,8 @@ pub(super) fn check_grants(
 struct KeyCollector {
     kind: JoinKind,
     left_column_count: ColumnIndex,
+    /// The later right columns are aggregates.
+    right_column_count: ColumnIndex,
     keys: [Vec<Expr>; 2],
 }
 
@@ -202,7 +265,13 @@ impl KeyCollector {
             (Some((JoinSide::Left, key)), _) => return read_key(&mut self.keys[0], key),
             (Some((_, key)), JoinKind::Inner) => key,
             (Some((_, key)), JoinKind::Left) if key.is_zero_for_nulls() => key,
-            // Only a NULL test reads the right side of a mark join, and any code passes it.
+            (Some((_, leaf @ (Expr::Value(index) | Expr::IsValid(index)))), JoinKind::Mark)
+                if index >= self.right_column_count =>
+            {
+                return leaf
+                    .shift_columns((FIRST_AGGREGATE_COLUMN - self.right_column_count) as i16);
+            }
+            // Only a NULL test reads a stored right column of a mark join, and any code passes it.
             (Some((_, Expr::Value(index) | Expr::IsValid(index))), JoinKind::Mark) => {
                 Expr::IsValid(index)
             }
@@ -222,6 +291,7 @@ pub(super) fn expand_join(
     let mut collector = KeyCollector {
         kind,
         left_column_count: left.table.schema.columns().len() as ColumnIndex,
+        right_column_count: right.table.schema.columns().len() as ColumnIndex,
         keys: [left.keys.clone(), right.keys.clone()],
     };
     let (mut left_filter, mut right_filter) =
@@ -246,11 +316,15 @@ pub(super) fn expand_join(
     rows.filter = Expr::all(outer_filter);
     let outer = rows.map_expressions(|expression| collector.extract_keys(expression));
     let [left_keys, right_keys] = collector.keys;
-    let renumber = |leaf: &Expr| match *leaf {
-        Expr::Value(index @ FIRST_RIGHT_COLUMN..) => {
-            Expr::Value(index - FIRST_RIGHT_COLUMN + left_keys.len() as ColumnIndex)
-        }
-        _ => leaf.clone(),
+    let renumber = |leaf: &Expr| {
+        let (first_column, key_count) = match leaf.list_columns().first() {
+            Some(FIRST_AGGREGATE_COLUMN..) => {
+                (FIRST_AGGREGATE_COLUMN, left_keys.len() + right_keys.len())
+            }
+            Some(FIRST_RIGHT_COLUMN..) => (FIRST_RIGHT_COLUMN, left_keys.len()),
+            _ => (0, 0),
+        };
+        leaf.shift_columns(key_count as i16 - first_column as i16)
     };
     let outer = OuterAggregation {
         source: OuterSource::Join(Join {
@@ -259,7 +333,8 @@ pub(super) fn expand_join(
             namespace: right.name.namespace,
             table_name: right.name.name.clone(),
             filter: Expr::all(right_filter),
-            group_keys: right_keys,
+            group_keys: right_keys.clone(),
+            aggregates: right.aggregates.clone(),
         }),
         ..outer.map_expressions(|expression| expression.replace_columns(&renumber))
     };

@@ -4,9 +4,11 @@
 //! is planned like any other, and [`Derivation::expand_plan`] makes it the outer aggregation of a plan
 //! over the stored tables.
 
+mod grouped;
 mod join;
 mod last_rows;
 mod recognition;
+mod rounds;
 mod tree;
 
 use std::sync::Arc;
@@ -14,8 +16,8 @@ use std::sync::Arc;
 use tallyhouse_plan::{Expr, OuterAggregation, OuterSource, PlanError, PolicyViolation, QueryPlan};
 use tallyhouse_schema::ColumnIndex;
 
-pub use self::recognition::DerivationState;
-use super::{Request, decode::Coding, request::find_or_push};
+pub use self::rounds::DerivationState;
+use super::{Request, request::find_or_push};
 use crate::{
     Access, SqlError, SqlState, TableInfo, TableName,
     error::{Result, bail},
@@ -39,6 +41,7 @@ pub struct DerivedInput {
     table: Arc<TableInfo>,
     filter: Expr,
     keys: Vec<Expr>,
+    aggregates: Vec<tallyhouse_plan::Aggregate>,
 }
 
 impl DerivedInput {
@@ -48,6 +51,7 @@ impl DerivedInput {
             table: scan.table.clone(),
             filter,
             keys,
+            aggregates: Vec::new(),
         }
     }
 
@@ -127,12 +131,10 @@ impl Derivation {
 
     /// Replaces the plans of `request` by valid ones over the stored tables, which their grants allow.
     pub(super) fn expand_request(&self, request: &mut Request) -> Result<()> {
-        if request.plan.outer.is_some() || request.columns.iter().any(|x| x.coding == Coding::Text)
-        {
-            self.check_grants(&self.expand_plan(&request.plan))?;
+        if request.plan.outer.is_some() {
             bail!(
                 Unsupported,
-                "grouping joined or selected rows twice, or by a text that is no dimension, cannot be proved"
+                "grouping joined or selected rows twice cannot be proved"
             );
         }
         request.plan = self.expand_plan(&request.plan);

@@ -1,64 +1,28 @@
 //! The choice of the operators below an aggregation that become a derived table.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::collections::BTreeMap;
 
 use tallyhouse_plan::JoinKind;
-use tallyhouse_primitives::Identity;
 use tallyhouse_schema::Role;
 
 use super::{
+    grouped::GroupedJoin,
     join::{TableJoin, find_key_column},
     last_rows::RowSelection,
     tree::{FilteredScan, FlatAggregation, inline_definitions, match_stored_scan},
 };
 use crate::{
-    Access, Datum, SqlState,
+    Access,
     error::{Result, bail},
-    explain::list_children,
-    local::{Context, Evaluator},
+    local::Evaluator,
     logical::{
-        AggregateCall, AggregateKind, ColumnSet, Comparison, Function, Grouping, Node, Operator,
-        Relation, Scalar, Scan, SubqueryKind,
+        ColumnId, ColumnSet, Comparison, Function, Grouping, Node, Operator, Relation, Scalar,
+        Scan, SubqueryKind,
     },
-    lower::{Planner, planner::LARGE_JOIN},
 };
 
 /// A `SELECT` holder reads at most this many rows to join or select them itself, which is faster.
-const MAX_READ_ROWS: u64 = 1 << 17;
-
-/// What one execution of a statement keeps between its rounds of planning.
-#[derive(Clone, Default)]
-pub struct DerivationState {
-    /// The namespace of unqualified names, which a plan has to spell out for its right table.
-    default_namespace: Option<Identity>,
-    /// Whether a derived table has replaced rows that the caller may read, in any copy of this state.
-    has_optional_table: Arc<AtomicBool>,
-    /// Set to read those rows instead.
-    reads_rows: bool,
-    /// Filtered scans, each with the relation that counts its rows.
-    row_counts: Vec<(Relation, Relation)>,
-}
-
-impl DerivationState {
-    pub fn new(default_namespace: Option<Identity>) -> Self {
-        Self {
-            default_namespace,
-            ..Self::default()
-        }
-    }
-
-    /// Makes the planner read rows wherever it may. Returns whether that changes any plan so far.
-    pub fn disable_optional_tables(&mut self) -> bool {
-        self.reads_rows = self.has_optional_table.load(Ordering::Relaxed);
-        self.reads_rows
-    }
-}
+pub const MAX_READ_ROWS: u64 = 1 << 17;
 
 /// Where a flat aggregation has the right table of a join.
 enum RightOrigin {
@@ -70,30 +34,22 @@ enum RightOrigin {
     },
 }
 
-struct JoinCandidate {
-    join: TableJoin,
+pub struct JoinCandidate {
+    pub join: TableJoin,
     left_index: usize,
     origin: RightOrigin,
     /// The outputs of the projections above the right table.
-    definitions: BTreeMap<crate::logical::ColumnId, Scalar>,
+    definitions: BTreeMap<ColumnId, Scalar>,
 }
 
-enum Candidate {
+pub enum Candidate {
+    GroupedJoin(Box<GroupedJoin>),
     Join(Box<JoinCandidate>),
     /// With the index of its side.
     Selection(Box<RowSelection>, usize),
 }
 
-fn count_scans_and_selections(relation: &Relation) -> usize {
-    let is_counted = matches!(
-        relation.node,
-        Node::Scan(_) | Node::DistinctOn(_) | Node::Window(_)
-    );
-    let children = list_children(relation).into_iter();
-    usize::from(is_counted) + children.map(count_scans_and_selections).sum::<usize>()
-}
-
-fn reads_only(scalar: &Scalar, scan: &Scan) -> bool {
+pub(super) fn reads_only(scalar: &Scalar, scan: &Scan) -> bool {
     scalar
         .list_columns()
         .iter()
@@ -101,7 +57,7 @@ fn reads_only(scalar: &Scalar, scan: &Scan) -> bool {
 }
 
 /// Returns the operands of `conjunct` if it equates a column of each of `scans`, cast or not.
-fn match_key(conjunct: &Scalar, scans: [&Scan; 2]) -> Option<[Scalar; 2]> {
+pub(super) fn match_key(conjunct: &Scalar, scans: [&Scan; 2]) -> Option<[Scalar; 2]> {
     let (left, right) = conjunct.split_equality(&ColumnSet::from_iter(scans[1].columns.clone()))?;
     let is_column = |key: &Scalar| match key.as_call() {
         Some((Function::Cast, [operand])) => operand.as_column().is_some(),
@@ -111,19 +67,38 @@ fn match_key(conjunct: &Scalar, scans: [&Scan; 2]) -> Option<[Scalar; 2]> {
         .then(|| [left.clone(), right.clone()])
 }
 
-fn collect_subqueries(scalar: &Scalar, tests: &mut Vec<Scalar>) {
-    if let Operator::Subquery(SubqueryKind::In | SubqueryKind::Exists, _) = scalar.operator {
+pub(super) fn collect_subqueries(scalar: &Scalar, tests: &mut Vec<Scalar>) {
+    if let Operator::Subquery(..) = scalar.operator {
         tests.push(scalar.clone());
     }
     (scalar.operands.iter()).for_each(|operand| collect_subqueries(operand, tests));
 }
 
-/// Returns the rows of the subquery of `test`. For `IN`, its equality is their last conjunct.
+/// Returns the rows of a subquery. For `IN`, its equality is their last conjunct.
+pub(super) fn to_filtered_subquery(scalar: &Scalar) -> Option<Relation> {
+    let Operator::Subquery(_, subquery) = &scalar.operator else {
+        return None;
+    };
+    let equate = |(operand, column): (&Scalar, _)| {
+        (operand.clone()).compare(
+            Comparison::EQUAL,
+            Scalar::from_column(column, operand.sql_type),
+        )
+    };
+    let equalities = scalar
+        .operands
+        .iter()
+        .zip(subquery.list_columns())
+        .map(equate);
+    Some(Relation::clone(subquery).apply(Node::Filter(equalities.collect())))
+}
+
+/// Returns the rows of `test`, if it is an `EXISTS` or `IN` over one stored table.
 fn match_subquery(test: &Scalar, evaluator: &Evaluator) -> Result<Option<FilteredScan>> {
-    let Operator::Subquery(_, subquery) = &test.operator else {
+    let is_value = matches!(test.operator, Operator::Subquery(SubqueryKind::Value, _));
+    let Some(mut rows) = to_filtered_subquery(test).filter(|_| !is_value) else {
         return Ok(None);
     };
-    let mut rows = Relation::clone(subquery);
     // Duplicates do not matter to either test.
     let mut relation = Some(&mut rows);
     while let Some(Relation { node, inputs }) = relation {
@@ -138,17 +113,11 @@ fn match_subquery(test: &Scalar, evaluator: &Evaluator) -> Result<Option<Filtere
         }
         relation = inputs.first_mut();
     }
-    if let ([operand], [column]) = (&test.operands[..], &rows.list_columns()[..]) {
-        let value = Scalar::from_column(*column, operand.sql_type);
-        rows = rows.apply(Node::Filter(vec![
-            operand.clone().compare(Comparison::EQUAL, value),
-        ]));
-    }
     FilteredScan::match_relation(&rows, evaluator)
 }
 
 /// Replaces each `test` in `scalar` by `is_matched`. Returns whether each is where NULL acts as false.
-fn replace_test(
+pub(super) fn replace_test(
     scalar: &mut Scalar,
     test: &Scalar,
     is_matched: &Scalar,
@@ -171,7 +140,7 @@ fn replace_test(
 }
 
 impl TableJoin {
-    fn new(kind: JoinKind, scans: [&Scan; 2], conjuncts: &[Scalar]) -> Option<Self> {
+    pub(super) fn new(kind: JoinKind, scans: [&Scan; 2], conjuncts: &[Scalar]) -> Option<Self> {
         let keys = Vec::from_iter(conjuncts.iter().filter_map(|x| match_key(x, scans)));
         let is_right_conjunct = |conjunct: &&Scalar| match kind {
             JoinKind::Inner => false,
@@ -181,6 +150,7 @@ impl TableJoin {
             kind,
             scans: scans.map(Scan::clone),
             keys,
+            aggregates: Vec::new(),
             right_conjuncts: conjuncts
                 .iter()
                 .filter(is_right_conjunct)
@@ -189,14 +159,14 @@ impl TableJoin {
         })
     }
 
-    fn is_optional(&self) -> bool {
+    pub(super) fn is_optional(&self) -> bool {
         self.scans
             .iter()
             .all(|scan| scan.table.access == Access::Select)
     }
 
     /// Returns whether no aggregate grant could allow the join as a look-up table.
-    fn is_required(&self) -> bool {
+    pub(super) fn is_required(&self) -> bool {
         let are_granted = self.scans.iter().all(|x| x.table.access != Access::Select);
         let needs_join = |(scan, key): (&Scan, &Scalar)| {
             let Access::Aggregate(policy) = &scan.table.access else {
@@ -218,7 +188,7 @@ impl TableJoin {
     }
 
     /// Returns the index of the side whose rows a `SELECT` holder would read without the join.
-    fn find_read_side(&self) -> usize {
+    pub(super) fn find_read_side(&self) -> usize {
         let [left, right] = self.scans.each_ref().map(|scan| scan.table.row_count);
         usize::from(self.kind == JoinKind::Mark || right <= left)
     }
@@ -294,7 +264,7 @@ impl FlatAggregation {
 
     /// Prefers what the grants require, and then the join that saves reading the most rows. Of an inner
     /// join, the smaller table is the right one, because its keys are more likely to be unique.
-    fn choose_candidate(
+    pub(super) fn choose_candidate(
         &mut self,
         may_be_optional: bool,
         evaluator: &Evaluator,
@@ -336,7 +306,12 @@ impl FlatAggregation {
                     read_side,
                 )
             });
-        Ok(best.map(|candidate| Candidate::Join(candidate.into())))
+        Ok(match best {
+            Some(candidate) => Some(Candidate::Join(candidate.into())),
+            None => {
+                GroupedJoin::find_join(self, evaluator)?.map(|x| Candidate::GroupedJoin(x.into()))
+            }
+        })
     }
 }
 
@@ -350,28 +325,12 @@ fn is_never_null(scan: &Scan, key: &Scalar, conjuncts: &[Scalar]) -> bool {
 
 impl JoinCandidate {
     /// Returns the scan of the joined rows, and rewrites `aggregation` over it without the two tables.
-    fn into_scan(
+    pub fn into_scan(
         mut self,
         aggregation: &mut FlatAggregation,
         evaluator: &Evaluator,
     ) -> Result<Scan> {
-        let right = &self.join.scans[1];
-        if !self
-            .join
-            .right_conjuncts
-            .iter()
-            .all(|x| reads_only(x, right))
-        {
-            bail!(
-                Unsupported,
-                "the condition of a left join, EXISTS or IN can relate the two tables only by equal columns"
-            );
-        }
-        let index = usize::from(find_key_column(right, &self.join.keys[0][1]));
-        let key_type = right.table.schema.columns()[index].data_type.into();
-        let is_matched = Scalar::from_column(right.columns[index], key_type)
-            .test(Operator::IsNull)
-            .negate();
+        let is_matched = self.join.build_match_test();
         for value in self
             .definitions
             .values_mut()
@@ -398,157 +357,11 @@ impl JoinCandidate {
             let scans = self.join.scans.each_ref();
             (aggregation.tree.conjuncts).retain(|conjunct| match_key(conjunct, scans).is_none());
         }
-        let mut indexes = 0..;
-        let is_joined =
-            |x| x == self.left_index || matches!(self.origin, RightOrigin::Side(y) if x == y);
-        (aggregation.tree.sides).retain(|_| !indexes.next().is_some_and(is_joined));
+        let right_index = match self.origin {
+            RightOrigin::Side(index) => Some(index),
+            RightOrigin::Subquery { .. } => None,
+        };
+        aggregation.remove_sides(self.left_index, right_index);
         self.join.to_scan(evaluator)
-    }
-}
-
-impl Planner<'_> {
-    /// Replaces a join or a selection of rows below `relation`, which is an aggregation, by the scan of a
-    /// derived table. Returns false if that has to wait for this round's requests.
-    pub(in crate::lower) fn derive_input(&mut self, relation: &mut Relation) -> Result<bool> {
-        if count_scans_and_selections(relation) < 2 || !relation.list_outer_columns().is_empty() {
-            return Ok(true);
-        }
-        let Some((_, candidate)) = self.find_candidate(relation) else {
-            return Ok(true);
-        };
-        let kept_scan = match &candidate {
-            Candidate::Join(candidate) => &candidate.join.scans[1],
-            Candidate::Selection(rows, _) => &rows.input.scan,
-        };
-        if !self.resolve_other_subqueries(relation, kept_scan)? {
-            return Ok(false);
-        }
-        let Some((mut aggregation, candidate)) = self.find_candidate(relation) else {
-            return Ok(true);
-        };
-        let (is_optional, scan) = match candidate {
-            Candidate::Join(mut candidate) => {
-                let is_optional = candidate.join.is_optional();
-                if is_optional {
-                    match self.count_read_rows(&candidate.join, &aggregation)? {
-                        None => return Ok(false),
-                        Some(..=MAX_READ_ROWS) => return Ok(true),
-                        Some(_) => {}
-                    }
-                }
-                for Scan { name, .. } in &mut candidate.join.scans {
-                    name.namespace = name.namespace.or(self.derivations.default_namespace);
-                }
-                (
-                    is_optional,
-                    candidate.into_scan(&mut aggregation, &self.evaluator),
-                )
-            }
-            Candidate::Selection(rows, index) => {
-                aggregation.tree.sides.remove(index);
-                let is_optional = rows.input.scan.table.access == Access::Select;
-                (
-                    is_optional,
-                    rows.into_scan(&mut aggregation, &self.evaluator),
-                )
-            }
-        };
-        match scan {
-            Ok(scan) => {
-                self.derivations
-                    .has_optional_table
-                    .fetch_or(is_optional, Ordering::Relaxed);
-                self.check_exact_constants(relation)?;
-                *relation = aggregation.into_relation(scan);
-            }
-            Err(_) if is_optional => {}
-            Err(error) if error.state == SqlState::Unsupported => {
-                bail!(Denied, "{error}; the owner would have to grant SELECT")
-            }
-            Err(error) => return Err(error),
-        }
-        Ok(true)
-    }
-
-    /// An error here is left to the planning without a derived table.
-    fn find_candidate(&self, relation: &Relation) -> Option<(FlatAggregation, Candidate)> {
-        let mut aggregation = FlatAggregation::new(relation, &self.evaluator).ok()?;
-        let may_be_optional =
-            !self.derivations.reads_rows && !crate::lower::has_aggregate_grant(relation);
-        let candidate = aggregation
-            .choose_candidate(may_be_optional, &self.evaluator)
-            .ok()??;
-        Some((aggregation, candidate))
-    }
-
-    /// Resolves the subqueries of `relation` and of its inputs down to the next aggregation, but for the
-    /// one that has `kept_scan`. Returns whether they are all constants now.
-    fn resolve_other_subqueries(
-        &mut self,
-        relation: &mut Relation,
-        kept_scan: &Scan,
-    ) -> Result<bool> {
-        let (mut is_ready, mut scalars) = (true, relation.node.list_scalars_mut());
-        while let Some(scalar) = scalars.pop() {
-            if let Operator::Subquery(_, subquery) = &mut scalar.operator {
-                let mut inputs = std::iter::successors(Some(&**subquery), |x| x.inputs.first());
-                if !inputs
-                    .any(|x| match_stored_scan(x).is_some_and(|x| x.columns == kept_scan.columns))
-                {
-                    is_ready &= self.resolve_scalar(scalar)?;
-                    continue;
-                }
-                is_ready &= self.resolve_other_subqueries(subquery, kept_scan)?;
-            }
-            scalars.extend(&mut scalar.operands);
-        }
-        for input in &mut relation.inputs {
-            if !matches!(&input.node, Node::Aggregate(grouping) if !grouping.calls.is_empty()) {
-                is_ready &= self.resolve_other_subqueries(input, kept_scan)?;
-            }
-        }
-        Ok(is_ready)
-    }
-
-    /// Returns the number of rows that would be read without `join`, once that is proved.
-    fn count_read_rows(
-        &mut self,
-        join: &TableJoin,
-        aggregation: &FlatAggregation,
-    ) -> Result<Option<u64>> {
-        let scan = &join.scans[join.find_read_side()];
-        let conjuncts = (aggregation
-            .tree
-            .conjuncts
-            .iter()
-            .chain(&join.right_conjuncts))
-        .filter(|conjunct| reads_only(conjunct, scan));
-        let rows =
-            Relation::new(Node::Scan(scan.clone()), []).filter(Scalar::all(conjuncts.cloned()));
-        if rows.inputs.is_empty() {
-            return Ok(Some(scan.table.row_count));
-        }
-        let counts = &mut self.derivations.row_counts;
-        let mut count = match counts.iter().position(|(counted, _)| *counted == rows) {
-            Some(index) => counts.swap_remove(index).1,
-            None => {
-                let call = AggregateCall::new(AggregateKind::Count, Scalar::from_boolean(true));
-                rows.clone().apply(Node::Aggregate(Grouping {
-                    keys: Vec::new(),
-                    sets: vec![Vec::new()],
-                    set_column: self.allocator.allocate(),
-                    calls: vec![(self.allocator.allocate(), call)],
-                }))
-            }
-        };
-        let result = match self.resolve_relation(&mut count, LARGE_JOIN)? {
-            true => self.evaluator.run(&count, &Context::default())?.rows.pop(),
-            false => None,
-        };
-        self.derivations.row_counts.push((rows, count));
-        Ok(result.map(|row| match row[0] {
-            Datum::Integer(row_count) => row_count as u64,
-            _ => 0,
-        }))
     }
 }

@@ -53,6 +53,11 @@ pub fn match_stored_scan(relation: &Relation) -> Option<&Scan> {
 }
 
 impl JoinTree {
+    pub fn new(relation: Relation, evaluator: &Evaluator) -> Result<Self> {
+        let mut tree = Self::default();
+        tree.add_relation(relation, evaluator).map(|()| tree)
+    }
+
     fn add_relation(&mut self, relation: Relation, evaluator: &Evaluator) -> Result<()> {
         if !matches!(
             relation.node,
@@ -90,8 +95,7 @@ impl JoinTree {
 
 impl FilteredScan {
     pub fn match_relation(relation: &Relation, evaluator: &Evaluator) -> Result<Option<Self>> {
-        let mut tree = JoinTree::default();
-        tree.add_relation(relation.clone(), evaluator)?;
+        let tree = JoinTree::new(relation.clone(), evaluator)?;
         let [side] = &tree.sides[..] else {
             return Ok(None);
         };
@@ -105,8 +109,8 @@ impl FilteredScan {
 
 impl FlatAggregation {
     pub fn new(aggregation: &Relation, evaluator: &Evaluator) -> Result<Self> {
-        let (mut tree, mut node) = (JoinTree::default(), aggregation.node.clone());
-        tree.add_relation(aggregation.inputs[0].clone(), evaluator)?;
+        let tree = JoinTree::new(aggregation.inputs[0].clone(), evaluator)?;
+        let mut node = aggregation.node.clone();
         (node.list_scalars_mut().into_iter())
             .try_for_each(|scalar| inline_definitions(scalar, &tree.definitions, evaluator))?;
         Ok(Self { tree, node })
@@ -123,6 +127,11 @@ impl FlatAggregation {
                 .map(|x| (x, true))
                 .chain(values.map(|x| (x, false))),
         )
+    }
+
+    pub fn remove_sides(&mut self, first_index: usize, second_index: Option<usize>) {
+        let mut indexes = 0..;
+        (self.tree.sides).retain(|_| ![Some(first_index), second_index].contains(&indexes.next()));
     }
 
     /// Returns the aggregation of `scan`, joined to the remaining sides.

@@ -1,0 +1,53 @@
+//! A `SELECT` holder's choice between a proved join and reading one side.
+
+use tallyhouse_schema::{RowBatch, Value};
+use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
+
+const ROW_COUNT: i128 = 140_000;
+
+#[test]
+fn a_join_is_proved_only_if_reading_a_side_would_take_many_rows() {
+    let mut database = ReferenceDatabase::default();
+    let definition = "CREATE TABLE t (id BIGINT, parent BIGINT, note VARCHAR)";
+    database.run_statement(User::Owner, definition).unwrap();
+    let build_column = |get_value: fn(i128) -> Value| (0..ROW_COUNT).map(get_value).collect();
+    let columns = vec![
+        build_column(Value::Integer),
+        build_column(|id| Value::Integer(id / 2)),
+        build_column(|id| Value::Text(format!("{:040}", id % 2).into())),
+    ];
+    database.append_batch("t", &RowBatch { columns }).unwrap();
+    let (join, long_text) = ("FROM t a JOIN t b ON a.parent = b.id", format!("{:040}", 0));
+    for (sql, expected, has_join) in [
+        (
+            format!("SELECT count(*) {join} WHERE b.id >= 5"),
+            "139990",
+            true,
+        ),
+        (
+            format!("SELECT count(*) {join} WHERE b.id < 5"),
+            "10",
+            false,
+        ),
+        (
+            format!("SELECT b.note {join} GROUP BY 1 ORDER BY 1"),
+            &long_text,
+            true,
+        ),
+        // The summand exceeds the limit of a join.
+        (
+            format!("SELECT sum(a.id::numeric * a.id * b.id) {join} WHERE a.id < 4"),
+            "13",
+            false,
+        ),
+    ] {
+        let output = database.run_statement(User::Owner, &sql).unwrap();
+        let plans = std::mem::take(&mut *database.executed_plans.lock());
+        assert_eq!(output.rows[0][0].to_string(), expected, "{sql}");
+        assert_eq!(
+            plans.iter().any(|x| x.get_join().is_some()),
+            has_join,
+            "{sql}"
+        );
+    }
+}
