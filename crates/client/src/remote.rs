@@ -451,7 +451,7 @@ impl<'a> RemoteSource<'a> {
             error = ClientError::denied(format!("{}, and the balance is {balance}", error.message));
         }
         if error.get_class() == ErrorClass::Failure {
-            self.caches.coordinators.invalidate(&table.table.id);
+            (table.iter_tables()).for_each(|x| self.caches.coordinators.invalidate(&x.table.id));
         }
         for (table, _) in granted_tables
             .iter()

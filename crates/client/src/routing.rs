@@ -113,6 +113,29 @@ pub(crate) async fn rank_coordinators(
     table: &TableSnapshot,
     plan_id: Digest,
 ) -> Result<Vec<NodeId>, ClientError> {
+    // A join goes to the coordinators of the table with the stricter grant.
+    let mut tables = table.list_granted_tables();
+    tables.sort_by_key(|(_, terms)| (terms.query_budget.is_none(), terms.price == 0));
+    let first = tables.first().map_or(table, |(table, _)| table);
+    let mut nodes = rank_table_coordinators(session, caches, first, plan_id).await?;
+    if let Some((second, _)) = tables.get(1).filter(|(_, x)| x.query_budget.is_some()) {
+        let coordinators = find_coordinators(session, caches, second).await?;
+        nodes.retain(|node| coordinators.candidates.contains(node));
+        if nodes.is_empty() {
+            return Err(ClientError::denied(
+                "both tables of the join have a query_budget, and no node counts both budgets",
+            ));
+        }
+    }
+    Ok(nodes)
+}
+
+async fn rank_table_coordinators(
+    session: &Arc<Session>,
+    caches: &Arc<QueryCaches>,
+    table: &TableSnapshot,
+    plan_id: Digest,
+) -> Result<Vec<NodeId>, ClientError> {
     let coordinators = find_coordinators(session, caches, table).await?;
     let replicas = match table.get_aggregate_terms() {
         Some(terms) if terms.query_budget.is_some() => Vec::new(),

@@ -240,15 +240,15 @@ pub(crate) fn check_access(
         .get_table(message.table)
         .ok_or(Rejection::UnknownTable(message.table))?;
     let latest = chain.get_latest();
-    latest
-        .state
-        .check_privilege(table.id, request.signer, Privilege::Select)
-        .or_else(|_| {
-            latest
-                .state
-                .check_privilege(table.id, request.signer, Privilege::Aggregate)
-        })?;
-    if !latest.state.is_coordinator(table.id, message.coordinator)? {
+    let joined = Table::find_joined_name(&message.plan).and_then(|x| block.state.find_table(&x));
+    // Two tables may share no coordinator, so one of either table serves their join.
+    let mut is_coordinator = false;
+    for id in std::iter::once(table.id).chain(joined.map(|table| table.id)) {
+        let check_privilege = |x| latest.state.check_privilege(id, request.signer, x);
+        check_privilege(Privilege::Select).or_else(|_| check_privilege(Privilege::Aggregate))?;
+        is_coordinator |= latest.state.is_coordinator(id, message.coordinator)?;
+    }
+    if !is_coordinator {
         return Err(RpcError::unavailable(format!(
             "node {} is not a coordinator of table {}",
             message.coordinator, table.id

@@ -203,7 +203,7 @@ async fn nodes_check_both_grants_and_clients_reject_a_changed_join() {
     let (fixture, plan) = (&tables.fixture, tables.build_plan());
     fixture.grant_aggregate("join_columns = 'id'").await;
     for (reason, options) in [
-        ("no grant", "min_group_size = 11"),
+        ("AGGREGATE", "min_group_size = 11"),
         ("minimum group size", "min_group_size = 10"),
         (
             "exact = true, join_columns = 'id'",

@@ -150,7 +150,9 @@ async fn answers_views_and_thresholds_count_only_live_rows() {
 #[tokio::test(flavor = "multi_thread")]
 async fn each_cohort_has_its_own_first_day_and_no_prover_can_shift_it() {
     let (fixture, base_day) = Fixture::start_with_dated_table().await;
-    fixture.grant_aggregate("min_group_size = 50").await;
+    fixture
+        .grant_aggregate("min_group_size = 50, join_columns = 'id'")
+        .await;
     fixture.append_rows(0..1_500).await;
     let option = format!("(retention_days = {})", base_day - FIRST_DAY - 7);
     run_sql(&fixture.owner, &format!("ALTER TABLE calls SET {option}"))
@@ -165,6 +167,9 @@ async fn each_cohort_has_its_own_first_day_and_no_prover_can_shift_it() {
     run_sql(&fixture.owner, &statement).await.unwrap();
     fixture.read_table(&fixture.buyer).await;
     fixture.check_answers([200..1_500, 700..1_500]).await;
+    // 500 ids have one live row, and 800 have two.
+    let self_join = "SELECT count(*) FROM calls a JOIN calls b USING (id)";
+    assert_eq!(query_lines(&fixture.buyer, self_join).await, ["3700"]);
 
     // No node is named, so this only allows rejected answers.
     fixture.set_misbehavior(&[], Misbehavior::CountExpiredRows);

@@ -85,6 +85,15 @@ impl AggregatePolicy {
                         .unwrap_or(count_column)
             }));
             let rows = outer.substitute_keys(&columns, &aggregated);
+            if !sides.contains(&side.get_opposite()) {
+                let operands = rows
+                    .aggregates
+                    .iter()
+                    .flat_map(|x| [&x.argument, &x.filter]);
+                for expression in operands.chain(&rows.group_keys).chain([&rows.filter]) {
+                    expression.visit_nodes(&mut |node| checker.check_foreign_duration(node));
+                }
+            }
             (std::iter::once(&rows.filter).chain(&rows.group_keys))
                 .try_for_each(|classifier| checker.check_classifier(classifier))?;
             for aggregate in &rows.aggregates {
@@ -142,6 +151,26 @@ impl PlanChecker<'_> {
     pub(super) fn check_foreign_comparison(&mut self, comparison: &Expr) {
         if (comparison.list_columns().last()).is_some_and(|x| *x >= self.first_foreign_column) {
             self.require_thresholds();
+        }
+    }
+
+    /// For the same reason, the difference of a timestamp and such a column can bound any time.
+    fn check_foreign_duration(&mut self, node: &Expr) {
+        let Expr::Subtract(left, right) = node else {
+            return;
+        };
+        let is_exact_time = |operand: &Expr| {
+            let mut columns = operand.list_columns().into_iter();
+            !matches!(operand, Expr::FloorDivide(..))
+                && columns
+                    .any(|x| x < self.first_foreign_column && self.is_timestamp(&Expr::Value(x)))
+        };
+        if is_exact_time(left) && self.is_foreign(right)
+            || is_exact_time(right) && self.is_foreign(left)
+        {
+            let usage = "comparing a timestamp with a column of another table";
+            self.require_granularity(1, usage);
+            self.require_all_time_columns(usage);
         }
     }
 

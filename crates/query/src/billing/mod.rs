@@ -393,7 +393,12 @@ impl Billing {
         // Each cluster counts a budget by itself, so more coordinators would multiply it.
         if terms.query_budget.is_some() {
             let lane = query.block.state.get_lane(id.table, LaneId::Stream(0))?;
-            if lane.candidates.iter().all(|x| x.cluster != self.cluster) {
+            // The coordinator of a join can be any node of such a cluster.
+            let is_candidate = |node: &NodeId| match query.join {
+                Some(_) => *node == query.request.message.coordinator,
+                None => node.cluster == self.cluster,
+            };
+            if !lane.candidates.iter().any(is_candidate) {
                 return Err(RpcError::unavailable(
                     "a read replica does not coordinate queries under a query_budget",
                 ));

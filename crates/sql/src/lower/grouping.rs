@@ -250,7 +250,8 @@ impl SourcePlanner<'_> {
             },
             [],
         );
-        for side in source.sides {
+        while !source.sides.is_empty() {
+            let side = source.take_next_side(&relation);
             let kind = if side.left_condition.is_some() {
                 JoinKind::Left
             } else {

@@ -119,6 +119,28 @@ impl Source {
         })
     }
 
+    /// Removes the side that is joined locally to `joined` next. An inner side that a conjunct connects
+    /// to it goes ahead of earlier ones, which would make a cross product.
+    pub(super) fn take_next_side(&mut self, joined: &Relation) -> Side {
+        let known = ColumnSet::from_iter(joined.list_columns());
+        let is_connected = |side: &Side| {
+            let columns = ColumnSet::from_iter(side.relation.list_columns());
+            let mut keys = self
+                .conjuncts
+                .iter()
+                .filter_map(|x| x.split_equality(&columns));
+            keys.any(|(key, _)| key.as_literal().is_none() && key.list_columns().is_subset(&known))
+        };
+        // The order of the rows of a saved answer must not change.
+        let may_reorder = self.scan.table.get_rules().has_joins;
+        let mut sides = self
+            .sides
+            .iter()
+            .take_while(|x| may_reorder && x.left_condition.is_none());
+        let index = sides.position(is_connected).unwrap_or(0);
+        self.sides.remove(index)
+    }
+
     /// Turns as many sides as possible into look-up tables. Returns why the last one failed, if
     /// any side remains.
     pub(super) fn attach_sides(

@@ -34,6 +34,14 @@ fn a_join_is_proved_only_if_reading_a_side_would_take_many_rows() {
             &long_text,
             true,
         ),
+        // In the order of its tables, this would be a cross product of 14 million rows.
+        (
+            "SELECT count(*) FROM t a, t b, t c \
+             WHERE a.parent = c.parent AND c.id = b.parent AND b.id < 200 AND c.id < 100"
+                .into(),
+            "400",
+            false,
+        ),
         // The summand exceeds the limit of a join.
         (
             format!("SELECT sum(a.id::numeric * a.id * b.id) {join} WHERE a.id < 4"),

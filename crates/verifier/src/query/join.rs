@@ -46,6 +46,10 @@ impl CompiledQuery {
         let join = query.circuit.join.as_ref().ok_or_else(mismatch)?;
         let mut right = Self::new(genesis, right_table, &join.right_plan)?
             .with_dictionaries(right_dictionaries);
+        if right.circuit.partials != join.right_partials {
+            let reason = "a joined subquery has a MIN or MAX of a table with deleted rows";
+            return Err(PlanError::Malformed(reason).into());
+        }
         right.is_joined_query = true;
         // A join needs an opt-in of the grant, even if the plan of its right pieces would not.
         Arc::make_mut(&mut right.circuit).has_fixed_classes = false;
