@@ -19,8 +19,8 @@ use crate::{
     error::{Result, bail},
     local::Evaluator,
     logical::{
-        AggregateCall, AggregateKind, ColumnId, ColumnSet, Node, Operator, Relation, Scalar, Scan,
-        SubqueryKind,
+        AggregateCall, AggregateKind, ColumnId, ColumnSet, Function, Node, Operator, Relation,
+        Scalar, Scan, SubqueryKind,
     },
     lower::aggregate::split_factors,
 };
@@ -105,12 +105,31 @@ impl GroupedScan {
             scans,
             &[&self.input.conjuncts[..], &equalities].concat(),
         )?;
-        let joined = ColumnSet::from_iter(join.keys.iter().flat_map(|[_, key]| key.list_columns()));
+        let joined = ColumnSet::from_iter(
+            (join.keys.iter()).filter_map(|[_, key]| strip_injective_cast(key).as_column()),
+        );
         (self.keys.is_subset(&joined) && join.is_required()).then(|| {
             self.conditions = conditions;
             join
         })
     }
+}
+
+/// Returns the operand of `key` if it is a cast that keeps distinct values distinct, and else `key`. A join on
+/// any other cast of a group key would merge groups.
+fn strip_injective_cast(key: &Scalar) -> &Scalar {
+    let Some((Function::Cast, [operand])) = key.as_call() else {
+        return key;
+    };
+    let is_injective = match operand.sql_type {
+        SqlType::Date | SqlType::Timestamp | SqlType::TimestampTz => {
+            matches!(key.sql_type, SqlType::Timestamp | SqlType::TimestampTz)
+        }
+        source => {
+            source.is_integer() && (key.sql_type.is_integer() || key.sql_type == SqlType::Numeric)
+        }
+    };
+    if is_injective { operand } else { key }
 }
 
 /// Returns the column that holds `call` over the rows of `scan`.
@@ -237,7 +256,7 @@ impl GroupedJoin {
         // A mark join has no right values, so the left keys stand for the equal right ones.
         let mut replacements = BTreeMap::new();
         for [left_key, right_key] in &self.join.keys {
-            let right_column = right_key.operands.first().unwrap_or(right_key);
+            let right_column = strip_injective_cast(right_key);
             replacements.extend(
                 right_column
                     .as_column()
