@@ -29,6 +29,41 @@ Each side's pieces cover its manifest exactly once, and both manifests are check
 
 The final step reads the outputs of all ranges, and nothing else. The verifier accepts an answer without ranges only if no left piece has a table, which follows from public bounds. An answer without a final step is accepted only as a right input.
 
+**Right aggregates.** A mark join has unique keys, so by steps 1 and 2 an entry has its key's exact sums. MIN and MAX use the usual gadget, with the entries as its groups. A pair looks their values up with the entry's other columns.
+
 **Last groups.** The sorted groups are exact. Every active row must have a positive count, so all keys are true ones, within their bounds and in their true order. A row is selected if the next active row has another prefix. Ranges are cut by the prefix alone.
 
 **Grants.** `validate_join` rejects a key that the outer aggregation does not read, since a policy checks keys where they are read and the proof's classes depend on all of them. On the nullable side a key must be 0 for a row of NULLs. Otherwise a constant key would be a match indicator that the policy takes for a constant, and a factor of a sum could act as an unchecked filter.
+
+## Payment and routing
+
+A join is one answer from each table, delivered under one ticket. Two tables of a large network may share no coordinator, so a coordinator of either may serve it, and the client uses those of the stricter grant. Requiring both would make most joins of small tables unavailable. The price is that any node can risk a credit window for a table with `join_columns`. A budget is still counted only by its table's own candidates, so two tables with budgets need one in common.
+
+## Measurements
+
+Four nodes of four threads on one AMD EPYC with IFMA, under a load average of 40 to 120 from other jobs. Each figure is one run, so the CPU time of all nodes is the steadier one. Every result equals DuckDB's.
+
+| Query | Rows | s | Core-s | KB |
+|---|---|---|---|---|
+| Revenue for each lane, as a buyer | 1.1 M and 1.1 M | 1.6 | 7.7 | 731 |
+| The same tables, one week | | 0.2 | 0.2 | 75 |
+| Shipments with a customs hold (`EXISTS`) | 1.1 M and 1.2 M | 1.4 | 5.2 | 589 |
+| Latest event for each container | 1.2 M | 2.2 | 9.5 | 696 |
+| `lineitem` and `orders`, revenue by priority | 6 M and 1.5 M | 1.1 to 1.6 | 7.1 to 8.8 | 920 |
+| The same tables, comparing their dates | | 3.0 to 4.8 | 24 | 3,189 |
+| `lineitem` and `partsupp` on two keys | 6 M and 0.8 M | 2.4 to 5.6 | 19 to 22 | 2,625 |
+
+Summed factors leave one group for each order, and cost about 1 µs a row. A comparison of both sides keeps every row as a group, and costs 3 µs. In a profile, curve and field arithmetic dominate, and pairing the groups takes under 2%. With `memory_budget_mib = 2048`, no node exceeded 1,462 MiB on the last three queries.
+
+Of the 22 TPC-H queries at scale factor 1, an owner got 19. Q9 and Q21 join three or more large tables. Q10 failed on a local cross product, whose cause has been fixed since.
+
+## What went wrong
+
+- The coordinator estimated a final step over the left pieces, which a join does not have. Only tables above one segment reach that code, and the random tests had none.
+- The planner read the wrong column of the count that decides whether an owner's join is proved, so a filtered side was always downloaded. The answers were right, and only TPC-H showed it.
+- For a grouped subquery, inlining its outputs rewrote the match test to one of the left key, so an inner join kept unmatched rows. The differential test found it before it was merged.
+- A review found that the buyer's own timestamps bypassed `time_granularity`, and that a right table with a budget was unavailable unless both tables shared a coordinator. It found no flaw in the proofs, but preceded right aggregates.
+
+## Not built
+
+Joins of three large tables, hidden groups over a join, full joins, further conditions between the sides of a left join or `EXISTS`, and join views. A join reads no generations and streams no pieces. Each range reads at least one page of every piece, which will dominate at several hundred pieces.

@@ -14,7 +14,7 @@ fn a_join_is_proved_only_if_reading_a_side_would_take_many_rows() {
     let columns = vec![
         build_column(Value::Integer),
         build_column(|id| Value::Integer(id / 2)),
-        build_column(|id| Value::Text(format!("{:040}", id % 2).into())),
+        build_column(|id| Value::Text(format!("{:040}", id % 2))),
     ];
     database.append_batch("t", &RowBatch { columns }).unwrap();
     let (join, long_text) = ("FROM t a JOIN t b ON a.parent = b.id", format!("{:040}", 0));
