@@ -12,7 +12,7 @@ A distinct count of 14-byte texts cost 2.3 to 4.4 µs a value, and a seventh of 
 | Range-check only the highest limb that changes | Unsound, unless the split into limbs is range-checked too |
 | Prove distinctness by a Bézout identity of the values' polynomial and its derivative | Not built. Its two full-width commitments cost more than the limbs |
 | **Group the gaps, and range-check each distinct one** | Built. It serves every sorted key of 25 to 200 bits. The prover declines above one distinct gap in four rows, so random identifiers gain nothing |
-| **Hash and sort keys by their actual width** | Built. The declared bounds of a text take five words, and these texts two |
+| **Hash and sort keys by their actual width** | Built. The declared bounds of a text take five words, and these texts two. It was not timed by itself |
 
 ## Soundness
 

@@ -37,6 +37,8 @@ A first pass needs four blocks of new rows. A coordinator skips it if the last s
 
 **Counts do not cancel.** A scan's counts are products of proved bits, or attested counts of a view. Deferred cells are right only up to cancellation, and two that cancel could get different intervals, so their counts are proved non-negative. After that, sparse tables and merges treat the two keys like any others.
 
+A table whose pieces can have negative counts must therefore have no interval histograms.
+
 **The final step selects twice.** It sorts the histogram by least values, and again by greatest values, with the existing gadgets. Both tables are exact histograms of the same rows, one with no value raised and one with no value lowered. An order statistic is monotone in every value, so the true one lies between the two selections, which must be equal. In a key range, both tables prove their totals.
 
 A bound that is carried down one sorted table would save about a quarter of this step. It needs a further argument against invented rows whose packed keys alias, and the step is small now.
@@ -58,6 +60,8 @@ A bound that is carried down one sorted table would save about a quarter of this
 | By month and destination | 908 + 1,405 | 190 + 741 + 255 | 381, 148 |
 | With `corr`, 393,000 rows through an index | 266 + 222 | 52 + 208 + 30 | 139, 77 |
 | Of four distinct values: declined | 104 + 7 | 50 + 133 + 9 | 39, 39 |
+
+On a local network of four nodes with 2^22 other rows, three grouped percentiles equalled DuckDB's. Their saved answers fell from 725, 555 and 731 KB to 180, 199 and 195. That was one run on an overloaded machine, so it gives no latency. No workload was run with this change.
 
 ## Losses and wrong guesses
 
