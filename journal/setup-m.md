@@ -52,6 +52,9 @@ The simulation of sixty machines slows each down to a half for 12% of the time, 
 
 Earlier hedges were expected to cost CPU time. They saved some, probably because fewer clients hedge the whole query.
 
+At first only a job's first attempt could be a straggler. Stalled machines report no load and so attract those hedges: a scan beside
+six of them took 5.7 to 6.7 s. With the rule for every attempt, and half the expected time more for each, it takes 4.7 s.
+
 Load reports now carry the steal time's share. Placement and the list of slow coordinators use it. That was not measured alone.
 
 ## Second run: the question

@@ -379,11 +379,13 @@ async fn dispatch_job<J: Job, T>(
         Ok(Ok(convert(checked)))
     };
     let find_free_hedge = |targets, delay| async move {
-        let is_first_hedge = attempt_count.load(Ordering::Relaxed) <= 1;
+        // A job that is much larger than expected must not get an attempt on every holder.
+        let growth = (attempt_count.load(Ordering::Relaxed) as f64 + 1.0) / 2.0;
+        let attempt_seconds = expected_seconds * growth.max(1.0);
         tokio::select! {
             biased;
             () = sleep(delay) => {}
-            () = progress.wait_for_straggler(start, expected_seconds), if is_first_hedge => {}
+            () = progress.wait_for_straggler(attempt_seconds) => {}
         }
         (scheduler.find_spare_target(ticket, targets, estimate.as_secs_f64())).await
     };

@@ -45,8 +45,9 @@ impl JobProgress {
         });
     }
 
-    /// Returns once a job of `expected_seconds` that began at `start` is a straggler.
-    pub async fn wait_for_straggler(&self, start: Instant, expected_seconds: f64) {
+    /// Returns once an attempt of `expected_seconds` that begins now is a straggler.
+    pub async fn wait_for_straggler(&self, expected_seconds: f64) {
+        let start = Instant::now();
         let is_half_finished = |x: &ProgressState| 2 * x.time_ratios.len() >= x.job_count.max(1);
         _ = self.0.subscribe().wait_for(is_half_finished).await;
         let ratio = find_median(self.0.borrow().time_ratios.iter().copied()).unwrap_or(1.0);
