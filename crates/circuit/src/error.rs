@@ -33,4 +33,6 @@ pub enum CircuitError {
     NoNoiseKey,
     #[error("piece {index} belongs to a query with other keys or aggregates")]
     ForeignPiece { index: usize },
+    #[error("the plan or its proof is not supported for a table with deleted or updated rows")]
+    UnsupportedRetractions,
 }

@@ -28,6 +28,7 @@ pub mod packing;
 pub mod partial;
 pub mod piece;
 pub mod query;
+mod retractions;
 pub mod solver;
 pub mod term;
 pub mod word;

@@ -41,6 +41,9 @@ pub struct QueryCircuit {
     pub contributors: Option<usize>,
     /// Whether the prover names no classes, which would tell a buyer about withheld rows.
     pub has_fixed_classes: bool,
+    /// Whether some units are retractions. A partial table can then have negative counts, or the count 0
+    /// with other sums, and only the sums over all units describe rows.
+    pub has_retractions: bool,
     /// Set if the partial results are those of a finer plan: the index there of each group key.
     pub key_indexes: Option<Vec<usize>>,
     /// The plan's outer aggregation, whose rows are the groups of this circuit.
@@ -208,6 +211,7 @@ impl QueryCircuit {
             contributors,
             key_indexes: None,
             has_fixed_classes: false,
+            has_retractions: false,
             outer: None,
             join: None,
             noise,

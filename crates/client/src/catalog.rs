@@ -195,6 +195,7 @@ format!("this query used up the grant's choice of a dimension: {name:?} is now u
             other_days: self.table.head.column_days.iter().collect(),
             grantee: self.access.aggregate_grantee.to_sql(),
             row_count: self.table.head.row_count,
+            has_retractions: self.table.head.retraction_count > 0,
             access: match &self.access.aggregate {
                 _ if self.access.can_select => Access::Select,
                 Some(terms) => Access::Aggregate(terms.policy.clone()),

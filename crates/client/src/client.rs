@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use tallyhouse_field::Backend;
 use tallyhouse_primitives::Identity;
 use tallyhouse_rpc::credentials::decode_verifier_key;
@@ -155,9 +156,16 @@ impl Client {
             Statement::Insert(insert) => {
                 return self.insert_rows(&insert, &bindings, deadline).await;
             }
+            Statement::Mutation(statement) => {
+                return self
+                    .mutate_rows(&statement, &bindings, deadline)
+                    .boxed()
+                    .await;
+            }
             Statement::CreateTable {
                 table,
                 schema,
+                is_mutable,
                 retention_days,
                 replication,
                 if_not_exists,
@@ -165,7 +173,7 @@ impl Client {
                 return self
                     .create_table(
                         &table,
-                        schema,
+                        (schema, is_mutable),
                         retention_days,
                         replication,
                         if_not_exists,
@@ -294,6 +302,12 @@ impl Client {
             Statement::Insert(insert) => {
                 let table = self.find_table(&insert.table, deadline).await?;
                 return Ok(insert.describe(&table.definition.schema, types)?);
+            }
+            Statement::Mutation(statement) => {
+                return self
+                    .describe_mutation(statement, types, deadline)
+                    .boxed()
+                    .await;
             }
             Statement::ShowTables => Listing::Tables.list_columns(),
             Statement::Describe(_) => Listing::Columns.list_columns(),

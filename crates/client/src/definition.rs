@@ -200,7 +200,7 @@ impl Client {
     pub(crate) async fn create_table(
         &self,
         name: &TableName,
-        schema: TableSchema,
+        (schema, is_mutable): (TableSchema, bool),
         retention_days: Option<u16>,
         options: ReplicationOptions,
         if_not_exists: bool,
@@ -224,11 +224,21 @@ impl Client {
                 header.version,
             ));
         }
-        let operation = Operation::CreateIndexedTable {
-            indexes_measures: rules.has_measure_indexes,
-            name: name.clone(),
-            replication,
-            schema,
+        let operation = match is_mutable {
+            true if !rules.has_mutations => {
+                return Err(report_missing_upgrade("mutable", header.version));
+            }
+            true => Operation::CreateMutableTable {
+                name: name.clone(),
+                replication,
+                schema,
+            },
+            false => Operation::CreateIndexedTable {
+                indexes_measures: rules.has_measure_indexes,
+                name: name.clone(),
+                replication,
+                schema,
+            },
         };
         let mut operations = vec![operation];
         operations.extend(alteration::build_retention_operation(
@@ -307,9 +317,18 @@ impl Client {
         grantees: &[Grantee],
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let (header, Table { id: table, .. }) = self.find_table_with_header(name, deadline).await?;
+        let (
+            header,
+            Table {
+                id: table,
+                definition,
+                ..
+            },
+        ) = self.find_table_with_header(name, deadline).await?;
+        // Formats before 4 cannot decode DELETE and UPDATE, which `ALL` includes.
+        let privileges = (privileges.iter()).filter(|x| definition.is_mutable || !x.is_mutation());
         let operations = grantees.iter().flat_map(|grantee| {
-            privileges.iter().map(|privilege| Operation::Revoke {
+            privileges.clone().map(|privilege| Operation::Revoke {
                 table,
                 grantee: *grantee,
                 privilege: *privilege,

@@ -174,6 +174,7 @@ mod tests {
 
     fn build_head(version: u64, row_count: u64) -> [TableHead; 1] {
         [TableHead {
+            retraction_count: 0,
             isolated_row_count: 0,
             retention: None,
             schema_digest: None,

@@ -47,6 +47,7 @@ pub use write::{
     describe_expired_rows, find_invalid_writer, hash_record, insert_range,
 };
 
+mod mutation;
 mod pending_requests;
 mod plan_changes;
 mod price_limit;

@@ -15,7 +15,7 @@ pub enum Response {
     Command {
         /// PostgreSQL's command tag without its counts, such as `CREATE TABLE`.
         tag: &'static str,
-        /// The rows that an `INSERT` saved.
+        /// The rows that an `INSERT`, `UPDATE` or `DELETE` affected.
         row_count: Option<u64>,
         /// A consequence that the user should know of, such as what a grant exposes.
         notice: Option<String>,

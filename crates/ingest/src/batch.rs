@@ -1,19 +1,20 @@
 //! The checks of a writer's batch that need no lane history.
 
 use tallyhouse_ledger::{
-    BatchInfo, LaneId, MAX_CHUNK_BATCHES, Rejection, Retention, SessionId, State, StateReader,
-    TableId,
+    BatchInfo, LaneId, MAX_CHUNK_BATCHES, Privilege, Rejection, Retention, SessionId, State,
+    StateReader, Table, TableId,
 };
 use tallyhouse_primitives::{FormatRules, Geometry, I256, Identity};
 use tallyhouse_rpc::{
-    RpcError,
+    Chain, RpcError,
     messages::ingest::{Batch, build_session_id},
 };
 use tallyhouse_schema::{
     Dictionaries, EncodedRows, Encoding, Layout, MAX_BATCH_ROWS, TableSchema, Value,
 };
 use tallyhouse_storage::{
-    MAX_BATCH_BYTES, clear_dropped_columns, get_max_packed_rows, unpack_rows,
+    BatchRows, MAX_BATCH_BYTES, Mutation, RowLabel, clear_dropped_columns, get_max_packed_rows,
+    unpack_rows,
 };
 
 /// The memory that a buffered batch takes besides its rows.
@@ -124,11 +125,12 @@ impl ChunkCapacity {
 /// Checks the grant, quotas, signature and every value of `batch`, and returns its rows.
 /// The caller has applied [`ChunkCapacity::check_batches`].
 pub(crate) fn verify_batch(
+    chain: &Chain,
     state: &State,
     table: TableId,
     lane: LaneId,
     batch: &Batch,
-) -> Result<EncodedRows, RpcError> {
+) -> Result<BatchRows, RpcError> {
     let info = &batch.info;
     if info.session != build_session_id(lane, info.session.expires_at_ms, info.session.nonce) {
         return Err(RpcError::invalid(format!(
@@ -147,21 +149,98 @@ pub(crate) fn verify_batch(
     check_reservation(state, table, lane, info)?;
     let found = state.get_table(table).zip(state.get_dictionaries(table));
     let (table, dictionaries) = found.ok_or(Rejection::UnknownTable(table))?;
-    let schema = &table.definition.schema;
-    unpack_rows(&batch.rows, info.row_count as usize, schema, dictionaries)
-        .map_err(|reason| reason.to_string())
-        .and_then(|rows| check_writer(rows, info.writer, schema, dictionaries))
-        .and_then(|mut rows| {
-            clear_dropped_columns(&mut rows, schema);
-            if table.head.retention.is_some() {
-                let days = rows.compute_day_range(&Layout::new(schema), 0..rows.row_count);
-                Retention::check_new_day(days.last, state.header().timestamp_ms)?;
-            }
-            Ok(rows)
-        })
-        .map_err(|reason| {
-            RpcError::invalid(format!("batch {} is invalid: {reason}", info.sequence))
-        })
+    let rows = match lane {
+        LaneId::Stream(_) | LaneId::Late | LaneId::Bulk(_) => {
+            verify_new_rows(&table, dictionaries, batch)
+        }
+        LaneId::Retraction(cohort) => {
+            verify_mutation(chain, state, (&table, dictionaries), cohort, batch)
+        }
+        LaneId::Generation(_) | LaneId::Revision(_) => {
+            return Err(Rejection::UnknownLane(lane).into());
+        }
+    };
+    let check_days = |batch: BatchRows| {
+        if table.head.retention.is_some() {
+            let rows = batch.revisions.as_ref().unwrap_or(&batch.rows);
+            let days =
+                rows.compute_day_range(&Layout::new(&table.definition.schema), 0..rows.row_count);
+            Retention::check_new_day(days.last, state.header().timestamp_ms)?;
+        }
+        Ok(batch)
+    };
+    let batch = (rows.and_then(check_days)).map_err(|reason| {
+        RpcError::invalid(format!("batch {} is invalid: {reason}", info.sequence))
+    })?;
+    if lane.is_retraction()
+        && find_first_day(&table, &batch) < state.get_first_retractable_day(table.id, lane)
+    {
+        return Err(Rejection::RowRetracted.into());
+    }
+    Ok(batch)
+}
+
+/// Returns the earliest day of the rows of `batch`, not counting its revisions.
+pub(crate) fn find_first_day(table: &Table, batch: &BatchRows) -> i32 {
+    let layout = Layout::new(&table.definition.schema);
+    (batch
+        .rows
+        .compute_day_range(&layout, 0..batch.rows.row_count))
+    .first
+}
+
+fn verify_new_rows(
+    table: &Table,
+    dictionaries: &Dictionaries,
+    batch: &Batch,
+) -> Result<BatchRows, String> {
+    let (schema, info) = (&table.definition.schema, &batch.info);
+    let rows = unpack_rows(&batch.rows, info.row_count as usize, schema, dictionaries)?;
+    let mut rows = check_writer(rows, info.writer, schema, dictionaries)?;
+    clear_dropped_columns(&mut rows, schema);
+    let label = RowLabel {
+        load_id: info.session.get_load_id(),
+        source: None,
+    };
+    Ok(BatchRows {
+        labels: vec![label; rows.row_count * usize::from(table.definition.is_mutable)],
+        rows,
+        revisions: None,
+    })
+}
+
+/// Checks everything but that no row is retracted twice.
+fn verify_mutation(
+    chain: &Chain,
+    state: &State,
+    (table, dictionaries): (&Table, &Dictionaries),
+    cohort: u16,
+    batch: &Batch,
+) -> Result<BatchRows, String> {
+    let (info, geometry) = (&batch.info, state.genesis().geometry());
+    let mutation = Mutation::unpack(geometry, &batch.rows)?;
+    if mutation.revisions.is_some() != (info.session.get_privilege() == Privilege::Update) {
+        return Err("it must have revisions exactly if its session is for UPDATE".into());
+    }
+
+    chain
+        .verify_header(&mutation.certified)
+        .map_err(|x| x.to_string())?;
+    let mut batch = mutation.verify_rows(
+        geometry,
+        (table, dictionaries),
+        cohort,
+        info.row_count as usize,
+    )?;
+    if info.writer != table.definition.name.namespace {
+        batch.rows = check_writer(
+            batch.rows,
+            info.writer,
+            &table.definition.schema,
+            dictionaries,
+        )?;
+    }
+    Ok(batch)
 }
 
 /// Returns `rows` if the table has no writer column, or all of them name `writer` in it.

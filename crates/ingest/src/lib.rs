@@ -10,6 +10,7 @@ mod metrics;
 mod node;
 mod receipt;
 mod repair;
+mod row_search;
 #[cfg(feature = "testing")]
 pub mod testing;
 

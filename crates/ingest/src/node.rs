@@ -23,10 +23,11 @@ use tokio::{sync::Notify, task::JoinSet, time::Instant};
 use crate::{
     executor::Executor,
     lane,
-    lane::{ActiveLane, Observations},
+    lane::{ActiveLane, Observations, RetractionCache},
     metrics::Metrics,
     receipt,
     repair::{self, Repair},
+    row_search,
 };
 
 /// The most that one block advances [`Node::get_progress_ms`].
@@ -46,6 +47,7 @@ pub(crate) struct Node {
     pub repair: Repair,
     pub lanes: Mutex<BTreeMap<(TableId, LaneId), Arc<ActiveLane>>>,
     pub observations: Observations,
+    pub retractions: RetractionCache,
     /// Notified after every new block.
     pub block_arrival: Notify,
     progress_ms: AtomicU64,
@@ -89,6 +91,7 @@ impl Node {
             repair: Repair::new(&context.chain.get_membership()),
             lanes: Mutex::default(),
             observations: Observations::default(),
+            retractions: RetractionCache::default(),
             block_arrival: Notify::new(),
             progress_ms: AtomicU64::new(0),
             write_failure: Mutex::new(None),
@@ -102,6 +105,7 @@ impl Node {
         router.register(async |_, request: ProbeLink| Ok(request.nonce));
         router.register_method(&node, receipt::handle_receipt_request);
         router.register_method(&node, repair::handle_fetch);
+        router.register_method(&node, row_search::handle_row_request);
         router.register_method(&node, async |node: Arc<Self>, _, _: GetStorageHealth| {
             node.metrics.get_health()
         });
@@ -137,6 +141,7 @@ impl Node {
             self.progress_ms.fetch_add(step_ms, Ordering::Relaxed);
             previous_ms = timestamp_ms;
             (self.repair.pacer).record_block(&block, self.get_progress_ms());
+            self.retractions.remove_unassigned(&self, &block.state);
             self.block_arrival.notify_waiters();
             for lane in self.lanes.lock().values() {
                 lane.change.notify_waiters();

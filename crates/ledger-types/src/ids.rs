@@ -31,7 +31,12 @@ pub enum LaneId {
     Late,
     /// For bulk loads. The index is below `Parameters::bulk_lane_count`.
     Bulk(u16),
-    /// Names the shards of a generation in queries. No record or stored unit has it.
+    /// For copies of the deleted rows of one cohort of a mutable table, which queries subtract.
+    Retraction(#[serde(serialize_with = "Extension::<4>::serialize_variant")] u16),
+    /// For the new versions of updated rows. Only the chunks of the cohort's retraction lane extend it.
+    Revision(#[serde(serialize_with = "Extension::<4>::serialize_variant")] u16),
+    /// Names the shards of a generation in queries. No record or stored unit has it. It must be the last
+    /// variant, because an answer lists shards after all other units.
     Generation(#[serde(serialize_with = "Extension::<4>::serialize_variant")] GenerationId),
 }
 
@@ -71,16 +76,25 @@ impl SessionId {
 /// Returns the id of a session in `lane`. The first 3 bytes of the nonce name the lane, so a
 /// writer cannot invalidate a certified chunk by using its session in another lane as well.
 pub fn build_session_id(lane: LaneId, expires_at_ms: u64, mut nonce: [u8; 16]) -> SessionId {
-    let (kind, index) = match lane {
-        LaneId::Stream(index) => (0, index.into()),
-        LaneId::Late => (1, 0),
-        LaneId::Bulk(index) => (2, index),
-        LaneId::Generation(_) => (3, 0),
-    };
+    let (kind, index) = lane.to_numbers();
     (nonce[0], [nonce[1], nonce[2]]) = (kind, index.to_le_bytes());
     SessionId {
         expires_at_ms,
         nonce,
+    }
+}
+
+impl LaneId {
+    /// Returns the kind and the index, which together identify a lane that has rows.
+    pub fn to_numbers(self) -> (u8, u16) {
+        match self {
+            Self::Stream(index) => (0, index.into()),
+            Self::Late => (1, 0),
+            Self::Bulk(index) => (2, index),
+            Self::Generation(_) => (3, 0),
+            Self::Retraction(cohort) => (4, cohort),
+            Self::Revision(cohort) => (5, cohort),
+        }
     }
 }
 
@@ -142,6 +156,8 @@ impl fmt::Display for LaneId {
             Self::Late => formatter.write_str("late"),
             Self::Bulk(index) => write!(formatter, "bulk-{index}"),
             Self::Generation(id) => id.fmt(formatter),
+            Self::Retraction(cohort) => write!(formatter, "retraction-{cohort}"),
+            Self::Revision(cohort) => write!(formatter, "revision-{cohort}"),
         }
     }
 }

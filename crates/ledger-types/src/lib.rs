@@ -20,6 +20,7 @@ mod genesis;
 mod ids;
 mod inheritance;
 mod membership;
+mod mutations;
 mod placement;
 mod proofs;
 mod records;
@@ -32,6 +33,7 @@ pub use genesis::*;
 pub use ids::*;
 pub use inheritance::*;
 pub use membership::{MemberCluster, MemberNode, MemberStatus, Membership};
+pub use mutations::*;
 pub use placement::{Placement, TablePlacement};
 pub use proofs::{
     ProofError,

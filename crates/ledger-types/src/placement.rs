@@ -45,23 +45,24 @@ impl LaneId {
     /// The number of consecutive stream lanes that share their candidates.
     pub const STREAM_SET_SIZE: u8 = 2;
 
-    /// Returns the index of the candidate set of a stream lane or the late lane.
+    /// Returns the index of the candidate set of any lane but a bulk lane.
     pub fn get_stream_set(self) -> Option<u8> {
         match self {
             Self::Stream(index) => Some(index / Self::STREAM_SET_SIZE),
-            Self::Late => Some(0),
+            Self::Late | Self::Retraction(_) | Self::Revision(_) => Some(0),
             Self::Bulk(_) | Self::Generation(_) => None,
         }
     }
 }
 
 impl Genesis {
+    /// Returns whether every table has `lane`.
     pub fn has_lane(&self, lane: LaneId) -> bool {
         match lane {
             LaneId::Stream(index) => index < self.parameters().stream_lane_count,
             LaneId::Late => true,
             LaneId::Bulk(index) => index < self.parameters().bulk_lane_count,
-            LaneId::Generation(_) => false,
+            LaneId::Generation(_) | LaneId::Retraction(_) | LaneId::Revision(_) => false,
         }
     }
 
@@ -207,7 +208,11 @@ impl Placement {
     fn iter_lane_order(&self, table: TableId, lane: LaneId) -> impl Iterator<Item = NodeId> {
         let stride = match lane {
             LaneId::Bulk(_) => self.run_stride,
-            LaneId::Stream(_) | LaneId::Late | LaneId::Generation(_) => 1,
+            LaneId::Stream(_)
+            | LaneId::Late
+            | LaneId::Generation(_)
+            | LaneId::Retraction(_)
+            | LaneId::Revision(_) => 1,
         };
         self.list_nodes_from(self.locate_candidates(table, lane), stride)
     }

@@ -114,6 +114,8 @@ pub enum Rejection {
     WrongFeedPosition,
     #[error("ALTER TABLE changed the columns while the load was starting; run it again")]
     SchemaChanged,
+    #[error("another statement has deleted or updated one of the rows, or it has expired")]
+    RowRetracted,
 }
 
 impl Rejection {

@@ -60,6 +60,7 @@ impl State {
         let ids = (0..self.genesis().parameters().stream_lane_count)
             .map(LaneId::Stream)
             .chain([LaneId::Late])
+            .chain(self.list_mutation_lanes(table))
             .filter(|id| self.is_tail_replicated(*id));
         let lanes = ids.filter_map(|id| match id.get_stream_set() {
             Some(0) => Some(self.get_lane(table, id).ok()?.get_open_segment(geometry)),

@@ -334,6 +334,7 @@ impl TestChain {
             }
         };
         let mut chunk = ChunkHeader {
+            mutations: None,
             table: lane.table,
             lane: lane.id,
             epoch: lane.epoch,

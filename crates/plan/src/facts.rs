@@ -35,6 +35,8 @@ pub struct RowSet {
     pub level: Level,
     pub row_count: usize,
     pub facts: RowFacts,
+    /// Whether the rows are copies of deleted rows, which a scan subtracts.
+    pub is_retraction: bool,
 }
 
 impl RowFacts {

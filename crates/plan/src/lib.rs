@@ -18,6 +18,7 @@ mod day_edges;
 mod expression;
 mod facts;
 mod join;
+mod mutations;
 pub mod noise;
 mod outer;
 mod policy;

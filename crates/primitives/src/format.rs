@@ -163,6 +163,8 @@ define_format_rules! {
         has_finished_loads,
         /// Columns can be added, renamed and dropped.
         has_column_changes,
+        /// Tables can be mutable, so that their rows can be deleted and updated.
+        has_mutations,
         /// With the consent of its owner, a table's coordinators choose materialized views.
         has_automatic_views,
         /// A batch can save the position of its feed.

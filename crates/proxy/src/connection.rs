@@ -652,7 +652,7 @@ impl Connection {
             (Effect::Nothing, _) => false,
             (_, Ok(_)) => true,
             (Effect::Rows { .. }, Err(error)) => error.has_unconfirmed_rows,
-            (Effect::Definitions, Err(error)) => error.is_retryable(),
+            (Effect::Definitions, Err(error)) => error.is_retryable() || error.has_unconfirmed_rows,
         };
         state.transaction.record_writes(may_have_written.into());
         let to_warning = |message: String| build_warning("01000", &message);
@@ -685,9 +685,10 @@ impl Connection {
             } => {
                 state.saved_row_count += row_count.unwrap_or(0);
                 Ok((
-                    Outcome::Command(
-                        row_count.map_or(tag.to_owned(), |count| format!("{tag} 0 {count}")),
-                    ),
+                    Outcome::Command(row_count.map_or(tag.to_owned(), |count| match tag {
+                        "INSERT" => format!("{tag} 0 {count}"),
+                        _ => format!("{tag} {count}"),
+                    })),
                     notice.map(to_warning),
                 ))
             }

@@ -273,17 +273,24 @@ impl Connection {
             .map_err(convert_error)?
         {
             Response::Rows(response) => convert_response(python, *response),
-            Response::Command { notice, .. } => convert_response(
-                python,
-                QueryResponse {
-                    notice,
-                    ..QueryResponse::default()
-                },
-            ),
+            Response::Command {
+                notice, row_count, ..
+            } => {
+                let fields = convert_response(
+                    python,
+                    QueryResponse {
+                        notice,
+                        ..QueryResponse::default()
+                    },
+                )?;
+                fields.set_item("affected_row_count", row_count)?;
+                Ok(fields)
+            }
         }
     }
 
-    /// Returns the numbers of rows that were added and skipped, and a version that has them all.
+    /// Returns the numbers of rows that were added and skipped, a version that has them all, and their
+    /// load id.
     fn append_file(
         &self,
         python: Python<'_>,
@@ -292,7 +299,7 @@ impl Connection {
         earlier_path: Option<PathBuf>,
         options: AppendOptions,
         timeout: f64,
-    ) -> PyResult<(u64, u64, u64)> {
+    ) -> PyResult<(u64, u64, u64, Option<String>)> {
         let (name, timeout) = (
             parse_table_name(table).map_err(convert_error)?,
             convert_timeout(timeout)?,
@@ -381,6 +388,7 @@ impl Connection {
             report.row_count - report.skipped_row_count,
             report.skipped_row_count,
             head.version,
+            report.load_id,
         ))
     }
 

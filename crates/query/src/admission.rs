@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table, Unit};
-use tallyhouse_plan::{CodeLimits, DimensionUse, QueryPlan};
+use tallyhouse_plan::{CodeLimits, DimensionUse, Expr, QueryPlan};
 use tallyhouse_primitives::{Digest, Signed};
 use tallyhouse_rpc::{Chain, ErrorCause, Finalized, RpcError, messages::query::QueryRequest};
 use tallyhouse_verifier::{CompiledQuery, check_freshness};
@@ -243,9 +243,12 @@ pub(crate) fn check_access(
     let joined = Table::find_joined_name(&message.plan).and_then(|x| block.state.find_table(&x));
     // Two tables may share no coordinator, so one of either table serves their join.
     let mut is_coordinator = false;
-    for id in std::iter::once(table.id).chain(joined.map(|table| table.id)) {
+    for id in std::iter::once(table.id).chain(joined.as_ref().map(|table| table.id)) {
         let check_privilege = |x| latest.state.check_privilege(id, request.signer, x);
-        check_privilege(Privilege::Select).or_else(|_| check_privilege(Privilege::Aggregate))?;
+        if joined.is_some() || !is_writer_count(&latest.state, &table, request) {
+            check_privilege(Privilege::Select)
+                .or_else(|_| check_privilege(Privilege::Aggregate))?;
+        }
         is_coordinator |= latest.state.is_coordinator(id, message.coordinator)?;
     }
     if !is_coordinator {
@@ -314,6 +317,26 @@ impl AdmittedQuery {
     }
 }
 
+/// Returns whether `request` only counts rows of its signer, who may delete or update them.
+fn is_writer_count(state: &State, table: &Table, request: &Signed<QueryRequest>) -> bool {
+    let (schema, message) = (&table.definition.schema, &request.message);
+    let match_signer = || {
+        let actual = message
+            .plan
+            .find_writer_filter(schema.find_writer_column()?.0)?;
+        Some(
+            *actual
+                == Expr::match_writer(schema, state.get_dictionaries(table.id)?, request.signer)?,
+        )
+    };
+    table.definition.is_mutable
+        && message.source_plan.is_none()
+        && match_signer() == Some(true)
+        && state
+            .check_mutation_privilege(table.id, request.signer)
+            .is_ok()
+}
+
 fn deny_unclaimed_use(requested: DimensionUse) -> RpcError {
     RpcError::denied(format!(
         "the aggregate grant has no record of {requested:?}; the buyer must first claim it with a transaction"
@@ -332,7 +355,7 @@ fn check_policy(
     let access = state
         .get_access(table.id, request.signer)
         .ok_or(Rejection::UnknownTable(table.id))?;
-    if access.can_select {
+    if access.can_select || is_writer_count(state, table, request) {
         return Ok((None, None));
     }
     if access.aggregate.is_none() {

@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyhouse_ledger::{StateReader, Unit};
+use tallyhouse_ledger::{LaneId, StateReader, Unit};
 use tallyhouse_plan::Cell;
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::Misbehavior;
@@ -131,10 +131,19 @@ impl QueryService {
         CompiledQuery::new(self.chain.genesis(), &table, query.circuit().plan()).unwrap_or(query)
     }
 
-    /// Makes a coordinator prove a consistent answer over all units but one.
+    /// Makes a coordinator prove a consistent answer over other units than the table has.
     pub(crate) fn corrupt_units(&self, mut units: Vec<Arc<Unit>>) -> Vec<Arc<Unit>> {
         if self.misbehavior.is_active(Misbehavior::OmitSegment) {
             units.pop();
+        } else if self.misbehavior.is_active(Misbehavior::CountDeletedRows) {
+            units.retain(|unit| !unit.id.lane.is_retraction());
+        } else if self.misbehavior.is_active(Misbehavior::SubtractLiveRows) {
+            for unit in &mut units {
+                // The units stay sorted by id.
+                if let LaneId::Revision(_) = unit.id.lane {
+                    Arc::make_mut(unit).id.lane = LaneId::Retraction(u16::MAX);
+                }
+            }
         }
         units
     }

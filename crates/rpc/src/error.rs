@@ -43,6 +43,8 @@ pub enum ErrorCause {
     CreditWindowFull,
     InsufficientEscrow,
     QueryBudgetExhausted,
+    /// A batch deletes or updates a row that another one already has.
+    RowRetracted,
 }
 
 /// A failed call. A remote node's error is unauthenticated: a Byzantine node can send any. The message
@@ -75,6 +77,7 @@ impl ErrorCause {
     fn from_rejection(rejection: &Rejection) -> Option<Self> {
         match rejection {
             Rejection::UnknownTable(_) => Some(Self::UnknownTable),
+            Rejection::RowRetracted => Some(Self::RowRetracted),
             Rejection::CreditWindowFull { .. } => Some(Self::CreditWindowFull),
             Rejection::InsufficientEscrow { .. } => Some(Self::InsufficientEscrow),
             Rejection::QueryBudgetExhausted(_) => Some(Self::QueryBudgetExhausted),

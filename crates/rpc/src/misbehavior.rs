@@ -48,6 +48,12 @@ pub enum Misbehavior {
     CountExpiredRows,
     /// Query: proves answers as if the first live day had expired.
     OmitLiveRows,
+    /// Query: proves answers as if no row had been deleted.
+    CountDeletedRows,
+    /// Query: proves answers that subtract the new versions of updated rows.
+    SubtractLiveRows,
+    /// Ingest: tells a DELETE or UPDATE that no row matches.
+    HideRows,
 }
 
 impl FromStr for Misbehavior {

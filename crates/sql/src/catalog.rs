@@ -104,6 +104,8 @@ pub struct TableInfo {
     /// The same for those other date and timestamp columns whose range is known.
     pub other_days: BTreeMap<ColumnIndex, DayRange>,
     pub row_count: u64,
+    /// Whether the table stores retractions, so that no subset of its units is a sample of its rows.
+    pub has_retractions: bool,
     /// The format by whose rules the table is queried. A saved answer verifies only against the plan
     /// that its format prescribes.
     pub format_version: u16,
@@ -187,6 +189,7 @@ impl TableInfo {
             days: DayRange::EMPTY,
             other_days: BTreeMap::new(),
             row_count: 0,
+            has_retractions: false,
             format_version: tallyhouse_ledger::FORMAT_VERSION,
             access: Access::Select,
             grantee: "PUBLIC".into(),

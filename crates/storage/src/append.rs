@@ -20,13 +20,14 @@ use tallyhouse_schema::{
 };
 
 use crate::{
-    BlockPrefix, Object, Origin, StorageError, Store, WriterRun,
+    BlockPrefix, Object, Origin, RowLabel, StorageError, Store, WriterRun,
     block_prefix::list_block_runs,
     claims::read_claims,
     concatenate_vectors,
     object::{Kind, Metadata, ObjectWriter},
     packing::pack_vector,
     reader::VectorHints,
+    row_tree::stored::PageTree,
 };
 
 /// Long texts beyond this size move to a child object, which later versions of the unit share.
@@ -51,6 +52,8 @@ pub struct Append<'a> {
     pub seed: [u8; 32],
     /// Each batch with its writer. The rows must have been checked against `layout`.
     pub batches: &'a [(Identity, EncodedRows)],
+    /// One for each row of `batches`, if the table is mutable.
+    pub labels: Option<&'a [RowLabel]>,
     /// Another node's untrusted [`BuiltUnits::block_hints`], or nothing. Right ones lower the cost,
     /// and wrong ones fail the append.
     pub block_hints: &'a [u8],
@@ -63,6 +66,8 @@ pub struct BuiltUnits {
     pub units: Vec<Unit>,
     /// The new objects. A replica stores them before it signs.
     pub objects: Vec<Object>,
+    /// The root of the row tree of each segment of `units`, if the table is mutable.
+    pub row_roots: Vec<Digest>,
     /// The unblinded commitments to the completed blocks, and then to the pages. As secret as the rows.
     pub block_hints: Vec<u8>,
 }
@@ -94,12 +99,25 @@ pub fn build_units(
     let units = list_changed_units(key.geometry(), append.lane, append.first_row, end_row)
         .map(|(id, row_count)| builder.build_unit(id, row_count as u32))
         .collect();
-    let units = store.record_corruption(units)?;
+    let units: Vec<Unit> = store.record_corruption(units)?;
     if !builder.check.is_none_or(CommitmentCheck::verify) {
         return Err(StorageError::WrongCommitments);
     }
+    let mut row_roots = Vec::new();
+    if append.labels.is_some() {
+        let kept = (append.open_units.iter().map(Arc::as_ref))
+            .filter(|x| x.id.first_row < units[0].id.first_row);
+        let get_segment = |unit: &Unit| unit.id.get_segment(key.geometry(), append.table);
+        for units in
+            Vec::from_iter(kept.chain(&units)).chunk_by(|x, y| get_segment(x) == get_segment(y))
+        {
+            let root = store.compute_row_root(key.geometry(), units, &builder.objects);
+            row_roots.push(store.record_corruption(root)?);
+        }
+    }
     Ok(BuiltUnits {
         units,
+        row_roots,
         objects: builder.objects,
         block_hints: codec::encode(&builder.points),
     })
@@ -371,6 +389,13 @@ impl<'a> Builder<'a> {
         }
         sections.add_section(&codec::encode(&writers))?;
         sections.add_section(&codec::encode(&texts))?;
+        if let Some(labels) = self.append.labels {
+            for section in
+                PageTree::encode_sections(self.build_page_trees(id, row_count, &pages, labels)?)
+            {
+                sections.add_section(&section)?;
+            }
+        }
 
         let info = UnitInfo {
             level: id.level,
@@ -381,6 +406,51 @@ impl<'a> Builder<'a> {
         metadata.children = children;
         let object = sections.finish_object(metadata)?;
         Ok((object, unblinded, ColumnDays::from_iter(column_days)))
+    }
+
+    /// Returns the row tree of each page of the unit `id`, which starts with the stored `pages`.
+    fn build_page_trees(
+        &self,
+        id: UnitId,
+        row_count: u32,
+        pages: &[Arc<Object>],
+        labels: &[RowLabel],
+    ) -> Result<Vec<PageTree>, StorageError> {
+        let (geometry, append) = (self.key.geometry(), self.append);
+        let page_rows = geometry.row_capacity(Level::Page) as u64;
+        let starts =
+            (id.first_row..id.first_row + u64::from(row_count)).step_by(page_rows as usize);
+        let new_rows = Vec::from_iter(
+            starts.map(|start| (start, self.slice_batches(start..start + page_rows))),
+        );
+        let build_tree = |(index, (start, slices)): (usize, (u64, Vec<BatchSlice>))| {
+            let stored = pages.get(index..=index).unwrap_or_default();
+            let mut tree = match stored {
+                [page] => page.read_page_trees()?.remove(0),
+                _ => PageTree::new(
+                    Digest::hash_value("tallyhouse/row-salts/v4", &(append.seed, id.lane, start)).0,
+                ),
+            };
+            if !slices.is_empty() {
+                let vectors = (0..append.layout.vector_count() as VectorIndex)
+                    .map(|vector| join_vector(stored, &slices, vector).map(|x| x.0));
+                let vectors = vectors.collect::<Result<Vec<_>, _>>()?;
+                let new_count = slices.iter().map(|x| x.rows.len()).sum();
+                let labels =
+                    &labels[start.saturating_sub(append.first_row) as usize..][..new_count];
+                tree.extend_rows(
+                    geometry,
+                    &Vec::from_iter(vectors.iter().map(IntVector::as_slice)),
+                    labels,
+                );
+            }
+            Ok(tree)
+        };
+        new_rows
+            .into_par_iter()
+            .enumerate()
+            .map(build_tree)
+            .collect()
     }
 
     fn collect_long_texts(

@@ -18,9 +18,11 @@ mod index;
 mod mapping;
 #[cfg(feature = "testing")]
 mod memory_disk;
+mod mutation;
 mod object;
 mod packing;
 mod reader;
+mod row_tree;
 mod spool;
 mod store;
 #[cfg(test)]
@@ -38,11 +40,13 @@ pub use free_space::check_free_space;
 pub use index::ObjectSummary;
 #[cfg(feature = "testing")]
 pub use memory_disk::MemoryDisk;
+pub use mutation::{BatchRows, Mutation, count_rows_by_writer, list_writer_codes};
 pub use object::{Object, ObjectMap, Origin};
 pub use packing::{PackedVector, StoredVector, concatenate_vectors, find_bounds};
 pub use reader::{
     UnitReader, UnitVector, WriterRun,
     gather::{RowSelection, gather_rows},
 };
+pub use row_tree::{RowLabel, RowProof, RowSearch, VerifiedRows};
 pub use spool::Spool;
 pub use store::Store;

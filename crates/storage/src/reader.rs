@@ -8,6 +8,7 @@
 //! | `2v + 1` | Its [`VectorHints`] |
 //! | `2n` | The [`WriterRun`]s |
 //! | `2n + 1` | The long texts that are not in a child object |
+//! | `2n + 2`, `2n + 3` | In a mutable table, the roots and the labels of its pages |
 //!
 //! A later vector belongs to a column that was added since. It is 0, as is its blinder.
 
@@ -247,7 +248,7 @@ impl UnitReader<'_> {
 }
 
 impl Object {
-    fn get_rows(&self) -> Result<(UnitInfo, &[Packing]), StorageError> {
+    pub(crate) fn get_rows(&self) -> Result<(UnitInfo, &[Packing]), StorageError> {
         match &self.metadata.kind {
             Kind::Rows { info, packings } => Ok((*info, packings)),
             _ => Err(self.report_absent("rows")),
@@ -263,7 +264,10 @@ impl Object {
         packing.ok_or_else(|| self.report_absent(format!("vector {vector}")))
     }
 
-    fn decode_section<T: DeserializeOwned>(&self, index: usize) -> Result<T, StorageError> {
+    pub(crate) fn decode_section<T: DeserializeOwned>(
+        &self,
+        index: usize,
+    ) -> Result<T, StorageError> {
         codec::decode(&self.read_section(index)?).map_err(|error| self.report_corrupt(error))
     }
 

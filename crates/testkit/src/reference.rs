@@ -144,7 +144,7 @@ impl ReferenceDatabase {
                         .get_mut(&statement.table.name)
                         .expect("the table exists");
                     match grant {
-                        Grant::Insert => {}
+                        Grant::Insert | Grant::Delete | Grant::Update => {}
                         Grant::Select => table.buyer_access = Access::Select,
                         Grant::Aggregate(terms) => {
                             table.buyer_access = Access::Aggregate(terms.policy.clone());

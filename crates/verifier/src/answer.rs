@@ -10,7 +10,10 @@ use tallyhouse_primitives::{I256, codec};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::{Cover, ViewLayout};
 
-use crate::{AnswerError, CompiledQuery, GenerationProof, JoinStep, format1::AnswerV1};
+use crate::{
+    AnswerError, CompiledQuery, GenerationProof, JoinStep, format1::AnswerV1,
+    retractions::check_linear_answer,
+};
 
 pub const ANSWER_FORMAT_VERSION: u8 = 2;
 
@@ -120,6 +123,9 @@ impl Answer {
 
     /// Refuses what the format of the table's head does not have.
     pub(crate) fn check_format(&self, query: &CompiledQuery) -> Result<(), AnswerError> {
+        if query.circuit().has_retractions {
+            check_linear_answer(self)?;
+        }
         let rules = query.get_format_rules();
         let is_reduced = match self.final_step {
             FinalStep::Whole(_) | FinalStep::Ranges(_) => false,

@@ -31,6 +31,7 @@ mod generations;
 mod join;
 mod layout_check;
 mod query;
+mod retractions;
 mod sources;
 mod stream;
 mod tree;

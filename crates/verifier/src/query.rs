@@ -21,6 +21,8 @@ use tallyhouse_schema::{
 };
 use tallyhouse_views::RowFilter;
 
+use crate::retractions::linearize_plan;
+
 /// A sample is taken from this many numbered segments, and the other units. In any geometry they have
 /// more rows than the largest sample.
 const MAX_SAMPLED_SEGMENTS: u32 = 64;
@@ -55,6 +57,9 @@ struct CircuitInputs<'a> {
     noise_key: Option<NoiseKey>,
     /// The same for the right table of a join.
     joined: Option<Box<Self>>,
+    has_retractions: bool,
+    /// Whether a writer may request the plan without a grant to read other writers' rows.
+    is_writer_count: bool,
 }
 
 impl<'a> CircuitInputs<'a> {
@@ -70,6 +75,10 @@ impl<'a> CircuitInputs<'a> {
             format_version: head.get_format_version(),
             noise_key: head.noise_key,
             joined: None,
+            has_retractions: head.retraction_count > 0,
+            is_writer_count: table.definition.is_mutable
+                && (schema.find_writer_column())
+                    .is_some_and(|(x, _)| plan.find_writer_filter(x).is_some()),
         }
     }
 
@@ -77,13 +86,22 @@ impl<'a> CircuitInputs<'a> {
         (self.plan).check_format(FormatRules::new(self.format_version))?;
         let get_max_code = |column| self.max_codes.get(&column).copied().unwrap_or_default();
         let days = Some(self.days);
-        let circuit = match &self.joined {
-            Some(right) => self.build_join_circuit(right)?,
-            None => QueryCircuit::new(self.geometry, self.plan, self.schema, get_max_code, days)?,
-        };
-        Ok(circuit
-            .with_format_version(self.format_version)
-            .with_noise_key(self.noise_key))
+        let linear = self
+            .has_retractions
+            .then(|| linearize_plan(self.plan))
+            .transpose()?;
+        let plan = linear.as_ref().unwrap_or(self.plan);
+        let mut circuit = match &self.joined {
+            Some(right) => self.build_join_circuit(plan, right)?,
+            None => QueryCircuit::new(self.geometry, plan, self.schema, get_max_code, days)?,
+        }
+        .with_format_version(self.format_version)
+        .with_noise_key(self.noise_key);
+        if self.has_retractions {
+            circuit = circuit.with_retractions()?;
+        }
+        circuit.has_fixed_classes |= self.is_writer_count;
+        Ok(circuit)
     }
 }
 
@@ -120,7 +138,8 @@ fn find_sample_size(plan: &QueryPlan) -> Option<u32> {
 /// Returns the segments that the manifest of a sample omits. Under a retention period there are none,
 /// because the first segments may have no live rows.
 fn find_unsampled_segments(head: &TableHead, plan: &QueryPlan) -> Option<SegmentSet> {
-    let row_count = find_sample_size(plan).filter(|_| head.retention.is_none())?;
+    let row_count = find_sample_size(plan)
+        .filter(|_| head.retention.is_none() && head.retraction_count == 0)?;
     round_sample_size(row_count, head.row_count)?;
     let (start, end) = (MAX_SAMPLED_SEGMENTS, head.next_segment_number);
     SegmentSet::from_disjoint((start < end).then_some(SegmentInterval { start, end }))
@@ -240,6 +259,10 @@ impl CompiledQuery {
         describe_unit: impl Fn(&T) -> (UnitInfo, &ColumnDays),
     ) {
         let head = &self.table.head;
+        // A retraction cancels only in an answer that also covers its row.
+        if head.retraction_count > 0 {
+            return;
+        }
         let Some(mut missing_count) = self.get_sample_size().and_then(|count| {
             match self.get_format_rules().has_rounded_samples {
                 false => Some(count),

@@ -130,6 +130,7 @@ impl CompiledQuery {
                     add_origin(None);
                 } else if self.filter().selects_unit(&days) {
                     row_sets.push(RowSet {
+                        is_retraction: unit.id.lane.is_retraction(),
                         level: unit.info.level,
                         row_count: unit.info.row_count as usize,
                         facts: self.filter().describe_unit(&days),
@@ -155,6 +156,7 @@ impl CompiledQuery {
             let filter = self.filter().for_view(view.layout.get_keys(), &days);
             for part in cover.verify(&unit.views, view.layout_digest, &filter)? {
                 row_sets.push(RowSet {
+                    is_retraction: unit.id.lane.is_retraction(),
                     level: part.level,
                     row_count: geometry.row_capacity(part.level),
                     facts: filter.describe_part(&part.range),

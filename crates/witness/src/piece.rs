@@ -44,6 +44,7 @@ pub trait QueryCircuitExt {
 impl QueryCircuitExt for QueryCircuit {
     fn estimate_outputs(&self, row_count: usize) -> Result<VerifiedPiece, WitnessError> {
         let rows = RowSet {
+            is_retraction: false,
             level: Level::Segment,
             row_count,
             facts: RowFacts::default(),

@@ -27,7 +27,7 @@ impl ResultSize {
 /// Returns a lower bound on the result of `query` if `pieces`, which read distinct rows, show that
 /// it exceeds `limit`. `secrets` must have passed [`check_secret`](crate::check_secret).
 ///
-/// It knows of no excess under a minimum of contributors, for a coarsened result or for an outer
+/// It knows of no excess with retractions, under a minimum of contributors, for a coarsened result or for an outer
 /// aggregation. Otherwise it counts the rows that no noise can hide, and the bytes of their keys.
 pub fn find_excess_size(
     query: &QueryCircuit,
@@ -51,6 +51,7 @@ pub fn find_excess_size(
         || query.contributors.is_some()
         || query.key_indexes.is_some()
         || query.outer.is_some()
+        || query.has_retractions
     {
         return Ok(None);
     }

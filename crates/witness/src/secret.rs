@@ -155,16 +155,33 @@ impl PieceSecret {
 }
 
 impl SecretTable<'_> {
-    /// Returns the first sum of each row, up to the last group.
+    /// Returns the first sum of each row, without trailing zeros.
     pub fn get_counts(&self) -> IntSlice<'_> {
         let column = &self.columns[self.table.count_key_columns()];
         column.values.as_slice()
     }
 
+    /// Returns the sums of which one is not 0 in each group. Retractions can cancel only its count.
+    fn get_presence_columns(&self) -> &[SecretColumn] {
+        let bounds = &self.table.shape.sum_bounds;
+        let column_count = if bounds[0].min < 0 { bounds.len() } else { 1 };
+        &self.columns[self.table.count_key_columns()..][..column_count]
+    }
+
+    /// Returns the number of rows up to the last group.
+    pub fn count_used_rows(&self) -> usize {
+        let lengths = self.get_presence_columns().iter().map(|x| x.values.len());
+        lengths.max().unwrap_or(0)
+    }
+
     /// Returns the rows that hold a group.
     pub fn iter_group_rows(&self) -> impl Iterator<Item = usize> + Clone {
-        let counts = self.get_counts();
-        (0..counts.len()).filter(move |row| counts.get_padded(*row) != 0)
+        let columns = self.get_presence_columns();
+        (0..self.count_used_rows()).filter(move |row| {
+            columns
+                .iter()
+                .any(|x| x.values.as_slice().get_padded(*row) != 0)
+        })
     }
 
     pub fn iter_keys(&self, row: usize) -> impl Iterator<Item = I256> {

@@ -1,7 +1,7 @@
 //! What a prover computes from the values of checked pieces before it proves: the size of the
 //! result, and the cuts between key ranges. Nothing here adds a constraint.
 
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 use rayon::prelude::*;
 use tallyhouse_circuit::{
@@ -246,27 +246,50 @@ pub(crate) fn choose_table_cuts(
     samples.sort_unstable();
     let total_row_count: usize = samples.iter().map(|(_, row_count)| row_count).sum();
     let (mut positions, mut passed_row_count) = (Vec::new(), 0);
+    let mut previous_range = 0;
+    let sum_counts = |row_counts: &[usize]| -> I256 {
+        let counts = tables
+            .iter()
+            .zip(row_counts)
+            .flat_map(|(table, count)| table.get_counts().iter().take(*count));
+        counts.sum()
+    };
     for equal_samples in samples.chunk_by(|left, right| left.0 == right.0) {
-        let previous_range = passed_row_count * range_count / total_row_count;
         passed_row_count += equal_samples.iter().map(|x| x.1).sum::<usize>();
-        let is_last = passed_row_count == total_row_count;
-        if is_last || passed_row_count * range_count / total_row_count == previous_range {
+        let range = passed_row_count * range_count / total_row_count;
+        if passed_row_count == total_row_count || range == previous_range {
             continue;
         }
         let keys = &equal_samples[0].0;
-        let count_rows_before_cut = |(table, rows): (&SecretTable, &Vec<u32>)| {
-            let is_before_cut = |row: &u32| {
-                (table.iter_keys(*row as usize).take(key_count)).le(keys.iter().copied())
-            };
-            (rows[..rows.partition_point(is_before_cut)].last()).map_or(0, |row| *row as usize + 1)
+        let count_rows = |is_before_cut: fn(Ordering) -> bool| {
+            Vec::from_iter(tables.iter().zip(&group_rows).map(|(table, rows)| {
+                let end = rows.partition_point(|row| {
+                    is_before_cut(
+                        (table.iter_keys(*row as usize).take(key_count)).cmp(keys.iter().copied()),
+                    )
+                });
+                rows[..end].last().map_or(0, |row| *row as usize + 1)
+            }))
         };
+        let (starts, row_counts) = (count_rows(Ordering::is_lt), count_rows(Ordering::is_le));
+        let group_counts = (tables.iter().zip(starts).zip(&row_counts))
+            .flat_map(|((table, start), end)| table.get_counts().slice(start..*end).iter());
+        // A range ends with its cut's group, and the next one needs a group. Retractions can cancel either.
+        if group_counts.sum::<I256>() == 0 {
+            continue;
+        }
+        previous_range = range;
         positions.push(CutPosition {
-            row_counts: Vec::from_iter(tables.iter().zip(&group_rows).map(count_rows_before_cut)),
+            row_counts,
             keys: Some(keys.clone()),
         });
     }
+    if tables.iter().any(|x| x.table.shape.sum_bounds[0].min < 0) {
+        let total_count = sum_counts(&vec![usize::MAX; tables.len()]);
+        positions.pop_if(|last| sum_counts(&last.row_counts) == total_count);
+    }
     positions.push(CutPosition {
-        row_counts: tables.iter().map(|x| x.get_counts().len()).collect(),
+        row_counts: tables.iter().map(|x| x.count_used_rows()).collect(),
         keys: None,
     });
     Ok(positions)

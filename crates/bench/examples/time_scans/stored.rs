@@ -74,6 +74,7 @@ impl StoredTable {
         let mut units = Vec::new();
         for (index, rows) in segments.iter().enumerate() {
             let append = Append {
+                labels: None,
                 table: id,
                 lane: LaneId::Stream(0),
                 epoch: 0,

@@ -26,6 +26,7 @@ use crate::{
     builder::{Builder, CircuitProof, FormatVersion},
     partial::{OutputTable, commit_outputs},
     query::Partials,
+    retractions::bound_live_count,
 };
 
 pub use ranges::{Cut, MAX_RANGE_COUNT};
@@ -105,7 +106,12 @@ impl MergeStatement {
         builder.set_fixed_classes(query.has_fixed_classes);
         self.check_version(builder)?;
         let reader = PageReader::new(builder, self, 0)?;
-        let inputs = reader.read_tables(self)?;
+        let mut inputs = reader.read_tables(self)?;
+        match self.reduction {
+            None => {}
+            Some(Reduction::Join(_)) => inputs.iter_mut().for_each(bound_live_count),
+            Some(reduction) => query.bound_live_sums(reduction.get_first_table(), &mut inputs)?,
+        }
         let inputs = match (self.reduction, &query.outer) {
             (None, _) => inputs,
             (Some(Reduction::Join(range)), _) => {

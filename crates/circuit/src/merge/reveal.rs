@@ -63,6 +63,9 @@ pub fn build_final<'a>(
             None => inputs.push(tables),
         }
     }
+    if query.outer.is_none() || merged.reduced.is_empty() {
+        query.bound_live_sums(0, &mut inputs)?;
+    }
     if let Some(outer) = query.outer.as_ref().filter(|_| merged.reduced.is_empty()) {
         inputs = merged.aggregate_groups(&reader, (query, outer), &inputs)?;
     }

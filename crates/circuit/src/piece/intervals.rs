@@ -70,7 +70,9 @@ impl QueryCircuit {
         let fits_bits = |key: &Expr, bits| {
             (self.bounds.bound_expression(key)).is_ok_and(|bounds| bounds.fits_bits(bits))
         };
+        // With negative counts, a prover could shift ranks between intervals.
         let is_allowed = self.rules.has_interval_histograms
+            && !self.has_retractions
             && !self.has_fixed_classes
             && self.plan.outer.is_none()
             && (self.plan.group_keys.iter()).all(|key| fits_bits(key, MAX_GROUP_KEY_BITS));

@@ -92,7 +92,7 @@ impl QueryCircuit {
         let (mut classes, mut indexes_by_day) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (index, unit) in units.iter().enumerate().filter(|(_, x)| x.row_count > 0) {
             (indexes_by_day
-                .entry(unit.facts.get_first_live_day())
+                .entry((unit.is_retraction, unit.facts.get_first_live_day()))
                 .or_default())
             .push(index);
         }
@@ -152,9 +152,12 @@ impl QueryCircuit {
             }
             let lowering =
                 (self.lower_for_days(&facts.days)).assume_code_limits(code_limits.clone());
-            let Some(terms) = lower_terms(&facts, rollup, &lowering)? else {
+            let Some(mut terms) = lower_terms(&facts, rollup, &lowering)? else {
                 continue;
             };
+            if class.iter().any(|(_, unit)| unit.is_retraction) {
+                self.negate_sums(&mut terms)?;
+            }
             let shapes = class.iter().map(to_shape).collect();
             let first_sum_vector = rollup.map(|x| x.find_first_sum_vector(&self.layout));
             let scan = Scan::new(terms, shapes, &lowering, first_sum_vector);

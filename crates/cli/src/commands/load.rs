@@ -155,6 +155,9 @@ pub(super) fn describe_report(report: &LoadReport, is_stream: bool) -> String {
     if let Some(notice) = describe_expired_rows(report.expired_row_count) {
         text += &format!("; {notice}");
     }
+    if let Some(id) = &report.load_id {
+        text += &format!("; load_id = '{id}'");
+    }
     if let Some((_, head)) = &report.state {
         text += &format!(
             "; signed version {} of the table has {}",

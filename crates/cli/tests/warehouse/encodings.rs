@@ -11,8 +11,8 @@ use tallyhouse_query::messages::*;
 use tallyhouse_rpc::{
     RpcError,
     messages::{
-        audit::*, chain::*, health::*, ingest::*, noise::*, payment::*, query::*, state::*,
-        stream::*, sync::*, usage::*, version::*,
+        audit::*, chain::*, health::*, ingest::*, mutation::*, noise::*, payment::*, query::*,
+        state::*, stream::*, sync::*, usage::*, version::*,
     },
 };
 
@@ -22,6 +22,7 @@ fn encodings_match_their_pins() {
         CreateNoiseSecret, StoreNoiseSecret, FetchNoiseSecret,
         tallyhouse_rpc::messages::membership::GetMembership,
         tallyhouse_rpc::messages::membership::ListConflictingVotes,
+        FindRows,
         SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion, ListQuotas, SubmitBatches, GetReceipt,
         ProposeChunk, CheckPendingChunk, ProbeLink, FetchObject, AnswerQuery, FetchAnswer,
         SummarizeValues,
@@ -44,6 +45,7 @@ fn encodings_match_their_pins() {
         .add_type::<Entry>("Entry")
         .add_type::<Snapshot>("Snapshot")
         .add_type::<SavedAnswer>("SavedAnswer")
+        .add_type::<tallyhouse_storage::Mutation>("Mutation")
         .add_type::<ViewData>("ViewData")
         .add_type::<ViewFile>("ViewFile")
         .check_suite("public");

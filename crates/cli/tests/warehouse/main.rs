@@ -11,6 +11,8 @@ mod chain_faults;
 mod changing_plans;
 mod column_changes;
 mod decoders;
+#[cfg(feature = "byzantine")]
+mod deletions;
 mod differencing;
 mod differential;
 mod durability;

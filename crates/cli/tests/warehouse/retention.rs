@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::{fixture::*, generations::wait_until};
 
 /// The day of row 0 of [`build_rows`], which has 100 rows a day.
-const FIRST_DAY: u64 = 19_723;
+pub const FIRST_DAY: u64 = 19_723;
 
 impl Fixture {
     /// Returns a network with a table that may get a retention, and the day at whose noon it is.
@@ -33,7 +33,7 @@ impl Fixture {
     }
 
     /// Sets all clocks to noon of `day`, unless they are later.
-    fn set_day(&self, day: u64, misbehavior: Option<Misbehavior>) {
+    pub fn set_day(&self, day: u64, misbehavior: Option<Misbehavior>) {
         let now_ms = self.owner.session().clock().now_ms();
         let delta_ms =
             (day * MILLISECONDS_PER_DAY + MILLISECONDS_PER_DAY / 2).saturating_sub(now_ms);
@@ -92,7 +92,7 @@ impl Fixture {
         assert!(sample.iter().all(|id| ids.contains(&id.parse().unwrap())));
     }
 
-    async fn wait_for_generation_at(&self, first_number: u32) {
+    pub async fn wait_for_generation_at(&self, first_number: u32) {
         let table = self.read_table(&self.owner).await.table.id;
         wait_until("a generation of each materialized view", async || {
             let views = (self.owner).read_view_progress(table, Instant::now() + TIMEOUT);

@@ -100,7 +100,10 @@ impl Wallet {
         match cause {
             Some(CreditWindowFull) => self.pay_in_advance(table, coordinator, false)?,
             Some(InsufficientEscrow) => self.start_refill(table, escrows::REFUSAL_REFRESH_INTERVAL),
-            Some(UnknownTable | MemoryLimit | CellLimit | ClaimRequired | QueryBudgetExhausted)
+            Some(
+                UnknownTable | MemoryLimit | RowRetracted | CellLimit | ClaimRequired
+                | QueryBudgetExhausted,
+            )
             | None => {}
         }
         Ok(())

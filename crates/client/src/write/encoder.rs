@@ -108,7 +108,7 @@ impl TableEncoder {
         ))
     }
 
-    fn new(
+    pub fn new(
         client: &Arc<Session>,
         table: Table,
         snapshot: Arc<TableSnapshot>,
@@ -249,7 +249,7 @@ pub(super) fn resolve_writer(value: &Value, writer: &str) -> Result<Value, Strin
     }
 }
 
-async fn run_encoding<T: Send + 'static>(
+pub(super) async fn run_encoding<T: Send + 'static>(
     row_count: usize,
     encode: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, ClientError> {

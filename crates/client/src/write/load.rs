@@ -75,6 +75,8 @@ pub struct LoadReport {
     pub skipped_row_count: u64,
     /// The input's rows that are older than the table's retention.
     pub expired_row_count: u64,
+    /// Names the rows of a load into a mutable table, for `DELETE` and `UPDATE`.
+    pub load_id: Option<String>,
     /// A finalized height, and the table at it, that contain all the saved rows.
     pub state: Option<(u64, TableHead)>,
 }
@@ -140,8 +142,10 @@ impl Load {
         let buffer_bytes = options
             .max_buffered_bytes
             .clamp(2 * MAX_HELD_BYTES, Semaphore::MAX_PERMITS);
+        let placer = LoadPlacer::new(encoder.clone(), options.id);
+        let load_id = placer.derive_load_id().map(|id| format!("{id:016x}"));
         Self {
-            placer: LoadPlacer::new(encoder.clone(), options.id),
+            placer,
             segment_rows: encoder
                 .client
                 .genesis()
@@ -161,7 +165,10 @@ impl Load {
             outcomes: FuturesUnordered::new(),
             buffer: Arc::new(Semaphore::new(buffer_bytes)),
             window: CongestionWindow::new(),
-            report: LoadReport::default(),
+            report: LoadReport {
+                load_id,
+                ..LoadReport::default()
+            },
             saved_rows: Vec::new(),
             unconfirmed_rows: Vec::new(),
             first_error: None,

@@ -216,7 +216,21 @@ impl LoadPlacer {
     pub fn derive_nonce(&self, segment: u64) -> [u8; 16] {
         let seed = self.encoder.client.key().to_seed();
         let digest = Digest::hash_value("tallyhouse/load-session/v1", &(seed, self.id, segment));
-        std::array::from_fn(|index| digest.0[index])
+        let mut nonce: [u8; 16] = std::array::from_fn(|index| digest.0[index]);
+        if let Some(id) = self.derive_load_id() {
+            nonce[8..].copy_from_slice(&id.to_be_bytes());
+        }
+        nonce
+    }
+
+    /// Returns the [id](SessionId::get_load_id) of all sessions of the load, if the table is mutable.
+    pub fn derive_load_id(&self) -> Option<u64> {
+        let digest = Digest::hash_value(
+            "tallyhouse/load-id/v4",
+            &(self.encoder.client.key().to_seed(), self.id),
+        );
+        let id = u64::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
+        self.encoder.table.definition.is_mutable.then_some(id)
     }
 
     /// Returns the lanes in which a load of format 1, which had no reservations, may have saved

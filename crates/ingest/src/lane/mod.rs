@@ -2,9 +2,11 @@
 
 mod certificate;
 mod clock;
+mod mutations;
 mod precomputation;
 mod queue;
 mod replica;
+mod retractions;
 mod sequencer;
 mod speed;
 mod watchdog;
@@ -17,6 +19,7 @@ use std::{
 
 use parking_lot::Mutex;
 pub(crate) use replica::{CHUNK_LIFETIME_BLOCKS, handle_proposal};
+pub(crate) use retractions::RetractionCache;
 use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, TableId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::{
@@ -30,8 +33,9 @@ pub(crate) use watchdog::Observations;
 
 use self::{
     clock::LaneClock,
-    queue::{BatchQueue, get_saved_tip, get_session_key},
+    queue::{Admission, BatchQueue, get_saved_tip, get_session_key},
     replica::SignedChunk,
+    retractions::{Retractions, load_saved_retractions},
     sequencer::Sequencer,
     watchdog::{Watchdog, check_responsive},
 };
@@ -231,9 +235,21 @@ pub(crate) async fn handle_submission(
     let row_count = (reserved.iter()).map(|(_, batch)| batch.info.row_count as usize);
     let digit_count =
         clock::estimate_digit_count(&state, table, row_count.sum()) / CHECKS_PER_COMMITMENT;
+    let chain = node.context.chain.clone();
     let verify_batches = move || {
         Vec::from_iter(reserved.into_iter().map(|(permit, batch)| {
-            verify_batch(&state, table, id, &batch).map(|_| (permit, batch))
+            let retractions = Retractions::from_batch(
+                &state,
+                table,
+                &verify_batch(&chain, &state, table, id, &batch)?,
+            )?;
+            Ok((
+                Admission {
+                    _permit: permit,
+                    retractions,
+                },
+                batch,
+            ))
         }))
     };
     let start = Instant::now();
@@ -242,18 +258,31 @@ pub(crate) async fn handle_submission(
         .run_compute(id, digit_count, verify_batches)
         .await;
     node.observations.raise_build_time(id, start.elapsed());
-    let state = node.get_state();
+    let mut state = node.get_state();
+    let mut saved = None;
+    // While `saved` is locked, the lane's task cannot pass a retraction that this check has not seen.
+    if id.is_retraction() {
+        let guard = load_saved_retractions(&node, &state, &state.get_lane(table, id)?).await?;
+        (state, saved) = (node.get_state(), Some(guard));
+    }
     // A forwarded request mixes writers, so one bad batch must not keep the others out.
     let mut result = Ok(());
     for entry in verified {
-        result = result.and(entry.and_then(|(permit, batch)| {
-            let saved = get_saved_tip(&state, table, get_session_key(&batch));
+        result = result.and(entry.and_then(|(admission, batch): (Admission, _)| {
+            let tip = get_saved_tip(&state, table, get_session_key(&batch));
+            if let Some(saved) = saved
+                .as_ref()
+                .filter(|_| batch.info.sequence >= tip.next_sequence)
+            {
+                admission.retractions.check_disjoint(&saved.ids)?;
+            }
             let LaneState {
                 queue, clock_ms, ..
             } = &mut *lane.shared.lock();
-            queue.insert_batch(batch, permit, saved, *clock_ms, node.get_progress_ms())
+            queue.insert_batch(batch, admission, tip, *clock_ms, node.get_progress_ms())
         }));
     }
+    drop(saved);
     lane.change.notify_waiters();
     result
 }
@@ -421,6 +450,7 @@ async fn run_lane(
                     let silence_ms = progress_ms - shared.proposed_at_ms.unwrap_or(progress_ms);
                     (complaint, watchdog.get_stall_ms(&mut shared), silence_ms)
                 };
+                let is_queue_valid = active.remove_conflicts(&node, &state, &lane);
                 let is_sequencer = lane.get_sequencer() == node.context.node;
                 // A Byzantine sequencer would not resign.
                 let is_silent = is_sequencer && node.context.misbehavior.get_mode().is_some();
@@ -434,8 +464,8 @@ async fn run_lane(
                         let has_build_allowance = is_stalled && clock.has_build_allowance(&lane);
                         active.probe_sequencer(&node, &lane, has_build_allowance);
                     }
-                } else if let Some(time) =
-                    sequencer.propose_chunk(&node, &active, &state, &lane).await
+                } else if is_queue_valid
+                    && let Some(time) = sequencer.propose_chunk(&node, &active, &state, &lane).await
                 {
                     clock.advance_time(&node, &lane, &mut active.shared.lock(), true);
                     wake_time = time;

@@ -7,6 +7,7 @@ use tallyhouse_primitives::Identity;
 use tallyhouse_rpc::{RpcError, messages::ingest::Batch};
 use tallyhouse_runtime::Reservation;
 
+use super::retractions::Retractions;
 use crate::batch::{ChunkCapacity, count_buffered_bytes};
 
 /// Keeps one writer from filling the node's memory budget. A first batch of any size fits.
@@ -41,9 +42,15 @@ fn select_later_tip(unsaved: Option<SessionTip>, saved: SessionTip) -> SessionTi
     (unsaved.filter(|tip| tip.next_sequence > saved.next_sequence)).unwrap_or(saved)
 }
 
+/// What a queued batch holds besides its content.
+pub(super) struct Admission {
+    pub _permit: Reservation,
+    pub retractions: Retractions,
+}
+
 struct QueuedSession {
     /// Non-empty, with consecutive sequences.
-    batches: VecDeque<(Batch, Reservation)>,
+    batches: VecDeque<(Batch, Admission)>,
     /// Since when the first batch has been the next one to save.
     waiting_since_ms: u64,
     turn: Turn,
@@ -129,7 +136,7 @@ impl BatchQueue {
     pub fn insert_batch(
         &mut self,
         batch: Batch,
-        permit: Reservation,
+        admission: Admission,
         saved: SessionTip,
         now_ms: u64,
         progress_ms: u64,
@@ -166,7 +173,7 @@ impl BatchQueue {
             has_forwarding_failed: false,
             last_selection: 0,
         });
-        session.batches.push_back((batch, permit));
+        session.batches.push_back((batch, admission));
         Ok(())
     }
 
@@ -200,6 +207,22 @@ impl BatchQueue {
                 .values()
                 .flat_map(|session| &session.batches);
             writer.byte_count = batches.map(|(batch, _)| count_buffered_bytes(batch)).sum();
+            !writer.sessions.is_empty()
+        });
+    }
+
+    /// Removes each batch whose retractions `is_valid` rejects, and the later ones of its session.
+    pub fn remove_conflicts(&mut self, is_valid: impl Fn(&Retractions) -> bool) {
+        self.writers.retain(|_, writer| {
+            writer.sessions.retain(|_, session| {
+                let valid_count = (session.batches.iter())
+                    .take_while(|(_, x)| is_valid(&x.retractions))
+                    .count();
+                for (batch, _) in session.batches.drain(valid_count..) {
+                    writer.byte_count -= count_buffered_bytes(&batch);
+                }
+                valid_count > 0
+            });
             !writer.sessions.is_empty()
         });
     }
@@ -249,6 +272,7 @@ impl BatchQueue {
         table: TableId,
         pending: &PendingSequences,
         mut capacity: ChunkCapacity,
+        mut can_retract: impl FnMut(&Retractions) -> bool,
     ) -> Vec<Batch> {
         self.selection_count += 1;
         let selection_count = self.selection_count;
@@ -266,7 +290,9 @@ impl BatchQueue {
         let mut batches = Vec::new();
         while !cursors.is_empty() {
             cursors.retain_mut(|(session, index)| match session.batches.get(*index) {
-                Some((batch, _)) if capacity.try_add(batch) => {
+                Some((batch, admission))
+                    if can_retract(&admission.retractions) && capacity.try_add(batch) =>
+                {
                     batches.push(batch.clone());
                     session.last_selection = selection_count;
                     *index += 1;

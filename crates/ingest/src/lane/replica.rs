@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyhouse_ledger::{
-    ChunkHeader, DayCounts, Lane, LaneId, Rejection, SessionTip, State, StateReader, Unit,
+    ChunkHeader, ChunkMutations, DayCounts, Lane, LaneId, Rejection, SessionTip, State,
+    StateReader, Unit,
 };
 use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
 use tallyhouse_rpc::{
@@ -12,15 +13,19 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_runtime::Consumer;
 use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
-use tallyhouse_storage::{Append, BlockPrefix, BuiltUnits, Durability, StorageError, build_units};
+use tallyhouse_storage::{
+    Append, BlockPrefix, BuiltUnits, Durability, RowLabel, StorageError, build_units,
+};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     ActiveLane, activate_lane,
     clock::estimate_digit_count,
     count_chunk_rows, get_assigned_lane, get_proposal_timeout,
+    mutations::MutationPrefix,
     precomputation::list_full_pages,
     queue::{PendingSequences, get_saved_tip, get_session_key},
+    retractions::Retractions,
 };
 use crate::{
     batch::{ChunkCapacity, count_buffered_bytes, verify_batch},
@@ -62,6 +67,7 @@ pub(super) struct LanePrefix {
     /// The units of the open segment.
     pub open_units: Vec<Arc<Unit>>,
     pub sequences: PendingSequences,
+    pub mutations: MutationPrefix,
 }
 
 impl SignedChunk {
@@ -170,6 +176,7 @@ fn find_parent(
         row_count: lane.row_count,
         open_units: state.list_segment_units(lane.get_open_segment(state.genesis().geometry())),
         sequences: PendingSequences::new(),
+        mutations: MutationPrefix::from_state(&state, &lane)?,
     }))
 }
 
@@ -243,10 +250,19 @@ pub(super) async fn sign_chunk(
     }
     node.check_writable()?;
     let state = node.context.chain.get_fresh()?.state.clone();
-    check_undecided(&state.get_lane(table, lane)?, &proposal)?;
+    let saved_lane = state.get_lane(table, lane)?;
+    check_undecided(&saved_lane, &proposal)?;
     let sequences = advance_sequences(&state, &proposal, parent.sequences)?;
     let queue_time = arrival.elapsed();
     download_units(node, table, &parent.open_units, Purpose::Append).await?;
+    let mut mutation_prefix = parent.mutations;
+    download_units(
+        node,
+        table,
+        &mutation_prefix.revision_units,
+        Purpose::Append,
+    )
+    .await?;
 
     let (mut open_units, start) = (parent.open_units, Instant::now());
     let (owner, prefix) = (node.clone(), open_units.clone());
@@ -260,16 +276,44 @@ pub(super) async fn sign_chunk(
         let covered_count = block_prefix.count_covered_pages(&list_full_pages(geometry, &prefix));
         block_rows = (geometry.fanout() - covered_count) << geometry.page_bits;
     }
-    let digit_count = estimate_digit_count(&state, table, row_count + block_rows);
-    let build = move || build_chunk(&owner, &state, &proposal, &prefix, &block_prefix);
-    let (built, day_counts) = match completes_block {
+    let revision_count = mutation_prefix.count_committed_rows(&state, &proposal);
+    let digit_count = estimate_digit_count(&state, table, row_count + block_rows + revision_count);
+    let (build_state, mutations) = (state.clone(), mutation_prefix.clone());
+    let build = move || {
+        build_chunk(
+            &owner,
+            &build_state,
+            &proposal,
+            &prefix,
+            &block_prefix,
+            &mutations,
+        )
+    };
+    let BuiltChunk {
+        built,
+        day_counts,
+        mutations,
+    } = match completes_block {
         true => (node.executor.run_on_threads(lane, digit_count, true, build)).await?,
         false => node.executor.run_compute(lane, digit_count, build).await?,
     };
+    let mut header_mutations = None;
+    if let Some((mutations, retractions)) = mutations {
+        let end_row = first_row + row_count as u64;
+        (mutation_prefix.add_chunk(
+            node,
+            (&state, &saved_lane),
+            end_row,
+            (&mutations, retractions),
+        ))
+        .await?;
+        header_mutations = Some(Box::new(mutations));
+    }
     let BuiltUnits {
         mut units,
         objects,
         block_hints,
+        ..
     } = built;
     let compute_time = start.elapsed();
     if !node.is_misbehaving(Misbehavior::DropData) {
@@ -288,9 +332,7 @@ pub(super) async fn sign_chunk(
         );
     }
 
-    open_units.retain(|unit| unit.id.first_row < units[0].id.first_row);
-    open_units.extend(units.iter().cloned().map(Arc::new));
-    open_units.retain(|unit| unit.id.level != Level::Segment);
+    extend_open_units(&mut open_units, &units);
     if node.is_misbehaving(Misbehavior::FalseCommitment) {
         units[0].commitments[0].0[1] ^= 1;
     }
@@ -299,6 +341,7 @@ pub(super) async fn sign_chunk(
         lane,
         epoch,
         parent: parent_digest,
+        mutations: header_mutations,
         first_row,
         expires_at_height: height + CHUNK_LIFETIME_BLOCKS,
         payload_digest,
@@ -321,6 +364,7 @@ pub(super) async fn sign_chunk(
             row_count: first_row + row_count,
             open_units,
             sequences,
+            mutations: mutation_prefix,
         },
         header,
         block_hints: block_hints.into(),
@@ -351,13 +395,28 @@ fn advance_sequences(
     Ok(pending)
 }
 
+/// Updates the units of a lane's open segment after a chunk with `new_units`.
+pub(super) fn extend_open_units(open_units: &mut Vec<Arc<Unit>>, new_units: &[Unit]) {
+    open_units.retain(|unit| unit.id.first_row < new_units[0].id.first_row);
+    open_units.extend(new_units.iter().cloned().map(Arc::new));
+    open_units.retain(|unit| unit.id.level != Level::Segment);
+}
+
+struct BuiltChunk {
+    built: BuiltUnits,
+    day_counts: Vec<DayCounts>,
+    /// Set if the table is mutable.
+    mutations: Option<(ChunkMutations, Retractions)>,
+}
+
 fn build_chunk(
     node: &Node,
     state: &State,
     proposal: &ProposeChunk,
     open_units: &[Arc<Unit>],
     block_prefix: &BlockPrefix,
-) -> Result<(BuiltUnits, Vec<DayCounts>), RpcError> {
+    mutation_prefix: &MutationPrefix,
+) -> Result<BuiltChunk, RpcError> {
     let ProposeChunk {
         table,
         lane,
@@ -366,15 +425,21 @@ fn build_chunk(
         seed,
         ..
     } = *proposal;
-    let mut batches = Vec::new();
+    let (mut batches, mut labels) = (Vec::new(), Vec::new());
+    let (mut revisions, mut revision_labels) = (Vec::new(), Vec::new());
     for batch in &proposal.batches {
-        batches.push((batch.info.writer, verify_batch(state, table, lane, batch)?));
-    }
-    // The signature makes this node a holder of the whole segment, not only of the new rows.
-    for unit in open_units {
-        node.store
-            .verify_unit(unit.content)
-            .map_err(convert_storage_error)?;
+        let verified = verify_batch(&node.context.chain, state, table, lane, batch)?;
+        if let Some(rows) = verified.revisions {
+            revisions.push((batch.info.writer, rows));
+            revision_labels.extend(
+                verified
+                    .labels
+                    .iter()
+                    .map(|x| RowLabel { source: None, ..*x }),
+            );
+        }
+        batches.push((batch.info.writer, verified.rows));
+        labels.extend(verified.labels);
     }
     let definition = state
         .get_table(table)
@@ -394,10 +459,11 @@ fn build_chunk(
         },
         seed,
         batches: &batches,
+        labels: definition.is_mutable.then_some(&labels),
         block_hints: &proposal.block_hints,
         block_prefix,
     };
-    let day_counts = match state.get_retention(table) {
+    let day_counts = match state.get_retention(table).filter(|_| !lane.is_retraction()) {
         Some(_) => Vec::from_iter(
             batches
                 .iter()
@@ -405,12 +471,31 @@ fn build_chunk(
         ),
         None => Vec::new(),
     };
-    let built = build_units(&node.context.prover_key, &node.store, &append);
-    built
-        .map(|built| (built, day_counts))
-        .map_err(|error| match error {
-            // A large block is built in a temporary file.
-            StorageError::DiskFull(_) => node.record_write_failure(error),
-            _ => convert_storage_error(error),
-        })
+    let mut built = build_append(node, &append)?;
+    let revisions = Append {
+        batches: &revisions,
+        labels: Some(&revision_labels),
+        ..append
+    };
+    let mutations = (definition.is_mutable)
+        .then(|| mutation_prefix.build_mutations(node, state, (&append, revisions), &mut built));
+    Ok(BuiltChunk {
+        built,
+        day_counts,
+        mutations: mutations.transpose()?,
+    })
+}
+
+pub(super) fn build_append(node: &Node, append: &Append) -> Result<BuiltUnits, RpcError> {
+    // The signature makes this node a holder of the whole segment, not only of the new rows.
+    for unit in append.open_units {
+        node.store
+            .verify_unit(unit.content)
+            .map_err(convert_storage_error)?;
+    }
+    build_units(&node.context.prover_key, &node.store, append).map_err(|error| match error {
+        // A large block is built in a temporary file.
+        StorageError::DiskFull(_) => node.record_write_failure(error),
+        _ => convert_storage_error(error),
+    })
 }

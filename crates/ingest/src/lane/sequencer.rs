@@ -24,6 +24,7 @@ use super::{
     count_chunk_rows,
     queue::{BatchQueue, PendingSequences},
     replica::{SLOW_DELAY, SignedChunk, sign_chunk},
+    retractions::Retractions,
 };
 use crate::{batch::ChunkCapacity, node::Node};
 
@@ -115,11 +116,22 @@ impl Sequencer {
             None => (lane.head, lane.row_count, &no_sequences),
         };
         let capacity = ChunkCapacity::new(state, lane.table).ok()?;
-        let batches = active
-            .shared
-            .lock()
-            .queue
-            .select_batches(state, lane.table, sequences, capacity);
+        let mut selected = Retractions::default();
+        for (_, pending) in self
+            .pipeline
+            .back()
+            .iter()
+            .flat_map(|x| &x.chunk.end.mutations.pending)
+        {
+            selected.ids |= &pending.ids;
+        }
+        let batches = active.shared.lock().queue.select_batches(
+            state,
+            lane.table,
+            sequences,
+            capacity,
+            |x| selected.try_add(x),
+        );
         if batches.is_empty() {
             return None;
         }

@@ -104,11 +104,18 @@ pub(super) fn list_changed_segments(state: &State, record: &Record) -> Vec<Segme
     match record {
         Record::Append(certificate) => {
             let chunk = &certificate.message;
-            let (table, lane, bits) = (chunk.table, chunk.lane, geometry.row_bits(Level::Segment));
-            let indexes = chunk.first_row >> bits..=(chunk.first_row + chunk.count_rows()) >> bits;
-            indexes
-                .map(|index| SegmentId { table, lane, index })
-                .collect()
+            let (table, bits) = (chunk.table, geometry.row_bits(Level::Segment));
+            let list_segments = |unit: &tallyhouse_ledger::Unit| {
+                let (lane, first_row) = (unit.id.lane, unit.id.first_row);
+                [first_row, first_row.saturating_add(unit.row_count.into())].map(|row| SegmentId {
+                    table,
+                    lane,
+                    index: row >> bits,
+                })
+            };
+            let mut segments = Vec::from_iter(chunk.iter_all_units().flat_map(list_segments));
+            segments.dedup();
+            segments
         }
         Record::Complaint(vote) => {
             let lane = state.get_lane(vote.message.table, vote.message.lane);

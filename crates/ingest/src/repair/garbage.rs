@@ -30,7 +30,10 @@ pub(super) struct Garbage(BTreeMap<Digest, u64>);
 /// is too old to tell. A signature on such a chunk may exist even if this node has forgotten it.
 fn is_undecided(state: &State, origin: &Origin) -> bool {
     match state.get_lane(origin.table, origin.lane) {
-        Ok(lane) => origin.epoch >= lane.epoch && origin.end_row > lane.row_count,
+        Ok(lane) => {
+            let ordering = state.get_lane(origin.table, origin.lane.get_ordering_lane());
+            ordering.is_ok_and(|x| origin.epoch >= x.epoch) && origin.end_row > lane.row_count
+        }
         Err(_) => !state.is_table_dropped(origin.table),
     }
 }

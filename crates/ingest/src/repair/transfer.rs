@@ -79,7 +79,9 @@ pub(crate) async fn handle_fetch(
     };
     let segment = summary.origin.get_segment(state.genesis().geometry());
     let is_allowed = |peer| {
-        state.list_assigned_nodes(segment).contains(&peer) || state.is_read_replica(segment, peer)
+        state.list_assigned_nodes(segment).contains(&peer)
+            || state.is_read_replica(segment, peer)
+            || state.is_mutation_candidate(segment, peer)
     };
     if !peer.is_some_and(is_allowed) {
         return Err(RpcError::denied(format!(

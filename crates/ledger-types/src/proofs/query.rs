@@ -89,6 +89,8 @@ pub enum StateQuery {
     IndexRuns(TableId),
     /// `list_proposals` and `get_rebalancing`. From format 4 on.
     PendingMembershipChanges,
+    /// `check_privilege` for DELETE and UPDATE, `list_row_roots` and `get_row_root`. From format 4 on.
+    Mutation { table: TableId, requester: Identity },
 }
 
 impl StateQuery {
@@ -96,6 +98,12 @@ impl StateQuery {
     pub fn run_reads(&self, state: &impl StateReader) {
         match *self {
             Self::Totals => _ = state.get_totals(),
+            Self::Mutation { table, requester } => {
+                _ = (
+                    state.check_mutation_privilege(table, requester),
+                    state.list_row_roots(table),
+                )
+            }
             Self::Account(key) => _ = state.get_account(key),
             Self::Outcome(transaction) => _ = state.get_outcome(transaction),
             Self::Table(ref name) => _ = state.find_table(name),

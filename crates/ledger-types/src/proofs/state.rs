@@ -1,12 +1,12 @@
 //! Proofs of entries, of their absence and of complete groups: pruned copies of the state tree.
 
-use std::cell::Cell;
+use std::{cell::Cell, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Digest;
 
 use crate::{
-    Header, ProofError,
+    Header, ProofError, SegmentId,
     state::{
         entry::{Entry, Path, get_bit, hash_branch, hash_leaf},
         reader::EntrySource,
@@ -60,6 +60,37 @@ enum ProvenNode<'a> {
 
 impl StateProof {
     pub fn from_nodes(nodes: Vec<ProofNode>) -> Self {
+        Self { nodes }
+    }
+
+    /// Returns the part of a verified proof that shows the row roots of `segments`.
+    pub fn select_row_roots(&self, segments: &BTreeSet<SegmentId>) -> Self {
+        let is_selected = |entry: &Entry| matches!(*entry, Entry::RowRoots(table, (lane, index), _) if segments.contains(&SegmentId { table, lane, index }));
+        let mut nodes = Vec::new();
+        for node in &self.nodes {
+            let selected = match (node, nodes.as_slice()) {
+                (ProofNode::Entry(entry), _) if !is_selected(entry) => {
+                    ProofNode::Pruned(hash_leaf(&entry.compute_path(), &entry.compute_digest()))
+                }
+                (ProofNode::Neighbor(leaf), _) => {
+                    ProofNode::Pruned(hash_leaf(&leaf.path, &leaf.entry_digest))
+                }
+                (
+                    ProofNode::Branch { bit },
+                    [
+                        earlier @ ..,
+                        ProofNode::Pruned(left),
+                        ProofNode::Pruned(right),
+                    ],
+                ) => {
+                    let (digest, earlier_count) = (hash_branch(*bit, [left, right]), earlier.len());
+                    nodes.truncate(earlier_count);
+                    ProofNode::Pruned(digest)
+                }
+                _ => node.clone(),
+            };
+            nodes.push(selected);
+        }
         Self { nodes }
     }
 

@@ -6,8 +6,8 @@ use tallyhouse_primitives::{Digest, Geometry, Identity, Level, Signable, codec::
 use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
 use crate::{
-    DayCounts, FeedLink, LaneId, Rejection, SessionId, TableId, UnitId, ViewId, list_changed_units,
-    rejection::check_limit,
+    ChunkMutations, DayCounts, FeedLink, LaneId, Rejection, SessionId, TableId, UnitId, ViewId,
+    list_changed_units, rejection::check_limit,
 };
 
 pub const MAX_CHUNK_BATCHES: usize = 1_024;
@@ -27,6 +27,9 @@ pub const MAX_SESSION_LIFETIME_MS: u64 = 7 * 86_400_000;
 pub struct ChunkHeader {
     pub table: TableId,
     pub lane: LaneId,
+    /// Set exactly if the table is mutable.
+    #[serde(with = "Extension::<4>")]
+    pub mutations: Option<Box<ChunkMutations>>,
     pub epoch: u64,
     /// The digest of the lane's previous chunk, or zero for the first.
     pub parent: Digest,
@@ -174,18 +177,24 @@ impl ChunkHeader {
                 "the chunk or one of its batches has 0 rows, expected at least 1".into(),
             );
         }
+        let rows = (self.lane, self.first_row, self.count_rows());
+        Self::check_units(geometry, vector_count, rows, &self.units)
+    }
+
+    /// Checks that `units` are those of `row_count` new rows of `lane`, from `first_row` on.
+    pub fn check_units(
+        geometry: Geometry,
+        vector_count: usize,
+        (lane, first_row, row_count): (LaneId, u64, u64),
+        units: &[Unit],
+    ) -> Result<(), Rejection> {
+        let reject = |reason: String| Err(Rejection::InvalidInput(reason));
         let max_row_count = MAX_CHUNK_SEGMENTS * geometry.row_capacity(Level::Segment);
-        check_limit("the chunk's row count", self.count_rows(), max_row_count)?;
-        check_limit("the chunk's first_row", self.first_row, 1u64 << 62)?;
-        let end_row = self.first_row + self.count_rows();
-        let expected = Vec::from_iter(list_changed_units(
-            geometry,
-            self.lane,
-            self.first_row,
-            end_row,
-        ));
-        let actual = self
-            .units
+        check_limit("the chunk's row count", row_count, max_row_count)?;
+        check_limit("the chunk's first_row", first_row, 1u64 << 62)?;
+        let end_row = first_row + row_count;
+        let expected = Vec::from_iter(list_changed_units(geometry, lane, first_row, end_row));
+        let actual = units
             .iter()
             .map(|unit| (unit.id, u64::from(unit.row_count)));
         if !actual.eq(expected.iter().copied()) {
@@ -193,7 +202,7 @@ impl ChunkHeader {
                 "the chunk's units differ from the expected {expected:?}"
             ));
         }
-        for unit in &self.units {
+        for unit in units {
             if unit.commitments.len() != vector_count {
                 let actual = unit.commitments.len();
                 return reject(format!(

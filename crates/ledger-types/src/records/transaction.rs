@@ -213,6 +213,13 @@ pub enum Operation {
     Membership(
         #[serde(serialize_with = "Extension::<4>::serialize_variant")] Box<MembershipAction>,
     ),
+    /// As [`Self::CreateIndexedTable`], for a table whose rows can be deleted and updated.
+    CreateMutableTable {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        name: String,
+        replication: Replication,
+        schema: TableSchema,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -248,6 +255,10 @@ pub enum Privilege {
     Insert,
     Select,
     Aggregate,
+    #[serde(serialize_with = "Extension::<4>::serialize_unit_variant")]
+    Delete,
+    #[serde(serialize_with = "Extension::<4>::serialize_unit_variant")]
+    Update,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -255,6 +266,10 @@ pub enum Grant {
     Insert,
     Select,
     Aggregate(AggregateTerms),
+    #[serde(serialize_with = "Extension::<4>::serialize_unit_variant")]
+    Delete,
+    #[serde(serialize_with = "Extension::<4>::serialize_unit_variant")]
+    Update,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -291,7 +306,16 @@ impl Grant {
             Self::Insert => Privilege::Insert,
             Self::Select => Privilege::Select,
             Self::Aggregate(_) => Privilege::Aggregate,
+            Self::Delete => Privilege::Delete,
+            Self::Update => Privilege::Update,
         }
+    }
+}
+
+impl Privilege {
+    /// Returns whether only a mutable table has it.
+    pub fn is_mutation(self) -> bool {
+        matches!(self, Self::Delete | Self::Update)
     }
 }
 
@@ -310,6 +334,8 @@ impl fmt::Display for Privilege {
             Self::Insert => "INSERT",
             Self::Select => "SELECT",
             Self::Aggregate => "AGGREGATE",
+            Self::Delete => "DELETE",
+            Self::Update => "UPDATE",
         })
     }
 }

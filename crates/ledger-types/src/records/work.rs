@@ -33,9 +33,10 @@ impl Operation {
 
     fn estimate_work(&self, membership: &Membership) -> usize {
         let variable_work = match self {
-            Self::CreateTable { .. } | Self::CreateIndexedTable { .. } | Self::DropTable { .. } => {
-                TABLE_WORK
-            }
+            Self::CreateTable { .. }
+            | Self::CreateIndexedTable { .. }
+            | Self::CreateMutableTable { .. }
+            | Self::DropTable { .. } => TABLE_WORK,
             Self::SetRetention { .. } | Self::ChangeColumns { .. } => ALTERATION_WORK,
             // It may verify the keys of a whole cluster.
             Self::Membership(_) => ALTERATION_WORK,
@@ -66,8 +67,11 @@ impl Record {
                 .sum(),
             Self::Append(certificate) => {
                 let chunk = &certificate.message;
-                let day_count = chunk.day_counts.iter().map(|x| x.len()).sum::<usize>();
-                (chunk.batches.len() + chunk.day_counts.len()) * BATCH_WORK
+                let retracted = (chunk.mutations.iter()).flat_map(|x| x.retracted_counts.values());
+                let revised = (chunk.get_revisions().into_iter()).flat_map(|x| x.counts.values());
+                let counts = chunk.day_counts.iter().chain(retracted).chain(revised);
+                let day_count = counts.clone().map(|x| x.len()).sum::<usize>();
+                (chunk.batches.len() + counts.count()) * BATCH_WORK
                     + day_count / DAY_COUNTS_PER_WORK_UNIT
             }
             Self::GenerationChange(certificate) => match &certificate.message.action {

@@ -20,9 +20,9 @@ use super::{
 use crate::{
     Account, Contribution, Escrow, FinishedLoad, Generation, Grant, Grantee, Lane, LaneId,
     Liveness, Membership, Outcome, Privilege, Purchases, Rejection, Replication, Reservation,
-    Revenue, SegmentHolders, SegmentInterval, Session, SessionId, TableDefinition, TableHead,
-    TableId, TablePlacement, TableUsage, Totals, TransactionId, VersionReport, View, ViewId,
-    WriterRows,
+    Revenue, RowRoot, SegmentHolders, SegmentInterval, Session, SessionId, TableDefinition,
+    TableHead, TableId, TablePlacement, TableUsage, Totals, TransactionId, VersionReport, View,
+    ViewId, WriterRows,
 };
 
 pub type Path = [u8; 64];
@@ -164,6 +164,8 @@ define_collections! {
     /// The departing coordinators of a table with a noise key, and those that have since attested its
     /// secret. Deleted once `f + 2` active clusters have.
     NoiseHandovers: (), TableId => BTreeSet<NodeId>;
+    /// Of the segments of mutable tables, keyed by lane and segment index. From format 4 on.
+    RowRoots: TableId, (LaneId, u64) => RowRoot;
 }
 
 /// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.

@@ -106,6 +106,7 @@ impl Lane {
         let offset = match self.id {
             LaneId::Stream(index) => 1 + u64::from(index),
             LaneId::Late | LaneId::Generation(_) => 0,
+            LaneId::Retraction(_) | LaneId::Revision(_) => 1 + u64::from(LaneId::STREAM_SET_SIZE),
             // Among the first `f + 2` candidates, which are the usual signers of the whole group.
             LaneId::Bulk(index) => u64::from(index) % (self.candidates.len() as u64 / 2 + 1),
         };

@@ -4,7 +4,7 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
-use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
+use tallyhouse_primitives::{ClusterId, Identity, NodeId, codec::Extension};
 use tallyhouse_schema::CohortId;
 
 use super::{
@@ -15,9 +15,9 @@ use crate::{
     Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId,
     FingerprintPage, FinishedLoad, Generation, GenerationId, Genesis, Grant, Grantee, Lane, LaneId,
     LoadFingerprint, Membership, Privilege, Purchases, Rejection, Replication, Reservation,
-    Revenue, SegmentInterval, Session, SessionId, Table, TableHead, TableId, TableName,
-    TablePlacement, TableUsage, Totals, TransactionId, ValueReservation, ValueReservationId, View,
-    ViewId, WriterRows,
+    Revenue, RowRoot, SegmentId, SegmentInterval, Session, SessionId, Table, TableHead, TableId,
+    TableName, TablePlacement, TableUsage, Totals, TransactionId, ValueReservation,
+    ValueReservationId, View, ViewId, WriterRows,
 };
 
 /// The result of an executed transaction.
@@ -295,7 +295,8 @@ pub trait StateReader: EntrySource {
         Some((access, aggregate))
     }
 
-    /// Succeeds if `requester` owns `table` or has `privilege` on it. Reads what `get_access` does.
+    /// Succeeds if `requester` owns `table` or has `privilege` on it. Except for DELETE and UPDATE, it
+    /// reads what `get_access` does.
     fn check_privilege(
         &self,
         table: TableId,
@@ -309,6 +310,11 @@ pub trait StateReader: EntrySource {
             Privilege::Insert => access.can_insert,
             Privilege::Select => access.can_select,
             Privilege::Aggregate => access.is_owner || terms.is_some(),
+            Privilege::Delete | Privilege::Update => {
+                let has_grant =
+                    |grantee| self.get::<Grants>(&table, &(grantee, privilege)).is_some();
+                access.is_owner || has_grant(Grantee::Key(requester)) || has_grant(Grantee::Public)
+            }
         };
         match self.get::<TableDefinitions>(&(), &table) {
             Some(definition) if !is_allowed => Err(Rejection::MissingGrant {
@@ -318,6 +324,53 @@ pub trait StateReader: EntrySource {
             }),
             _ => Ok(()),
         }
+    }
+
+    fn is_mutable(&self, table: TableId) -> bool {
+        (self.get::<TableDefinitions>(&(), &table)).is_some_and(|x| x.is_mutable)
+    }
+
+    /// Succeeds if `requester` may delete or update rows of `table`, and so may read its own.
+    fn check_mutation_privilege(
+        &self,
+        table: TableId,
+        requester: Identity,
+    ) -> Result<(), Rejection> {
+        let update = self.check_privilege(table, requester, Privilege::Update);
+        update.or(self.check_privilege(table, requester, Privilege::Delete))
+    }
+
+    fn get_row_root(&self, segment: SegmentId) -> Option<RowRoot> {
+        (self.get::<RowRoots>(&segment.table, &(segment.lane, segment.index))).copied()
+    }
+
+    /// Returns each segment of a mutable table, with its holders and then the other nodes that may have it.
+    fn list_row_roots(&self, table: TableId) -> Vec<(SegmentId, RowRoot, Vec<NodeId>)> {
+        let describe_segment = |(key @ (lane, index), root)| {
+            let holders = self
+                .get::<Holders>(&table, &key)
+                .cloned()
+                .unwrap_or_default();
+            let mut others = holders.replicas;
+            if others.is_empty() {
+                others.extend(
+                    self.find_lane(table, lane)
+                        .into_iter()
+                        .flat_map(|x| x.candidates),
+                );
+            }
+            others.retain(|node| !holders.nodes.contains(node));
+            (
+                SegmentId { table, lane, index },
+                root,
+                [holders.nodes, others].concat(),
+            )
+        };
+        Vec::from_iter(
+            self.list::<RowRoots>(&table)
+                .into_iter()
+                .map(describe_segment),
+        )
     }
 
     /// Returns a lane that a record has named. Any other is in the state of [`Lane::new`].

@@ -18,6 +18,9 @@ pub const MAX_DICTIONARY_VALUES: u32 = (1 << 18) - 1;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableDefinition {
     pub name: TableName,
+    /// Whether rows can be deleted and updated. It never changes.
+    #[serde(with = "Extension::<4>")]
+    pub is_mutable: bool,
     pub schema: TableSchema,
     /// One for each statement that changed the columns, the oldest first.
     #[serde(with = "Extension::<4>")]
@@ -49,6 +52,9 @@ impl TableDefinition {
 /// One version of a table's content. Its digest is the table's commitment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableHead {
+    /// The stored rows of the retraction lanes.
+    #[serde(with = "Extension::<4>")]
+    pub retraction_count: u64,
     pub table: TableId,
     /// Absent in format 1. Read it with [`Self::get_format_version`].
     #[serde(with = "Extension::<2>")]
@@ -178,15 +184,16 @@ impl TableHead {
         FormatRules::new(self.get_format_version())
     }
 
-    /// Returns a number that rises with each saved row and each expiry, so that versions with the same
+    /// Returns a number that rises with each saved row, retraction and expiry, so that versions with the same
     /// number have the same live rows.
     pub fn count_changes(&self) -> u64 {
-        (self.retention.as_ref()).map_or(self.row_count, |x| x.change_count)
+        (self.retention.as_ref()).map_or(self.count_stored_rows(), |x| x.change_count)
     }
 
-    /// Includes the expired rows of units that have not been removed.
+    /// Includes deleted rows, their retractions, and the expired rows of units that have not been removed.
     pub fn count_stored_rows(&self) -> u64 {
-        (self.retention.as_ref()).map_or(self.row_count, Retention::count_stored_rows)
+        let row_count = (self.row_count).saturating_add(self.retraction_count.saturating_mul(2));
+        (self.retention.as_ref()).map_or(row_count, Retention::count_stored_rows)
     }
 
     /// Returns the retention of new rows.

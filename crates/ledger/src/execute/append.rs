@@ -1,11 +1,12 @@
 //! Append certificates and view backfills.
 
 use tallyhouse_primitives::{Level, NodeId};
+use tallyhouse_schema::CohortId;
 
 use super::{Executor, expiry::is_expired, runs::number_stream_segment};
 use crate::{
-    BatchInfo, Certificate, ChunkHeader, Lane, Rejection, Revenue, SESSION_RETENTION_MS, Session,
-    StateReader, TableId, Unit, ViewBackfill, ViewId,
+    BatchInfo, Certificate, ChunkHeader, Lane, LaneId, Rejection, Revenue, SESSION_RETENTION_MS,
+    Session, StateReader, TableId, Unit, ViewBackfill, ViewId,
     state::entry::{Contributions, Holders, Lanes, Revenues, RunAllocators, Sessions},
 };
 
@@ -61,13 +62,35 @@ impl Executor {
         }
         chunk.check_shape(geometry, self.state.get_content(table)?.vector_count.into())?;
         let mut revenue = self.load_revenue(table)?;
-        let (cohort, live_counts) = self.add_cohort_rows(chunk)?;
+        let (cohort, live_counts) = match chunk.lane {
+            LaneId::Retraction(cohort) => (cohort.into(), vec![0; chunk.batches.len()]),
+            LaneId::Stream(_) | LaneId::Late | LaneId::Bulk(_) => self.add_cohort_rows(chunk)?,
+            LaneId::Generation(_) | LaneId::Revision(_) => {
+                return Err(Rejection::UnknownLane(chunk.lane));
+            }
+        };
         for (batch, live_count) in chunk.batches.iter().zip(live_counts) {
             self.save_batch(chunk, batch, live_count, &revenue)?;
             revenue.row_count += live_count;
         }
         self.state.put::<Revenues>((), table, revenue);
-        for mut unit in chunk.units.iter().cloned() {
+        lane.head = chunk.compute_digest();
+        self.extend_lane(lane, chunk.count_rows(), &chunk.units, cohort, &signers)?;
+        self.apply_mutations(chunk, cohort, &signers)?;
+        self.schedule_numbering(table, chunk.lane.get_stream_set().is_none())
+    }
+
+    /// Appends `row_count` rows of `cohort` to `lane`. They are in `units`, which `signers` hold.
+    pub(super) fn extend_lane(
+        &mut self,
+        mut lane: Lane,
+        row_count: u64,
+        units: &[Unit],
+        cohort: CohortId,
+        signers: &[NodeId],
+    ) -> Result<(), Rejection> {
+        let (table, geometry) = (lane.table, self.genesis.geometry());
+        for mut unit in units.iter().cloned() {
             unit.column_days.set_cohort(cohort);
             let retention = self.state.get_retention(table);
             if unit.id.level == Level::Segment && retention.is_some_and(|x| is_expired(x, &unit)) {
@@ -76,13 +99,12 @@ impl Executor {
             self.save_unit(table, unit)?;
         }
         let mut segments = Vec::from_iter(
-            chunk
-                .units
+            units
                 .iter()
                 .map(|unit| unit.id.get_segment(geometry, table)),
         );
         segments.dedup();
-        lane.row_count += chunk.count_rows();
+        lane.row_count += row_count;
         for segment in segments {
             let is_sealed = segment != lane.get_open_segment(geometry);
             let mut number = None;
@@ -97,16 +119,15 @@ impl Executor {
             }
             let mut holders = self.state.get_reported_holders(segment);
             holders.number = number;
-            holders.nodes.clone_from(&signers);
+            holders.nodes = signers.to_vec();
             holders.lost.retain(|node| !signers.contains(node));
             if is_sealed {
                 self.place_segment(&mut holders, &lane, segment);
             }
             (self.state).put::<Holders>(table, (segment.lane, segment.index), holders);
         }
-        lane.head = chunk.compute_digest();
-        self.state.put::<Lanes>(table, chunk.lane, lane);
-        self.schedule_numbering(table, chunk.lane.get_stream_set().is_none())
+        self.state.put::<Lanes>(table, lane.id, lane);
+        Ok(())
     }
 
     fn save_batch(

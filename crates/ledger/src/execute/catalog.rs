@@ -107,6 +107,7 @@ impl Executor {
                 namespace: owner,
                 name: name.clone(),
             },
+            is_mutable: false,
             schema: schema.clone(),
             earlier_schemas: Vec::new(),
             created_at_ms: self.timestamp_ms,
@@ -181,6 +182,7 @@ impl Executor {
         state.remove_group::<ValueFingerprints>(&table);
         state.remove_group::<Lanes>(&table);
         state.remove_group::<Holders>(&table);
+        state.remove_group::<RowRoots>(&table);
         state.remove::<RunAllocators>(&(), &table);
         state.remove_group::<Reservations>(&table);
         state.remove_group::<ReservationCounts>(&table);
@@ -279,6 +281,12 @@ impl Executor {
         grant: &Grant,
     ) -> Result<(), Rejection> {
         let definition = self.check_owner(signer, table)?;
+        if grant.privilege().is_mutation() && !definition.is_mutable {
+            return Err(reject_input(format!(
+                "{} needs a table that was created with mutable = true",
+                grant.privilege()
+            )));
+        }
         if let Grant::Aggregate(terms) = grant {
             terms
                 .policy

@@ -6,7 +6,7 @@ use tallyhouse_primitives::Level;
 
 use super::Executor;
 use crate::{
-    StateReader, TableId, Unit,
+    LaneId, StateReader, TableId, Unit,
     state::entry::{Holders, Lanes, RunAllocators},
 };
 
@@ -19,6 +19,7 @@ impl Executor {
         is_selected: impl Fn(&Unit) -> bool,
     ) {
         let geometry = self.genesis.geometry();
+        // A revision lane follows its retraction lane.
         for mut lane in self.state.list_lanes(table) {
             let segment = lane.get_open_segment(geometry);
             if !(self.state.list_segment_units(segment).iter()).any(|unit| is_selected(unit)) {
@@ -35,6 +36,13 @@ impl Executor {
             lane.row_count = (segment.index + 1) << geometry.row_bits(Level::Segment);
             lane.epoch += 1;
             lane.complaints.clear();
+            if let LaneId::Revision(cohort) = lane.id
+                && let Some(mut ordering) = state.find_lane(table, LaneId::Retraction(cohort))
+            {
+                ordering.epoch += 1;
+                ordering.complaints.clear();
+                state.put::<Lanes>(table, ordering.id, ordering);
+            }
             state.put::<Lanes>(table, lane.id, lane);
         }
     }

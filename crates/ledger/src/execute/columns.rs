@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use tallyhouse_plan::{AggregatePolicy, Expr, ViewKind};
 use tallyhouse_primitives::{Digest, Identity};
-use tallyhouse_schema::{ColumnChange, ColumnIndex, Layout, Role, SchemaDelta, TableSchema};
+use tallyhouse_schema::{
+    ColumnChange, ColumnIndex, Layout, MAX_COLUMNS, Role, SchemaDelta, TableSchema,
+};
 
 use super::{Executor, catalog::reject_input};
 use crate::{
@@ -59,6 +61,14 @@ impl Executor {
         let schema = (changes.iter())
             .try_fold(old.clone(), |schema, x| schema.apply_change(x))
             .map_err(reject_input)?;
+        if definition.is_mutable {
+            // DELETE and UPDATE plan with the row id as one more column.
+            check_limit(
+                "a mutable table's column count",
+                schema.columns().len(),
+                MAX_COLUMNS - 1,
+            )?;
+        }
         self.check_grant_columns(table, &schema)?;
         self.release_view_columns(signer, table, old, &schema)?;
         self.keep_unlimited_dimension(table, old, &schema);
@@ -108,7 +118,7 @@ impl Executor {
             .list_items(&Grants::compute_prefix(&table));
         leaves.filter_map(|leaf| match Grants::match_entry(&leaf.entry)? {
             ((grantee, _), Grant::Aggregate(terms)) => Some((*grantee, &terms.policy)),
-            (_, Grant::Insert | Grant::Select) => None,
+            (_, Grant::Insert | Grant::Select | Grant::Delete | Grant::Update) => None,
         })
     }
 

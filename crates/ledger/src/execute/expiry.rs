@@ -9,7 +9,9 @@ use super::Executor;
 use crate::{
     Rejection, Retention, State, StateReader, TableId, Unit, WriterRows, get_utc_day,
     state::{
-        entry::{CohortWriters, Collection, Contributions, Holders, PendingExpiries, Revenues},
+        entry::{
+            CohortWriters, Collection, Contributions, Holders, PendingExpiries, Revenues, RowRoots,
+        },
         reader::EntrySource,
     },
 };
@@ -148,9 +150,18 @@ impl Executor {
                 x.get_open_segment(geometry) == unit.id.get_segment(geometry, table)
             })
         };
+        // The row tree of a closed segment needs all of its units.
+        let is_mutable = self.state.is_mutable(table);
+        let is_in_row_tree = |unit: &Unit| {
+            let units = || {
+                self.state
+                    .list_segment_units(unit.id.get_segment(geometry, table))
+            };
+            is_mutable && !units().iter().all(|x| is_expired(retention, x))
+        };
         let units = (self.state.get_content(table)?.iter_units_by_day())
             .take_while(|unit| Some(unit.days.last) < last_first_day)
-            .filter(|unit| is_expired(retention, unit) && !is_open(unit));
+            .filter(|unit| is_expired(retention, unit) && !is_open(unit) && !is_in_row_tree(unit));
         Ok(units.take(MAX_REMOVED_UNITS).cloned().collect())
     }
 
@@ -163,6 +174,7 @@ impl Executor {
         self.edit_content(table)?.remove_unit(unit.id);
         let segment = unit.id.get_segment(self.genesis.geometry(), table);
         if self.state.list_segment_units(segment).is_empty() {
+            (self.state).remove::<RowRoots>(&table, &(segment.lane, segment.index));
             (self.state).remove::<Holders>(&table, &(segment.lane, segment.index));
         }
         retention.removed_row_count += u64::from(unit.row_count);

@@ -100,6 +100,7 @@ impl Executor {
         Vec::from_iter(
             streams
                 .chain([LaneId::Late])
+                .chain(self.state.list_mutation_lanes(table))
                 .chain((0..bulk_count).map(LaneId::Bulk)),
         )
     }

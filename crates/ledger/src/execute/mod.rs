@@ -13,6 +13,7 @@ mod liveness;
 mod membership;
 mod metadata_recount;
 mod metadata_size;
+mod mutations;
 mod noise;
 mod numbering;
 mod payments;

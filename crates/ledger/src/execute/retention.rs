@@ -46,6 +46,15 @@ impl Executor {
         }
         let mut retention = match self.state.get_retention(table) {
             Some(retention) => retention.clone(),
+            // The ledger could not tell how many of the expiring rows had been deleted.
+            None if self.state.is_mutable(table)
+                && self.state.get_content(table)?.row_count > 0 =>
+            {
+                return Err(Rejection::InvalidInput(
+                    "a mutable table can get its first retention_days only before its first row"
+                        .into(),
+                ));
+            }
             None => self.create_undated_cohort(table)?,
         };
         let current = retention.get_current_cohort();
@@ -71,7 +80,7 @@ impl Executor {
         self.edit_content(table)?.retention = Some(retention);
         self.close_open_segments(table, |_| true);
         self.schedule_expiry(table);
-        Ok(())
+        self.create_mutation_lanes(table)
     }
 
     /// Puts all rows of a table that had no retention in cohort 0.

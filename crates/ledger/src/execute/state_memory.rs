@@ -121,6 +121,7 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         | Entry::Outcomes(..)
         | Entry::Lanes(..)
         | Entry::Holders(..)
+        | Entry::RowRoots(..)
         | Entry::Revenues(..)
         | Entry::NodeVersions(..)
         | Entry::Upgrades(..)
@@ -446,7 +447,9 @@ impl Executor {
         margin_percent: u64,
     ) -> Result<(), Rejection> {
         let (table, is_exempt) = match *operation {
-            Operation::CreateTable { .. } | Operation::CreateIndexedTable { .. } => {
+            Operation::CreateTable { .. }
+            | Operation::CreateIndexedTable { .. }
+            | Operation::CreateMutableTable { .. } => {
                 (TableId(self.state.get_totals().created_table_count), false)
             }
             Operation::Grant {

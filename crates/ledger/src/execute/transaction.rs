@@ -1,6 +1,7 @@
 //! User transactions: replay protection, outcomes and the dispatch of operations.
 
 use tallyhouse_primitives::{Identity, Signed};
+use tallyhouse_schema::TableSchema;
 
 use super::Executor;
 use crate::{
@@ -113,6 +114,23 @@ impl Executor {
         Ok(())
     }
 
+    fn create_indexed_table(
+        &mut self,
+        owner: Identity,
+        name: &String,
+        schema: &TableSchema,
+        indexes_measures: bool,
+        replication: Replication,
+    ) -> Result<TableId, Rejection> {
+        let table = TableId(self.state.get_totals().created_table_count);
+        self.create_table(owner, name, schema)?;
+        self.create_default_indexes(table, indexes_measures);
+        if replication != Replication::default() {
+            self.state.put::<Replications>((), table, replication);
+        }
+        Ok(table)
+    }
+
     pub(super) fn apply_operation(
         &mut self,
         signer: Identity,
@@ -128,14 +146,16 @@ impl Executor {
                 ref name,
                 replication,
                 ref schema,
+            } => self
+                .create_indexed_table(signer, name, schema, indexes_measures, replication)
+                .map(drop),
+            Operation::CreateMutableTable {
+                ref name,
+                replication,
+                ref schema,
             } => {
-                let table = TableId(self.state.get_totals().created_table_count);
-                self.create_table(signer, name, schema)?;
-                self.create_default_indexes(table, indexes_measures);
-                if replication != Replication::default() {
-                    self.state.put::<Replications>((), table, replication);
-                }
-                Ok(())
+                let table = self.create_indexed_table(signer, name, schema, true, replication)?;
+                self.enable_mutations(table)
             }
             Operation::DropTable { table } => self.drop_table(signer, table),
             Operation::AddDeposit { table, amount } => self.add_deposit(signer, table, amount),

@@ -24,15 +24,16 @@ pub(crate) struct TableContent {
     /// The same units, as is `units_by_day`.
     pub manifest: Trie<ManifestLeaf>,
     pub units_by_day: imbl::OrdMap<DayKey, Arc<Unit>>,
-    /// The stored rows, expired ones included.
+    /// As [`TableHead::count_stored_rows`].
     pub row_count: u64,
+    pub retraction_count: u64,
     pub retention: Option<Retention>,
     pub schema_digest: Option<Digest>,
     /// The full segments, by their [`Unit::number`].
     pub numbered_segments: imbl::OrdMap<u32, UnitId>,
     /// As [`TableHead::next_segment_number`].
     pub next_segment_number: u32,
-    /// The other full segments. Those of bulk lanes are last.
+    /// The other full segments, except those of retractions. Those of bulk lanes are last.
     pub unnumbered_segments: imbl::OrdSet<UnitId>,
 }
 
@@ -73,7 +74,10 @@ impl TableContent {
             self.remove_unit(id);
         }
         self.row_count += u64::from(unit.row_count);
-        if let Some(number) = unit.number {
+        if unit.id.lane.is_retraction() {
+            // Without a number it is in no generation, which would lose the sign of its rows.
+            self.retraction_count += u64::from(unit.row_count);
+        } else if let Some(number) = unit.number {
             self.numbered_segments.insert(number, unit.id);
             self.next_segment_number = self.next_segment_number.max(number.saturating_add(1));
         } else if unit.id.level == Level::Segment {
@@ -88,6 +92,9 @@ impl TableContent {
     pub fn remove_unit(&mut self, id: UnitId) -> Option<Arc<Unit>> {
         let unit = self.units.remove(&id)?;
         self.row_count -= u64::from(unit.row_count);
+        if id.lane.is_retraction() {
+            self.retraction_count -= u64::from(unit.row_count);
+        }
         match unit.number {
             Some(number) => _ = self.numbered_segments.remove(&number),
             None => _ = self.unnumbered_segments.remove(&id),
@@ -98,7 +105,8 @@ impl TableContent {
     }
 
     pub fn count_live_rows(&self) -> u64 {
-        (self.retention.as_ref()).map_or(self.row_count, |x| x.live_row_count)
+        let row_count = self.row_count.saturating_sub(2 * self.retraction_count);
+        (self.retention.as_ref()).map_or(row_count, |x| x.live_row_count)
     }
 
     pub fn build_head(
@@ -118,6 +126,7 @@ impl TableContent {
             version,
             previous,
             isolated_row_count: 0,
+            retraction_count: self.retraction_count,
             row_count: self.count_live_rows(),
             retention: self.retention.clone(),
             schema_digest: self.schema_digest,

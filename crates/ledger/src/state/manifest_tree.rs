@@ -11,7 +11,7 @@ use super::{
     },
     trie::{Content, Item, Node},
 };
-use crate::{LaneId, Unit};
+use crate::Unit;
 
 /// A subtree of fewer numbered segments computes its column digests on demand. Such segments rarely
 /// change, and a digest for each column of each node would take twice the memory of their commitments.
@@ -43,12 +43,7 @@ pub(crate) fn get_last_day(unit: &Unit) -> i32 {
 }
 
 pub(crate) fn compute_day_key(unit: &Unit) -> DayKey {
-    let (lane_kind, lane_index) = match unit.id.lane {
-        LaneId::Stream(index) => (0, index.into()),
-        LaneId::Late => (1, 0),
-        LaneId::Bulk(index) => (2, index),
-        LaneId::Generation(_) => (3, 0),
-    };
+    let (lane_kind, lane_index) = unit.id.lane.to_numbers();
     let mut key = [0; 15];
     key[..4].copy_from_slice(&get_last_day(unit).abs_diff(i32::MIN).to_be_bytes());
     key[4] = lane_kind;

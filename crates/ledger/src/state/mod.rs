@@ -199,11 +199,11 @@ impl State {
     /// Returns a lane of an existing table, in its initial state if no record has named it.
     pub fn get_lane(&self, table: TableId, lane: LaneId) -> Result<Lane, Rejection> {
         self.get_content(table)?;
-        if !self.genesis.has_lane(lane) {
-            return Err(Rejection::UnknownLane(lane));
+        match self.find_lane(table, lane) {
+            Some(stored) => Ok(stored),
+            None if self.genesis.has_lane(lane) => Ok(Lane::new(&self.genesis, table, lane)),
+            None => Err(Rejection::UnknownLane(lane)),
         }
-        let stored = self.find_lane(table, lane);
-        Ok(stored.unwrap_or_else(|| Lane::new(&self.genesis, table, lane)))
     }
 
     /// Returns the lanes of `table` that a record has named.
@@ -407,7 +407,12 @@ impl State {
     /// a certified chunk. The caller checks the sequence with [`Session::advance`](crate::Session),
     /// because it depends on pending chunks.
     pub fn check_batch(&self, table: TableId, batch: &BatchInfo) -> Result<(), Rejection> {
-        self.check_privilege(table, batch.writer, Privilege::Insert)?;
+        let privilege = match self.is_mutable(table) {
+            true => batch.session.get_privilege(),
+            false => Privilege::Insert,
+        };
+        self.check_privilege(table, batch.writer, privilege)?;
+
         if batch.feed.is_some() && !self.header.get_rules().has_feeds {
             return Err(Rejection::UnsupportedFormat {
                 required: FormatRules::find_first_version(|rules| rules.has_feeds),
@@ -428,7 +433,11 @@ impl State {
                 max_session_count,
             )?;
             let get_budget_bytes = || self.compute_memory_budget();
-            self.check_activity_capacity(table, batch.writer, Privilege::Insert, get_budget_bytes)?;
+            self.check_activity_capacity(table, batch.writer, privilege, get_budget_bytes)?;
+        }
+        // A full table must still allow deletions, which at most double its stored rows.
+        if privilege == Privilege::Delete {
+            return Ok(());
         }
         let usage = self.get_table_usage(table).unwrap_or_default();
         QuotaKind::Rows.check_limit(

@@ -337,6 +337,7 @@ impl Fixture {
             seed: [7; 32],
             batches: &[(writer, rows.clone())],
             block_hints: &[],
+            labels: None,
             block_prefix: &Default::default(),
         };
         let built = build_units(&KEY, &self.store, &append).unwrap();

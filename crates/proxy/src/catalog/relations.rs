@@ -45,6 +45,8 @@ impl TableDescription {
                 .push(match grant[2].to_string().as_str() {
                     "INSERT" => 'a',
                     "SELECT" => 'r',
+                    "UPDATE" => 'w',
+                    "DELETE" => 'd',
                     _ => 'g',
                 });
         }

@@ -73,6 +73,7 @@ class Answer:
     price: int
     proof_bytes: int
     verify_ms: float
+    affected_row_count: int | None
     _table: pa.Table = field(repr=False)
     _margins: list[list[float | None]] | None = field(repr=False)
     _saved_answer: SupportsBytes | bytes | None = field(repr=False, compare=False)
@@ -176,6 +177,7 @@ def build_answer(fields: dict[str, Any]) -> Answer:
         price=fields["price"],
         proof_bytes=fields["proof_bytes"],
         verify_ms=fields["verify_ms"],
+        affected_row_count=fields.get("affected_row_count"),
         _table=pa.ipc.open_stream(fields["rows"]).read_all(),
         _margins=fields["margins"],
         _saved_answer=fields["saved_answer"],

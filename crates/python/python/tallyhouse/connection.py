@@ -33,6 +33,8 @@ class Receipt:
     added_row_count: int
     skipped_row_count: int
     version: int
+    load_id: str | None = None
+    """Names the rows for DELETE and UPDATE, if the table is mutable."""
 
 
 def _resolve_profile(profile: PathArgument | None) -> PathArgument:

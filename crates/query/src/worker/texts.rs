@@ -171,7 +171,7 @@ impl Job for TextsJob {
         query: Arc<AdmittedQuery>,
         id: TextsId,
     ) -> Result<Arc<Self>, RpcError> {
-        if query.terms.is_some() {
+        if query.terms.is_some() || query.request.message.plan.group_keys.is_empty() {
             return Err(RpcError::denied("reading strings needs a SELECT grant"));
         }
         Ok(Arc::new(Self {

@@ -5,6 +5,7 @@ pub mod chain;
 pub mod health;
 pub mod ingest;
 pub mod membership;
+pub mod mutation;
 pub mod noise;
 pub mod payment;
 pub mod query;

@@ -387,7 +387,8 @@ fn find_sample_size(relation: &Relation) -> Option<u32> {
         return None;
     };
     let (table, row_count) = (&scan.table, u32::try_from(row_count.max(0)).ok()?);
-    if !table.get_rules().has_row_samples || table.access != Access::Select {
+    if !table.get_rules().has_row_samples || table.has_retractions || table.access != Access::Select
+    {
         return None;
     }
     // From format 3 on, an answer has the long texts of only as many rows as its plan names.

@@ -9,17 +9,18 @@ use sqlparser::{
 use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 
 use super::{
-    ReplicationOptions, normalize_identifier,
+    MutationStatement, ReplicationOptions, normalize_identifier,
     options::{Options, resolve_columns},
     retention::RETENTION_OPTION,
 };
 use crate::{
-    Datum, SqlState, SqlType,
+    Datum, SqlState, SqlType, TableInfo,
     bind::bind_type,
     error::{Result, bail},
     value::numeric,
 };
 
+pub const MUTABLE_OPTION: &str = "mutable";
 const WRITER_OPTION: &str = "writer_column";
 const ROLE_OPTIONS: [(&str, Role); 5] = [
     ("dimensions", Role::Dimension),
@@ -40,13 +41,22 @@ pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, Options)> {
         &[
             &role_names[..],
             &ReplicationOptions::NAMES,
-            &[RETENTION_OPTION],
+            &[RETENTION_OPTION, MUTABLE_OPTION],
         ]
         .concat(),
     )?;
     let schema = TableSchema::new(convert_columns(&definitions, &constraints, &options)?)
         .map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))?;
     Ok((schema, options))
+}
+
+/// Returns the option `mutable`, if a table with `schema` can have it.
+pub fn check_mutable(schema: &TableSchema, options: &Options) -> Result<bool> {
+    let is_mutable = options.get_value(MUTABLE_OPTION)?.unwrap_or(false);
+    if is_mutable {
+        MutationStatement::describe_target(&TableInfo::new(schema.clone()))?;
+    }
+    Ok(is_mutable)
 }
 
 /// Parses `name type [constraints] [WITH (role = 'name')]`.

@@ -103,6 +103,8 @@ impl GrantStatement {
             Ok(match privilege {
                 Privilege::Insert => Grant::Insert,
                 Privilege::Select => Grant::Select,
+                Privilege::Delete => Grant::Delete,
+                Privilege::Update => Grant::Update,
                 Privilege::Aggregate => Grant::Aggregate(apply_options(
                     current
                         .cloned()
@@ -159,14 +161,22 @@ pub(super) fn parse_target(
         match word.value.to_ascii_uppercase().as_str() {
             "INSERT" => privileges.extend([Privilege::Insert]),
             "SELECT" => privileges.extend([Privilege::Select]),
+            "DELETE" => privileges.extend([Privilege::Delete]),
+            "UPDATE" => privileges.extend([Privilege::Update]),
             "AGGREGATE" => privileges.extend([Privilege::Aggregate]),
             "ALL" if preposition == Keyword::FROM => {
                 let _ = parser.parse_keyword(Keyword::PRIVILEGES);
-                privileges.extend([Privilege::Insert, Privilege::Select, Privilege::Aggregate]);
+                privileges.extend([
+                    Privilege::Insert,
+                    Privilege::Select,
+                    Privilege::Aggregate,
+                    Privilege::Delete,
+                    Privilege::Update,
+                ]);
             }
             _ => bail!(
                 Unsupported,
-                "the privilege {word} is not supported; expected INSERT, SELECT or AGGREGATE"
+                "the privilege {word} is not supported; expected INSERT, UPDATE, DELETE, SELECT or AGGREGATE"
             ),
         }
     }

@@ -6,6 +6,7 @@ mod dialect;
 mod grant;
 mod index;
 mod insert;
+mod mutation;
 mod options;
 mod parser;
 mod replication;
@@ -20,6 +21,7 @@ pub use alter_columns::ColumnChanges;
 pub use grant::{GrantStatement, describe_options};
 pub use index::IndexDefinition;
 pub use insert::Insert;
+pub use mutation::MutationStatement;
 pub use parser::{
     MAX_STATEMENT_BYTES, normalize_identifier, parse_query_syntax, parse_statement,
     split_statements, tokenize,
@@ -36,6 +38,7 @@ pub enum Statement {
     CreateTable {
         table: TableName,
         schema: TableSchema,
+        is_mutable: bool,
         retention_days: Option<u16>,
         replication: ReplicationOptions,
         if_not_exists: bool,
@@ -60,6 +63,7 @@ pub enum Statement {
         changes: ColumnChanges,
     },
     Insert(Insert),
+    Mutation(MutationStatement),
     Grant(GrantStatement),
     Revoke {
         table: TableName,

@@ -10,7 +10,8 @@ use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::validate_name;
 
 use super::{
-    ColumnChanges, Insert, Query, ReplicationOptions, Statement, ViewOptions, create_table,
+    ColumnChanges, Insert, MutationStatement, Query, ReplicationOptions, Statement, ViewOptions,
+    create_table,
     dialect::{StrictDialect, correct_tokens},
     grant,
     options::Options,
@@ -229,6 +230,7 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
         let (schema, options) = create_table::parse_definition(parser)?;
         Statement::CreateTable {
             table,
+            is_mutable: create_table::check_mutable(&schema, &options)?,
             schema,
             retention_days: get_retention_days(&options)?,
             replication: ReplicationOptions::from_options(&options)?,
@@ -265,6 +267,10 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
         parse_drop_view(parser, ViewKind::Index)?
     } else if parser.parse_keywords(&[INSERT, INTO]) {
         Statement::Insert(Insert::parse(parser)?)
+    } else if parser.parse_keywords(&[DELETE, FROM]) {
+        Statement::Mutation(MutationStatement::parse(parser, sql, false)?)
+    } else if parser.parse_keyword(UPDATE) {
+        Statement::Mutation(MutationStatement::parse(parser, sql, true)?)
     } else if parser.parse_keyword(GRANT) {
         Statement::Grant(grant::parse_grant(parser)?)
     } else if parser.parse_keyword(REVOKE) {
@@ -306,10 +312,10 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
                 syntax,
                 sql: sql.into(),
             }),
-            ast::Statement::Update(_) | ast::Statement::Delete(_) | ast::Statement::Truncate(_) => {
+            ast::Statement::Truncate(_) => {
                 bail!(
                     Unsupported,
-                    "UPDATE, DELETE and TRUNCATE are not supported: tables are append-only; insert a retraction row"
+                    "TRUNCATE is not supported; use DROP TABLE, or DELETE on a mutable table"
                 )
             }
             other => bail!(
@@ -342,8 +348,18 @@ fn parse_alter_table(parser: &mut Parser) -> Result<Statement> {
         let changes = ColumnChanges::parse(parser)?;
         return Ok(Statement::AlterColumns { table, changes });
     }
-    let names = [&ReplicationOptions::NAMES[..], &[RETENTION_OPTION]].concat();
+    let names = [
+        &ReplicationOptions::NAMES[..],
+        &[RETENTION_OPTION, create_table::MUTABLE_OPTION],
+    ]
+    .concat();
     let options = Options::parse_after(parser, Keyword::SET, &names)?;
+    if options.get_text(create_table::MUTABLE_OPTION).is_some() {
+        bail!(
+            Unsupported,
+            "only CREATE TABLE can set mutable, so that writers know of it before they save rows"
+        );
+    }
     Ok(Statement::AlterTable {
         table,
         retention_days: get_retention_days(&options)?,

@@ -42,6 +42,7 @@ fn no_earlier_prefix_changes_the_units_of_a_chunk() {
                 seed: [7; 32],
                 batches: &batches,
                 block_hints: &[],
+                labels: None,
                 block_prefix,
             };
             build_units(&key, &store, &append).unwrap()

@@ -36,6 +36,7 @@ fn an_added_vector_is_zero_only_in_the_segments_of_a_run_that_lack_it() {
             seed: [7; 32],
             batches: &batches,
             block_hints: &[],
+            labels: None,
             block_prefix: &BlockPrefix::default(),
         };
         let built = build_units(&key, &store, &append).unwrap();

@@ -98,6 +98,7 @@ fn build_with_hints(
         seed: [7; 32],
         batches,
         block_hints,
+        labels: None,
         block_prefix: &Default::default(),
     };
     build_units(&KEY, store, &append)

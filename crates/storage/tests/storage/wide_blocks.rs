@@ -51,6 +51,7 @@ fn build_block(key: &ProverKey, store: &Store) -> usize {
             seed: [7; 32],
             batches: &[(Identity([0; 32]), rows.unwrap())],
             block_hints: &[],
+            labels: None,
             block_prefix: &Default::default(),
         };
         let built = build_units(key, store, &append).unwrap();

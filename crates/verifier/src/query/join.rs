@@ -12,14 +12,18 @@ use super::{CircuitInputs, CompiledQuery};
 
 impl CircuitInputs<'_> {
     /// Rounds the dictionaries' lengths, as [`QueryCircuit::new`] does, if the plan is then valid.
-    pub(super) fn build_join_circuit(&self, right: &Self) -> Result<QueryCircuit, CircuitError> {
+    pub(super) fn build_join_circuit(
+        &self,
+        plan: &QueryPlan,
+        right: &Self,
+    ) -> Result<QueryCircuit, CircuitError> {
         let build_circuit = |round: fn(u32) -> u32| {
             let bounds = [self, right].map(|side| {
                 let get_max_code = |x| round(side.max_codes.get(&x).copied().unwrap_or_default());
                 TableBounds::new(side.schema, get_max_code, Some(side.days))
             });
             let schemas = [self.schema, right.schema];
-            QueryCircuit::for_join(self.geometry, self.plan, schemas, bounds.each_ref())
+            QueryCircuit::for_join(self.geometry, plan, schemas, bounds.each_ref())
         };
         build_circuit(round_code_limit).or_else(|_| build_circuit(std::convert::identity))
     }

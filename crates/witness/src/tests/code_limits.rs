@@ -28,6 +28,7 @@ fn build_limited_statement(
     rollup: Option<&Rollup>,
 ) -> Result<PieceStatement, CircuitError> {
     let units = Vec::from_iter(table.units.iter().map(|unit| RowSet {
+        is_retraction: false,
         level: unit.level,
         row_count: unit.row_count as usize,
         facts: RowFacts::default(),

@@ -65,6 +65,8 @@ pub struct TestTable {
     pub format_version: u16,
     /// Those of every piece.
     pub windows: Option<RankWindows>,
+    /// Set if each unit with an odd index has retractions.
+    pub live_rows: Option<Vec<EncodedRows>>,
 }
 
 /// How a prover deviates in [`TestTable::check_query`].
@@ -120,6 +122,7 @@ impl TestTable {
             forced_classes: Vec::new(),
             format_version: FORMAT_VERSION,
             windows: None,
+            live_rows: None,
         }
     }
 
@@ -131,16 +134,28 @@ impl TestTable {
 
     pub fn compile_query(&self, plan: &QueryPlan) -> Result<QueryCircuit, CircuitError> {
         let get_max_code = |column| self.dictionaries.get(&column).map_or(0, |x| x.len());
-        QueryCircuit::new(GEOMETRY, plan, &self.schema, get_max_code, None).map(|query| {
-            query
-                .with_format_version(self.format_version)
-                .with_noise_key(Some(*NOISE_KEY))
-        })
+        let compile = |plan: &QueryPlan| {
+            QueryCircuit::new(GEOMETRY, plan, &self.schema, get_max_code, None).map(|query| {
+                query
+                    .with_format_version(self.format_version)
+                    .with_noise_key(Some(*NOISE_KEY))
+            })
+        };
+        match self.live_rows {
+            Some(_) => compile(&plan.replace_extremes())?.with_retractions(),
+            None => compile(plan),
+        }
     }
 
     pub fn execute_reference(&self, plan: &QueryPlan) -> QueryResult {
         let generator = NoiseGenerator::new(&NOISE_KEY, NOISE_SECRET.derive_value());
-        execute_with_noise(plan, &self.schema, &self.rows, &generator).unwrap()
+        execute_with_noise(
+            plan,
+            &self.schema,
+            self.live_rows.as_ref().unwrap_or(&self.rows),
+            &generator,
+        )
+        .unwrap()
     }
 
     /// Builds a statement whose commitments are placeholders.
@@ -149,6 +164,10 @@ impl TestTable {
             assert!(query.list_vectors().contains(&vector));
             Some(CompressedPoint([(units.start + unit) as u8; 48]))
         };
+        if self.live_rows.is_some() {
+            let sets = Vec::from_iter(units.clone().map(|index| self.describe_signed_unit(index)));
+            return (query.build_bounded_statement(&sets, |_| None, get_commitment)).unwrap();
+        }
         (query.build_statement(&self.units[units.clone()], get_commitment)).unwrap()
     }
 

@@ -116,6 +116,7 @@ fn a_code_limit_holds_for_the_rows_of_every_share() {
     ]);
     let query = table.compile_query(&build_plan(PORT, &[Sum])).unwrap();
     let units = Vec::from_iter(table.units.iter().map(|unit| RowSet {
+        is_retraction: false,
         level: unit.level,
         row_count: unit.row_count as usize,
         facts: RowFacts::default(),

@@ -22,7 +22,7 @@ fn build_wide_table() -> TestTable {
 }
 
 /// Checks each range of the changed cuts without cryptography, and returns the results.
-fn check_ranges(
+pub fn check_ranges(
     table: &TestTable,
     plan: &QueryPlan,
     range_count: usize,
@@ -71,6 +71,7 @@ fn check_cheating_ranges(
                 && (exceeds(row_count, key_bytes - 1) || plan.group_keys.is_empty())
             || query.contributors.is_some()
             || query.key_indexes.is_some()
+            || query.has_retractions
     );
     if pieces.iter().all(|piece| piece.count_cells() == 0) {
         return Ok(Vec::new());

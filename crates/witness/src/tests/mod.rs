@@ -23,6 +23,7 @@ mod protocol;
 mod range_aliases;
 mod reductions;
 mod released_programs;
+mod retractions;
 mod secrets;
 mod shard_audits;
 mod shipments;

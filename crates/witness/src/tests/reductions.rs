@@ -25,7 +25,7 @@ use crate::{
 
 /// Checks every reduction of `plan` with the changed cuts, and then the final step, without
 /// cryptography. `tamper` applies to all ranges.
-fn check_reductions(
+pub fn check_reductions(
     table: &TestTable,
     plan: &QueryPlan,
     range_count: usize,

@@ -97,6 +97,7 @@ impl Recorder {
             let level = self.pick(&[Level::Page, Level::Block, Level::Segment]);
             let outcome = self.pick(&[FilterOutcome::Passes, FilterOutcome::PassesUnlessNull]);
             RowSet {
+                is_retraction: false,
                 level,
                 row_count: self.geometry.row_capacity(level) - self.pick(&[0, 0, 0, 100]),
                 facts: RowFacts {

@@ -40,6 +40,7 @@ impl QueryCircuit {
         get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
     ) -> Result<PieceStatement, CircuitError> {
         let to_row_set = |unit: &UnitInfo| RowSet {
+            is_retraction: false,
             level: unit.level,
             row_count: unit.row_count as usize,
             facts: self.describe_days(unit.days),

@@ -1,0 +1,197 @@
+//! The ids of the rows that a lane has retracted. A replica signs no second retraction of a row.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use roaring::RoaringTreemap;
+use tallyhouse_ledger::{
+    Lane, LaneId, MAX_RETRACTED_WRITERS, Rejection, SegmentId, State, StateReader, TableId,
+};
+use tallyhouse_primitives::Level;
+use tallyhouse_rpc::RpcError;
+use tallyhouse_storage::{BatchRows, RowLabel, list_writer_codes};
+
+use super::ActiveLane;
+use crate::{
+    batch::find_first_day,
+    node::{Node, convert_storage_error},
+    repair::{Purpose, download_units},
+};
+
+/// The rows that a batch or a chunk retracts.
+#[derive(Clone, Default)]
+pub(super) struct Retractions {
+    pub ids: RoaringTreemap,
+    /// At least the number of writers of those rows.
+    writer_count: usize,
+    /// The earliest day of the rows of a batch.
+    pub first_day: i32,
+}
+
+/// The saved retractions of the lanes of which this node is a candidate. They are rebuilt from the
+/// lanes' units, and never stored.
+#[derive(Default)]
+pub(crate) struct RetractionCache(Mutex<BTreeMap<(TableId, LaneId), SharedRetractions>>);
+
+/// Locked while it is extended.
+type SharedRetractions = Arc<tokio::sync::Mutex<SavedRetractions>>;
+pub(super) type RetractionGuard = tokio::sync::OwnedMutexGuard<SavedRetractions>;
+
+#[derive(Default)]
+pub(super) struct SavedRetractions {
+    /// Has each unexpired row that one of the lane's first `row_count` rows retracts.
+    pub ids: RoaringTreemap,
+    row_count: u64,
+}
+
+impl Retractions {
+    pub fn new(labels: &[RowLabel], writer_count: usize) -> Result<Self, RpcError> {
+        if writer_count > MAX_RETRACTED_WRITERS {
+            return Err(RpcError::invalid(format!(
+                "the rows have {writer_count} writers, expected at most {MAX_RETRACTED_WRITERS}"
+            )));
+        }
+        let mut ids = RoaringTreemap::new();
+        match labels
+            .iter()
+            .filter_map(|x| x.source)
+            .all(|id| ids.insert(id.0))
+        {
+            true => Ok(Self {
+                ids,
+                writer_count,
+                ..Self::default()
+            }),
+            false => Err(RpcError::invalid("a row is retracted twice")),
+        }
+    }
+
+    pub fn from_batch(state: &State, table: TableId, batch: &BatchRows) -> Result<Self, RpcError> {
+        if batch.labels.first().is_none_or(|x| x.source.is_none()) {
+            return Ok(Self::default());
+        }
+        let table = state
+            .get_table(table)
+            .ok_or(Rejection::UnknownTable(table))?;
+        let writer_count = list_writer_codes(&batch.rows, &table.definition.schema).len();
+        Ok(Self {
+            first_day: find_first_day(&table, batch),
+            ..Self::new(&batch.labels, writer_count)?
+        })
+    }
+
+    pub fn check_disjoint(&self, retracted: &RoaringTreemap) -> Result<(), Rejection> {
+        (self.ids.is_disjoint(retracted).then_some(())).ok_or(Rejection::RowRetracted)
+    }
+
+    /// Adds `batch` and returns true if one chunk can have both.
+    pub fn try_add(&mut self, batch: &Self) -> bool {
+        let fits = self.writer_count + batch.writer_count <= MAX_RETRACTED_WRITERS
+            && self.ids.is_disjoint(&batch.ids);
+        if fits {
+            self.ids |= &batch.ids;
+            self.writer_count += batch.writer_count;
+        }
+        fits
+    }
+}
+
+impl SavedRetractions {
+    /// Adds the rows of `lane` in `state`, and downloads the units that this node lacks.
+    async fn extend_ids(
+        &mut self,
+        node: &Node,
+        state: &State,
+        lane: &Lane,
+    ) -> Result<(), RpcError> {
+        let bits = state.genesis().geometry().row_bits(Level::Segment);
+        while self.row_count < lane.row_count {
+            let (table, index) = (lane.table, self.row_count >> bits);
+            let mut units = state.list_segment_units(SegmentId {
+                table,
+                lane: lane.id,
+                index,
+            });
+            units.retain(|x| x.id.first_row + u64::from(x.row_count) > self.row_count);
+            download_units(node, table, &units, Purpose::Append).await?;
+            let store = node.store.clone();
+            let read_ids = move || {
+                let mut ids = store
+                    .list_retracted_ids(&units)
+                    .map_err(convert_storage_error)?;
+                ids.sort_unstable();
+                Ok::<_, RpcError>(RoaringTreemap::from_iter(ids.iter().map(|id| id.0)))
+            };
+            self.ids |= node.executor.run_blocking(read_ids).await?;
+            self.row_count = lane.row_count.min((index + 1) << bits);
+        }
+        Ok(())
+    }
+}
+
+impl RetractionCache {
+    fn get_entry(&self, lane: &Lane) -> SharedRetractions {
+        self.0
+            .lock()
+            .entry((lane.table, lane.id))
+            .or_default()
+            .clone()
+    }
+
+    /// Releases the lanes of which `node` is no candidate in `state`.
+    pub fn remove_unassigned(&self, node: &Node, state: &State) {
+        (self.0.lock())
+            .retain(|(table, id), _| super::get_assigned_lane(node, state, *table, *id).is_ok());
+    }
+}
+
+/// Returns at least the retractions of `lane` in `state`.
+pub(super) async fn load_saved_retractions(
+    node: &Node,
+    state: &State,
+    lane: &Lane,
+) -> Result<RetractionGuard, RpcError> {
+    let mut saved = node.retractions.get_entry(lane).lock_owned().await;
+    saved.extend_ids(node, state, lane).await?;
+    Ok(saved)
+}
+
+impl ActiveLane {
+    /// Removes the queued batches with a retracted or expired row. Returns false, and does nothing, until this
+    /// node knows exactly the retractions of `lane` in `state`, against which the queue has been pruned.
+    pub(super) fn remove_conflicts(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        state: &Arc<State>,
+        lane: &Lane,
+    ) -> bool {
+        if !lane.id.is_retraction() {
+            return true;
+        }
+        let Ok(mut saved) = node.retractions.get_entry(lane).try_lock_owned() else {
+            return false;
+        };
+        if saved.row_count < lane.row_count {
+            let (active, owner, state, lane) =
+                (self.clone(), node.clone(), state.clone(), lane.clone());
+            node.spawn_task(async move {
+                let result = saved.extend_ids(&owner, &state, &lane).await;
+                drop(saved);
+                match result {
+                    Ok(()) => active.change.notify_waiters(),
+                    Err(error) => tracing::debug!(%error, "cannot read the saved retractions"),
+                }
+            });
+            return false;
+        }
+        let is_current = saved.row_count == lane.row_count;
+        if is_current {
+            let first_day = state.get_first_retractable_day(lane.table, lane.id);
+            self.shared
+                .lock()
+                .queue
+                .remove_conflicts(|x| x.first_day >= first_day && x.ids.is_disjoint(&saved.ids));
+        }
+        is_current
+    }
+}
