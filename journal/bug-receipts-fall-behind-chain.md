@@ -10,4 +10,8 @@ Found by an independent tester of the core (a model).
 
 **Test.** `receipts_keep_up_with_the_chain_over_a_long_round_trip`.
 
-**Cost.** The receipts of skipped blocks name a later version, with `is_first_version` false.
+**The first fix lost information.** The receipts of skipped blocks named a later version, with `is_first_version` false. An overloaded machine also delays receipts by 2 s, and the benchmark's checker cannot determine the rows of the versions in between. Two benchmark tests failed with undetermined answers although every write had succeeded.
+
+**Second fix.** After the latest block, the writer requests the receipt of each skipped batch concurrently: one more round trip, and at most one request for each unsaved batch. Test: `late_receipts_name_the_first_version_of_each_batch`.
+
+Reading the code showed a second cause. A receipt request had the `min_height` of the newest batch, which a dictionary registration can raise above the block that saved an earlier batch. It now has the height of the previous receipt.

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use tallyhouse_ledger::{Header, Lane, ProvenState, Rejection, StateReader, TableHead};
 use tallyhouse_rpc::messages::ingest::{GetReceipt, ReceiptProof};
 
@@ -90,6 +91,34 @@ pub(crate) async fn fetch_receipt(
     fetch_recent_receipt(session, request, hedge_delay, 0).await
 }
 
+/// Returns the receipts of the blocks before `latest` that saved the `max_batch_count` batches from
+/// `request.saved_count` on, ordered by height. The requests are concurrent, so they take one round
+/// trip. A failed one is omitted, because `latest` already proves that its batch is saved.
+pub(super) async fn fetch_skipped_receipts(
+    session: &Session,
+    request: GetReceipt,
+    hedge_delay: Duration,
+    latest: &ProvenSession,
+    max_batch_count: usize,
+) -> Vec<ProvenSession> {
+    let end = (latest.parent_saved_count).unwrap_or(latest.mark.next_sequence);
+    let sequences = (request.saved_count..end).take(max_batch_count);
+    let calls = sequences.map(|saved_count| {
+        fetch_receipt(
+            session,
+            GetReceipt {
+                saved_count,
+                ..request
+            },
+            hedge_delay,
+        )
+    });
+    let mut receipts = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+    receipts.retain(|receipt| receipt.header.height < latest.header.height);
+    receipts.sort_by_key(|receipt| receipt.header.height);
+    receipts
+}
+
 /// As [`fetch_receipt`], for a header whose timestamp is at least `min_timestamp_ms`.
 pub(super) async fn fetch_recent_receipt(
     session: &Session,
@@ -119,7 +148,7 @@ pub(super) async fn fetch_recent_receipt(
                 ))
             } else if has_new_batches
                 && is_exact_required
-                && proven.parent_saved_count != Some(request.saved_count)
+                && (proven.parent_saved_count).is_none_or(|count| count > request.saved_count)
             {
                 has_inexact_receipt.store(true, Ordering::Relaxed);
                 Err(ClientError::unavailable(

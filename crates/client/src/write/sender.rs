@@ -34,11 +34,13 @@ use tokio::{
 use super::{
     encoder::PackedBatch,
     outcome::{BatchFailure, BatchOutcome, BatchReceipt},
-    receipt::{ProvenSession, SessionMark, fetch_receipt, fetch_recent_receipt},
+    receipt::{
+        ProvenSession, SessionMark, fetch_receipt, fetch_recent_receipt, fetch_skipped_receipts,
+    },
     uploads::{Upload, Uploads},
     window::{CongestionWindow, WindowSlot},
 };
-use crate::ClientError;
+use crate::{ClientError, session::READ_HEDGE_DELAY};
 
 /// The limits on the batches that are sent ahead of the last saved one.
 const MAX_WINDOW_BATCHES: usize = 256;
@@ -56,7 +58,7 @@ const MAX_PROBE_QUEUE_TIME: Duration = Duration::from_secs(2);
 /// A sequencer whose header is older is probably cut off from the validators.
 const MAX_SEQUENCER_LAG_MS: u64 = 3_000;
 /// A receipt covers one block, so a node whose round trip exceeds the block interval falls behind.
-/// Beyond this lag the session skips to the latest block.
+/// Beyond this lag the session fetches the latest block, and then all skipped ones concurrently.
 const MAX_RECEIPT_LAG_MS: i64 = 2_000;
 
 /// The timing of a session's calls.
@@ -217,7 +219,8 @@ struct Acceptance {
 enum Event {
     /// The congestion window has room for the `waiting` request.
     Slot(WindowSlot),
-    Receipt(Result<Box<ProvenSession>, ClientError>),
+    /// A receipt, after those of the blocks that it skips.
+    Receipt(Result<(Vec<ProvenSession>, Box<ProvenSession>), ClientError>),
     /// Whether `node`, the recipient in `epoch`, has answered with a recent header.
     Probe {
         node: NodeId,
@@ -327,6 +330,10 @@ impl SessionTask {
         }
     }
 
+    fn get_max_unsaved_count(&self) -> usize {
+        (self.config.window.as_ref()).map_or(MAX_WINDOW_BATCHES, |_| MAX_LOAD_WINDOW_BATCHES)
+    }
+
     async fn run(mut self, mut requests: mpsc::UnboundedReceiver<Request>) {
         let Err(cause) = self.save_batches(&mut requests).await else {
             return;
@@ -366,13 +373,8 @@ impl SessionTask {
                 .iter()
                 .map(|entry| entry.batch.rows.len())
                 .sum();
-            let max_count = self
-                .config
-                .window
-                .as_ref()
-                .map_or(MAX_WINDOW_BATCHES, |_| MAX_LOAD_WINDOW_BATCHES);
             let has_room = self.waiting.is_none()
-                && self.unsaved.len() < max_count
+                && self.unsaved.len() < self.get_max_unsaved_count()
                 && byte_count < MAX_WINDOW_BYTES;
             tokio::select! {
                 biased;
@@ -673,13 +675,8 @@ impl SessionTask {
             ..
         } = self.config.clone();
         let catch_up_timestamp_ms = self.catch_up_timestamp_ms.take();
-        let (hedge_delay, wait) = match &self.proven {
-            Some(_) if catch_up_timestamp_ms.is_none() => (
-                self.get_pacing().receipt_hedge_delay,
-                self.get_pacing().receipt_wait,
-            ),
-            _ => (crate::session::READ_HEDGE_DELAY, Duration::ZERO),
-        };
+        let (pacing, max_batch_count) = (self.get_pacing(), self.get_max_unsaved_count());
+        let proven_height = self.proven.as_ref().map(|proven| proven.header.height);
         let request = GetReceipt {
             table,
             lane,
@@ -687,19 +684,39 @@ impl SessionTask {
             session,
             saved_count: self.mark.next_sequence,
             epoch: self.proven.as_ref().map_or(0, |proven| proven.lane.epoch),
-            min_height: self.min_height,
-            wait_ms: wait.as_millis() as u32,
+            // A later batch can raise `self.min_height` above the block that saved an earlier one.
+            min_height: proven_height.unwrap_or(self.min_height),
+            wait_ms: pacing.receipt_wait.as_millis() as u32,
+        };
+        let latest_request = GetReceipt {
+            wait_ms: 0,
+            ..request
+        };
+        let hedge_delay = pacing.receipt_hedge_delay;
+        let receipts = async move {
+            let mut skipped = Vec::new();
+            let proven = if let Some(time_ms) = catch_up_timestamp_ms {
+                let latest =
+                    fetch_recent_receipt(&client, latest_request, READ_HEDGE_DELAY, time_ms)
+                        .await?;
+                skipped =
+                    fetch_skipped_receipts(&client, request, hedge_delay, &latest, max_batch_count)
+                        .await;
+                latest
+            } else if proven_height.is_some() {
+                fetch_receipt(&client, request, hedge_delay).await?
+            } else {
+                fetch_receipt(&client, latest_request, READ_HEDGE_DELAY).await?
+            };
+            Ok((skipped, Box::new(proven)))
         };
         self.is_fetching = true;
         self.calls.push(Box::pin(async move {
-            let result = match catch_up_timestamp_ms {
-                Some(time_ms) => fetch_recent_receipt(&client, request, hedge_delay, time_ms).await,
-                None => fetch_receipt(&client, request, hedge_delay).await,
-            };
+            let result = receipts.await;
             if result.is_err() {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
-            Event::Receipt(result.map(Box::new))
+            Event::Receipt(result)
         }));
     }
 
@@ -788,7 +805,11 @@ impl SessionTask {
             Event::Receipt(Err(error)) => {
                 (self.is_fetching, self.last_errors.lock().receipt) = (false, Some(error))
             }
-            Event::Receipt(Ok(proven)) => {
+            Event::Receipt(Ok((skipped, proven))) => {
+                for receipt in skipped {
+                    self.proven = Some(Box::new(receipt));
+                    self.report_saved_batches()?;
+                }
                 proven.get_head()?;
                 self.record_receipt_age(&proven);
                 if current_epoch != Some(proven.lane.epoch) {

@@ -276,6 +276,23 @@ async fn receipts_keep_up_with_the_chain_over_a_long_round_trip() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn late_receipts_name_the_first_version_of_each_batch() {
+    let mut fixture = Fixture::start(4, 1).await;
+    fixture.delay_requests(|_, method| {
+        Duration::from_millis(400) * u32::from(method == GetReceipt::METHOD)
+    });
+    let writer = TableWriter::open(&fixture.session, &fixture.name, Duration::from_secs(600));
+    let writer = &fixture.network.run_until(writer).await.unwrap();
+    let writes = (0..100).map(|index| async move {
+        sleep(Duration::from_millis(100 * index)).await;
+        writer.write_rows(build_rows(10)).await.unwrap()
+    });
+    let receipts = fixture.network.run_until(join_all(writes)).await.concat();
+    let exact_receipts = receipts.iter().filter(|receipt| receipt.is_first_version);
+    assert_eq!(exact_receipts.count(), 100);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_size_of_a_batch_does_not_prolong_the_wait_for_a_silent_sequencer() {
     let mut fixture = Fixture::start(4, 1).await;
     fixture.create_text_table().await;
