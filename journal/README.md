@@ -5,6 +5,7 @@ Each file records one decision or one bug: the problem, the options with their m
 ## Decisions and measurements
 
 - [Scans for ad hoc queries](ad-hoc-scans.md)
+- [The points and batches of a wide answer](answer-points.md)
 - [Automatic views](automatic-views.md)
 - [The baseline](baseline.md)
 - [The benchmark's oracle and driver](benchmark.md)
@@ -19,12 +20,15 @@ Each file records one decision or one bug: the problem, the options with their m
 - [The credit window](credit-window.md)
 - [Day bounds on every date](day-bounds.md)
 - [The order of one key's answers](delivery-order.md)
+- [Deriving the views of a large load](derivation-roofline.md)
 - [Differencing](differencing.md)
+- [Cheaper distinct counts of texts](distinct-counts.md)
 - [The recovered engine against release 0.3.0](engine-recovery-benchmarks.md)
 - [Recovering 8de29e5](engine-recovery.md)
 - [Fault testing of format 4](fault-testing-format-4.md)
 - [Fault testing of streamed answers, runs, noise and the lifecycle](fault-testing-streams-and-lifecycle.md)
 - [Fault testing](fault-testing.md)
+- [Exactly-once feeds](feeds.md)
 - [Files that were misread without an error](file-formats.md)
 - [The fixed cost of a query](fixed-costs.md)
 - [Format 2: evolving types, migration and upgrades](format-2.md)
@@ -34,6 +38,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Merged generations](generations.md)
 - [Answering buyers' SQL under an aggregate grant](grant-coverage.md)
 - [Ingest: content-addressed units, one recovery path, and congestion control](ingest.md)
+- [Joins on hidden keys](joins.md)
+- [One piece for each cluster](joint-pieces.md)
 - [Known bugs: what became of the suspected ones](known-bugs.md)
 - [Ledger: authenticated state, manifest and placement](ledger.md)
 - [What the code assumes of its libraries](library-assumptions.md)
@@ -41,10 +47,13 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A manifest that follows what the query reads](manifest.md)
 - [Indexes on measures](measure-indexes.md)
 - [Scheduling by measured speed](measured-speed.md)
+- [Changing the members of a running network](membership-changes.md)
 - [Membership and placement in the signed state](membership-state.md)
 - [One memory pool](memory-pool.md)
+- [Merging the extremes of many pieces](merged-extremes.md)
 - [The memory that a message can take](message-memory.md)
 - [Multi-scalar multiplication](msm.md)
+- [DELETE and UPDATE](mutations.md)
 - [Review of the proved noise](noise-review.md)
 - [Proved noise](noise.md)
 - [The states of a payment](payment-states.md)
@@ -73,12 +82,14 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Security review](security-review.md)
 - [Separators, indexes on several columns, and default indexes](separators.md)
 - [Setup A: sixty machines with AVX2](setup-a.md)
+- [Setup M: sixty machines with 500 million rows](setup-m.md)
 - [The SQL planner](sql-planner.md)
 - [Storage and repair with many segments](storage-growth.md)
 - [Streams beyond the capacity of one lane](stream-overload.md)
 - [Streamed answers](streamed-answers.md)
 - [Review of streams, runs, rewrites and automatic views](streams-and-runs-review.md)
 - [The test cycle](test-cycle.md)
+- [Percentiles in two passes](two-pass-percentiles.md)
 - [Typed errors across RPC](typed-errors.md)
 - [The verifier's boundary](verifier-boundary.md)
 - [The audit of views](view-audit.md)
@@ -94,6 +105,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [J39: in an overload, an admitted query could wait until its timeout](bug-admitted-query-starves.md)
 - [X5: `all_options = false` widened a grant](bug-all-options-false-widens-grant.md)
 - [J34: `load --create` took the first row of an all-text file for its header](bug-all-text-header.md)
+- [A file was added again after `ALTER TABLE`](bug-altered-table-repeats-load.md)
 - [D12, D20, J34: Inputs with the structure of another valid input](bug-ambiguous-files.md)
 - [Amounts from 2^63 on were shown as 2^63 - 1](bug-amounts-are-clamped.md)
 - [D23: `append` changed values](bug-append-changes-values.md)
@@ -104,6 +116,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N160: `append` truncated the nanoseconds of pandas objects](bug-append-truncates-nanoseconds.md)
 - [N77: Finalized appends circulated among the mempools](bug-appends-circulate-among-mempools.md)
 - [N47: Appends could take the whole capacity of every block](bug-appends-fill-blocks.md)
+- [`AUDIT VIEW` failed while a cluster was faulty](bug-audit-gives-up-during-faults.md)
 - [N125: `AUDIT VIEW` succeeded for no units if the view was replaced meanwhile](bug-audit-of-dropped-view.md)
 - [N65: `AUDIT VIEW` of a full segment was refused at the default budget of one thread](bug-audit-refused-for-memory.md)
 - [A17: `AUDIT VIEW` reports an older version after a newer one](bug-audit-reports-old-version.md)

@@ -28,4 +28,4 @@ Every row adds the weight 1 to a bus under its gap, and a committed table takes 
 | By carrier | 1,678 | 4,471, 2,528 | 310, 134 | 55, 33 |
 | By equipment, 393,000 rows | 290 | 669, 538 | 97, 54 | 18, 13 |
 
-**The design expected a factor of 2.6, and this is 1.2 to 1.5.** The limbs were a smaller part than their count suggested. The rest is flat: two commitments to each wide value, and five bus leaves in the final step. Distinct counts of dimensions are unchanged.
+**The design expected a factor of 2.6, and this is 1.1 to 1.5.** The limbs were a smaller part than their count suggested. The rest is flat: two commitments to each wide value, and five bus leaves in the final step. Distinct counts of dimensions are unchanged.
