@@ -148,3 +148,7 @@ Independent testers (models) saw each of these once, or found it by reading. Non
 | `stddev` of a `CASE` is not 0 | [Fixed](bug-variance-of-quotient.md) |
 | `load` saves `2024-01-05+10:30:15` as midnight | PostgreSQL 18 does too. `load` now refuses it as ambiguous |
 | A text `real` of 2^30 loses digits; `now()::date` is a text in catalog queries | [Fixed](bug-proxy-differs-on-the-wire.md) |
+
+## Leads of format 4
+
+- In one run of `tests/test_payments.py` at a load average of several hundred, a node was down and nine tests failed. Its log was not kept, so a crash is not excluded. Four later runs passed.

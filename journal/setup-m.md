@@ -61,3 +61,20 @@ Load reports now carry the steal time's share. Placement and the list of slow co
 
 Batched checks of shards, joint pieces, common cuts, merges of extremes by cell and early hedges have run only on one machine or in a
 simulation. With `f = 6`, does derivation now finish in time for setup L, and what is the p99 with six faulty clusters?
+
+## Second run: 5ffb9ab1
+
+[The manual](../docs/scaling.md) has its figures: p99 2.05 s, with 98.94% of the queries within 2 s and 96.2% within 1 s.
+**It is no controlled comparison with the first run.** These machines were Zen 5, all indexes were complete, the seed differs,
+and `freight` now declares a view for its published percentiles. The build lacked two-pass percentiles, corrections, the later
+changes to key ranges, and the fix for joint pieces with unequal shares. Of 4,030 joint proofs, 597 failed and fell back.
+
+Derivation took 43,000 core-seconds, and ended 480 s after the load. Setup L has a fifth fewer rows for each core, so its load and
+derivation should take about 10 minutes. That is an extrapolation.
+
+| Observation | What to try next |
+|---|---|
+| The reported failures were scans with `MIN` or `MAX` by two wide dimensions | Automatic views; cheaper sparse tables |
+| Joins with `ports` had a p99 of 3.7 s | No view serves percentiles by country |
+| I/O and consensus take more cores than queries | Profile a follower under the stream. 1,000 nodes would not fit these machines well |
+| The choice of joint pieces rests on estimates | Alternate `--joint-proving auto` and `never` |
