@@ -151,4 +151,4 @@ Independent testers (models) saw each of these once, or found it by reading. Non
 
 ## Leads of format 4
 
-- In one run of `tests/test_payments.py` at a load average of several hundred, a node was down and nine tests failed. Its log was not kept, so a crash is not excluded. Four later runs passed.
+- In one run of `tests/test_payments.py` at a load average of several hundred, a node was down and nine tests failed. Its log was not kept, so a crash is not excluded. Later runs passed.
