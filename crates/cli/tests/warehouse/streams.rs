@@ -140,10 +140,11 @@ async fn request_stream(
     (!pieces.take().is_empty(), reply)
 }
 
-/// Makes a piece fail only its curve equations.
+/// Makes a piece fail only its curve equations. It keeps the set of points, whose size determines the
+/// expected number of root hints.
 fn falsify_opening(piece: &mut Piece) {
     let step = &mut piece.proof.0.proof.as_mut().unwrap().opening.steps[0];
-    step.correction = step.parts[0];
+    std::mem::swap(&mut step.correction, &mut step.parts[0]);
 }
 
 fn edit_value<T: serde::Serialize + serde::de::DeserializeOwned>(
