@@ -19,7 +19,7 @@ use tallyhouse_views::ViewLayout;
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, Response, StatementScope,
+    Client, ClientError, OnConflict, Response, StatementScope,
     catalog::resolve_name,
     describe_expired_rows,
     error::DUPLICATE_TABLE_SQLSTATE,
@@ -299,14 +299,15 @@ impl Client {
             .writers
             .open_writer(self.session(), &name, timeout)
             .await?;
-        let batch = insert.to_batch(&writer.table().definition.schema, bindings)?;
-        let row_count = batch.row_count();
-        let notice = describe_expired_rows(writer.count_expired_rows(&batch));
-        writer.write_atomically_until(batch, Some(deadline)).await?;
+        let schema = &writer.table().definition.schema;
+        let action = insert.bind_conflict_action(schema, bindings)?;
+        let on_conflict = action.map_or(OnConflict::Fail, |x| OnConflict::Evaluate(x.into()));
+        let rows = insert.to_batch(schema, bindings)?;
+        let report = writer.insert_rows(rows, on_conflict, deadline).await?;
         Ok(Response::Command {
             tag: "INSERT",
-            notice,
-            row_count: Some(row_count as u64),
+            notice: describe_expired_rows(report.expired_row_count),
+            row_count: Some(report.row_count - report.skipped_row_count),
         })
     }
 

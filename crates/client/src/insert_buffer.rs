@@ -53,7 +53,11 @@ impl Client {
         buffer: &mut InsertBuffer,
     ) -> Result<bool, ClientError> {
         let insert = match parse_statement(sql)? {
-            Statement::Insert(insert) if insert.row_count() == 1 => insert,
+            Statement::Insert(insert)
+                if insert.row_count() == 1 && !insert.has_conflict_clause() =>
+            {
+                insert
+            }
             _ => return Ok(false),
         };
         let writer = match &buffer.target {

@@ -113,6 +113,7 @@ impl Network {
             ["a", "b", "c"].map(|name| chain.create_table(&owner, name, schema.clone().unwrap()));
         let batch = BatchInfo {
             feed: None,
+            upsert: None,
             writer: owner.identity(),
             session: SESSION,
             sequence: 0,

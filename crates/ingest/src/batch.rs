@@ -219,19 +219,25 @@ fn verify_mutation(
 ) -> Result<BatchRows, String> {
     let (info, geometry) = (&batch.info, state.genesis().geometry());
     let mutation = Mutation::unpack(geometry, &batch.rows)?;
-    if mutation.revisions.is_some() != (info.session.get_privilege() == Privilege::Update) {
-        return Err("it must have revisions exactly if its session is for UPDATE".into());
+    let privilege = info.session.get_privilege();
+    if info.upsert.is_some() != (privilege == Privilege::Insert) {
+        return Err("it must be an upsert exactly if its session is for INSERT".into());
     }
-
+    if mutation.revisions.is_some() == (privilege == Privilege::Delete) {
+        return Err("it must have revisions exactly if its session is for UPDATE or INSERT".into());
+    }
     chain
         .verify_header(&mutation.certified)
         .map_err(|x| x.to_string())?;
-    let mut batch = mutation.verify_rows(
-        geometry,
-        (table, dictionaries),
-        cohort,
-        info.row_count as usize,
-    )?;
+    let mut batch = mutation.verify_rows(geometry, (table, dictionaries), cohort, info)?;
+    if let Some(rows) = batch.revisions.take_if(|_| info.upsert.is_some()) {
+        batch.revisions = Some(check_writer(
+            rows,
+            info.writer,
+            &table.definition.schema,
+            dictionaries,
+        )?);
+    }
     if info.writer != table.definition.name.namespace {
         batch.rows = check_writer(
             batch.rows,

@@ -75,6 +75,9 @@ fn find_rows(
             "segment {segment} has no row tree of {row_count} rows"
         )));
     }
+    if !request.offsets.iter().flatten().is_sorted() {
+        return Err(RpcError::invalid("the request's offsets do not ascend"));
+    }
     let (schema, geometry) = (&table.definition.schema, state.genesis().geometry());
     let bounds = TableBounds::new(schema, |x| table.head.get_dictionary(x).length, None);
     let plan = QueryPlan::for_row_count(request.filter);
@@ -97,6 +100,7 @@ fn find_rows(
         units: &state.list_segment_units(segment),
         row_count,
         offsets: first_offset..first_offset.saturating_add(max_count).min(row_count),
+        selection: request.offsets.as_deref(),
         load_id: request.load_id,
         columns: filters.iter().flat_map(Expr::list_columns).collect(),
         is_match: &|read_column| filters.iter().all(|x| x.evaluate(&read_column) == 1),

@@ -85,13 +85,7 @@ async fn open_writers(
     options: &TopicOptions,
     reader: Arc<TopicReader>,
 ) -> Result<(Feed, Vec<FeedWriter>), ClientError> {
-    let feed = Feed::open(
-        &loader.session,
-        &loader.table,
-        &options.feed,
-        loader.timeout,
-    )
-    .await?;
+    let feed = loader.open_feed(&options.feed).await?;
     let count = spawn_blocking(move || reader.count_partitions()).await;
     let open_writer = async |partition| {
         let mut writer = feed

@@ -4,10 +4,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Digest, Identity};
+use tallyhouse_primitives::{Digest, Identity, codec::Extension};
 use tallyhouse_schema::DayRange;
 
-use crate::{ChunkHeader, DayCounts, LaneId, Privilege, SessionId, Unit, build_session_id};
+use crate::{
+    BatchInfo, ChunkHeader, DayCounts, LaneId, Privilege, Retention, SessionId, Unit,
+    build_session_id,
+};
 
 /// The limit on the writers whose rows one chunk retracts.
 pub const MAX_RETRACTED_WRITERS: usize = 1_024;
@@ -15,6 +18,8 @@ pub const MAX_RETRACTED_WRITERS: usize = 1_024;
 pub const ROW_INDEX_BITS: u32 = 44;
 /// The key of [`DayCounts`] for all rows of a table without a retention, whose days are not public.
 pub const UNDATED_DAY: i32 = 0;
+/// In byte 3 of a session's nonce, where `DELETE` has 0 and `UPDATE` has 1.
+const UPSERT_SESSION_KIND: u8 = 2;
 
 /// The permanent id of one version of a row: its lane, and its index there. It is below 2^63.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,6 +45,9 @@ pub struct RowRoot {
 /// the batch's signer may delete, and which no earlier row of the lane retracts.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkMutations {
+    /// The [`Lane::inserted_count`](crate::Lane::inserted_count) before the chunk.
+    #[serde(with = "Extension::<4>")]
+    pub inserted_count: u64,
     /// The [`RowRoot::digest`] of each segment that the chunk extends.
     pub row_roots: Vec<Digest>,
     /// The rows of a chunk of a retraction lane, by their writer.
@@ -57,6 +65,40 @@ pub struct Revisions {
     pub row_roots: Vec<Digest>,
 }
 
+/// Describes a batch whose rows all go to the revision lane. The first ones replace retracted rows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UpsertInfo {
+    /// The [`KeyHistory::version`] at which the writer looked the keys up.
+    pub key_version: u64,
+    pub replaced_count: u32,
+}
+
+/// What one writer has saved in a table with a primary key. Neither count ever falls.
+///
+/// # Soundness
+///
+/// Only upserts add keys, and a replica signs one only if it directly follows its `key_version`. So a key
+/// that was absent at that version is still absent, whatever the writer's other processes do.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyHistory {
+    /// The number of saved upsert batches.
+    pub version: u64,
+    /// The writer's rows and their retractions. It shows that a holder has omitted none.
+    pub saved_row_count: u64,
+}
+
+impl BatchInfo {
+    /// Returns the rows that the batch appends to the lane of its session.
+    pub fn count_lane_rows(&self) -> u32 {
+        (self.upsert).map_or(self.row_count, |x| x.replaced_count.min(self.row_count))
+    }
+
+    /// Returns the rows that an upsert adds without a retraction.
+    pub fn count_inserted_rows(&self) -> u64 {
+        (self.row_count - self.count_lane_rows()).into()
+    }
+}
+
 pub fn sum_writer_counts(counts: &BTreeMap<Identity, DayCounts>) -> u64 {
     (counts.values().flat_map(DayCounts::values)).fold(0, |sum, x| sum.saturating_add(*x))
 }
@@ -71,6 +113,12 @@ impl RowId {
 impl LaneId {
     pub fn is_retraction(self) -> bool {
         matches!(self, Self::Retraction(_))
+    }
+
+    /// Returns the lane that orders the upserts of a table with `retention`.
+    pub fn for_upserts(retention: Option<&Retention>) -> Self {
+        let cohort = retention.and_then(Retention::get_current_cohort);
+        Self::Retraction(cohort.map_or(0, |(id, _)| id as u16))
     }
 
     /// Returns the lane whose chunks extend this one.
@@ -98,11 +146,18 @@ impl SessionId {
         build_session_id(LaneId::Retraction(cohort), expires_at_ms, nonce)
     }
 
+    /// Returns the id of a session in `lane`, which is [`LaneId::for_upserts`].
+    pub fn for_upserts(lane: LaneId, expires_at_ms: u64, mut nonce: [u8; 16]) -> Self {
+        nonce[3] = UPSERT_SESSION_KIND;
+        build_session_id(lane, expires_at_ms, nonce)
+    }
+
     /// Returns what the session's batches need in a mutable table.
     pub fn get_privilege(self) -> Privilege {
         match self.nonce {
             [kind, ..] if kind != LaneId::Retraction(0).to_numbers().0 => Privilege::Insert,
             [_, _, _, 0, ..] => Privilege::Delete,
+            [_, _, _, UPSERT_SESSION_KIND, ..] => Privilege::Insert,
             _ => Privilege::Update,
         }
     }
@@ -114,6 +169,18 @@ impl SessionId {
 }
 
 impl ChunkHeader {
+    /// Returns the [`Lane::get_position`](crate::Lane::get_position) before the chunk.
+    pub fn get_position(&self) -> u64 {
+        (self.first_row).saturating_add(self.mutations.as_ref().map_or(0, |x| x.inserted_count))
+    }
+
+    pub fn count_inserted_rows(&self) -> u64 {
+        self.batches
+            .iter()
+            .map(BatchInfo::count_inserted_rows)
+            .sum()
+    }
+
     pub fn get_revisions(&self) -> Option<&Revisions> {
         self.mutations.as_ref()?.revisions.as_ref()
     }

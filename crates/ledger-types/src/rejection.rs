@@ -116,6 +116,8 @@ pub enum Rejection {
     SchemaChanged,
     #[error("another statement has deleted or updated one of the rows, or it has expired")]
     RowRetracted,
+    #[error("another write of the same writer has followed key version {0}")]
+    KeyVersionChanged(u64),
 }
 
 impl Rejection {

@@ -38,6 +38,7 @@ fn build_append(
     nonce.copy_from_slice(&Digest::hash_value("example", &lane).0[..16]);
     let batches = (0..writer_count).map(|writer| BatchInfo {
         feed: None,
+        upsert: None,
         writer: derive_user_key(writer).identity(),
         session: SessionId {
             expires_at_ms: chain.next_timestamp_ms + 60_000,

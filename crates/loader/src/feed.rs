@@ -23,6 +23,14 @@ pub struct FeedInput<'a> {
 }
 
 impl Loader {
+    pub async fn open_feed(&self, name: &str) -> Result<Feed, ClientError> {
+        let mut feed = Feed::open(&self.session, &self.table, name, self.timeout).await?;
+        if self.is_upsert {
+            feed.enable_upserts()?;
+        }
+        Ok(feed)
+    }
+
     /// Saves the rows of `input` that its feed has not saved, until it ends.
     pub async fn load_feed(
         &self,
@@ -31,7 +39,7 @@ impl Loader {
         report_skipped_line: impl Fn(&SkippedLine) + Sync,
     ) -> Result<LoadReport, ClientError> {
         let open = self.interrupt.run_until_cancelled(async {
-            let feed = Feed::open(&self.session, &self.table, input.name, self.timeout).await?;
+            let feed = self.open_feed(input.name).await?;
             Ok::<_, ClientError>((feed.open_writer(None).await?, feed))
         });
         let (mut writer, feed) = open.await.ok_or_else(report_interrupt)??;

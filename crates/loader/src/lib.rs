@@ -18,6 +18,7 @@ mod header_inference;
 mod hybrid_calendar;
 mod inference;
 mod json_lines;
+mod keyed;
 mod later_headers;
 mod load;
 mod messages;

@@ -6,16 +6,18 @@
 use std::{
     borrow::Cow,
     collections::{BTreeSet, HashMap},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
 
+use futures::{Stream, TryStreamExt, stream};
 use tallyhouse_client::{
     ClientError, DimensionValues, Load, LoadHistory, LoadOptions, LoadReport, Session, WriteError,
 };
-use tallyhouse_ledger::{MAX_DICTIONARY_VALUES, TableName};
+use tallyhouse_ledger::{MAX_DICTIONARY_VALUES, TableDefinition, TableName};
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::{TableSchema, Value};
+use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -42,6 +44,8 @@ pub struct Loader {
     pub timeout: Duration,
     /// Saves a file's rows even if an earlier load saved the same rows.
     pub allows_duplicates: bool,
+    /// Makes each row replace the one that its writer has with the same primary key.
+    pub is_upsert: bool,
     /// Ends a load early, once the rows that were already sent have an outcome.
     pub interrupt: CancellationToken,
 }
@@ -160,6 +164,45 @@ impl CheckedFile {
         })
     }
 
+    /// Returns the file in the current schema of `definition`.
+    pub(crate) async fn convert_to_current(
+        &self,
+        definition: &TableDefinition,
+    ) -> Result<Cow<'_, Self>, ClientError> {
+        let schemas = definition.list_schemas().map_err(ClientError::invalid)?;
+        if !schemas.contains(&self.schema) {
+            return Err(ClientError::invalid(
+                "the table was replaced during the load",
+            ));
+        }
+        Ok(match self.schema == definition.schema {
+            true => Cow::Borrowed(self),
+            false => Cow::Owned(self.check_again(&definition.schema, &self.options).await?),
+        })
+    }
+
+    /// Reads the rows again, and fails at the first batch that differs from the checked one.
+    pub(crate) fn read_checked_rows(&self) -> impl Stream<Item = Result<RowBatch, ClientError>> {
+        let schema = self.schema.clone();
+        let batches = self
+            .source
+            .read_batches(&self.schema, &self.options, move |rows| {
+                (SerializedRows::new(&rows, &schema).compute_hash(), rows)
+            });
+        stream::try_unfold((batches, 0usize), move |(mut batches, index)| async move {
+            match (
+                batches.read_batch().await?.map(|batch| batch.content),
+                self.batch_hashes.get(index),
+            ) {
+                (None, None) => Ok(None),
+                (Some((hash, rows)), Some(expected)) if hash == *expected => {
+                    Ok(Some((rows, (batches, index + 1))))
+                }
+                _ => Err(ClientError::invalid("the file changed during the load")),
+            }
+        })
+    }
+
     /// `notes` belong to the rows after the first `row_count`.
     fn record_notes(&mut self, notes: RowNotes) -> Result<(), InputError> {
         (self.names.record_batch(&notes, &self.schema))
@@ -242,15 +285,7 @@ impl Loader {
     ) -> Result<(Load, Cow<'a, CheckedFile>), ClientError> {
         let definition = &history.table().definition;
         let schemas = definition.list_schemas().map_err(ClientError::invalid)?;
-        if !schemas.contains(&file.schema) {
-            return Err(ClientError::invalid(
-                "the table was replaced during the load",
-            ));
-        }
-        let mut file = match file.schema == definition.schema {
-            true => Cow::Borrowed(file),
-            false => Cow::Owned(file.check_again(&definition.schema, &file.options).await?),
-        };
+        let mut file = file.convert_to_current(definition).await?;
         let mut version = schemas.len() - 1;
         if !self.allows_duplicates {
             if let Some(earlier) = find_earlier_schema_load(history, &schemas, &file).await? {
@@ -275,6 +310,9 @@ impl Loader {
         file: &CheckedFile,
         report_progress: impl Fn(u64),
     ) -> Result<LoadReport, WriteError> {
+        if self.is_upsert || file.schema.has_primary_key() {
+            return Box::pin(self.load_keyed_file(file, report_progress)).await;
+        }
         let open_history = async || {
             let open = LoadHistory::open(&self.session, &self.table, self.timeout);
             self.interrupt
@@ -333,24 +371,10 @@ async fn send_rows(
     load: &mut Load,
     report_progress: impl Fn(u64),
 ) -> Result<(), ClientError> {
-    let schema = file.schema.clone();
-    let mut batches = file
-        .source
-        .read_batches(&file.schema, &file.options, move |rows| {
-            (SerializedRows::new(&rows, &schema).compute_hash(), rows)
-        });
-    let mut expected_hashes = file.batch_hashes.iter();
-    loop {
-        match (
-            batches.read_batch().await?.map(|batch| batch.content),
-            expected_hashes.next(),
-        ) {
-            (None, None) => return load.flush_batches().await,
-            (Some((hash, rows)), Some(expected)) if hash == *expected => {
-                load.write_rows(rows).await.map_err(|error| error.cause)?
-            }
-            _ => return Err(ClientError::invalid("the file changed during the load")),
-        }
+    let mut batches = pin!(file.read_checked_rows());
+    while let Some(rows) = batches.try_next().await? {
+        load.write_rows(rows).await.map_err(|error| error.cause)?;
         report_progress(load.get_progress().row_count);
     }
+    load.flush_batches().await
 }

@@ -256,7 +256,10 @@ impl Loader {
             &self.table,
             self.timeout,
         ));
-        let writer = open.await.ok_or_else(report_interrupt)??;
+        let mut writer = open.await.ok_or_else(report_interrupt)??;
+        if self.is_upsert {
+            writer.enable_upserts()?;
+        }
         let schema = &writer.table().definition.schema;
         let mut collector = RowCollector::new(
             source,

@@ -351,6 +351,7 @@ mod tests {
         let mut append_rows = |row_count| {
             let batch = BatchInfo {
                 feed: None,
+                upsert: None,
                 writer: owner.identity(),
                 session: SessionId {
                     expires_at_ms: SessionId::NEVER_EXPIRES,

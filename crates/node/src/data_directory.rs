@@ -214,6 +214,7 @@ mod tests {
     fn append_segment(chain: &mut TestChain, table: TableId, content: Digest) {
         let batch = BatchInfo {
             feed: None,
+            upsert: None,
             writer: derive_user_key(0).identity(),
             session: SessionId {
                 expires_at_ms: SessionId::NEVER_EXPIRES,

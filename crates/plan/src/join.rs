@@ -92,6 +92,7 @@ impl JoinKind {
                     is_nullable: column.is_nullable || self.is_nullable(side),
                     history: ColumnHistory::default(),
                     holds_writer: false,
+                    is_key: false,
                     ..column.clone()
                 });
             }

@@ -128,7 +128,7 @@ impl Effect {
             Query(_) | Explain(_) | ShowTables | Describe(_) | ShowViews(_) | AuditView(_)
             | ShowUsage(_) | ShowReplication(_) | ShowRetention(_) | ShowQuotas(_)
             | ShowGrants(_) => Self::Nothing,
-            Insert(insert) => Self::Rows {
+            Insert(insert) if !insert.has_conflict_clause() => Self::Rows {
                 table: insert.table.clone(),
                 row_count: insert.row_count(),
             },

@@ -53,6 +53,7 @@ impl Proofs {
 #[pyo3(from_item_all)]
 struct AppendOptions {
     allows_duplicates: bool,
+    is_upsert: bool,
     rounds_numbers: bool,
     ignores_extra_columns: bool,
     allows_missing_columns: bool,
@@ -306,6 +307,7 @@ impl Connection {
         );
         let AppendOptions {
             allows_duplicates,
+            is_upsert,
             rounds_numbers,
             ignores_extra_columns,
             allows_missing_columns,
@@ -350,6 +352,7 @@ impl Connection {
             table,
             timeout,
             allows_duplicates,
+            is_upsert,
             interrupt: CancellationToken::new(),
         };
         let mut load = pin!(async {

@@ -218,6 +218,7 @@ mod tests {
             },
             sequence: 0,
             feed: None,
+            upsert: None,
             content_digest: Default::default(),
             row_count: 5,
         };

@@ -43,7 +43,7 @@ pub enum ErrorCause {
     CreditWindowFull,
     InsufficientEscrow,
     QueryBudgetExhausted,
-    /// A batch deletes or updates a row that another one already has.
+    /// A batch deletes or updates a row that another one already has, or follows an outdated key version.
     RowRetracted,
 }
 
@@ -77,7 +77,7 @@ impl ErrorCause {
     fn from_rejection(rejection: &Rejection) -> Option<Self> {
         match rejection {
             Rejection::UnknownTable(_) => Some(Self::UnknownTable),
-            Rejection::RowRetracted => Some(Self::RowRetracted),
+            Rejection::RowRetracted | Rejection::KeyVersionChanged(_) => Some(Self::RowRetracted),
             Rejection::CreditWindowFull { .. } => Some(Self::CreditWindowFull),
             Rejection::InsufficientEscrow { .. } => Some(Self::InsufficientEscrow),
             Rejection::QueryBudgetExhausted(_) => Some(Self::QueryBudgetExhausted),

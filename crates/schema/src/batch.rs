@@ -51,6 +51,37 @@ pub enum BatchError {
 }
 
 impl RowBatch {
+    /// Each of `rows` has `column_count` values.
+    pub fn from_rows(column_count: usize, rows: impl IntoIterator<Item = Vec<Value>>) -> Self {
+        let mut columns = vec![Vec::new(); column_count];
+        for row in rows {
+            (columns.iter_mut().zip(row)).for_each(|(column, value)| column.push(value));
+        }
+        Self { columns }
+    }
+
+    /// `self` has the columns of `rows`, or none.
+    pub fn append_rows(&mut self, rows: Self) {
+        self.columns.resize(rows.columns.len(), Vec::new());
+        (self.columns.iter_mut().zip(rows.columns))
+            .for_each(|(column, values)| column.extend(values));
+    }
+
+    /// Returns a copy of those rows in `range` that exist.
+    pub fn copy_rows(&self, range: Range<usize>) -> Self {
+        let copy_values = |values: &Vec<Value>| {
+            values
+                .iter()
+                .take(range.end)
+                .skip(range.start)
+                .cloned()
+                .collect()
+        };
+        Self {
+            columns: self.columns.iter().map(copy_values).collect(),
+        }
+    }
+
     pub fn row_count(&self) -> usize {
         self.columns.first().map_or(0, Vec::len)
     }

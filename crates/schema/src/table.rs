@@ -33,6 +33,9 @@ pub struct Column {
     pub name: String,
     pub data_type: DataType,
     pub is_nullable: bool,
+    /// Whether it is part of the primary key, which is unique among each writer's live rows.
+    #[serde(with = "Extension::<4>")]
+    pub is_key: bool,
     pub role: Role,
     /// The bounds of a `CHECK` constraint on a numeric column. Narrow bounds need fewer digits.
     pub check_range: Option<RangeInclusive<i128>>,
@@ -89,6 +92,7 @@ impl Column {
             name: name.into(),
             data_type,
             is_nullable: true,
+            is_key: false,
             role,
             check_range: None,
             history: ColumnHistory::default(),
@@ -176,6 +180,14 @@ impl Column {
                 return Some("needs a numeric type and a non-empty CHECK range within that type");
             }
         }
+        if self.is_key && (self.is_nullable || self.is_optional_input()) {
+            return Some("is part of the primary key, so it cannot be NULL, added or dropped");
+        }
+        if self.is_key && self.holds_writer {
+            return Some(
+                "cannot be in the primary key, which is already unique for each value of the writer_column",
+            );
+        }
         let is_permanent = self.holds_writer || self.role == Role::Time;
         if self.history.is_added && (is_permanent || !self.is_nullable) {
             return Some(
@@ -260,6 +272,16 @@ impl TableSchema {
         self.iter_visible_columns()
             .find(|(_, column)| column.name == name)
             .map(|(index, _)| index)
+    }
+
+    /// Returns the columns of the primary key.
+    pub fn list_key_columns(&self) -> Vec<ColumnIndex> {
+        let keys = self.iter_columns().filter(|(_, column)| column.is_key);
+        keys.map(|(index, _)| index).collect()
+    }
+
+    pub fn has_primary_key(&self) -> bool {
+        self.columns.iter().any(|column| column.is_key)
     }
 
     pub fn find_writer_column(&self) -> Option<(ColumnIndex, &Column)> {

@@ -38,6 +38,7 @@ pub enum SqlState {
     UndefinedTable,
     UndefinedParameter,
     AmbiguousParameter,
+    InvalidColumnReference,
     InvalidDefinition,
     LimitExceeded,
     /// By the caller, or at its timeout.
@@ -71,6 +72,7 @@ impl SqlState {
             Self::UndefinedTable => "42P01",
             Self::UndefinedParameter => "42P02",
             Self::AmbiguousParameter => "42P08",
+            Self::InvalidColumnReference => "42P10",
             Self::InvalidDefinition => "42P16",
             Self::LimitExceeded => "54000",
             Self::Cancelled => "57014",

@@ -104,7 +104,7 @@ pub fn build_units(
         return Err(StorageError::WrongCommitments);
     }
     let mut row_roots = Vec::new();
-    if append.labels.is_some() {
+    if append.labels.is_some() && !units.is_empty() {
         let kept = (append.open_units.iter().map(Arc::as_ref))
             .filter(|x| x.id.first_row < units[0].id.first_row);
         let get_segment = |unit: &Unit| unit.id.get_segment(key.geometry(), append.table);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
-    CertifiedHeader, DayCounts, LaneId, StateProof, StateReader, Table, UNDATED_DAY,
+    BatchInfo, CertifiedHeader, DayCounts, LaneId, StateProof, StateReader, Table, UNDATED_DAY,
 };
 use tallyhouse_primitives::{Geometry, Identity, IntSlice, codec};
 use tallyhouse_schema::{Dictionaries, EncodedRows, Layout, TableSchema, Value};
@@ -15,7 +15,7 @@ use crate::{
     unpack_rows,
 };
 
-/// What a writer signs to delete or update rows.
+/// What a writer signs to delete, update or upsert rows.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Mutation {
     pub certified: CertifiedHeader,
@@ -23,7 +23,7 @@ pub struct Mutation {
     pub roots: StateProof,
     /// The rows to retract.
     pub parts: Vec<RowProof>,
-    /// For an update: the packed new version of each row of `parts`.
+    /// For an update or upsert: the packed new version of each row of `parts`, and then any new rows.
     pub revisions: Option<Bytes>,
 }
 
@@ -67,20 +67,21 @@ impl Mutation {
             .ok_or("its rows have more vectors than its vector_count".into())
     }
 
-    /// Checks that the parts are `row_count` saved rows of `cohort`, and that each revision is a valid row
-    /// with the same writer.
+    /// Checks that the parts are saved rows of `cohort`, that each revision is a valid row with the same
+    /// writer as the row that it replaces, and that both are as many as `info` says.
     ///
     /// # Soundness
     ///
     /// The caller verifies `certified`, and checks that the signer may retract the rows, and that none is
-    /// retracted twice. It limits `row_count` with [`get_max_packed_rows`].
+    /// retracted twice, and the writer of new rows. It limits `info.row_count` with [`get_max_packed_rows`].
     pub fn verify_rows(
         self,
         geometry: Geometry,
         (table, dictionaries): (&Table, &Dictionaries),
         cohort: u16,
-        row_count: usize,
+        info: &BatchInfo,
     ) -> Result<BatchRows, String> {
+        let row_count = info.count_lane_rows() as usize;
         let schema = &table.definition.schema;
         let actual: usize = self.parts.iter().map(|x| x.offsets.len()).sum();
         if actual != row_count {
@@ -117,7 +118,8 @@ impl Mutation {
                 source: Some(*id),
                 ..*label
             });
-        let revisions = (self.revisions).map(|x| unpack_rows(&x, row_count, schema, dictionaries));
+        let revisions = (self.revisions)
+            .map(|x| unpack_rows(&x, info.row_count as usize, schema, dictionaries));
         let mut batch = BatchRows {
             labels: labels.collect(),
             revisions: revisions.transpose()?,
@@ -130,9 +132,12 @@ impl Mutation {
             },
         };
         let writers = get_writer_codes(&batch.rows, schema);
-        if (batch.revisions.as_ref())
-            .is_some_and(|x| get_writer_codes(x, schema).iter().ne(writers.iter()))
-        {
+        if (batch.revisions.as_ref()).is_some_and(|x| {
+            get_writer_codes(x, schema)
+                .iter()
+                .take(row_count)
+                .ne(writers.iter())
+        }) {
             return Err("an update changes the writer_column".into());
         }
         for rows in batch.revisions.iter_mut().chain([&mut batch.rows]) {

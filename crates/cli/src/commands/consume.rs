@@ -35,6 +35,9 @@ pub struct Arguments {
     /// The name under which the topic's offsets are saved. A new name starts at the earliest messages
     #[arg(long, value_name = "NAME", default_value = "kafka")]
     feed: String,
+    /// Replace your rows that have the same primary key
+    #[arg(long)]
+    upsert: bool,
     /// Exit at the end of the topic, instead of waiting for messages
     #[arg(long)]
     until_end: bool,
@@ -81,6 +84,7 @@ impl Arguments {
             table: resolve_name(&parse_table_name(&self.table)?, client.namespace()),
             timeout: self.timeout,
             allows_duplicates: false,
+            is_upsert: self.upsert,
             interrupt: handle_interrupts()?,
         };
         let options = TopicOptions {
@@ -100,7 +104,7 @@ impl Arguments {
         print_note(format!(
             "{}: {}",
             options.topic,
-            describe_report(&report, true)
+            describe_report(&report, false)
         ));
         Ok(())
     }

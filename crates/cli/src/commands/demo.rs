@@ -113,6 +113,7 @@ impl Party {
         )
         .await?;
         let loader = Loader {
+            is_upsert: false,
             session: session.clone(),
             table: definition.name.clone(),
             timeout: TIMEOUT,

@@ -60,6 +60,9 @@ pub struct Arguments {
     /// Add a file's rows even if you already loaded the same rows into this table
     #[arg(long)]
     allow_duplicates: bool,
+    /// Replace your rows that have the same primary key
+    #[arg(long, conflicts_with_all = ["allow_duplicates", "create"])]
+    upsert: bool,
     /// Save the input's position with its rows. A replay of the pipe or the grown file then adds only the missing rows
     #[arg(long, value_name = "NAME", conflicts_with = "allow_duplicates")]
     feed: Option<String>,
@@ -139,16 +142,16 @@ pub(super) fn handle_interrupts() -> io::Result<CancellationToken> {
     Ok(token)
 }
 
-pub(super) fn describe_report(report: &LoadReport, is_stream: bool) -> String {
+pub(super) fn describe_report(report: &LoadReport, can_add_duplicates: bool) -> String {
     let mut text = format!(
         "{} saved",
         format_count(report.row_count - report.skipped_row_count, "row")
     );
     if report.skipped_row_count > 0 {
-        let reason = if is_stream {
-            ""
-        } else {
+        let reason = if can_add_duplicates {
             " because an earlier load saved them (--allow-duplicates adds them again)"
+        } else {
+            ""
         };
         text += &format!(", {} skipped{reason}", report.skipped_row_count);
     }
@@ -242,8 +245,15 @@ impl Arguments {
         let interrupt = handle_interrupts()?;
         early_exit.abort();
         let _ = early_exit.await;
-        self.save_inputs(&client, &inputs, checked_files, &options, interrupt)
-            .await
+        self.save_inputs(
+            &client,
+            &schema,
+            &inputs,
+            checked_files,
+            &options,
+            interrupt,
+        )
+        .await
     }
 
     fn list_skipped_rows(&self) -> Vec<Range<u64>> {
@@ -360,6 +370,7 @@ impl Arguments {
     async fn save_inputs(
         &self,
         client: &Client,
+        schema: &TableSchema,
         inputs: &[Input],
         files: Vec<Option<CheckedFile>>,
         options: &ReadOptions,
@@ -370,6 +381,7 @@ impl Arguments {
             table: resolve_name(&parse_table_name(&self.table)?, client.namespace()),
             timeout: self.timeout,
             allows_duplicates: self.allow_duplicates,
+            is_upsert: self.upsert,
             interrupt,
         };
         for (index, (input, file)) in inputs.iter().zip(files).enumerate() {
@@ -420,7 +432,7 @@ impl Arguments {
                 input.name,
                 describe_report(
                     &report.context(input.name.clone())?,
-                    file.is_none() || self.feed.is_some()
+                    file.is_some() && self.feed.is_none() && !schema.has_primary_key()
                 )
             ));
         }

@@ -197,6 +197,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
     let content_digest = Batch::compute_content_digest(&salt, &rows);
     let info = BatchInfo {
         feed: None,
+        upsert: None,
         writer,
         session: id,
         sequence: 0,
@@ -226,6 +227,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
         lane,
         epoch: state.epoch,
         parent: state.head,
+        inserted_count: 0,
         first_row: state.row_count,
         height,
         seed: [0; 32],

@@ -77,6 +77,7 @@ impl Fixture {
         let mut lane = chain.state.get_lane(TableId(0), LaneId::Late).unwrap();
         let batch = BatchInfo {
             feed: None,
+            upsert: None,
             writer: self.session.identity(),
             session: SessionId {
                 expires_at_ms: SessionId::NEVER_EXPIRES,

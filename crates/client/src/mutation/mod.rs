@@ -1,5 +1,6 @@
 //! `DELETE` and `UPDATE`. The statement's rows are selected at one header, and then retracted.
 
+pub(crate) mod holders;
 mod search;
 
 use std::{collections::BTreeMap, sync::Arc};

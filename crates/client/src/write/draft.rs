@@ -58,6 +58,7 @@ impl DraftBatch {
             rows: pack_table_rows(encoded, schema),
             min_height: snapshot.header().height,
             position: None,
+            upsert: None,
         };
         Ok(Self {
             packed,
@@ -197,6 +198,7 @@ impl DraftBatch {
             row_count: self.packed.row_count,
             min_height: snapshot.header().height,
             position: None,
+            upsert: None,
         })
     }
 }

@@ -7,7 +7,9 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyhouse_ledger::{FeedPosition, LaneId, Privilege, Rejection, SessionId, Table, TableName};
+use tallyhouse_ledger::{
+    FeedPosition, LaneId, Privilege, Rejection, SessionId, Table, TableName, UpsertInfo,
+};
 use tallyhouse_schema::{
     BatchError, Dictionaries, Encoding, Layout, Role, RowBatch, TableSchema, Value,
 };
@@ -38,6 +40,7 @@ pub(super) struct PackedBatch {
     pub min_height: u64,
     /// Set if the rows belong to a feed.
     pub position: Option<FeedPosition>,
+    pub upsert: Option<UpsertInfo>,
 }
 
 /// The part of the write path that is specific to one table.
@@ -207,8 +210,18 @@ impl TableEncoder {
         .await?
     }
 
+    /// Registers the new values of `draft`, and gives it its final codes.
+    pub async fn register_and_finalize(
+        self: &Arc<Self>,
+        draft: DraftBatch,
+    ) -> Result<PackedBatch, ClientError> {
+        self.register_values(self.list_new_values(&draft).await?, &[&draft])
+            .await?;
+        self.finalize_batch(draft).await
+    }
+
     /// Replaces the NULLs of the writer column, if there is one, with this client's identity.
-    fn fill_writer_column(&self, rows: &mut RowBatch) -> Result<(), BatchError> {
+    pub fn fill_writer_column(&self, rows: &mut RowBatch) -> Result<(), BatchError> {
         let Some((index, column)) = self.schema().find_writer_column() else {
             return Ok(());
         };

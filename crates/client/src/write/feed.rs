@@ -13,7 +13,8 @@ use futures::{
     stream::FuturesOrdered,
 };
 use tallyhouse_ledger::{
-    Rejection, SessionId, StateQuery, StateReader, Table, TableName, build_session_id,
+    LaneId, PositionTag, Rejection, SessionId, StateQuery, StateReader, Table, TableName,
+    build_session_id,
 };
 use tallyhouse_primitives::{Digest, FormatRules};
 use tallyhouse_schema::{BatchError, Value};
@@ -25,6 +26,7 @@ use super::{
     encoder::{BatchCutter, PackedBatch, TableEncoder},
     feed_cursor::{FeedCursor, FeedRecords, PlannedRecords},
     find_invalid_writer,
+    keyed::{Atomicity, FeedSession, KeyedWrite, KeyedWriter, OnConflict, report_missing_key},
     outcome::{BatchFailure, BatchOutcome},
     receipt::SessionMark,
     sender::BatchSender,
@@ -34,6 +36,7 @@ use crate::{ClientError, Session, retry_until};
 /// The limit on the memory of the sent and unsaved rows of all partitions, packed and unpacked.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_PENDING_WRITES: usize = 32;
+const MAX_WAITING_BATCHES: usize = 4;
 
 /// A named source of one writer's rows in one table.
 #[derive(Clone)]
@@ -41,13 +44,18 @@ pub struct Feed {
     encoder: Arc<TableEncoder>,
     name: String,
     buffer: Arc<Semaphore>,
+    /// Saves all rows if the table has a primary key. Its lane replaces the first of [`FEED_LANES`].
+    keyed: Option<Arc<KeyedWriter>>,
+    on_conflict: OnConflict,
 }
 
 /// Saves each record of one partition of a feed once.
 pub struct FeedWriter {
     feed: Feed,
-    secret: Digest,
-    cipher: PositionCipher,
+    nonce: [u8; 16],
+    cipher: Arc<PositionCipher>,
+    /// Identifies the position after the rows that have been passed to `feed.keyed`.
+    keyed_position_tag: PositionTag,
     /// For each of [`FEED_LANES`].
     senders: Vec<BatchSender>,
     cursor: FeedCursor,
@@ -82,10 +90,21 @@ impl Feed {
             return Err(Rejection::UnsupportedFormat { required, current }.into());
         }
         Ok(Self {
+            keyed: KeyedWriter::from_encoder(&encoder),
+            on_conflict: OnConflict::Fail,
             encoder,
             name: name.to_owned(),
             buffer: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
         })
+    }
+
+    /// Makes each row replace the one that its writer has with the same primary key.
+    pub fn enable_upserts(&mut self) -> Result<(), ClientError> {
+        self.keyed
+            .as_ref()
+            .ok_or_else(|| report_missing_key(self.table()))?;
+        self.on_conflict = OnConflict::Replace;
+        Ok(())
     }
 
     /// The table as it was when the feed was opened.
@@ -99,10 +118,12 @@ impl Feed {
         let seed = self.encoder.client.key().to_seed();
         let input = (seed, self.table().id, &self.name, partition);
         let secret = Digest::hash_value("tallyhouse/feed-secret/v4", &input);
+        let nonce = Digest::hash_value("tallyhouse/feed-session/v4", &secret);
         let mut writer = FeedWriter {
             feed: self.clone(),
-            secret,
-            cipher: PositionCipher::new(secret),
+            nonce: std::array::from_fn(|index| nonce.0[index]),
+            cipher: PositionCipher::new(secret).into(),
+            keyed_position_tag: PositionTag::default(),
             senders: Vec::new(),
             cursor: FeedCursor::default(),
             confirmed: Checkpoint::default(),
@@ -145,24 +166,34 @@ impl FeedWriter {
         report_progress: impl Fn(u64),
     ) -> Result<LoadReport, ClientError> {
         let (mut input, mut end, mut record_count) = (pin!(input), None, 0);
+        // A keyed feed has one unsaved write. The records that arrive meanwhile form the next one.
+        let (mut waiting, mut waiting_count) = (Vec::new(), 0);
         while end.is_none() || !self.outcomes.is_empty() {
+            let has_capacity = self.outcomes.len() < MAX_PENDING_WRITES
+                && waiting_count < MAX_WAITING_BATCHES * self.feed.encoder.max_batch_rows;
             tokio::select! {
                 biased;
                 Some(outcomes) = self.outcomes.next() => {
                     self.handle_outcomes(outcomes).await?;
                     report_progress(self.report.row_count);
                 }
-                item = input.next(), if end.is_none() && self.outcomes.len() < MAX_PENDING_WRITES => {
+                item = input.next(), if end.is_none() && has_capacity => {
                     match item.transpose() {
                         Ok(Some(mut records)) => {
                             records.check_shape(self.feed.encoder.schema().columns().len())?;
                             end = self.remove_invalid_records(&mut records).err().map(Err);
                             record_count += records.offsets.len() as u64;
-                            self.add_records(records).await?;
+                            waiting_count += records.offsets.len();
+                            waiting.push(records);
                         }
                         result => end = Some(result.map(drop)),
                     }
                 }
+            }
+            if !waiting.is_empty() && (self.feed.keyed.is_none() || self.outcomes.is_empty()) {
+                waiting_count = 0;
+                let records = FeedRecords::concatenate(waiting.drain(..));
+                self.add_records(records).await?;
             }
         }
         end.unwrap_or(Ok(()))?;
@@ -181,11 +212,16 @@ impl FeedWriter {
         let encoder = &self.feed.encoder;
         let (client, table, writer) =
             (&encoder.client, encoder.table.id, encoder.client.identity());
-        let nonce = Digest::hash_value("tallyhouse/feed-session/v4", &self.secret);
-        let nonce = std::array::from_fn(|index| nonce.0[index]);
-        let get_session_id = |lane| build_session_id(lane, SessionId::NEVER_EXPIRES, nonce);
+        let (nonce, mut lanes) = (self.nonce, FEED_LANES);
+        if self.feed.keyed.is_some() {
+            lanes[0] = LaneId::for_upserts(encoder.get_snapshot().table.head.retention.as_ref());
+        }
+        let get_session_id = move |lane: LaneId| match lane.is_retraction() {
+            true => SessionId::for_upserts(lane, SessionId::NEVER_EXPIRES, nonce),
+            false => build_session_id(lane, SessionId::NEVER_EXPIRES, nonce),
+        };
         let read_sessions = || {
-            let queries = FEED_LANES.map(|lane| StateQuery::Session {
+            let queries = lanes.map(|lane| StateQuery::Session {
                 table,
                 writer,
                 session: get_session_id(lane),
@@ -193,7 +229,7 @@ impl FeedWriter {
             let header = client.choose_recent_header(false, min_height);
             client.read_state(header, queries.into(), move |state| {
                 let get_mark = |lane| state.get_session(table, writer, get_session_id(lane));
-                let marks = FEED_LANES.map(|lane| get_mark(lane).unwrap_or(SessionMark::new(lane)));
+                let marks = lanes.map(|lane| get_mark(lane).unwrap_or(SessionMark::new(lane)));
                 (marks, state.get_table_head(table).cloned())
             })
         };
@@ -205,6 +241,7 @@ impl FeedWriter {
         self.report.record_state(height, head);
         let mut positions = [LanePosition::default(); 2];
         self.senders.clear();
+        self.keyed_position_tag = marks[0].get_tip().position_tag;
         for (mark, position) in marks.into_iter().zip(&mut positions) {
             if let Some(encrypted) = &mark.position {
                 *position = self.cipher.decrypt_position(encrypted)?;
@@ -226,6 +263,12 @@ impl FeedWriter {
         }
         self.unconfirmed.push_back(planned);
         while self.cursor.is_verified() && self.outcomes.len() < self.unconfirmed.len() {
+            if let Some(keyed) = self.feed.keyed.clone() {
+                let write = self.build_keyed_write();
+                self.outcomes
+                    .push_back(async move { keyed.run_write(write).await.into_outcomes() }.boxed());
+                continue;
+            }
             // A position covers the earlier rows of both lanes, so none is sent unless all are valid.
             let lanes = [self.pack_batches(0).await?, self.pack_batches(1).await?];
             let column_count = self.feed.encoder.schema().columns().len();
@@ -251,6 +294,34 @@ impl FeedWriter {
         Ok(())
     }
 
+    /// Returns the write of the first unsent records.
+    fn build_keyed_write(&mut self) -> KeyedWrite {
+        let planned = &self.unconfirmed[self.outcomes.len()];
+        let rows = (planned.records).select_rows(planned.lanes[0].iter().map(|x| x.index));
+        self.report.expired_row_count += self.feed.encoder.count_expired_rows(&rows).unwrap_or(0);
+        let ends = Vec::from_iter(planned.lanes[0].iter().map(|x| x.end));
+        let (cipher, base) = (
+            self.cipher.clone(),
+            self.pinned_base.unwrap_or(self.confirmed),
+        );
+        let session = FeedSession {
+            nonce: self.nonce,
+            position_tag: self.keyed_position_tag,
+            build_position: Box::new(move |row| {
+                cipher.encrypt_position(&LanePosition {
+                    base,
+                    end: ends[row],
+                })
+            }),
+        };
+        if let Some(last_row) = rows.row_count().checked_sub(1) {
+            self.keyed_position_tag = (session.build_position)(last_row).tag;
+        }
+        let mut write = KeyedWrite::new(rows, self.feed.on_conflict.clone(), Atomicity::Row);
+        write.feed = Some(session);
+        write
+    }
+
     /// Returns the batches that the first unsent records have for one lane.
     async fn pack_batches(&mut self, lane_index: usize) -> Result<Vec<PackedBatch>, ClientError> {
         let (encoder, planned) = (&self.feed.encoder, &self.unconfirmed[self.outcomes.len()]);
@@ -268,11 +339,9 @@ impl FeedWriter {
                 end: unsaved[first_row as usize + rows.row_count() - 1].end,
             }));
             let draft = encoder.draft_batch(rows, 0).await?;
-            let values = encoder.list_new_values(&draft).await?;
-            encoder.register_values(values, &[&draft]).await?;
             batches.push(PackedBatch {
                 position,
-                ..encoder.finalize_batch(draft).await?
+                ..encoder.register_and_finalize(draft).await?
             });
         }
         Ok(batches)

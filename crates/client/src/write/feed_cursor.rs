@@ -52,9 +52,7 @@ fn report_difference(offset: u64) -> ClientError {
 impl FeedRecords {
     pub(super) fn concatenate(parts: impl Iterator<Item = Self>) -> Self {
         let append_part = |mut all: Self, part: Self| {
-            for (values, new_values) in all.rows.columns.iter_mut().zip(part.rows.columns) {
-                values.extend(new_values);
-            }
+            all.rows.append_rows(part.rows);
             all.offsets.extend(part.offsets);
             all.text_hashes.extend(part.text_hashes);
             all.skipped_offsets.extend(part.skipped_offsets);
@@ -178,7 +176,11 @@ impl FeedCursor {
         records: FeedRecords,
         schema: &TableSchema,
     ) -> Result<PlannedRecords, ClientError> {
-        let (columns, time_column) = (&records.rows.columns, schema.find_time_column());
+        // One lane orders all rows of a table with a primary key.
+        let time_column = schema
+            .find_time_column()
+            .filter(|_| !schema.has_primary_key());
+        let columns = &records.rows.columns;
         let (mut lanes, mut bytes) = ([Vec::new(), Vec::new()], Vec::new());
         for (index, &offset) in records.offsets.iter().enumerate() {
             bytes.clear();

@@ -135,6 +135,12 @@ impl Load {
         options: LoadOptions,
     ) -> Result<Self, ClientError> {
         let encoder = TableEncoder::open(session, table, options.timeout).await?;
+        if encoder.schema().has_primary_key() {
+            return Err(ClientError::invalid(format!(
+                "table {:?} has a primary key, so it needs a KeyedWriter",
+                table.name
+            )));
+        }
         Ok(Self::from_encoder(encoder, options))
     }
 

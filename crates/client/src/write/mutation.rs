@@ -82,6 +82,20 @@ fn cut_batches(
     Ok(batches)
 }
 
+/// `evidence` proves the roots of `parts`, and possibly others.
+pub(super) fn build_mutation(
+    evidence: &StateEvidence,
+    parts: Vec<RowProof>,
+    revisions: Option<Bytes>,
+) -> Mutation {
+    Mutation {
+        certified: evidence.certified.clone(),
+        roots: (evidence.proof).select_row_roots(&parts.iter().map(|x| x.segment).collect()),
+        parts,
+        revisions,
+    }
+}
+
 /// Packs the new values of `ids`, and registers those that the dictionaries lack.
 async fn pack_revisions(
     encoder: &Arc<TableEncoder>,
@@ -89,15 +103,10 @@ async fn pack_revisions(
     ids: &[RowId],
     values: &mut BTreeMap<RowId, Vec<Value>>,
 ) -> Result<Bytes, ClientError> {
-    let mut rows = RowBatch {
-        columns: vec![Vec::new(); encoder.schema().columns().len()],
-    };
-    for row in ids.iter().filter_map(|id| values.remove(id)) {
-        rows.columns
-            .iter_mut()
-            .zip(row)
-            .for_each(|(column, value)| column.push(value));
-    }
+    let rows = RowBatch::from_rows(
+        encoder.schema().columns().len(),
+        ids.iter().filter_map(|id| values.remove(id)),
+    );
     // The rows stay in their cohort, which need not be that of new rows.
     let mut table = encoder.table.clone();
     if let Some(retention) = &mut table.head.retention {
@@ -123,10 +132,7 @@ async fn pack_revisions(
     let draft = run_encoding(ids.len(), encode)
         .await?
         .map_err(ClientError::invalid)?;
-    encoder
-        .register_values(encoder.list_new_values(&draft).await?, &[&draft])
-        .await?;
-    Ok(encoder.finalize_batch(draft).await?.rows)
+    Ok(encoder.register_and_finalize(draft).await?.rows)
 }
 
 /// Returns once a verified state has all changes. It adds the rows of each saved batch to `saved_count`,
@@ -171,18 +177,14 @@ pub(crate) async fn save_mutation(
         cohort, parts, ids, ..
     } in batches
     {
-        let mutation = Mutation {
-            certified: selected.evidence.certified.clone(),
-            roots: (selected.evidence.proof)
-                .select_row_roots(&parts.iter().map(|x| x.segment).collect()),
-            parts,
-            revisions: match is_update {
-                true => Some(pack_revisions(&encoder, cohort, &ids, &mut selected.values).await?),
-                false => None,
-            },
+        let revisions = match is_update {
+            true => Some(pack_revisions(&encoder, cohort, &ids, &mut selected.values).await?),
+            false => None,
         };
+        let mutation = build_mutation(&selected.evidence, parts, revisions);
         let batch = PackedBatch {
             position: None,
+            upsert: None,
             rows: mutation.pack(encoder.schema()),
             row_count: ids.len() as u32,
             min_height: encoder.get_snapshot().header().height,

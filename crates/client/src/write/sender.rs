@@ -112,6 +112,42 @@ pub(super) struct SenderConfig {
     pub timeout: Duration,
 }
 
+impl SenderConfig {
+    /// Signs `batch` as the one that follows `tip`.
+    pub fn sign_batch(&self, tip: SessionTip, batch: PackedBatch) -> Batch {
+        let SenderConfig {
+            client,
+            table,
+            session,
+            ..
+        } = self;
+        let (sequence, parent_tag) = (tip.next_sequence, tip.position_tag);
+        // The salt is secret but repeatable, so that a resumed load signs identical batches.
+        let salt_input = (client.key().to_seed(), table, session, sequence);
+        let salt = Digest::hash_value("tallyhouse/batch-salt/v1", &salt_input).0;
+        let info = BatchInfo {
+            feed: batch.position.map(|position| FeedLink {
+                parent_tag,
+                position,
+            }),
+            writer: client.identity(),
+            session: *session,
+            upsert: batch.upsert,
+            sequence,
+            content_digest: Batch::compute_content_digest(&salt, &batch.rows),
+            row_count: batch.row_count,
+        };
+        let signature =
+            Batch::sign_info(client.key(), client.genesis().network_id(), *table, &info);
+        Batch {
+            info,
+            salt,
+            rows: batch.rows,
+            signature,
+        }
+    }
+}
+
 struct Request {
     batch: PackedBatch,
     reply: oneshot::Sender<BatchOutcome>,
@@ -435,38 +471,10 @@ impl SessionTask {
         if self.unsaved.is_empty() {
             self.restart_timers();
         }
-        let SenderConfig {
-            client,
-            table,
-            session,
-            ..
-        } = &self.config;
         let last_batch = self.unsaved.back().map(|entry| &entry.batch.info);
         let tip = last_batch.map_or(self.mark.get_tip(), SessionTip::from_last_batch);
-        let (sequence, parent_tag) = (tip.next_sequence, tip.position_tag);
-        // The salt is secret but repeatable, so that a resumed load signs identical batches.
-        let salt_input = (client.key().to_seed(), table, session, sequence);
-        let salt = Digest::hash_value("tallyhouse/batch-salt/v1", &salt_input).0;
-        let info = BatchInfo {
-            feed: batch.position.map(|position| FeedLink {
-                parent_tag,
-                position,
-            }),
-            writer: client.identity(),
-            session: *session,
-            sequence,
-            content_digest: Batch::compute_content_digest(&salt, &batch.rows),
-            row_count: batch.row_count,
-        };
-        let signature =
-            Batch::sign_info(client.key(), client.genesis().network_id(), *table, &info);
         self.min_height = self.min_height.max(batch.min_height);
-        let batch = Batch {
-            info,
-            salt,
-            rows: batch.rows,
-            signature,
-        };
+        let batch = self.config.sign_batch(tip, batch);
         self.unsaved.push_back(UnsavedBatch {
             batch,
             reply,

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicI64, Ordering},
     },
     time::Duration,
@@ -22,8 +22,9 @@ use tokio::{
 };
 
 use super::{
-    DimensionValues,
+    DimensionValues, LoadReport,
     encoder::{BatchCutter, TableEncoder, convert_batch_error},
+    keyed::{Atomicity, KeyedWrite, KeyedWriter, OnConflict, WriteQueue, report_missing_key},
     lane_choice::LaneChoice,
     outcome::{BatchOutcome, BatchReceipt, WriteError, insert_range},
     sender::BatchSender,
@@ -33,7 +34,7 @@ use crate::{ClientError, Session};
 /// The limit on unsaved bytes. Further writes wait, which is the writer's backpressure.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// How long a session takes new batches. It stays valid for as long again, plus the timeout.
-const SESSION_USE_MS: u64 = 600_000;
+pub(super) const SESSION_USE_MS: u64 = 600_000;
 /// Rows within this many days of the table's newest day are not late.
 const CURRENT_DAY_SPAN: i64 = 1;
 const MAX_CACHED_WRITERS: usize = 64;
@@ -52,6 +53,8 @@ pub struct WritePart {
 pub struct PendingWrite {
     parts: Vec<WritePart>,
     outcomes: Vec<BoxFuture<'static, BatchOutcome>>,
+    /// Replaces `parts` if the table has a primary key.
+    keyed_outcome: Option<BoxFuture<'static, Result<Vec<BatchReceipt>, WriteError>>>,
     newest_day: Arc<AtomicI64>,
     lane_choice: Arc<Mutex<LaneChoice>>,
 }
@@ -66,6 +69,10 @@ struct LaneSession {
 /// Writes to one table. Concurrent calls are pipelined, so share one writer and keep it open.
 pub struct TableWriter {
     encoder: Arc<TableEncoder>,
+    /// Saves all rows if the table has a primary key.
+    keyed: Option<Arc<KeyedWriter>>,
+    keyed_queue: OnceLock<WriteQueue>,
+    on_conflict: OnConflict,
     lane_choice: Arc<Mutex<LaneChoice>>,
     lane_rng: Mutex<StdRng>,
     sessions: Mutex<BTreeMap<LaneId, LaneSession>>,
@@ -103,8 +110,12 @@ impl WriterCache {
     }
 }
 
+pub(super) fn compute_session_expiry_ms(start_ms: u64, timeout: Duration) -> u64 {
+    start_ms + 2 * SESSION_USE_MS + timeout.min(Duration::from_secs(86_400)).as_millis() as u64
+}
+
 /// Awaits `step`, before which no row has been sent, until `deadline`.
-async fn wait_before_sending<T>(
+pub(super) async fn wait_before_sending<T>(
     deadline: Option<Instant>,
     step: impl Future<Output = T>,
 ) -> Result<T, ClientError> {
@@ -148,8 +159,20 @@ impl TableWriter {
             sessions: Mutex::default(),
             buffer: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
             newest_day: Arc::new(AtomicI64::new(encoder.table.head.days.last.into())),
+            keyed: KeyedWriter::from_encoder(&encoder),
+            keyed_queue: OnceLock::new(),
+            on_conflict: OnConflict::Fail,
             encoder,
         })
+    }
+
+    /// Makes each row replace the one that its writer has with the same primary key.
+    pub fn enable_upserts(&mut self) -> Result<(), ClientError> {
+        self.keyed
+            .as_ref()
+            .ok_or_else(|| report_missing_key(self.table()))?;
+        (self.on_conflict, self.keyed_queue) = (OnConflict::Replace, OnceLock::new());
+        Ok(())
     }
 
     /// Makes the choice among lanes repeatable. Concurrent writers need different values of `seed`.
@@ -165,6 +188,10 @@ impl TableWriter {
 
     /// Saves `rows`: [`Self::submit_rows`] followed by [`PendingWrite::wait_for_receipts`].
     pub async fn write_rows(&self, rows: RowBatch) -> Result<Vec<BatchReceipt>, WriteError> {
+        if let Some(keyed) = &self.keyed {
+            let write = KeyedWrite::new(rows, self.on_conflict.clone(), Atomicity::Row);
+            return Ok(keyed.run_write(write).await.into_result()?.1);
+        }
         self.submit_rows(rows).await?.wait_for_receipts().await
     }
 
@@ -172,6 +199,17 @@ impl TableWriter {
     /// rows go to the late lane, so different blocks can save the parts. An error saves nothing.
     pub async fn submit_rows(&self, rows: RowBatch) -> Result<PendingWrite, ClientError> {
         let is_late = self.classify_rows(&rows)?;
+        if let Some(keyed) = &self.keyed {
+            let queue = (self.keyed_queue)
+                .get_or_init(|| WriteQueue::start(keyed.clone(), self.on_conflict.clone()));
+            self.encoder
+                .count_expired_rows(&rows)
+                .map_err(|error| convert_batch_error(error, 0))?;
+            return Ok(PendingWrite {
+                keyed_outcome: Some(queue.submit_rows(rows).await),
+                ..self.start_write()
+            });
+        }
         let mut parts = [false, true].map(|is_late| LaneRows {
             is_late,
             indexes: Vec::new(),
@@ -200,11 +238,46 @@ impl TableWriter {
         &self,
         rows: RowBatch,
     ) -> Result<Option<BatchReceipt>, WriteError> {
+        if let Some(keyed) = &self.keyed {
+            let deadline = Instant::now() + self.encoder.timeout;
+            let header = self
+                .encoder
+                .client
+                .choose_current_header(false, deadline)
+                .await;
+            self.encoder.refresh_snapshot(header, deadline).await?;
+            let write = KeyedWrite::new(
+                rows,
+                self.on_conflict.clone(),
+                Atomicity::Statement(deadline),
+            );
+            return Ok(keyed.run_write(write).await.into_result()?.1.pop());
+        }
         self.write_atomically_until(rows, None).await
     }
 
+    /// Saves the rows of an `INSERT` that has just opened this writer, and returns their counts.
+    pub(crate) async fn insert_rows(
+        &self,
+        rows: RowBatch,
+        on_conflict: OnConflict,
+        deadline: Instant,
+    ) -> Result<LoadReport, WriteError> {
+        if let Some(keyed) = &self.keyed {
+            let write = KeyedWrite::new(rows, on_conflict, Atomicity::Statement(deadline));
+            return Ok(keyed.run_write(write).await.into_result()?.0);
+        }
+        let report = LoadReport {
+            row_count: rows.row_count() as u64,
+            expired_row_count: self.count_expired_rows(&rows),
+            ..LoadReport::default()
+        };
+        self.write_atomically_until(rows, Some(deadline)).await?;
+        Ok(report)
+    }
+
     /// As [`Self::write_atomically`]. `deadline` bounds all steps together.
-    pub(crate) async fn write_atomically_until(
+    async fn write_atomically_until(
         &self,
         rows: RowBatch,
         deadline: Option<Instant>,
@@ -300,12 +373,7 @@ impl TableWriter {
         for (is_late, indexes, draft) in drafts {
             packed.push((is_late, indexes, self.encoder.finalize_batch(draft).await?));
         }
-        let mut pending = PendingWrite {
-            parts: Vec::new(),
-            outcomes: Vec::new(),
-            newest_day: self.newest_day.clone(),
-            lane_choice: self.lane_choice.clone(),
-        };
+        let mut pending = self.start_write();
         for (is_late, indexes, batch) in packed {
             let permit = (self.buffer.clone()).acquire_many_owned(batch.rows.len() as u32);
             let permit = wait_before_sending(deadline, permit).await?;
@@ -349,15 +417,20 @@ impl TableWriter {
         Ok(pending)
     }
 
+    fn start_write(&self) -> PendingWrite {
+        PendingWrite {
+            parts: Vec::new(),
+            outcomes: Vec::new(),
+            keyed_outcome: None,
+            newest_day: self.newest_day.clone(),
+            lane_choice: self.lane_choice.clone(),
+        }
+    }
+
     fn start_session(&self, lane: LaneId, start_ms: u64) -> LaneSession {
-        let timeout_ms = self
-            .encoder
-            .timeout
-            .min(Duration::from_secs(86_400))
-            .as_millis() as u64;
         let id = build_session_id(
             lane,
-            start_ms + 2 * SESSION_USE_MS + timeout_ms,
+            compute_session_expiry_ms(start_ms, self.encoder.timeout),
             rand::random(),
         );
         let sender = BatchSender::start(self.encoder.build_sender_config(lane, id));
@@ -377,6 +450,9 @@ impl PendingWrite {
 
     /// Waits until every part is saved or has failed, and returns the receipts in part order.
     pub async fn wait_for_receipts(self) -> Result<Vec<BatchReceipt>, WriteError> {
+        if let Some(outcome) = self.keyed_outcome {
+            return outcome.await;
+        }
         let (mut receipts, mut saved_rows, mut unconfirmed_rows) =
             (Vec::new(), Vec::new(), Vec::new());
         let mut first_cause = None;

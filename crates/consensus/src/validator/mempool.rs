@@ -361,6 +361,7 @@ pub(super) mod tests {
         let table = chain.create_table(&owner, "t", schema.unwrap());
         let batches = (0..500).map(|sequence| BatchInfo {
             feed: None,
+            upsert: None,
             writer: owner.identity(),
             session: SessionId {
                 expires_at_ms: SessionId::NEVER_EXPIRES,

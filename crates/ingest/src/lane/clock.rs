@@ -126,7 +126,7 @@ impl LaneClock {
         let state = node.get_state();
         Self {
             progress_ms: node.get_progress_ms(),
-            position: (lane.epoch, lane.row_count),
+            position: (lane.epoch, lane.get_position()),
             initial_receive_time: node.context.router.get_receive_time(lane.get_sequencer()),
             used_maximum: Allowance::default(),
             used_measured: Allowance::default(),
@@ -212,12 +212,13 @@ impl LaneClock {
     }
 
     fn record_position(&mut self, node: &Node, lane: &Lane, shared: &mut LaneState) {
-        let previous = std::mem::replace(&mut self.position, (lane.epoch, lane.row_count));
+        let previous = std::mem::replace(&mut self.position, (lane.epoch, lane.get_position()));
         if previous == self.position {
             return;
         }
         let block_bits = node.context.genesis.geometry().row_bits(Level::Block);
-        if (previous.0, previous.1 >> block_bits) != (lane.epoch, lane.row_count >> block_bits) {
+        if (previous.0, previous.1 >> block_bits) != (lane.epoch, lane.get_position() >> block_bits)
+        {
             self.used_backlog_time = Duration::ZERO;
         }
         // The reported chunk may be the saved one. A further stall causes another probe.
@@ -228,7 +229,7 @@ impl LaneClock {
             .map(|x| std::mem::take(x).get_total());
         let (is_slow, has_new_rows) = (
             maximum >= measured + MIN_SLOW_EXCESS,
-            previous.1 != lane.row_count,
+            previous.1 != lane.get_position(),
         );
         match (is_slow, has_new_rows) {
             (true, false) => self.slow_sequencer_count += 1,
@@ -246,12 +247,12 @@ impl LaneClock {
     ) -> [Allowance; 2] {
         // The size of the unsaved rows bounds what a Byzantine sequencer gains by sending slowly.
         let byte_count = count_unsaved_bytes(shared);
-        let signed_ends = shared.chunks.values().map(|chunk| chunk.end.row_count);
-        let signed_end = signed_ends.fold(lane.row_count, u64::max);
-        let queued_end = signed_end.max(lane.row_count + shared.queue.count_rows());
+        let signed_ends = shared.chunks.values().map(|chunk| chunk.end.get_position());
+        let signed_end = signed_ends.fold(lane.get_position(), u64::max);
+        let queued_end = signed_end.max(lane.get_position() + shared.queue.count_rows());
         let block_bits = node.context.genesis.geometry().row_bits(Level::Block);
         let [saved_blocks, signed_blocks, queued_blocks] =
-            [lane.row_count, signed_end, queued_end].map(|row_count| row_count >> block_bits);
+            [lane.get_position(), signed_end, queued_end].map(|row_count| row_count >> block_bits);
         let mut maximum = Allowance {
             transfer_time: estimate_replication_time(lane, byte_count),
             build_time: self.block_time * u32::from(queued_blocks > saved_blocks),

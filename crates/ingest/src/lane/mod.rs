@@ -125,7 +125,7 @@ fn get_assigned_lane(
 
 /// Returns the rows of `proposal`, and whether they complete a block.
 fn count_chunk_rows(state: &State, proposal: &ProposeChunk) -> (usize, bool) {
-    let row_counts = (proposal.batches.iter()).map(|batch| batch.info.row_count as usize);
+    let row_counts = (proposal.batches.iter()).map(|batch| batch.info.count_lane_rows() as usize);
     let row_count: usize = row_counts.sum();
     let block_rows = state.genesis().geometry().row_capacity(Level::Block);
     let offset = (proposal.first_row % block_rows as u64) as usize;
@@ -241,6 +241,7 @@ pub(crate) async fn handle_submission(
             let retractions = Retractions::from_batch(
                 &state,
                 table,
+                &batch.info,
                 &verify_batch(&chain, &state, table, id, &batch)?,
             )?;
             Ok((
@@ -275,6 +276,7 @@ pub(crate) async fn handle_submission(
                 .filter(|_| batch.info.sequence >= tip.next_sequence)
             {
                 admission.retractions.check_disjoint(&saved.ids)?;
+                state.check_key_version(table, &batch.info)?;
             }
             let LaneState {
                 queue, clock_ms, ..

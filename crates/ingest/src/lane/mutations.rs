@@ -19,7 +19,7 @@ use crate::node::Node;
 /// What a retraction lane has up to the end of some chunk, besides its own rows.
 #[derive(Clone, Default)]
 pub(super) struct MutationPrefix {
-    /// The retractions of each chunk that was unsaved, after the lane's row count at its end.
+    /// The retractions of each chunk that was unsaved, after the lane's position at its end.
     pub pending: Vec<(u64, Arc<Retractions>)>,
     /// The row count of the revision lane, and the units of its open segment.
     revision_count: u64,
@@ -44,7 +44,7 @@ impl MutationPrefix {
     /// Returns the rows of the revision lane that a replica commits to for `proposal`.
     pub fn count_committed_rows(&self, state: &State, proposal: &ProposeChunk) -> usize {
         let updates = (proposal.batches.iter()).filter(|x| {
-            proposal.lane.is_retraction() && x.info.session.get_privilege() == Privilege::Update
+            proposal.lane.is_retraction() && x.info.session.get_privilege() != Privilege::Delete
         });
         let row_count: usize = updates.map(|x| x.info.row_count as usize).sum();
         let block_rows = state.genesis().geometry().row_capacity(Level::Block);
@@ -105,23 +105,22 @@ impl MutationPrefix {
         Ok((mutations, retractions))
     }
 
-    /// Extends the prefix by a chunk that ends at `end_row`, unless one of its rows is already retracted.
+    /// Extends the prefix by a chunk that ends at `position`, unless it conflicts with an earlier one.
     /// `state`, which has `lane`, is at least as new as the one that the prefix started from.
     pub async fn add_chunk(
         &mut self,
         node: &Node,
         (state, lane): (&State, &Lane),
-        end_row: u64,
+        position: u64,
         (mutations, retractions): (&ChunkMutations, Retractions),
     ) -> Result<(), RpcError> {
         if !lane.id.is_retraction() {
             return Ok(());
         }
         retractions.check_disjoint(&load_saved_retractions(node, state, lane).await?.ids)?;
-        self.pending
-            .retain(|(end_row, _)| *end_row > lane.row_count);
-        (self.pending.iter()).try_for_each(|(_, x)| retractions.check_disjoint(&x.ids))?;
-        self.pending.push((end_row, retractions.into()));
+        self.pending.retain(|(end, _)| *end > lane.get_position());
+        (self.pending.iter()).try_for_each(|(_, x)| retractions.check_compatible(x))?;
+        self.pending.push((position, retractions.into()));
         if let Some(revisions) = &mutations.revisions {
             self.revision_count += sum_writer_counts(&revisions.counts);
             extend_open_units(&mut self.revision_units, &revisions.units);

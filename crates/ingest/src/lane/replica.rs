@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyhouse_ledger::{
-    ChunkHeader, ChunkMutations, DayCounts, Lane, LaneId, Rejection, SessionTip, State,
+    BatchInfo, ChunkHeader, ChunkMutations, DayCounts, Lane, LaneId, Rejection, SessionTip, State,
     StateReader, Unit,
 };
 use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
@@ -64,16 +64,24 @@ pub(super) struct SignedChunk {
 #[derive(Clone)]
 pub(super) struct LanePrefix {
     pub row_count: u64,
+    pub inserted_count: u64,
     /// The units of the open segment.
     pub open_units: Vec<Arc<Unit>>,
     pub sequences: PendingSequences,
     pub mutations: MutationPrefix,
 }
 
+impl LanePrefix {
+    /// As [`Lane::get_position`].
+    pub fn get_position(&self) -> u64 {
+        self.row_count + self.inserted_count
+    }
+}
+
 impl SignedChunk {
     /// Returns whether a block after the state of `lane` could save the chunk.
     pub fn is_undecided(&self, lane: &Lane) -> bool {
-        self.header.epoch == lane.epoch && self.header.first_row >= lane.row_count
+        self.header.epoch == lane.epoch && self.header.get_position() >= lane.get_position()
     }
 
     /// Returns this chunk as proposed at the later `height`, if its batches are still allowed.
@@ -146,12 +154,16 @@ pub(crate) async fn handle_proposal(
 }
 
 fn check_undecided(lane: &Lane, proposal: &ProposeChunk) -> Result<(), RpcError> {
-    if proposal.epoch == lane.epoch && proposal.first_row >= lane.row_count {
+    let position = proposal.first_row.saturating_add(proposal.inserted_count);
+    if proposal.epoch == lane.epoch && position >= lane.get_position() {
         return Ok(());
     }
     Err(RpcError::unavailable(format!(
         "the chunk starts at row {} in epoch {}, but the lane has {} rows in epoch {}",
-        proposal.first_row, proposal.epoch, lane.row_count, lane.epoch
+        position,
+        proposal.epoch,
+        lane.get_position(),
+        lane.epoch
     )))
 }
 
@@ -174,6 +186,7 @@ fn find_parent(
     }
     Ok(Some(LanePrefix {
         row_count: lane.row_count,
+        inserted_count: lane.inserted_count,
         open_units: state.list_segment_units(lane.get_open_segment(state.genesis().geometry())),
         sequences: PendingSequences::new(),
         mutations: MutationPrefix::from_state(&state, &lane)?,
@@ -214,6 +227,7 @@ pub(super) async fn sign_chunk(
         lane,
         epoch,
         first_row,
+        inserted_count,
         height,
         seed,
         ..
@@ -246,6 +260,12 @@ pub(super) async fn sign_chunk(
         let expected = parent.row_count;
         return Err(RpcError::invalid(format!(
             "the chunk starts at row {first_row}, expected {expected}"
+        )));
+    }
+    if inserted_count != parent.inserted_count {
+        let expected = parent.inserted_count;
+        return Err(RpcError::invalid(format!(
+            "the chunk has inserted_count {inserted_count}, expected {expected}"
         )));
     }
     node.check_writable()?;
@@ -298,12 +318,20 @@ pub(super) async fn sign_chunk(
         false => node.executor.run_compute(lane, digit_count, build).await?,
     };
     let mut header_mutations = None;
-    if let Some((mutations, retractions)) = mutations {
-        let end_row = first_row + row_count as u64;
+    let end_inserted_count = inserted_count
+        + infos
+            .iter()
+            .map(BatchInfo::count_inserted_rows)
+            .sum::<u64>();
+    if let Some((mut mutations, mut retractions)) = mutations {
+        mutations.inserted_count = inserted_count;
+        infos
+            .iter()
+            .try_for_each(|x| retractions.add_key_version(x))?;
         (mutation_prefix.add_chunk(
             node,
             (&state, &saved_lane),
-            end_row,
+            first_row + row_count as u64 + end_inserted_count,
             (&mutations, retractions),
         ))
         .await?;
@@ -333,8 +361,10 @@ pub(super) async fn sign_chunk(
     }
 
     extend_open_units(&mut open_units, &units);
-    if node.is_misbehaving(Misbehavior::FalseCommitment) {
-        units[0].commitments[0].0[1] ^= 1;
+    if node.is_misbehaving(Misbehavior::FalseCommitment)
+        && let Some(unit) = units.first_mut()
+    {
+        unit.commitments[0].0[1] ^= 1;
     }
     let header = ChunkHeader {
         table,
@@ -350,7 +380,9 @@ pub(super) async fn sign_chunk(
         units,
     };
     let row_count = header.count_rows();
-    node.metrics.signed_rows.inc_by(row_count);
+    node.metrics
+        .signed_rows
+        .inc_by(row_count + header.count_inserted_rows());
     let chunk = Arc::new(SignedChunk {
         digest: header.compute_digest(),
         signature: node
@@ -362,6 +394,7 @@ pub(super) async fn sign_chunk(
         seed,
         end: LanePrefix {
             row_count: first_row + row_count,
+            inserted_count: end_inserted_count,
             open_units,
             sequences,
             mutations: mutation_prefix,
@@ -397,7 +430,11 @@ fn advance_sequences(
 
 /// Updates the units of a lane's open segment after a chunk with `new_units`.
 pub(super) fn extend_open_units(open_units: &mut Vec<Arc<Unit>>, new_units: &[Unit]) {
-    open_units.retain(|unit| unit.id.first_row < new_units[0].id.first_row);
+    open_units.retain(|unit| {
+        new_units
+            .first()
+            .is_none_or(|x| unit.id.first_row < x.id.first_row)
+    });
     open_units.extend(new_units.iter().cloned().map(Arc::new));
     open_units.retain(|unit| unit.id.level != Level::Segment);
 }
@@ -437,8 +474,18 @@ fn build_chunk(
                     .iter()
                     .map(|x| RowLabel { source: None, ..*x }),
             );
+            let label = RowLabel {
+                load_id: batch.info.session.get_load_id(),
+                source: None,
+            };
+            revision_labels.extend(std::iter::repeat_n(
+                label,
+                batch.info.count_inserted_rows() as usize,
+            ));
         }
-        batches.push((batch.info.writer, verified.rows));
+        if verified.rows.row_count > 0 {
+            batches.push((batch.info.writer, verified.rows));
+        }
         labels.extend(verified.labels);
     }
     let definition = state

@@ -1,13 +1,17 @@
 //! The ids of the rows that a lane has retracted. A replica signs no second retraction of a row.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 use tallyhouse_ledger::{
-    Lane, LaneId, MAX_RETRACTED_WRITERS, Rejection, SegmentId, State, StateReader, TableId,
+    BatchInfo, Lane, LaneId, MAX_RETRACTED_WRITERS, Rejection, SegmentId, State, StateReader,
+    TableId,
 };
-use tallyhouse_primitives::Level;
+use tallyhouse_primitives::{Identity, Level};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_storage::{BatchRows, RowLabel, list_writer_codes};
 
@@ -22,6 +26,8 @@ use crate::{
 #[derive(Clone, Default)]
 pub(super) struct Retractions {
     pub ids: RoaringTreemap,
+    /// The writer and the key version of each upsert. Only one upsert can follow a version.
+    key_versions: BTreeSet<(Identity, u64)>,
     /// At least the number of writers of those rows.
     writer_count: usize,
     /// The earliest day of the rows of a batch.
@@ -66,18 +72,49 @@ impl Retractions {
         }
     }
 
-    pub fn from_batch(state: &State, table: TableId, batch: &BatchRows) -> Result<Self, RpcError> {
-        if batch.labels.first().is_none_or(|x| x.source.is_none()) {
+    pub fn from_batch(
+        state: &State,
+        table: TableId,
+        info: &BatchInfo,
+        batch: &BatchRows,
+    ) -> Result<Self, RpcError> {
+        if info.upsert.is_none() && batch.labels.first().is_none_or(|x| x.source.is_none()) {
             return Ok(Self::default());
         }
         let table = state
             .get_table(table)
             .ok_or(Rejection::UnknownTable(table))?;
-        let writer_count = list_writer_codes(&batch.rows, &table.definition.schema).len();
-        Ok(Self {
+        let rows = batch.revisions.as_ref().unwrap_or(&batch.rows);
+        let writer_count = list_writer_codes(rows, &table.definition.schema).len();
+        let mut retractions = Self {
             first_day: find_first_day(&table, batch),
             ..Self::new(&batch.labels, writer_count)?
-        })
+        };
+        retractions.add_key_version(info)?;
+        Ok(retractions)
+    }
+
+    pub fn add_key_version(&mut self, batch: &BatchInfo) -> Result<(), Rejection> {
+        match batch.upsert {
+            Some(x) if !self.key_versions.insert((batch.writer, x.key_version)) => {
+                Err(Rejection::KeyVersionChanged(x.key_version))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails unless both `self` and `other` can be saved.
+    pub fn check_compatible(&self, other: &Self) -> Result<(), Rejection> {
+        match self.key_versions.intersection(&other.key_versions).next() {
+            Some((_, version)) => Err(Rejection::KeyVersionChanged(*version)),
+            None => self.check_disjoint(&other.ids),
+        }
+    }
+
+    /// Makes `self` conflict with whatever `other` conflicts with.
+    pub fn add_conflicts(&mut self, other: &Self) {
+        self.ids |= &other.ids;
+        self.key_versions.extend(&other.key_versions);
     }
 
     pub fn check_disjoint(&self, retracted: &RoaringTreemap) -> Result<(), Rejection> {
@@ -87,9 +124,9 @@ impl Retractions {
     /// Adds `batch` and returns true if one chunk can have both.
     pub fn try_add(&mut self, batch: &Self) -> bool {
         let fits = self.writer_count + batch.writer_count <= MAX_RETRACTED_WRITERS
-            && self.ids.is_disjoint(&batch.ids);
+            && self.check_compatible(batch).is_ok();
         if fits {
-            self.ids |= &batch.ids;
+            self.add_conflicts(batch);
             self.writer_count += batch.writer_count;
         }
         fits
@@ -157,8 +194,9 @@ pub(super) async fn load_saved_retractions(
 }
 
 impl ActiveLane {
-    /// Removes the queued batches with a retracted or expired row. Returns false, and does nothing, until this
-    /// node knows exactly the retractions of `lane` in `state`, against which the queue has been pruned.
+    /// Removes the queued batches with a retracted or expired row, or an outdated key version. Returns false,
+    /// and does nothing, until this node knows exactly the retractions of `lane` in `state`, against which
+    /// the queue has been pruned.
     pub(super) fn remove_conflicts(
         self: &Arc<Self>,
         node: &Arc<Node>,
@@ -187,10 +225,18 @@ impl ActiveLane {
         let is_current = saved.row_count == lane.row_count;
         if is_current {
             let first_day = state.get_first_retractable_day(lane.table, lane.id);
-            self.shared
-                .lock()
-                .queue
-                .remove_conflicts(|x| x.first_day >= first_day && x.ids.is_disjoint(&saved.ids));
+            let is_outdated = |(writer, version): &(Identity, u64)| {
+                *version
+                    < state
+                        .get_contribution(lane.table, *writer)
+                        .key_history
+                        .version
+            };
+            self.shared.lock().queue.remove_conflicts(|x| {
+                x.first_day >= first_day
+                    && x.ids.is_disjoint(&saved.ids)
+                    && !x.key_versions.iter().any(is_outdated)
+            });
         }
         is_current
     }

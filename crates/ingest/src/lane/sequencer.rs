@@ -109,11 +109,19 @@ impl Sequencer {
             return None;
         }
         let no_sequences = PendingSequences::new();
-        let (parent, first_row, sequences) = match self.pipeline.back() {
-            Some(PendingChunk { chunk, .. }) => {
-                (chunk.digest, chunk.end.row_count, &chunk.end.sequences)
-            }
-            None => (lane.head, lane.row_count, &no_sequences),
+        let (parent, first_row, inserted_count, sequences) = match self.pipeline.back() {
+            Some(PendingChunk { chunk, .. }) => (
+                chunk.digest,
+                chunk.end.row_count,
+                chunk.end.inserted_count,
+                &chunk.end.sequences,
+            ),
+            None => (
+                lane.head,
+                lane.row_count,
+                lane.inserted_count,
+                &no_sequences,
+            ),
         };
         let capacity = ChunkCapacity::new(state, lane.table).ok()?;
         let mut selected = Retractions::default();
@@ -123,7 +131,7 @@ impl Sequencer {
             .iter()
             .flat_map(|x| &x.chunk.end.mutations.pending)
         {
-            selected.ids |= &pending.ids;
+            selected.add_conflicts(pending);
         }
         let batches = active.shared.lock().queue.select_batches(
             state,
@@ -141,6 +149,7 @@ impl Sequencer {
             lane: lane.id,
             epoch: lane.epoch,
             parent,
+            inserted_count,
             first_row,
             // Not the height of `state`: a later block may have admitted some of the batches.
             height: node.get_state().header().height,

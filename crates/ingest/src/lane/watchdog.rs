@@ -148,9 +148,9 @@ pub(super) async fn check_responsive(node: &Node, peer: NodeId) -> Result<(), Rp
 pub(super) struct Watchdog {
     epoch: u64,
     sequencer: NodeId,
-    row_count: u64,
+    position: u64,
     epoch_start_ms: u64,
-    /// When the epoch or the row count last changed.
+    /// When the epoch or the lane's position last changed.
     last_change_ms: u64,
     backoff_steps: u32,
 }
@@ -160,7 +160,7 @@ impl Watchdog {
         Self {
             epoch: lane.epoch,
             sequencer: lane.get_sequencer(),
-            row_count: lane.row_count,
+            position: lane.get_position(),
             epoch_start_ms: 0,
             last_change_ms: 0,
             backoff_steps: 0,
@@ -188,17 +188,17 @@ impl Watchdog {
             shared.queue.reset_turns();
             self.backoff_steps = (self.backoff_steps + 1).min(MAX_BACKOFF_STEPS);
         }
-        if lane.row_count != self.row_count {
+        if lane.get_position() != self.position {
             set_suspected(false);
             let block_bits = node.context.genesis.geometry().row_bits(Level::Block);
             let block_count =
-                (lane.row_count >> block_bits).saturating_sub(self.row_count >> block_bits);
+                (lane.get_position() >> block_bits).saturating_sub(self.position >> block_bits);
             if !is_bulk_lane(lane.id) && block_count > 0 {
                 shared
                     .queue
                     .record_completed_blocks(block_count as usize, now_ms);
             }
-            (self.row_count, self.last_change_ms) = (lane.row_count, now_ms);
+            (self.position, self.last_change_ms) = (lane.get_position(), now_ms);
             self.backoff_steps = self.backoff_steps.saturating_sub(1);
         }
     }

@@ -95,7 +95,7 @@ impl ReadReplica {
             {
                 let table = chunk.message.table;
                 let segments = self.list_segments(state, table);
-                let full_units = chunk.message.units.iter().filter(|unit| {
+                let full_units = chunk.message.iter_all_units().filter(|unit| {
                     unit.row_count as usize == geometry.row_capacity(unit.id.level)
                         && segments.contains(&unit.id.get_segment(geometry, table))
                 });

@@ -112,6 +112,7 @@ impl Fixture {
         });
         let info = BatchInfo {
             feed: None,
+            upsert: None,
             writer: writer.key.identity(),
             session: writer.session,
             sequence: sequence as u64,

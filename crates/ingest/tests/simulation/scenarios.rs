@@ -51,6 +51,7 @@ impl Fixture {
             lane: STREAM,
             epoch: lane.epoch,
             parent: lane.head,
+            inserted_count: 0,
             first_row: lane.row_count,
             height: self.get_state().header().height,
             seed: [1; 32],

@@ -6,8 +6,8 @@ use tallyhouse_primitives::{Digest, Geometry, Identity, Level, Signable, codec::
 use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
 use crate::{
-    ChunkMutations, DayCounts, FeedLink, LaneId, Rejection, SessionId, TableId, UnitId, ViewId,
-    list_changed_units, rejection::check_limit,
+    ChunkMutations, DayCounts, FeedLink, LaneId, Rejection, SessionId, TableId, UnitId, UpsertInfo,
+    ViewId, list_changed_units, rejection::check_limit,
 };
 
 pub const MAX_CHUNK_BATCHES: usize = 1_024;
@@ -53,6 +53,9 @@ pub struct ChunkHeader {
 pub struct BatchInfo {
     pub writer: Identity,
     pub session: SessionId,
+    /// Set exactly if the batch may add rows to a table with a primary key.
+    #[serde(with = "Extension::<4>")]
+    pub upsert: Option<UpsertInfo>,
     /// Contiguous within the session, from 0.
     pub sequence: u64,
     /// A salted digest of the rows.
@@ -157,10 +160,11 @@ impl ChunkHeader {
         Digest::hash_value("tallyhouse/chunk-id/v1", self)
     }
 
+    /// Returns the rows that the chunk appends to its own lane.
     pub fn count_rows(&self) -> u64 {
         self.batches
             .iter()
-            .map(|batch| u64::from(batch.row_count))
+            .map(|batch| u64::from(batch.count_lane_rows()))
             .sum()
     }
 

@@ -1,9 +1,9 @@
 //! The state of credits: balances, escrows and revenue.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::Identity;
+use tallyhouse_primitives::{Identity, codec::Extension};
 
-use crate::{AggregateTerms, Parameters, Rejection, Voucher};
+use crate::{AggregateTerms, KeyHistory, Parameters, Rejection, Voucher};
 
 /// The fractional bits of revenue per row.
 pub const REVENUE_FRACTION_BITS: u32 = 48;
@@ -81,6 +81,8 @@ pub struct Revenue {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contribution {
     pub row_count: u64,
+    #[serde(with = "Extension::<4>")]
+    pub key_history: KeyHistory,
     /// The writer's sessions that the state retains.
     pub session_count: u32,
     /// Cumulative: the credits claimed.

@@ -29,6 +29,9 @@ pub struct Lane {
     pub rotation_count: u64,
     /// The digest of the last saved chunk, or zero.
     pub head: Digest,
+    /// The rows that the lane's upserts have added to its revision lane without a retraction.
+    #[serde(with = "Extension::<4>")]
+    pub inserted_count: u64,
     pub row_count: u64,
     /// The `2f + 2` nodes, in distinct clusters, that may sign the lane's chunks.
     pub candidates: Vec<NodeId>,
@@ -89,6 +92,7 @@ impl Lane {
             epoch: 0,
             rotation_count: 0,
             head: Digest::default(),
+            inserted_count: 0,
             row_count: 0,
             replacement_index: candidates.len() as u16,
             candidates,
@@ -111,6 +115,11 @@ impl Lane {
             LaneId::Bulk(index) => u64::from(index) % (self.candidates.len() as u64 / 2 + 1),
         };
         self.candidates[((self.rotation_count + offset) % self.candidates.len() as u64) as usize]
+    }
+
+    /// Returns the number that orders the lane's chunks. Each one raises it by the rows of its batches.
+    pub fn get_position(&self) -> u64 {
+        self.row_count.saturating_add(self.inserted_count)
     }
 
     /// Returns the segment that the next row goes to. It may have no rows yet.

@@ -330,14 +330,24 @@ pub trait StateReader: EntrySource {
         (self.get::<TableDefinitions>(&(), &table)).is_some_and(|x| x.is_mutable)
     }
 
-    /// Succeeds if `requester` may delete or update rows of `table`, and so may read its own.
+    fn has_primary_key(&self, table: TableId) -> bool {
+        (self.get::<TableDefinitions>(&(), &table))
+            .is_some_and(|x| x.is_mutable && x.schema.has_primary_key())
+    }
+
+    /// Succeeds if `requester` may read its own rows of `table`: to delete or update them, or to look
+    /// up their keys.
     fn check_mutation_privilege(
         &self,
         table: TableId,
         requester: Identity,
     ) -> Result<(), Rejection> {
         let update = self.check_privilege(table, requester, Privilege::Update);
-        update.or(self.check_privilege(table, requester, Privilege::Delete))
+        let result = update.or(self.check_privilege(table, requester, Privilege::Delete));
+        match self.has_primary_key(table) {
+            true => result.or(self.check_privilege(table, requester, Privilege::Insert)),
+            false => result,
+        }
     }
 
     fn get_row_root(&self, segment: SegmentId) -> Option<RowRoot> {

@@ -48,13 +48,15 @@ impl Executor {
         self.check_expiry_height(chunk.expires_at_height)?;
         self.check_chunk_format(chunk)?;
         self.check_candidates(&lane, chunk.epoch, &signers)?;
-        if chunk.first_row > lane.row_count {
+        if chunk.get_position() > lane.get_position() {
             return Err(Rejection::ParentNotSaved {
-                first_row: chunk.first_row,
-                row_count: lane.row_count,
+                first_row: chunk.get_position(),
+                row_count: lane.get_position(),
             });
         }
-        if (chunk.parent, chunk.first_row) != (lane.head, lane.row_count) {
+        if (chunk.parent, chunk.first_row, chunk.get_position())
+            != (lane.head, lane.row_count, lane.get_position())
+        {
             return Err(Rejection::WrongParent {
                 expected: lane.head,
                 actual: chunk.parent,
@@ -75,6 +77,7 @@ impl Executor {
         }
         self.state.put::<Revenues>((), table, revenue);
         lane.head = chunk.compute_digest();
+        lane.inserted_count += chunk.count_inserted_rows();
         self.extend_lane(lane, chunk.count_rows(), &chunk.units, cohort, &signers)?;
         self.apply_mutations(chunk, cohort, &signers)?;
         self.schedule_numbering(table, chunk.lane.get_stream_set().is_none())
@@ -145,6 +148,7 @@ impl Executor {
                 timestamp_ms: self.timestamp_ms,
             });
         }
+        self.state.check_key_version(chunk.table, batch)?;
         let stored = self
             .state
             .get_session(chunk.table, batch.writer, batch.session);
@@ -158,6 +162,7 @@ impl Executor {
         self.state
             .update::<Contributions>(chunk.table, batch.writer, |contribution| {
                 contribution.session_count += u32::from(stored.is_none());
+                contribution.key_history.version += u64::from(batch.upsert.is_some());
                 contribution.add_rows(revenue, live_count);
             });
         Ok(())

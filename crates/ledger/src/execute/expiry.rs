@@ -40,7 +40,7 @@ impl State {
         describe_table(earlier).is_some_and(|old| Some(old) != describe_table(self))
     }
 
-    fn iter_cohort_writers(
+    pub(super) fn iter_cohort_writers(
         &self,
         table: TableId,
     ) -> impl Iterator<Item = (&(CohortId, Identity), &WriterRows)> {

@@ -7,14 +7,60 @@ use tallyhouse_schema::{CohortId, DayRange};
 
 use super::{Executor, catalog::reject_input};
 use crate::{
-    ChunkHeader, DayCounts, Lane, LaneId, MAX_RETRACTED_WRITERS, ROW_INDEX_BITS, Rejection,
-    Retention, RowRoot, SegmentId, State, StateReader, TableDefinition, TableId, Unit,
+    BatchInfo, ChunkHeader, DayCounts, Lane, LaneId, MAX_RETRACTED_WRITERS, Privilege,
+    ROW_INDEX_BITS, Rejection, Retention, RowRoot, SegmentId, SessionId, State, StateReader,
+    TableDefinition, TableId, Unit,
     internal::check_limit,
     state::entry::{CohortWriters, Contributions, Lanes, Revenues, RowRoots, TableDefinitions},
     sum_writer_counts,
 };
 
 impl State {
+    /// The part of [`Self::check_batch`] that concerns primary keys.
+    pub(crate) fn check_upsert(&self, table: TableId, batch: &BatchInfo) -> Result<(), Rejection> {
+        let id = batch.session;
+        let adds_keys = self.has_primary_key(table) && id.get_privilege() == Privilege::Insert;
+        let upsert = match (batch.upsert, adds_keys) {
+            (None, false) => return Ok(()),
+            (Some(upsert), true) => upsert,
+            _ => {
+                return Err(reject_input(
+                    "a batch is an upsert exactly if it adds rows to a table with a primary key",
+                ));
+            }
+        };
+        let lane = LaneId::for_upserts(self.get_retention(table));
+        if id != SessionId::for_upserts(lane, id.expires_at_ms, id.nonce) {
+            return Err(reject_input(format!(
+                "an upsert needs a session of lane {lane}"
+            )));
+        }
+        check_limit(
+            "the batch's replaced_count",
+            upsert.replaced_count,
+            batch.row_count,
+        )?;
+        if upsert.replaced_count > 0 {
+            self.check_privilege(table, batch.writer, Privilege::Update)?;
+        }
+        self.check_key_version(table, batch)
+    }
+
+    /// Fails if `batch` is an upsert that does not follow the last one of its writer.
+    pub fn check_key_version(&self, table: TableId, batch: &BatchInfo) -> Result<(), Rejection> {
+        let get_version = || {
+            self.get_contribution(table, batch.writer)
+                .key_history
+                .version
+        };
+        match batch.upsert {
+            Some(x) if x.key_version != get_version() => {
+                Err(Rejection::KeyVersionChanged(x.key_version))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the first day of the rows that `lane` may retract. Candidates forget earlier retractions.
     pub fn get_first_retractable_day(&self, table: TableId, lane: LaneId) -> i32 {
         match (lane, self.get_retention(table)) {
@@ -110,16 +156,22 @@ impl Executor {
         if retracted_count > 0 {
             self.change_live_rows(table, cohort, &mutations.retracted_counts, -1)?;
         }
+        let inserted_count = chunk.count_inserted_rows();
         let Some(revisions) = &mutations.revisions else {
-            return Ok(());
+            return check_limit(
+                "the inserted rows of a chunk without revisions",
+                inserted_count,
+                0u64,
+            );
         };
         let lane = self
             .state
             .get_lane(table, LaneId::Revision(cohort as u16))?;
         let row_count = sum_writer_counts(&revisions.counts);
-        if revisions.first_row != lane.row_count || !(1..=retracted_count).contains(&row_count) {
+        let expected = inserted_count.max(1)..=inserted_count + retracted_count;
+        if revisions.first_row != lane.row_count || !expected.contains(&row_count) {
             return Err(reject_input(format!(
-                "the chunk has {row_count} revisions from row {} on, expected 1 to {retracted_count} from row {} on",
+                "the chunk has {row_count} revisions from row {} on, expected {expected:?} from row {} on",
                 revisions.first_row, lane.row_count
             )));
         }
@@ -195,6 +247,7 @@ impl Executor {
             retention.change_count += row_count;
             first_day = entry.first_day;
         }
+        let has_primary_key = self.state.has_primary_key(table);
         for (&writer, day_counts) in counts {
             let live_days = day_counts.range(first_day..);
             let live_count = live_days.clone().map(|(_, count)| count).sum();
@@ -210,6 +263,9 @@ impl Executor {
                 retention.live_row_count = add_rows(retention.live_row_count, live_count)?;
             }
             let mut contribution = self.state.get_contribution(table, writer);
+            if has_primary_key {
+                contribution.key_history.saved_row_count += day_counts.values().sum::<u64>();
+            }
             let row_count = add_rows(contribution.row_count, live_count)?;
             contribution.remove_rows(&revenue, contribution.row_count);
             contribution.add_rows(&revenue, row_count);

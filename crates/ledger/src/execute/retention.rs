@@ -61,6 +61,10 @@ impl Executor {
         if current.is_some_and(|(_, x)| x.retention_days == Some(retention_days)) {
             return Ok(());
         }
+        if self.state.has_primary_key(table) && current.is_some_and(|(_, x)| x.saved_row_count > 0)
+        {
+            return self.change_only_cohort(table, retention, retention_days);
+        }
         retention.cohorts.retain(|_, x| x.saved_row_count > 0);
         for cohort in retention.cohorts.values_mut() {
             cohort.retention_days = cohort.retention_days.map(|x| x.max(retention_days));
@@ -81,6 +85,30 @@ impl Executor {
         self.close_open_segments(table, |_| true);
         self.schedule_expiry(table);
         self.create_mutation_lanes(table)
+    }
+
+    /// A table with a primary key has one cohort, because one lane must order all of its upserts.
+    fn change_only_cohort(
+        &mut self,
+        table: TableId,
+        mut retention: Retention,
+        retention_days: u16,
+    ) -> Result<(), Rejection> {
+        for cohort in retention.cohorts.values_mut() {
+            let is_shorter = cohort.retention_days.replace(retention_days) > Some(retention_days);
+            let mut writers = self.state.iter_cohort_writers(table);
+            if is_shorter
+                && let Some(((_, writer), _)) =
+                    writers.find(|(_, x)| x.consented_days.is_none_or(|days| days > retention_days))
+            {
+                return Err(Rejection::InvalidInput(format!(
+                    "all rows of a table with a primary key have one retention, so writer {writer} must first CONSENT TO (retention_days = {retention_days})"
+                )));
+            }
+        }
+        self.edit_content(table)?.retention = Some(retention);
+        self.schedule_expiry(table);
+        Ok(())
     }
 
     /// Puts all rows of a table that had no retention in cohort 0.
@@ -121,7 +149,9 @@ impl Executor {
                 "the table has no retention_days to consent to".into(),
             ));
         };
-        for &cohort in retention.cohorts.keys().rev().skip(1) {
+        // Only a table with a primary key shortens the retention of its current cohort.
+        let skipped_count = usize::from(!self.state.has_primary_key(table));
+        for &cohort in retention.cohorts.keys().rev().skip(skipped_count) {
             if let Some(rows) = self.state.get::<CohortWriters>(&table, &(cohort, writer)) {
                 let rows = WriterRows {
                     consented_days: Some(retention_days),

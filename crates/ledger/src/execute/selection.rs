@@ -31,7 +31,7 @@ impl BlockCapacity {
     }
 }
 
-/// Puts the appends first: lanes in the order of their first offered chunk, and each lane by row.
+/// Puts the appends first: lanes in the order of their first offered chunk, and each lane by position.
 pub(super) fn sort_records(offered: &mut [(usize, &Record)]) {
     let mut lane_indexes = HashMap::new();
     for (index, record) in &*offered {
@@ -45,7 +45,10 @@ pub(super) fn sort_records(offered: &mut [(usize, &Record)]) {
     offered.sort_by_cached_key(|(_, record)| match record {
         Record::Append(certificate) => {
             let chunk = &certificate.message;
-            (lane_indexes[&(chunk.table, chunk.lane)], chunk.first_row)
+            (
+                lane_indexes[&(chunk.table, chunk.lane)],
+                chunk.get_position(),
+            )
         }
         _ => (usize::MAX, 0),
     });

@@ -137,6 +137,14 @@ impl Executor {
         operation: &Operation,
     ) -> Result<(), Rejection> {
         match *operation {
+            Operation::CreateTable { ref schema, .. }
+            | Operation::CreateIndexedTable { ref schema, .. }
+                if schema.has_primary_key() =>
+            {
+                Err(Rejection::InvalidInput(
+                    "a primary key needs mutable = true".into(),
+                ))
+            }
             Operation::CreateTable {
                 ref name,
                 ref schema,

@@ -407,12 +407,15 @@ impl State {
     /// a certified chunk. The caller checks the sequence with [`Session::advance`](crate::Session),
     /// because it depends on pending chunks.
     pub fn check_batch(&self, table: TableId, batch: &BatchInfo) -> Result<(), Rejection> {
-        let privilege = match self.is_mutable(table) {
+        let is_mutable = self.is_mutable(table);
+        let privilege = match is_mutable {
             true => batch.session.get_privilege(),
             false => Privilege::Insert,
         };
         self.check_privilege(table, batch.writer, privilege)?;
-
+        if is_mutable || batch.upsert.is_some() {
+            self.check_upsert(table, batch)?;
+        }
         if batch.feed.is_some() && !self.header.get_rules().has_feeds {
             return Err(Rejection::UnsupportedFormat {
                 required: FormatRules::find_first_version(|rules| rules.has_feeds),

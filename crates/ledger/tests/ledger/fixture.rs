@@ -119,6 +119,7 @@ impl Fixture {
         };
         BatchInfo {
             feed: None,
+            upsert: None,
             writer,
             session,
             sequence: 0,

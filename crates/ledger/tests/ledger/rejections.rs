@@ -241,6 +241,7 @@ fn a_receipt_covers_every_batch_and_an_outcome_its_signer() {
         for (sequence, byte) in [(0, byte), (1, 0)] {
             let batch = BatchInfo {
                 feed: None,
+                upsert: None,
                 sequence,
                 content_digest: Digest([byte; 32]),
                 ..batch

@@ -411,6 +411,7 @@ fn above_the_limit_only_open_escrows_that_have_paid_are_refilled() {
 fn build_first_batch(writer: u32, nonce: u8) -> BatchInfo {
     BatchInfo {
         feed: None,
+        upsert: None,
         writer: derive_user_key(writer).identity(),
         session: SessionId {
             expires_at_ms: SessionId::NEVER_EXPIRES,

@@ -15,6 +15,7 @@ fn an_oversized_transaction_of_an_old_client_fits_beside_an_append_but_not_twice
     let table = chain.create_table(&owner, "t", schema.unwrap());
     let batch = BatchInfo {
         feed: None,
+        upsert: None,
         writer: owner.identity(),
         session: SessionId {
             expires_at_ms: SessionId::NEVER_EXPIRES,
@@ -59,6 +60,7 @@ fn build_full_chunks(
     let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
     let build_batch = |index: u128| BatchInfo {
         feed: None,
+        upsert: None,
         writer,
         session: SessionId {
             expires_at_ms: SessionId::NEVER_EXPIRES,

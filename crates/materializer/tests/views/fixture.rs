@@ -344,6 +344,7 @@ impl Fixture {
         self.store.insert_objects(&built.objects).unwrap();
         let batch = BatchInfo {
             feed: None,
+            upsert: None,
             writer,
             session: SessionId {
                 expires_at_ms: SessionId::NEVER_EXPIRES,

@@ -83,6 +83,7 @@ impl<'a> PlanChecker<'a> {
                 is_dropped: false,
             },
             holds_writer: false,
+            is_key: false,
         };
         self.schema.get_column(index).unwrap_or(&UNKNOWN_COLUMN)
     }

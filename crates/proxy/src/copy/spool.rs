@@ -8,8 +8,8 @@ use std::{
 };
 
 use tallyhouse_client::{
-    ClientError, DimensionValues, Load, LoadOptions, Session, TableWriter, WriteError,
-    count_expired_rows, find_invalid_writer, sql::SqlState,
+    ClientError, DimensionValues, KeyedWriter, Load, LoadOptions, OnConflict, Session, TableWriter,
+    WriteError, count_expired_rows, find_invalid_writer, sql::SqlState,
 };
 use tallyhouse_ledger::Table;
 use tallyhouse_primitives::codec;
@@ -131,6 +131,10 @@ impl RowSpool {
     /// Fails if the network saves nothing for `timeout`.
     pub async fn save_rows(mut self, timeout: Duration) -> Result<(), WriteError> {
         let name = &self.table.definition.name;
+        if self.schema().has_primary_key() {
+            let writer = KeyedWriter::open(&self.session, name, timeout).await?;
+            return self.save_keyed_rows(&writer).await;
+        }
         if self.batch_lengths.is_empty() {
             let writer = TableWriter::open(&self.session, name, timeout).await?;
             self.check_table(writer.table())?;
@@ -146,12 +150,7 @@ impl RowSpool {
         load.check_dimensions(self.dimension_values).await?;
         self.file.rewind().map_err(report_file_error)?;
         for length in self.batch_lengths {
-            let file = self.file.clone();
-            match spawn_blocking(move || read_batch(&file, length))
-                .await
-                .map_err(report_file_error)
-                .flatten()
-            {
+            match spawn_read(self.file.clone(), length).await {
                 Ok(rows) => load.write_rows(rows).await?,
                 Err(cause) => return Err(load.abort(cause).await),
             }
@@ -159,6 +158,29 @@ impl RowSpool {
         load.write_rows(self.pending).await?;
         load.finish().await.map(drop)
     }
+
+    async fn save_keyed_rows(mut self, writer: &KeyedWriter) -> Result<(), WriteError> {
+        self.check_table(writer.table())?;
+        self.record_pending_values();
+        writer.check_dimensions(self.dimension_values).await?;
+        self.file.rewind().map_err(report_file_error)?;
+        let mut saved_count = 0;
+        for length in self.batch_lengths.into_iter().map(Some).chain([None]) {
+            let save = async {
+                let rows = match length {
+                    Some(length) => spawn_read(self.file.clone(), length).await?,
+                    None => std::mem::take(&mut self.pending),
+                };
+                writer.save_rows(rows, OnConflict::Fail).await
+            };
+            saved_count += (save.await.map_err(|x| x.prepend_saved_rows(saved_count))?).row_count;
+        }
+        Ok(())
+    }
+}
+
+async fn spawn_read(file: Arc<File>, length: usize) -> Result<RowBatch, ClientError> {
+    (spawn_blocking(move || read_batch(&file, length)).await).map_err(report_file_error)?
 }
 
 fn read_batch(mut file: &File, length: usize) -> Result<RowBatch, ClientError> {

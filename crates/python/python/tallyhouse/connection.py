@@ -136,6 +136,7 @@ class Connection:
         data: Any,
         *,
         allow_duplicates: bool = True,
+        upsert: bool = False,
         feed: str | None = None,
         first_row: int = 0,
         epoch_unit: str | None = None,
@@ -149,6 +150,8 @@ class Connection:
         An invalid value saves nothing. If `allow_duplicates` is false, repeating the call with the
         same rows adds only those that are still missing.
 
+        With `upsert`, a row replaces the one that this writer has with the same primary key.
+
         With `feed`, `data` has that feed's rows from the index `first_row` on, and only the missing
         ones are added. `first_row` is 0, the feed's position, or that of the call being repeated.
         """
@@ -159,6 +162,7 @@ class Connection:
             "feed": feed,
             "first_row": first_row,
             "allows_duplicates": allow_duplicates,
+            "is_upsert": upsert,
             "rounds_numbers": round_numbers,
             "ignores_extra_columns": ignore_extra_columns,
             "allows_missing_columns": allow_missing_columns,

@@ -128,6 +128,9 @@ pub struct ProposeChunk {
     pub lane: LaneId,
     pub epoch: u64,
     pub parent: Digest,
+    /// The lane's `inserted_count` before the chunk.
+    #[serde(with = "tallyhouse_primitives::codec::Extension::<4>")]
+    pub inserted_count: u64,
     pub first_row: u64,
     /// The height of the state against which the sequencer checked the batches.
     pub height: u64,

@@ -17,6 +17,8 @@ pub struct RowRequest {
     pub height: u64,
     pub row_count: u32,
     pub first_offset: u32,
+    /// Restricts the search to these ascending offsets, so that it reads only their pages.
+    pub offsets: Option<Vec<u32>>,
     pub filter: Expr,
     pub load_id: Option<u64>,
 }
@@ -25,8 +27,9 @@ impl Signable for RowRequest {
     const NAMESPACE: &'static str = "tallyhouse/row-request/v4";
 }
 
-/// Returns the first matching rows of a segment of a mutable table. The signer needs DELETE or UPDATE,
-/// and gets only its own rows unless it is the owner. Nothing proves that no row was omitted.
+/// Returns the first matching rows of a segment of a mutable table. The signer needs DELETE or UPDATE, or
+/// INSERT if the table has a primary key. It gets only its own rows unless it is the owner.
+/// Nothing proves that no row was omitted.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FindRows(pub Signed<RowRequest>);
 

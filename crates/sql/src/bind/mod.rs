@@ -224,6 +224,20 @@ impl<'a> Binder<'a> {
         Ok((value, ids))
     }
 
+    /// Makes one row of `schema` visible under each of `aliases`, and returns the identifiers of all columns.
+    pub fn define_rows(&mut self, schema: &TableSchema, aliases: &[&ast::Ident]) -> Vec<ColumnId> {
+        let mut all_ids = Vec::new();
+        for alias in aliases {
+            let (ids, mut columns) = self.define_columns(schema);
+            columns
+                .iter_mut()
+                .for_each(|x| x.table = Some(Qualifier::from_alias(alias)));
+            self.get_scope().columns.extend(columns);
+            all_ids.extend(ids);
+        }
+        all_ids
+    }
+
     fn check_namespaces(&mut self) -> Result<()> {
         let error = self.namespace_error.take();
         error

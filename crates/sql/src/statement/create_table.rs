@@ -53,6 +53,12 @@ pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, Options)> {
 /// Returns the option `mutable`, if a table with `schema` can have it.
 pub fn check_mutable(schema: &TableSchema, options: &Options) -> Result<bool> {
     let is_mutable = options.get_value(MUTABLE_OPTION)?.unwrap_or(false);
+    if schema.has_primary_key() && !is_mutable {
+        bail!(
+            Unsupported,
+            "a PRIMARY KEY needs {MUTABLE_OPTION} = true and a {WRITER_OPTION}, because each writer's keys are unique separately"
+        );
+    }
     if is_mutable {
         MutationStatement::describe_target(&TableInfo::new(schema.clone()))?;
     }
@@ -76,16 +82,32 @@ fn convert_columns(
         .iter()
         .map(|definition| convert_column(definition, &mut checks))
         .collect::<Result<Vec<_>>>()?;
+    let mut key_count = columns.iter().filter(|column| column.is_key).count();
     for constraint in constraints {
         match constraint {
+            TableConstraint::PrimaryKey(key) if key.characteristics.is_none() => {
+                key_count += 1;
+                for part in &key.columns {
+                    let Some(column) = find_operand(&part.column.expr, &mut columns) else {
+                        bail!(UndefinedColumn, "{part} of the PRIMARY KEY is not a column");
+                    };
+                    (column.is_key, column.is_nullable) = (true, false);
+                }
+            }
             TableConstraint::Check(check) if check.enforced != Some(false) => {
                 checks.push(&check.expr)
             }
             _ => bail!(
                 Unsupported,
-                "the constraint {constraint} is not supported; only NOT NULL and CHECK ranges are"
+                "the constraint {constraint} is not supported; only PRIMARY KEY, NOT NULL and CHECK ranges are"
             ),
         }
+    }
+    if key_count > 1 {
+        bail!(
+            InvalidDefinition,
+            "the table has {key_count} primary keys, expected at most one; write PRIMARY KEY (a, b) for several columns"
+        );
     }
     for check in checks {
         apply_check(check, &mut columns)?;
@@ -120,7 +142,7 @@ fn check_no_dropped_option(parser: &Parser, start: usize) -> Result<()> {
         {
             bail!(
                 Unsupported,
-                "{word} is not supported in a column; only NOT NULL and CHECK ranges are"
+                "{word} is not supported in a column; only PRIMARY KEY, NOT NULL and CHECK ranges are"
             );
         }
         match token {
@@ -145,10 +167,13 @@ fn convert_column<'a>(definition: &'a ColumnDef, checks: &mut Vec<&'a Expr>) -> 
         match &option.option {
             ColumnOption::Null => {}
             ColumnOption::NotNull => column.is_nullable = false,
+            ColumnOption::PrimaryKey(key) if key.characteristics.is_none() => {
+                (column.is_key, column.is_nullable) = (true, false)
+            }
             ColumnOption::Check(check) if check.enforced != Some(false) => checks.push(&check.expr),
             other => bail!(
                 Unsupported,
-                "column {name:?}: {other} is not supported; only NOT NULL and CHECK ranges are"
+                "column {name:?}: {other} is not supported; only PRIMARY KEY, NOT NULL and CHECK ranges are"
             ),
         }
     }
@@ -216,14 +241,23 @@ fn apply_check(check: &Expr, columns: &mut [Column]) -> Result<()> {
     }
 }
 
+/// Returns the column that `operand` names.
+fn find_operand<'a>(operand: &Expr, columns: &'a mut [Column]) -> Option<&'a mut Column> {
+    let Expr::Identifier(name) = operand else {
+        return None;
+    };
+    columns
+        .iter_mut()
+        .find(|column| column.name == normalize_identifier(name))
+}
+
 fn apply_bound(
     operand: &Expr,
     operator: &BinaryOperator,
     bound: &Expr,
     columns: &mut [Column],
 ) -> Result<()> {
-    let is_operand = |column: &&mut Column| matches!(operand, Expr::Identifier(name) if normalize_identifier(name) == column.name);
-    let Some(column) = columns.iter_mut().find(is_operand) else {
+    let Some(column) = find_operand(operand, columns) else {
         bail!(
             UndefinedColumn,
             "the operand {operand} of a CHECK constraint is not a column"

@@ -7,7 +7,7 @@ use sqlparser::{
 };
 use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema, Value};
 
-use super::{normalize_identifier, parser::parse_name};
+use super::{ConflictAction, conflict::ConflictClause, normalize_identifier, parser::parse_name};
 use crate::{
     Bindings, Description, SqlError, SqlState, SqlType, TableName,
     bind::{Binder, Tables},
@@ -16,17 +16,22 @@ use crate::{
     logical::{Scalar, fold::substitute_bindings, session_zone::scalar_uses_zone},
 };
 
-/// `INSERT INTO table [(columns)] VALUES rows`.
+/// `INSERT INTO table [AS alias] [(columns)] VALUES rows [ON CONFLICT ...]`.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Insert {
     pub table: TableName,
     columns: Vec<Ident>,
     rows: Vec<Vec<Expr>>,
+    conflict: Option<Box<ConflictClause>>,
 }
 
 impl Insert {
     pub(super) fn parse(parser: &mut Parser) -> Result<Self> {
         let table = parse_name(parser)?;
+        let alias = match parser.parse_keyword(Keyword::AS) {
+            true => parser.parse_identifier()?,
+            false => Ident::with_quote('"', &table.name),
+        };
         let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false)?;
         if !parser.parse_keyword(Keyword::VALUES) {
             bail!(Unsupported, "only INSERT ... VALUES is supported");
@@ -37,11 +42,36 @@ impl Insert {
             .into_iter()
             .map(|row| row.content)
             .collect();
+        let conflict = (parser.parse_keywords(&[Keyword::ON, Keyword::CONFLICT]))
+            .then(|| ConflictClause::parse(parser, alias));
         Ok(Self {
             table,
             columns,
             rows,
+            conflict: conflict.transpose()?.map(Box::new),
         })
+    }
+
+    pub fn has_conflict_clause(&self) -> bool {
+        self.conflict.is_some()
+    }
+
+    /// Returns the action of `ON CONFLICT`, if the statement has that clause.
+    pub fn bind_conflict_action(
+        &self,
+        schema: &TableSchema,
+        bindings: &Bindings,
+    ) -> Result<Option<ConflictAction>> {
+        let bind_action = |clause: &ConflictClause| {
+            let tables = Tables::new();
+            let mut binder = Binder::new(&tables, &bindings.parameter_types);
+            // The rows give the parameters their types.
+            self.visit_values(schema, &mut binder, |_, _, _| Ok(()))?;
+            clause.bind_action(schema, &mut binder, |x| {
+                substitute_bindings(x, Some(bindings))
+            })
+        };
+        self.conflict.as_deref().map(bind_action).transpose()
     }
 
     pub fn row_count(&self) -> usize {
@@ -69,6 +99,12 @@ impl Insert {
             uses_time_zone |= scalar_uses_zone(&value);
             Ok(())
         })?;
+        if let Some(clause) = &self.conflict {
+            clause.bind_action(schema, &mut binder, |value| {
+                uses_time_zone |= scalar_uses_zone(value);
+                Ok(())
+            })?;
+        }
         Ok(binder.build_description(Vec::new(), uses_time_zone))
     }
 

@@ -1,6 +1,7 @@
 //! Parsing of statements.
 
 mod alter_columns;
+mod conflict;
 mod create_table;
 mod dialect;
 mod grant;
@@ -18,6 +19,7 @@ use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::TableSchema;
 
 pub use alter_columns::ColumnChanges;
+pub use conflict::{ConflictAction, ConflictUpdate};
 pub use grant::{GrantStatement, describe_options};
 pub use index::IndexDefinition;
 pub use insert::Insert;

@@ -150,6 +150,12 @@ impl MutationStatement {
                 Some(column) if column.holds_writer => {
                     bail!(Unsupported, "the writer_column {name:?} cannot be updated")
                 }
+                Some(column) if column.is_key => {
+                    bail!(
+                        Unsupported,
+                        "column {name:?} cannot be updated because it is in the PRIMARY KEY"
+                    )
+                }
                 Some(_) => {}
             }
         }

@@ -39,6 +39,8 @@ pub struct RowSearch<'a> {
     pub row_count: u32,
     /// The offsets to search.
     pub offsets: Range<u32>,
+    /// Restricts `offsets` to these, which ascend.
+    pub selection: Option<&'a [u32]>,
     pub load_id: Option<u64>,
     /// The columns that `is_match` reads.
     pub columns: BTreeSet<ColumnIndex>,
@@ -166,11 +168,20 @@ impl RowSearch<'_> {
 
     /// Returns the indexes within `page` of its matching rows.
     fn filter_page(&self, layout: &Layout, page: &Page) -> Result<Vec<u32>, StorageError> {
+        let selection = self.selection.map(|all| {
+            let find_index = |offset| all.partition_point(|x| *x < offset);
+            &all[find_index(page.offsets.start)..find_index(page.offsets.end)]
+        });
+        if selection.is_some_and(<[u32]>::is_empty) {
+            return Ok(Vec::new());
+        }
         let labels = (0..)
             .zip(page.tree.labels.iter_labels())
             .take(page.offsets.len());
         let candidates = labels.filter(|(row, label)| {
-            self.offsets.contains(&(page.offsets.start + row))
+            let offset = page.offsets.start + row;
+            self.offsets.contains(&offset)
+                && selection.is_none_or(|x| x.binary_search(&offset).is_ok())
                 && self.load_id.is_none_or(|id| id == label.load_id)
         });
         let mut rows = Vec::from_iter(candidates.map(|(row, _)| row));

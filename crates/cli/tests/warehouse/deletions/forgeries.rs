@@ -34,7 +34,7 @@ fn get_first_cohort(table: &TableSnapshot) -> u16 {
 }
 
 /// Returns the one row of `mutation`, with `value` in the first vector of `column`.
-fn change_value(
+pub(super) fn change_value(
     table: &TableSnapshot,
     mutation: &Mutation,
     column: usize,
@@ -49,7 +49,7 @@ fn change_value(
 
 impl MutableFixture {
     /// Returns a deletion of the stored rows with `id` in `lane` that the holders show to `client`.
-    async fn find_rows(
+    pub(super) async fn find_rows(
         &self,
         client: &Client,
         lane: LaneId,
@@ -76,6 +76,7 @@ impl MutableFixture {
                 height,
                 row_count,
                 first_offset: 0,
+                offsets: None,
                 filter,
                 load_id: None,
             }));
@@ -121,6 +122,7 @@ impl MutableFixture {
             ),
             sequence: 0,
             feed: None,
+            upsert: None,
             content_digest: Batch::compute_content_digest(&[0; 32], &rows),
             row_count: mutation.parts.iter().map(|x| x.offsets.len() as u32).sum(),
         };
@@ -151,7 +153,7 @@ impl MutableFixture {
     }
 
     /// Checks that every candidate refuses a chunk of `batches` from the sequencer with `message`.
-    async fn assert_chunk_refused(&self, batches: Vec<Batch>, message: &str) {
+    pub(super) async fn assert_chunk_refused(&self, batches: Vec<Batch>, message: &str) {
         let propose = async |node: NodeId| {
             let (lane, height) = self.read_lane().await;
             let proposal = ProposeChunk {
@@ -159,6 +161,7 @@ impl MutableFixture {
                 lane: LANE,
                 epoch: lane.epoch,
                 parent: lane.head,
+                inserted_count: lane.inserted_count,
                 first_row: lane.row_count,
                 height,
                 seed: rand::random(),
@@ -183,7 +186,12 @@ impl MutableFixture {
     }
 
     /// As [`Self::assert_chunk_refused`], and also when the writer submits `batch`.
-    async fn assert_batch_refused(&self, table: &TableSnapshot, batch: Batch, message: &str) {
+    pub(super) async fn assert_batch_refused(
+        &self,
+        table: &TableSnapshot,
+        batch: Batch,
+        message: &str,
+    ) {
         self.assert_chunk_refused(vec![batch.clone()], message)
             .await;
         self.assert_submission_refused(table, batch, message).await;

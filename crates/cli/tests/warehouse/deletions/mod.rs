@@ -1,6 +1,7 @@
 //! `DELETE` and `UPDATE`, compared with tables that have only ever had the live rows.
 
 mod forgeries;
+mod upserts;
 
 use std::ops::Range;
 
@@ -128,6 +129,12 @@ impl MutableFixture {
 
     fn get_client(&self, writer: usize) -> &Client {
         [&self.fixture.owner, &self.writer][writer]
+    }
+
+    fn set_day(&self, day: u64) {
+        self.fixture.set_day(day, None);
+        let [owner, writer] = [OWNER, WRITER].map(|x| self.get_client(x).session().clock());
+        writer.add_offset(owner.now_ms() as i64 - writer.now_ms() as i64);
     }
 
     async fn stream_rows(&self, table: &str, writer: usize, rows: RowBatch) {
@@ -419,12 +426,7 @@ async fn a_retraction_expires_with_its_row_in_each_cohort() {
         &options,
     )
     .await;
-    let set_day = |this: &MutableFixture, day| {
-        this.fixture.set_day(day, None);
-        let [owner, writer] = [OWNER, WRITER].map(|x| this.get_client(x).session().clock());
-        writer.add_offset(owner.now_ms() as i64 - writer.now_ms() as i64);
-    };
-    set_day(&this, base_day);
+    this.set_day(base_day);
     this.insert_rows(0..1_500, WRITER).await;
     this.run_statements(&[&format!(
         "ALTER TABLE calls SET (retention_days = {})",
@@ -455,7 +457,7 @@ async fn a_retraction_expires_with_its_row_in_each_cohort() {
     assert!(error.message.contains("older than"), "{error}");
     let expiring = this.find_row(WRITER, 10).await.unwrap();
 
-    set_day(&this, base_day + 7);
+    this.set_day(base_day + 7);
     let table = this.fixture.read_table(&this.writer).await;
     let batch = this.sign_mutation(&table, WRITER, &expiring, false);
     this.assert_submission_refused(&table, batch, "has expired")
@@ -466,7 +468,7 @@ async fn a_retraction_expires_with_its_row_in_each_cohort() {
         .await;
     this.compare_with_twin().await;
 
-    set_day(&this, base_day + 20);
+    this.set_day(base_day + 20);
     this.rows.clear();
     this.delete_rows(OWNER, "", |_| true).await;
     this.check_row_counts().await;

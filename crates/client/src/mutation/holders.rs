@@ -1,0 +1,167 @@
+//! Reading rows of one segment from its holders, with their Merkle paths.
+
+use std::sync::Arc;
+
+use tallyhouse_ledger::{RowId, RowRoot, SegmentId};
+use tallyhouse_plan::Expr;
+use tallyhouse_primitives::{Geometry, NodeId, codec};
+use tallyhouse_rpc::messages::mutation::{FindRows, RowRequest};
+use tallyhouse_schema::Layout;
+use tallyhouse_storage::{RowProof, VerifiedRows};
+use tokio::time::Duration;
+
+use crate::{ClientError, Session, TableSnapshot};
+
+pub(crate) const MAX_CONCURRENT_SEGMENTS: usize = 8;
+/// The statement's deadline limits a search instead.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(86_400);
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// The time to hash and transfer a row, on a busy holder.
+const HEDGE_DELAY_PER_ROW: Duration = Duration::from_micros(3);
+
+pub(crate) type RowIds = foldhash::HashSet<RowId>;
+
+/// A segment with its root, and the nodes that may have it.
+pub(crate) type Segment = (SegmentId, RowRoot, Vec<NodeId>);
+
+/// Selects rows, or retractions.
+#[derive(Clone)]
+pub(crate) struct RowFilter {
+    pub table: Arc<TableSnapshot>,
+    pub predicate: Arc<Expr>,
+    pub load_id: Option<u64>,
+    pub includes_expired: bool,
+    pub first_offset: u32,
+    /// The ascending offsets of the matching rows, if they are known. A holder must return exactly those.
+    pub offsets: Option<Arc<[u32]>>,
+}
+
+pub(crate) fn count_rows(parts: &[VerifiedRows]) -> u64 {
+    parts.iter().map(|part| part.ids.len() as u64).sum()
+}
+
+impl RowFilter {
+    /// Returns the filter of all unexpired rows that pass `predicate`.
+    pub fn new(table: Arc<TableSnapshot>, predicate: Expr) -> Self {
+        Self {
+            table,
+            predicate: predicate.into(),
+            load_id: None,
+            includes_expired: false,
+            first_offset: 0,
+            offsets: None,
+        }
+    }
+
+    /// Returns the rows of the untrusted `encoded` proof that pass the filter.
+    fn verify_proof(
+        &self,
+        encoded: &[u8],
+        geometry: Geometry,
+        segment: SegmentId,
+        root: &RowRoot,
+    ) -> Result<Option<VerifiedRows>, ClientError> {
+        let (table, schema) = (&self.table.table, &self.table.table.definition.schema);
+        let mut proof: RowProof = codec::decode(encoded).map_err(ClientError::verification)?;
+        proof.segment = segment;
+        let part = proof
+            .verify_rows(geometry, root, schema, &self.table.dictionaries)
+            .map_err(ClientError::verification)?;
+        let (layout, rows) = (Layout::new(schema), &part.rows);
+        let cohort =
+            (table.head.retention.as_ref()).and_then(|x| x.cohorts.get(&root.cohort.into()));
+        let expiry = cohort
+            .zip(layout.find_day_vectors())
+            .filter(|_| !self.includes_expired);
+        let is_match = |row: usize| {
+            let read_column = |x| layout.get_column(x)?.read_row(|x| rows.get_vector(x), row);
+            expiry.is_none_or(|(cohort, (days, _))| {
+                rows.get_vector(days).get_padded(row).as_i32() >= cohort.first_day
+            }) && self.load_id.is_none_or(|id| id == part.labels[row].load_id)
+                && self.predicate.evaluate(&read_column) == 1
+        };
+        let others = RowIds::from_iter(
+            (0..rows.row_count)
+                .filter(|row| !is_match(*row))
+                .map(|row| part.ids[row]),
+        );
+        Ok(part.select_rows(|id| !others.contains(&id), schema))
+    }
+
+    /// Returns the longest of the results of `cluster_count` clusters. Each is a subset of the true one.
+    pub async fn fetch_segment(
+        &self,
+        session: &Session,
+        segment: &Segment,
+        cluster_count: usize,
+    ) -> Result<Vec<VerifiedRows>, ClientError> {
+        let (mut nodes, mut longest) = (segment.2.clone(), Vec::new());
+        let holder_count = nodes.len().min(session.get_membership().append_quorum());
+        nodes[..holder_count].rotate_left(rand::random_range(0..=holder_count));
+        for _ in 0..cluster_count {
+            let hedge_delay = HEDGE_DELAY + segment.1.row_count * HEDGE_DELAY_PER_ROW;
+            let search = |node: NodeId| async move {
+                Ok((
+                    node.cluster,
+                    self.fetch_from_node(session, node, segment).await?,
+                ))
+            };
+            let (cluster, parts) = session.call_any(nodes.clone(), hedge_delay, search).await?;
+            nodes.retain(|node| node.cluster != cluster);
+            longest = std::cmp::max_by_key(longest, parts, |x| count_rows(x));
+        }
+        Ok(longest)
+    }
+
+    async fn fetch_from_node(
+        &self,
+        session: &Session,
+        node: NodeId,
+        &(segment, root, _): &Segment,
+    ) -> Result<Vec<VerifiedRows>, ClientError> {
+        let (mut parts, mut first_offset) = (Vec::<VerifiedRows>::new(), self.first_offset);
+        while first_offset < root.row_count {
+            let request = FindRows(session.sign(RowRequest {
+                node,
+                segment,
+                height: self.table.header().height,
+                row_count: root.row_count,
+                first_offset,
+                offsets: self.offsets.as_deref().map(Vec::from),
+                filter: Expr::clone(&self.predicate),
+                load_id: self.load_id,
+            }));
+            let found = session.pool().call(node, &request, SEARCH_TIMEOUT).await?;
+            let (filter, geometry) = (self.clone(), session.genesis().geometry());
+            let verify = move || {
+                (found.proof).map_or(Ok(None), |x| {
+                    filter.verify_proof(&x, geometry, segment, &root)
+                })
+            };
+            let part = tokio::task::spawn_blocking(verify)
+                .await
+                .map_err(ClientError::unavailable)??;
+            // A row that is returned twice would be counted twice.
+            let offsets = first_offset..found.next_offset;
+            if offsets.is_empty()
+                || !part
+                    .iter()
+                    .flat_map(|x| &x.proof.offsets)
+                    .all(|x| offsets.contains(x))
+            {
+                return Err(ClientError::verification(format!(
+                    "node {node} returned rows of segment {segment} outside the offsets {offsets:?}"
+                )));
+            }
+            parts.extend(part);
+            first_offset = offsets.end;
+        }
+        let actual = parts.iter().flat_map(|part| &part.proof.offsets);
+        if (self.offsets.as_ref()).is_some_and(|expected| expected.iter().ne(actual)) {
+            return Err(ClientError::verification(format!(
+                "node {node} returned other rows of segment {segment} than those at the requested offsets"
+            )));
+        }
+        Ok(parts)
+    }
+}

@@ -1,0 +1,245 @@
+//! Finding the live rows that one writer has under given keys.
+//!
+//! A key counts as absent only if the signed state shows that all of the writer's rows have been read, or
+//! if `f + 1` holders of each segment have searched for it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tallyhouse_ledger::{KeyHistory, Rejection, Retention, RowId, SegmentId};
+use tallyhouse_plan::{Expr, StepFunction};
+use tallyhouse_primitives::{I256, Level};
+use tallyhouse_rpc::messages::state::StateEvidence;
+use tallyhouse_schema::{RowBatch, Value, encode_text};
+use tallyhouse_storage::VerifiedRows;
+
+use super::rows::{KeyHash, RowDecoder};
+use crate::{
+    ClientError, Session, TableSnapshot,
+    mutation::holders::{MAX_CONCURRENT_SEGMENTS, RowFilter, Segment, count_rows},
+    write::{encoder::run_encoding, receipt::SessionMark},
+};
+
+/// A holder searches about this many rows in the time that it takes to prove and verify one.
+const SEARCHED_ROWS_PER_READ: u64 = 32;
+/// Reading so few rows takes about as long as the round trips of a search.
+const MIN_SEARCH_ROWS: u64 = 1 << 12;
+/// Bounds the size of a search's filter.
+const MAX_SEARCHED_KEYS: usize = 1 << 12;
+
+/// A table and one of its writers, at one header.
+pub(super) struct KeyState {
+    pub table: Arc<TableSnapshot>,
+    /// Proves the roots of `segments`.
+    pub evidence: StateEvidence,
+    pub segments: Vec<Segment>,
+    pub history: KeyHistory,
+    pub mark: SessionMark,
+    pub update_privilege: Result<(), Rejection>,
+}
+
+/// A row, or the retraction of the row `id`.
+struct KeyChange {
+    key: KeyHash,
+    id: RowId,
+    day: i32,
+    is_retraction: bool,
+}
+
+/// The id and the day of each live row of one writer. It follows the table's lanes, and is never stored.
+#[derive(Default)]
+pub(super) struct KeyIndex {
+    entries: foldhash::HashMap<KeyHash, (RowId, i32)>,
+    /// The rows of each segment that `entries` covers.
+    row_counts: BTreeMap<SegmentId, u32>,
+    /// The [`KeyHistory::saved_row_count`] of those rows.
+    saved_row_count: u64,
+    /// No entry has an earlier day.
+    first_day: i32,
+    /// The work of the searches so far. Once it equals that of reading all rows, the index is built.
+    searched_row_count: u64,
+}
+
+impl KeyState {
+    /// Returns the changes that pass `predicate` after `row_counts`, from `cluster_count` holders each.
+    async fn fetch_changes(
+        &self,
+        session: &Session,
+        predicate: &Expr,
+        row_counts: &BTreeMap<SegmentId, u32>,
+        cluster_count: usize,
+    ) -> Result<Vec<KeyChange>, ClientError> {
+        let filter = &RowFilter::new(self.table.clone(), predicate.clone());
+        let fetch_segment = async |segment: &Segment| {
+            let filter = RowFilter {
+                includes_expired: true,
+                first_offset: row_counts.get(&segment.0).copied().unwrap_or(0),
+                ..filter.clone()
+            };
+            let parts = filter
+                .fetch_segment(session, segment, cluster_count)
+                .await?;
+            let row_count = count_rows(&parts) as usize;
+            run_encoding(row_count, move || list_changes(&filter.table, &parts)).await?
+        };
+        let grown = (self.segments.iter())
+            .filter(|(id, root, _)| row_counts.get(id) != Some(&root.row_count));
+        let searches = stream::iter(Vec::from_iter(grown.map(fetch_segment)));
+        searches
+            .buffer_unordered(MAX_CONCURRENT_SEGMENTS)
+            .try_concat()
+            .await
+    }
+
+    /// Returns a predicate that at least the rows with the keys of `rows` pass.
+    fn match_keys(&self, rows: &RowBatch) -> Expr {
+        let schema = &self.table.table.definition.schema;
+        Expr::all(schema.list_key_columns().into_iter().map(|index| {
+            let encode_value = |value: &Value| match value {
+                _ if schema.columns()[usize::from(index)].has_dictionary() => Some(I256::from(
+                    self.table.dictionaries.get(&index)?.get_code(value)?,
+                )),
+                Value::Integer(integer) => Some(I256::from(*integer)),
+                Value::Text(text) => Some(encode_text(text)),
+                Value::Null => None,
+            };
+            let points = rows.columns[usize::from(index)]
+                .iter()
+                .filter_map(encode_value);
+            Expr::Value(index).apply_step(StepFunction::from_points(0, points.map(|x| (x, 1))))
+        }))
+    }
+
+    /// Returns the rows with `ids`.
+    pub async fn fetch_rows(
+        &self,
+        session: &Session,
+        mut ids: Vec<RowId>,
+    ) -> Result<Vec<VerifiedRows>, ClientError> {
+        ids.sort_unstable();
+        ids.dedup();
+        let bits = session.genesis().geometry().row_bits(Level::Segment);
+        let searches = self.segments.iter().filter_map(|segment @ (id, root, _)| {
+            let first = RowId::new(id.lane, id.index << bits).0;
+            let later_ids = ids[ids.partition_point(|x| x.0 < first)..].iter();
+            let offsets = later_ids.map_while(|x| {
+                u32::try_from(x.0 - first)
+                    .ok()
+                    .filter(|x| *x < root.row_count)
+            });
+            let filter = RowFilter {
+                offsets: Some(Some(Arc::from_iter(offsets)).filter(|x| !x.is_empty())?),
+                ..RowFilter::new(self.table.clone(), Expr::TRUE)
+            };
+            Some(async move { filter.fetch_segment(session, segment, 1).await })
+        });
+        let searches = stream::iter(Vec::from_iter(searches)).buffered(MAX_CONCURRENT_SEGMENTS);
+        let parts = searches.try_concat().await?;
+        let (expected, actual) = (ids.len() as u64, count_rows(&parts));
+        if actual != expected {
+            return Err(ClientError::unavailable(format!(
+                "the table's segments have {actual} of the indexed rows, expected {expected}"
+            )));
+        }
+        Ok(parts)
+    }
+}
+
+fn list_changes(
+    table: &TableSnapshot,
+    parts: &[VerifiedRows],
+) -> Result<Vec<KeyChange>, ClientError> {
+    let mut changes = Vec::new();
+    for part in parts {
+        let decoder = RowDecoder::new(table, &part.rows);
+        for (row, (id, label)) in part.ids.iter().zip(&part.labels).enumerate() {
+            changes.push(KeyChange {
+                key: decoder.hash_key(row)?,
+                id: label.source.unwrap_or(*id),
+                day: decoder.read_day(row),
+                is_retraction: label.source.is_some(),
+            });
+        }
+    }
+    Ok(changes)
+}
+
+impl KeyIndex {
+    /// Returns the ids of the live rows with `keys`, which are those of `rows`. `state` is no older than in
+    /// earlier calls.
+    pub async fn find_ids(
+        &mut self,
+        session: &Session,
+        state: &KeyState,
+        rows: &RowBatch,
+        keys: &[KeyHash],
+    ) -> Result<Vec<RowId>, ClientError> {
+        let (table, dictionaries) = (&state.table.table, &state.table.dictionaries);
+        let Some(own) =
+            Expr::match_writer(&table.definition.schema, dictionaries, session.identity())
+        else {
+            return Ok(Vec::new());
+        };
+        let quorum = session.get_membership().max_faulty_clusters() + 1;
+        let expected = state.history.saved_row_count - self.saved_row_count;
+        if keys.len() <= MAX_SEARCHED_KEYS
+            && self.row_counts.is_empty()
+            && expected > MIN_SEARCH_ROWS + self.searched_row_count / SEARCHED_ROWS_PER_READ
+        {
+            self.searched_row_count += table.head.count_stored_rows() * quorum as u64;
+            let (predicate, mut partial) =
+                (Expr::all([own, state.match_keys(rows)]), Self::default());
+            let changes = state
+                .fetch_changes(session, &predicate, &partial.row_counts, quorum)
+                .await?;
+            partial.apply_changes(state, changes);
+            return Ok(partial.list_ids(keys));
+        }
+        let mut changes = Vec::new();
+        // The count differs if a holder has omitted a row, or if the ledger has removed expired ones.
+        for cluster_count in [1, quorum] {
+            if changes.len() as u64 != expected {
+                changes = state
+                    .fetch_changes(session, &own, &self.row_counts, cluster_count)
+                    .await?;
+            }
+        }
+        self.apply_changes(state, changes);
+        Ok(self.list_ids(keys))
+    }
+
+    fn list_ids(&self, keys: &[KeyHash]) -> Vec<RowId> {
+        Vec::from_iter(keys.iter().filter_map(|key| Some(self.entries.get(key)?.0)))
+    }
+
+    /// `changes` are all that follow `row_counts` in `state`, in any order.
+    fn apply_changes(&mut self, state: &KeyState, mut changes: Vec<KeyChange>) {
+        let cohort =
+            (state.table.table.head.retention.as_ref()).and_then(Retention::get_current_cohort);
+        let first_day = cohort.map_or(i32::MIN, |(_, x)| x.first_day);
+        if std::mem::replace(&mut self.first_day, first_day) != first_day {
+            self.entries.retain(|_, (_, day)| *day >= first_day);
+        }
+        changes.retain(|change| change.day >= first_day);
+        changes.sort_by_key(|change| (change.is_retraction, change.id));
+        for KeyChange {
+            key,
+            id,
+            day,
+            is_retraction,
+        } in changes
+        {
+            if !is_retraction {
+                self.entries.insert(key, (id, day));
+            } else if self.entries.get(&key) == Some(&(id, day)) {
+                self.entries.remove(&key);
+            }
+        }
+        self.row_counts = (state
+            .segments
+            .iter()
+            .map(|(id, root, _)| (*id, root.row_count)))
+        .collect();
+        self.saved_row_count = state.history.saved_row_count;
+    }
+}

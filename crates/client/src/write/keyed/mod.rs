@@ -1,0 +1,533 @@
+//! Writes to a table with a primary key. See `journal/upserts.md`.
+//!
+//! Each batch is a compare-and-swap: it names the writer's key version at which its keys were looked up,
+//! retracts the rows that it replaces, and adds the new ones. If another write comes first, the keys are
+//! looked up again. All attempts have the same session and sequence, so at most one of them is saved.
+
+mod index;
+mod queue;
+mod rows;
+
+use std::{sync::Arc, time::Duration};
+
+use tallyhouse_ledger::{
+    FeedPosition, LaneId, PositionTag, Privilege, SessionId, StateQuery, StateReader, Table,
+    TableName, UpsertInfo,
+};
+use tallyhouse_rpc::ErrorCause;
+use tallyhouse_schema::RowBatch;
+use tallyhouse_storage::MAX_BATCH_BYTES;
+use tokio::{
+    sync::{Mutex, Semaphore},
+    time::Instant,
+};
+
+pub(super) use self::queue::WriteQueue;
+pub use self::rows::OnConflict;
+use self::{
+    index::{KeyIndex, KeyState},
+    rows::{Resolution, hash_keys},
+};
+use super::{
+    DimensionValues, LoadReport, WriteError,
+    encoder::{PackedBatch, TableEncoder, convert_batch_error, run_encoding},
+    mutation::build_mutation,
+    outcome::{BatchFailure, BatchOutcome, BatchReceipt},
+    receipt::SessionMark,
+    sender::BatchSender,
+    stream::{SESSION_USE_MS, compute_session_expiry_ms, wait_before_sending},
+};
+use crate::{ClientError, HeaderChoice, Session, retry_until};
+
+/// Saves rows in a table with a primary key, one batch at a time. Keep it open: it has the key index.
+pub struct KeyedWriter {
+    encoder: Arc<TableEncoder>,
+    load_id: u64,
+    state: Mutex<WriterState>,
+}
+
+struct WriterState {
+    index: KeyIndex,
+    /// The nonce and the start of a session without an unconfirmed batch.
+    session: Option<([u8; 16], u64)>,
+    /// Falls if the Merkle paths of so many rows exceed a batch.
+    row_limit: usize,
+    /// Whether the last batch skipped a row, so that the next one probably needs a current state too.
+    expects_skipped_rows: bool,
+}
+
+/// What a failed write may leave saved.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Atomicity {
+    /// All rows or none, by this deadline. The encoder's snapshot is newer than the statement's start.
+    Statement(Instant),
+    Batch,
+    /// Every row before one whose key exists.
+    Row,
+}
+
+/// The session of a feed.
+pub(super) struct FeedSession {
+    pub nonce: [u8; 16],
+    /// That of the position before the next row.
+    pub position_tag: PositionTag,
+    /// Returns the position after the write's row with an index.
+    pub build_position: Box<dyn Fn(usize) -> FeedPosition + Send + Sync>,
+}
+
+/// Rows to save, and the result so far.
+pub(super) struct KeyedWrite {
+    rows: RowBatch,
+    on_conflict: OnConflict,
+    atomicity: Atomicity,
+    pub feed: Option<FeedSession>,
+    /// Its `row_count` is the index of the next row.
+    report: LoadReport,
+    receipts: Vec<BatchReceipt>,
+    /// The key version of the last attempt at the next rows, and the most rows of any that can be saved.
+    unconfirmed: Option<(u64, usize)>,
+    /// A height at which another process has continued the feed.
+    conflict_height: Option<u64>,
+    error: Option<ClientError>,
+}
+
+impl KeyedWrite {
+    pub fn new(rows: RowBatch, on_conflict: OnConflict, atomicity: Atomicity) -> Self {
+        Self {
+            rows,
+            on_conflict,
+            atomicity,
+            feed: None,
+            report: LoadReport::default(),
+            receipts: Vec::new(),
+            unconfirmed: None,
+            conflict_height: None,
+            error: None,
+        }
+    }
+
+    /// Fails unless the `row_count` rows from `first_row` on are saved or skipped.
+    fn check_rows(&self, first_row: u64, row_count: u64) -> Result<(), WriteError> {
+        let sent_end = self.report.row_count + self.unconfirmed.map_or(0, |(_, x)| x as u64);
+        let [saved_end, sent_end] =
+            [self.report.row_count, sent_end].map(|x| x.saturating_sub(first_row).min(row_count));
+        let [saved_rows, unconfirmed_rows] = [0..saved_end, saved_end..sent_end]
+            .map(|x| Vec::from_iter((!x.is_empty()).then_some(x)));
+        match self.error.clone().filter(|_| saved_end < row_count) {
+            Some(cause) => Err(WriteError {
+                cause,
+                saved_rows,
+                unconfirmed_rows,
+            }),
+            None => Ok(()),
+        }
+    }
+
+    pub fn into_result(self) -> Result<(LoadReport, Vec<BatchReceipt>), WriteError> {
+        self.check_rows(0, self.rows.row_count() as u64)?;
+        Ok((self.report, self.receipts))
+    }
+
+    pub fn into_outcomes(self) -> Vec<BatchOutcome> {
+        let failure = self.error.map(|cause| BatchFailure {
+            cause,
+            is_unconfirmed: self.unconfirmed.is_some(),
+            conflict_height: self.conflict_height,
+        });
+        Vec::from_iter(self.receipts.into_iter().map(Ok).chain(failure.map(Err)))
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        match self.atomicity {
+            Atomicity::Statement(deadline) => Some(deadline),
+            Atomicity::Batch | Atomicity::Row => None,
+        }
+    }
+
+    fn record_rows(&mut self, row_count: usize, skipped_count: usize) {
+        self.report.row_count += row_count as u64;
+        self.report.skipped_row_count += skipped_count as u64;
+        self.unconfirmed = None;
+    }
+}
+
+/// The attempts at one batch.
+struct Attempts {
+    nonce: [u8; 16],
+    expires_at_ms: u64,
+    deadline: Instant,
+    min_height: u64,
+    /// Whether the next state must include every write that has completed.
+    needs_barrier: bool,
+    /// For each sent attempt: the mark after it, the rows that it covers, and those that it skips.
+    sent: Vec<(SessionMark, usize, usize)>,
+}
+
+impl KeyedWriter {
+    /// Opens the table `name`. A write fails if the network saves nothing of it for `timeout`.
+    pub async fn open(
+        session: &Arc<Session>,
+        name: &TableName,
+        timeout: Duration,
+    ) -> Result<Arc<Self>, ClientError> {
+        let encoder = TableEncoder::open(session, name, timeout).await?;
+        Self::from_encoder(&encoder).ok_or_else(|| report_missing_key(&encoder.table))
+    }
+
+    /// Returns `None` if the table has no primary key.
+    pub(super) fn from_encoder(encoder: &Arc<TableEncoder>) -> Option<Arc<Self>> {
+        encoder.schema().has_primary_key().then(|| {
+            Arc::new(Self {
+                encoder: encoder.clone(),
+                load_id: rand::random(),
+                state: Mutex::new(WriterState {
+                    index: KeyIndex::default(),
+                    session: None,
+                    row_limit: encoder.max_batch_rows,
+                    expects_skipped_rows: false,
+                }),
+            })
+        })
+    }
+
+    /// The table as it was when the writer was opened.
+    pub fn table(&self) -> &Table {
+        &self.encoder.table
+    }
+
+    /// Returns the rows of a full batch.
+    pub fn get_batch_rows(&self) -> usize {
+        self.encoder.max_batch_rows
+    }
+
+    /// Checks that `values`, those of a whole input, fit in the dictionaries.
+    pub async fn check_dimensions(&self, values: DimensionValues) -> Result<(), ClientError> {
+        values.check_encoder(&self.encoder).await.map(drop)
+    }
+
+    /// Saves `rows` in order. Each batch is atomic.
+    pub async fn save_rows(
+        &self,
+        rows: RowBatch,
+        on_conflict: OnConflict,
+    ) -> Result<LoadReport, WriteError> {
+        let write = self.run_write(KeyedWrite::new(rows, on_conflict, Atomicity::Batch));
+        Ok(write.await.into_result()?.0)
+    }
+
+    pub(super) async fn run_write(&self, mut write: KeyedWrite) -> KeyedWrite {
+        write.report.load_id = Some(format!("{:016x}", self.load_id));
+        write.error = Box::pin(self.save_batches(&mut write)).await.err();
+        write
+    }
+
+    async fn save_batches(&self, write: &mut KeyedWrite) -> Result<(), ClientError> {
+        let (encoder, rows) = (&self.encoder, &mut write.rows);
+        let expected = encoder.schema().columns().len();
+        if rows.columns.len() == expected {
+            encoder
+                .fill_writer_column(rows)
+                .map_err(|x| convert_batch_error(x, 0))?;
+        }
+        let expired_count =
+            (rows.validate(encoder.schema())).and_then(|()| encoder.count_expired_rows(rows));
+        write.report.expired_row_count = expired_count.map_err(|x| convert_batch_error(x, 0))?;
+        while write.report.row_count < write.rows.row_count() as u64 {
+            let mut state = wait_before_sending(write.get_deadline(), self.state.lock()).await?;
+            let now_ms = encoder.client.clock().now_ms();
+            // It is restored only after an outcome, so that a cancelled write leaves none.
+            let session =
+                (state.session.take()).filter(|(_, start_ms)| now_ms < start_ms + SESSION_USE_MS);
+            let nonce = u128::from(rand::random::<u64>()) << u64::BITS | u128::from(self.load_id);
+            let session = session.unwrap_or((nonce.to_be_bytes(), now_ms));
+            let (nonce, expires_at_ms) = match &write.feed {
+                Some(feed) => (feed.nonce, SessionId::NEVER_EXPIRES),
+                None => (
+                    session.0,
+                    compute_session_expiry_ms(session.1, encoder.timeout),
+                ),
+            };
+            let attempts = Attempts {
+                nonce,
+                expires_at_ms,
+                deadline: write
+                    .get_deadline()
+                    .unwrap_or(Instant::now() + encoder.timeout),
+                min_height: encoder.client.get_write_height()?,
+                needs_barrier: state.expects_skipped_rows && write.get_deadline().is_none(),
+                sent: Vec::new(),
+            };
+            let result = self.save_batch(&mut state, write, attempts).await;
+            state.session = write.unconfirmed.is_none().then_some(session);
+            result?;
+        }
+        Ok(())
+    }
+
+    /// Saves or skips at least one of the next rows of `write`.
+    async fn save_batch(
+        &self,
+        writer: &mut WriterState,
+        write: &mut KeyedWrite,
+        mut attempts: Attempts,
+    ) -> Result<(), ClientError> {
+        let (encoder, first_row) = (&self.encoder, write.report.row_count as usize);
+        let is_statement = write.get_deadline().is_some();
+        loop {
+            let row_limit = if is_statement {
+                write.rows.row_count()
+            } else {
+                writer.row_limit
+            };
+            let rows = Arc::new(write.rows.copy_rows(first_row..first_row + row_limit));
+            let index = Mutex::new(&mut writer.index);
+            let look_up = || self.resolve_rows(&index, &attempts, rows.clone(), &write.on_conflict);
+            let (state, mut resolution) = retry_until(attempts.deadline, look_up).await?;
+            let (table, height) = (&state.table.table, state.table.header().height);
+            if (write.feed.as_ref())
+                .is_some_and(|x| x.position_tag != state.mark.get_tip().position_tag)
+            {
+                write.conflict_height = Some(height);
+                return Err(ClientError::unavailable(
+                    "another process has continued the feed",
+                ));
+            }
+            // A refusal proves nothing, so only the signed state says what became of earlier attempts.
+            let saved = attempts.sent.iter().find(|(mark, ..)| *mark == state.mark);
+            if let Some(&(_, row_count, skipped_count)) = saved {
+                write.record_rows(row_count, skipped_count);
+                return self.record_state(write, &state).await;
+            }
+            (write.unconfirmed).take_if(|(version, _)| *version < state.history.version);
+            if is_statement && table.definition.schema != *encoder.schema() {
+                return Err(ClientError::unavailable(
+                    "ALTER TABLE changed the columns during the statement; run it again",
+                ));
+            }
+            // Replicas check the rows that a batch replaces, but none that it only reads.
+            writer.expects_skipped_rows = resolution.skipped_count > 0;
+            if (writer.expects_skipped_rows || resolution.error.is_some())
+                && !is_statement
+                && !attempts.needs_barrier
+            {
+                attempts.needs_barrier = true;
+                continue;
+            }
+            let Resolution {
+                row_count,
+                skipped_count,
+                ..
+            } = resolution;
+            if let Some(error) = resolution
+                .error
+                .take()
+                .filter(|_| row_count == 0 || write.atomicity != Atomicity::Row)
+            {
+                return Err(error);
+            }
+            let revision_count = resolution.revisions.row_count();
+            if revision_count == 0 {
+                write.record_rows(row_count, skipped_count);
+                return self.record_state(write, &state).await;
+            }
+            let report_size = |limit: String| {
+                ClientError::invalid(format!(
+                    "the INSERT exceeds the {limit} of an atomic batch; use load"
+                ))
+            };
+            if revision_count > encoder.max_batch_rows {
+                return Err(report_size(format!("{} rows", encoder.max_batch_rows)));
+            }
+            let mut batch =
+                wait_before_sending(write.get_deadline(), self.pack_batch(&state, resolution))
+                    .await??;
+            let fitting_count = row_count * (MAX_BATCH_BYTES / 4 * 3) / batch.rows.len();
+            if row_count == row_limit && !is_statement || fitting_count < row_count {
+                writer.row_limit = fitting_count.clamp(1, encoder.max_batch_rows);
+            }
+            match batch.rows.len() > MAX_BATCH_BYTES {
+                true if is_statement || row_count == 1 => {
+                    return Err(report_size(format!("{MAX_BATCH_BYTES} bytes")));
+                }
+                true => continue,
+                false => {}
+            }
+            batch.position =
+                (write.feed.as_ref()).map(|x| (x.build_position)(first_row + row_count - 1));
+            let id =
+                SessionId::for_upserts(state.mark.lane, attempts.expires_at_ms, attempts.nonce);
+            let config = encoder.build_sender_config(state.mark.lane, id);
+            let mut mark = state.mark;
+            mark.advance(
+                mark.lane,
+                &config.sign_batch(mark.get_tip(), batch.clone()).info,
+            )?;
+            attempts.sent.push((mark, row_count, skipped_count));
+            let earlier_count = write.unconfirmed.map_or(0, |(_, count)| count);
+            write.unconfirmed = Some((state.history.version, row_count.max(earlier_count)));
+            let permit = Arc::new(Semaphore::new(1))
+                .try_acquire_owned()
+                .expect("the semaphore is new");
+            let outcome = BatchSender::continue_session(config, state.mark, height)
+                .send_batch_until(batch, permit, attempts.deadline);
+            match outcome.await {
+                Ok(receipt) => {
+                    write.record_rows(row_count, skipped_count);
+                    write
+                        .report
+                        .record_state(receipt.height, receipt.head.clone());
+                    write.receipts.push(receipt);
+                    if let Some(feed) = &mut write.feed {
+                        feed.position_tag = mark.get_tip().position_tag;
+                    }
+                    return Ok(());
+                }
+                Err(BatchFailure {
+                    conflict_height: Some(height),
+                    ..
+                }) => attempts.min_height = height,
+                Err(BatchFailure { cause, .. })
+                    if cause.cause == Some(ErrorCause::RowRetracted) =>
+                {
+                    attempts.needs_barrier = true
+                }
+                Err(BatchFailure { cause, .. }) => return Err(cause),
+            }
+        }
+    }
+
+    /// Makes later reads of this client see `state`, as a receipt does.
+    async fn record_state(
+        &self,
+        write: &mut KeyedWrite,
+        state: &KeyState,
+    ) -> Result<(), ClientError> {
+        let (height, head) = (state.table.header().height, &state.table.table.head);
+        write.report.record_state(height, head.clone());
+        self.encoder.client.advance_write_height(height)?;
+        self.encoder
+            .client
+            .advance_marks(height, vec![head.clone()])
+            .await
+            .map(drop)
+    }
+
+    async fn read_state(&self, attempts: &Attempts) -> Result<KeyState, ClientError> {
+        let (encoder, client) = (&self.encoder, &self.encoder.client);
+        let mut header = client.choose_recent_header(
+            false,
+            attempts
+                .min_height
+                .max(encoder.get_snapshot().header().height),
+        );
+        if attempts.needs_barrier
+            && let HeaderChoice::Latest {
+                min_height,
+                min_timestamp_ms,
+                ..
+            } = &mut header
+        {
+            let current = client.find_current_minimum(attempts.deadline).await;
+            *min_height = current.height.max(*min_height);
+            *min_timestamp_ms = current.timestamp_ms.max(*min_timestamp_ms);
+        }
+        let snapshot = encoder.refresh_snapshot(header, attempts.deadline).await?;
+        let (table, writer) = (snapshot.table.id, client.identity());
+        let lane = LaneId::for_upserts(snapshot.table.head.retention.as_ref());
+        let session = SessionId::for_upserts(lane, attempts.expires_at_ms, attempts.nonce);
+        let queries = vec![
+            StateQuery::Mutation {
+                table,
+                requester: writer,
+            },
+            StateQuery::Contribution { table, writer },
+            StateQuery::Session {
+                table,
+                writer,
+                session,
+            },
+        ];
+        let read = client.read_state(
+            HeaderChoice::AtHeight(snapshot.header().height),
+            queries,
+            |state| {
+                let mark = state.get_session(table, writer, session);
+                let history = state.get_contribution(table, writer).key_history;
+                (
+                    state.list_row_roots(table),
+                    history,
+                    mark,
+                    state.check_privilege(table, writer, Privilege::Update),
+                )
+            },
+        );
+        let read = read.await?;
+        let (segments, history, mark, update_privilege) = read.value;
+        Ok(KeyState {
+            table: snapshot,
+            evidence: read.evidence,
+            segments,
+            history,
+            mark: mark.unwrap_or(SessionMark::new(lane)),
+            update_privilege,
+        })
+    }
+
+    /// Returns a recent state, and the effect that `rows` have on it.
+    async fn resolve_rows(
+        &self,
+        index: &Mutex<&mut KeyIndex>,
+        attempts: &Attempts,
+        rows: Arc<RowBatch>,
+        on_conflict: &OnConflict,
+    ) -> Result<(KeyState, Resolution), ClientError> {
+        let (encoder, client) = (self.encoder.clone(), &self.encoder.client);
+        let (state, keys) = (
+            self.read_state(attempts).await?,
+            hash_keys(encoder.schema(), &rows),
+        );
+        let ids = index
+            .lock()
+            .await
+            .find_ids(client, &state, &rows, &keys)
+            .await?;
+        let parts = state.fetch_rows(client, ids).await?;
+        let (table, on_conflict) = (state.table.clone(), on_conflict.clone());
+        let resolution = run_encoding(keys.len(), move || {
+            on_conflict.resolve_rows((&table, parts), (encoder.schema(), &rows), &keys)
+        });
+        Ok((state, resolution.await??))
+    }
+
+    async fn pack_batch(
+        &self,
+        state: &KeyState,
+        resolution: Resolution,
+    ) -> Result<PackedBatch, ClientError> {
+        let Resolution {
+            parts, revisions, ..
+        } = resolution;
+        if !parts.is_empty() {
+            state.update_privilege.clone()?;
+        }
+        let draft = self.encoder.draft_batch(revisions, 0).await?;
+        let batch = self.encoder.register_and_finalize(draft).await?;
+        let upsert = UpsertInfo {
+            key_version: state.history.version,
+            replaced_count: parts.iter().map(|x| x.offsets.len() as u32).sum(),
+        };
+        let mutation = build_mutation(&state.evidence, parts, Some(batch.rows));
+        Ok(PackedBatch {
+            rows: mutation.pack(&state.table.table.definition.schema),
+            upsert: Some(upsert),
+            ..batch
+        })
+    }
+}
+
+pub(super) fn report_missing_key(table: &Table) -> ClientError {
+    ClientError::invalid(format!(
+        "an upsert needs a PRIMARY KEY, and table {:?} has none",
+        table.definition.name.name
+    ))
+}

@@ -1,0 +1,135 @@
+"""Primary keys and upserts, through the command, the Python package and the proxy."""
+
+import re
+from pathlib import Path
+
+import psycopg
+import pyarrow as pa
+import pytest
+
+import tallyhouse
+from network import Network
+
+UPSERT = "INSERT INTO {} (id, amount) VALUES {} ON CONFLICT (id) DO UPDATE SET {}"
+
+
+def create_table(network: Network, name: str) -> None:
+    network.owner.run_sql(f"""
+        CREATE TABLE {name} (id BIGINT PRIMARY KEY, port VARCHAR, amount INTEGER, firm VARCHAR)
+          WITH (dimensions = 'port', measures = 'amount', writer_column = 'firm', mutable = true);
+        GRANT INSERT, UPDATE, DELETE, SELECT ON {name} TO '{network.writer.get_identity()}'""")
+
+
+def list_rows(network: Network, table: str) -> list[list[object]]:
+    return network.writer.query_rows(f"SELECT id, port, amount FROM {table} ORDER BY 1, 3")
+
+
+def test_on_conflict_follows_postgresql(network: Network) -> None:
+    create_table(network, "events")
+    writer = network.writer
+    network.owner.run_sql("INSERT INTO events VALUES (1, 'OWNER', 100)")
+    writer.run_sql("INSERT INTO events VALUES (1, 'A', 10), (2, 'B', 20)")
+    for sql, row_count in [
+        (UPSERT.format("events", "(1, 11), (3, 30)", "amount = excluded.amount"), 2),
+        (UPSERT.format("events AS e", "(2, 5), (3, 5)", "amount = e.amount + 5 WHERE e.id < 3"), 1),
+        ("INSERT INTO events VALUES (3, 'X'), (4, 'D'), (4, 'E') ON CONFLICT DO NOTHING", 1),
+    ]:
+        assert writer.run_sql(sql).stderr.split()[-1] == str(row_count)
+    for sql, message in [
+        ("INSERT INTO events VALUES (5), (1)", "(id)=(1) already exists"),
+        ("INSERT INTO events VALUES (5), (5)", "(id)=(5) already exists"),
+        ("INSERT INTO events VALUES (NULL)", "NOT NULL"),
+        ("INSERT INTO events VALUES (5) ON CONFLICT (port) DO NOTHING", "PRIMARY KEY"),
+        ("UPDATE events SET id = 7", "PRIMARY KEY"),
+        (UPSERT.format("events", "(5, 1), (5, 2)", "amount = 0"), "a second time"),
+        (UPSERT.format("events", "(5, 1), (1, 1)", "id = 9"), "cannot be updated"),
+        (UPSERT.format("events", "(5, 1), (1, 0)", "amount = 1 / excluded.amount"), "by zero"),
+        (UPSERT.format("events", "(1, 1)", "amount = amount + 1"), "ambiguous"),
+        (UPSERT.format("events", "(1, 1)", "amount = (SELECT 1)"), "subqueries"),
+        (UPSERT.format("events", "(1, 1)", "amount = sum(excluded.amount)"), "aggregate"),
+    ]:
+        assert message in writer.run_sql(sql, expected_code=2).stderr, sql
+    drop = network.owner.run_sql("ALTER TABLE events DROP COLUMN id", expected_code=2)
+    assert "primary key" in drop.stderr
+    expected = [[1, "A", 11], [1, "OWNER", 100], [2, "B", 25], [3, None, 30], [4, "D", None]]
+    assert list_rows(network, "events") == expected
+
+
+def test_a_composite_key_is_found_by_the_index_and_by_a_search(network: Network) -> None:
+    owner, prefix = network.owner, "a text that is stored only as its digest: "
+    owner.run_sql("""
+        CREATE TABLE visits (port VARCHAR, name VARCHAR, day DATE, n INTEGER, firm VARCHAR,
+                             PRIMARY KEY (port, name, day))
+          WITH (dimensions = 'port', time_column = 'day', writer_column = 'firm', mutable = true)
+        """)
+    upsert = f"""INSERT INTO visits VALUES ('P1', '{prefix}0', '1960-01-01', 1)
+                 ON CONFLICT (day, name, port) DO UPDATE SET n = visits.n + 1"""
+    for numbers in (range(10), range(10, 6000)):
+        lines = "".join(f"P{n % 2},{prefix}{n // 2},1960-01-01,0\n" for n in numbers)
+        owner.run_command("load", "visits", "-", stdin="port,name,day,n\n" + lines)
+        owner.run_sql(upsert)
+    assert owner.query_rows("SELECT count(*), sum(n), max(n) FROM visits") == [[6000, 2, 2]]
+
+
+def test_loads_replace_rows_only_with_upsert(network: Network, tmp_path: Path) -> None:
+    create_table(network, "loads")
+    path = tmp_path / "rows.csv"
+
+    def load_lines(source: Path | str, lines: str, *flags: str, expected_code: int = 0) -> str:
+        path.write_text("id,port,amount\n" + lines.replace(" ", "\n") + "\n")
+        return network.writer.run_command(
+            "load", *flags, "loads", source, stdin=path.read_text(), expected_code=expected_code
+        ).stderr
+
+    assert "2 rows saved" in load_lines(path, "1,A,1 2,B,2")
+    assert "1 row saved, 2 skipped;" in load_lines(path, "1,A,1 2,B,2 3,C,3")
+    assert "no rows were saved" in load_lines(path, "4,D,4 1,A,9", expected_code=2)
+    assert "1 rows (1-1) were saved" in load_lines("-", "4,D,4 1,A,9 5,E,5", expected_code=2)
+    report = load_lines(path, "1,A,8 6,F,6 1,Z,9 2,B,2", "--upsert")
+    (load_id,) = re.findall(r"load_id = '\w+'", report)
+    assert "DELETE 1" in network.writer.run_sql(f"DELETE FROM loads WITH ({load_id})").stderr
+    load_lines("-", "2,B,7 2,B,8", "--upsert")
+
+    load_lines("-", "3,C,30 7,G,70", "--upsert", "--feed=changes")
+    network.writer.run_sql("DELETE FROM loads WHERE id = 7")
+    report = load_lines("-", "3,C,30 7,G,70 3,C,31", "--upsert", "--feed=changes")
+    assert "1 row saved, 2 skipped" in report
+    assert "(id)=(4)" in load_lines("-", "8,H,8 4,D,5", "--feed=new", expected_code=2)
+    load_lines("-", "8,H,8 4,D,5", "--feed=new", "--upsert")
+    expected = [[1, "Z", 9], [2, "B", 8], [3, "C", 31], [4, "D", 5], [8, "H", 8]]
+    assert list_rows(network, "loads") == expected
+
+    network.owner.run_sql("CREATE TABLE plain (id BIGINT, port VARCHAR, amount INTEGER)")
+    result = network.owner.run_command("load", "--upsert", "plain", path, expected_code=2)
+    assert "needs a PRIMARY KEY" in result.stderr
+
+
+def test_the_proxy_binds_parameters_and_reports_violations(network: Network) -> None:
+    create_table(network, "stays")
+    with network.writer.run_proxy() as uri, psycopg.connect(uri, autocommit=True) as connection:
+        cursor = connection.cursor()
+        cursor.executemany("INSERT INTO stays VALUES (%s, 'A', 1)", [[1], [2]])
+        with cursor.copy("COPY stays (id, amount) FROM STDIN") as copy:
+            copy.write_row([3, 3])
+        sql = UPSERT.format("stays", "(%s, %s)", "amount = stays.amount + %s, port = %s")
+        cursor.executemany(sql, [[1, 0, 5, "B"], [1, 0, 6, "C"], [4, 4, 0, None]])
+        assert cursor.rowcount == 3
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            cursor.execute("INSERT INTO stays VALUES (%s)", [2])
+        with (
+            pytest.raises(psycopg.errors.UniqueViolation),
+            cursor.copy("COPY stays (id) FROM STDIN") as copy,
+        ):
+            copy.write("5\n3\n")
+    assert list_rows(network, "stays") == [[1, "C", 12], [2, "A", 1], [3, None, 3], [4, None, 4]]
+
+
+def test_python_upserts_a_frame(network: Network) -> None:
+    create_table(network, "frames")
+    frame = pa.table({"id": [1, 2], "port": ["B", "B"], "amount": [2, 2]})
+    with tallyhouse.connect(network.writer.profile) as connection:
+        connection.append("frames", pa.table({"id": [1], "port": ["A"], "amount": [1]}))
+        with pytest.raises(tallyhouse.InvalidRequestError, match="already exists"):
+            connection.append("frames", frame)
+        connection.append("frames", frame, upsert=True)
+    assert list_rows(network, "frames") == [[1, "B", 2], [2, "B", 2]]
