@@ -31,12 +31,12 @@ The clients verified every answer's proof. A separate script found, in the reduc
 
 ## What it shows
 
-The 20 loaders whose times were read took 94 to 104 s. 240 s later the merged views were complete, and the slowest index had 88% of its segments. The next reading, 17 minutes later, found all complete.
+The 150 loaders took 66 to 106 s. 240 s later the merged views were complete, and the slowest index had 88% of its segments. The next reading, 17 minutes later, found all complete.
 The rate until then puts the end near 280 s. Derivation took about 185,000 core-seconds.
 
 | Observation | Consequence |
 |---|---|
-| Nodes used 138 of 1,200 cores, and pieces 86 of those | The tail is not a matter of capacity |
+| Nodes used 144 of 1,200 cores, and pieces 86 of those | The tail is not a matter of capacity |
 | 114 of the 131 queries over 2 s were ad hoc, and 341 of the 427 over 1 s | p99 within 1 s needs two thirds fewer of the latter |
 | All three timeouts grouped the whole table by `port` and `origin_port` | Results of several hundred thousand rows remain the worst case |
 | Percentiles by country over the whole history of the busiest port took 15 and 24 s | No view serves them |
