@@ -313,7 +313,11 @@ async fn early_verdicts_count_only_in_an_answer_that_covers_the_table() {
     let changes: [fn(&mut Answer); 5] = [
         |answer| drop(answer.pieces.pop()),
         |answer| answer.pieces.extend_from_within(..1),
-        |answer| answer.pieces[0].unit_indexes.reverse(),
+        |answer| {
+            let pieces = answer.pieces.iter_mut();
+            let largest = pieces.max_by_key(|x| x.unit_indexes.len()).unwrap();
+            largest.unit_indexes.reverse();
+        },
         |answer| falsify_opening(&mut answer.pieces[0]),
         |answer| answer.result.rows.clear(),
     ];
