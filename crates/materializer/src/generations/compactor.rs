@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -11,7 +11,7 @@ use futures::FutureExt;
 use tallyhouse_ledger::{GenerationAction, MIN_RUN_SEGMENTS, StateReader, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::task::{AbortHandle, JoinError, JoinSet};
 
 use super::{
     building::Merge, directory::MergeFile, duties::Duties, placement::rotate_nodes,
@@ -65,6 +65,8 @@ pub(super) struct Compactor {
     running_tasks: HashMap<tokio::task::Id, (Vec<TaskKey>, Instant)>,
     /// The tasks that have just ended, and until when each pauses.
     paused_tasks: HashMap<TaskKey, Instant>,
+    /// The tasks that have ended since the last pass. Only the next pass can make them due again.
+    ended_tasks: HashSet<TaskKey>,
 }
 
 fn hash_action(table: TableId, action: &GenerationAction) -> Digest {
@@ -149,6 +151,7 @@ impl Compactor {
             jobs: JoinSet::new(),
             running_tasks: HashMap::new(),
             paused_tasks: HashMap::new(),
+            ended_tasks: HashSet::new(),
         }
     }
 
@@ -162,8 +165,12 @@ impl Compactor {
             });
             let Ok(compactor) = pass.await else { return };
             self = compactor;
-            self.start_tasks();
-            tokio::time::sleep(MAX_PASS_INTERVAL.min(start.elapsed() * PASS_PAUSE_FACTOR)).await;
+            self.ended_tasks.clear();
+            self.run_due_tasks(MAX_PASS_INTERVAL.min(start.elapsed() * PASS_PAUSE_FACTOR))
+                .await;
+            if !self.ended_tasks.is_empty() {
+                continue;
+            }
             let next_time = (self.paused_tasks.values().copied())
                 .fold(Instant::now() + MAX_PASS_INTERVAL, Instant::min);
             let timer = async {
@@ -171,18 +178,35 @@ impl Compactor {
                 let change = service.generations.inventory.change.notified();
                 _ = tokio::time::timeout_at(next_time.into(), change).await;
             };
-            let mut ended = tokio::select! {
-                Some(result) = self.jobs.join_next_with_id() => Some(result),
-                () = timer => None,
-            };
-            while let Some(result) = ended.take().or_else(|| self.jobs.try_join_next_with_id()) {
-                let task = self
-                    .running_tasks
-                    .remove(&result.map_or_else(|x| x.id(), |(id, ())| id));
-                if let Some((keys, start)) = task {
-                    let end = Instant::now() + start.elapsed().clamp(MIN_PASS_INTERVAL, MAX_PAUSE);
-                    (self.paused_tasks).extend(keys.into_iter().map(|key| (key, end)));
-                }
+            tokio::select! {
+                Some(result) = self.jobs.join_next_with_id() => self.record_ended_tasks(result),
+                () = timer => {}
+            }
+        }
+    }
+
+    /// Starts the tasks of the last pass for `duration`, each as soon as an earlier one ends. Passes
+    /// slow down as a table grows, so they must not limit the rate of tasks.
+    async fn run_due_tasks(&mut self, duration: Duration) {
+        let mut timer = std::pin::pin!(tokio::time::sleep(duration));
+        loop {
+            self.start_tasks();
+            tokio::select! {
+                Some(result) = self.jobs.join_next_with_id() => self.record_ended_tasks(result),
+                () = &mut timer => return,
+            }
+        }
+    }
+
+    /// Pauses the task of `first_result`, and every other one that has ended.
+    fn record_ended_tasks(&mut self, first_result: Result<(tokio::task::Id, ()), JoinError>) {
+        let other_results = std::iter::from_fn(|| self.jobs.try_join_next_with_id());
+        for result in std::iter::once(first_result).chain(other_results) {
+            let id = result.map_or_else(|x| x.id(), |(id, ())| id);
+            if let Some((keys, start)) = self.running_tasks.remove(&id) {
+                let end = Instant::now() + start.elapsed().clamp(MIN_PASS_INTERVAL, MAX_PAUSE);
+                (self.paused_tasks).extend(keys.iter().map(|key| (*key, end)));
+                self.ended_tasks.extend(keys);
             }
         }
     }
@@ -310,6 +334,7 @@ impl Compactor {
                 && (running_count > 0 || self.paused_tasks.keys().any(|other| other.0 == key.0));
             let is_due = |key: &TaskKey| {
                 !self.paused_tasks.contains_key(key)
+                    && !self.ended_tasks.contains(key)
                     && (self.running_tasks.values()).all(|(keys, _)| !keys.contains(key))
             };
             if is_deferred || running_count >= task.get_max_concurrency() || !is_due(&key) {
