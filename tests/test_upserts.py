@@ -21,7 +21,7 @@ def create_table(network: Network, name: str) -> None:
 
 
 def list_rows(network: Network, table: str) -> list[list[object]]:
-    return network.writer.query_rows(f"SELECT id, port, amount FROM {table} ORDER BY 1, 3")
+    return list(network.writer.query_rows(f"SELECT id, port, amount FROM {table} ORDER BY 1, 3"))
 
 
 def test_on_conflict_follows_postgresql(network: Network) -> None:
