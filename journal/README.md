@@ -83,6 +83,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Security review](security-review.md)
 - [Separators, indexes on several columns, and default indexes](separators.md)
 - [Setup A: sixty machines with AVX2](setup-a.md)
+- [Setup H with streamed answers and indexes over runs](setup-h.md)
 - [Setup M: sixty machines with 500 million rows](setup-m.md)
 - [The SQL planner](sql-planner.md)
 - [Storage and repair with many segments](storage-growth.md)
