@@ -2,19 +2,32 @@
 
 import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 
 import pytest
 
-from network import Network, User, run_network
+from network import Network, User, format_node_logs, run_network
 
 CORES_PER_WORKER = 3
 # On 32 cores a network has up to 2,000 threads, and Linux's default pid_max is 32,768.
-MAX_WORKER_COUNT = 6
+MAX_WORKER_COUNT = 7
 
 
 def pytest_xdist_auto_num_workers() -> int:
     return min(MAX_WORKER_COUNT, max(1, len(os.sched_getaffinity(0)) // CORES_PER_WORKER))
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(
+    item: pytest.Function,
+) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """Add the logs of a shared network to a failure, before its fixture deletes them."""
+    report = yield
+    if report.failed:
+        for value in item.funcargs.values():
+            if isinstance(value, Network):
+                report.sections.append(("Node logs", format_node_logs(value.directory)))
+    return report
 
 
 @pytest.fixture(scope="module")

@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
@@ -18,6 +19,9 @@ EXECUTABLE = Path(os.environ.get("TALLYHOUSE_EXECUTABLE", TARGET_DIRECTORY / "de
 # Generous, because the machine may be small or busy.
 TIMEOUT_SECONDS = 300
 REJECTION_PATTERN = re.compile("rejected (?:an answer|a piece|the commitments).*")
+
+PROBLEM_PATTERN = re.compile("ERROR|WARN|panicked")
+LOG_LINE_COUNT = 8
 
 Result = subprocess.CompletedProcess[str]
 
@@ -48,6 +52,16 @@ def is_process_running(pid: int) -> bool:
         return "State:\tZ" not in status or "Threads:\t1\n" not in status
     except OSError:
         return False
+
+
+def format_node_logs(network_directory: Path) -> str:
+    """Return the last warnings and errors of each node, and the last lines of its log."""
+    sections = []
+    for path in sorted(filter(Path.is_file, network_directory.glob("nodes/*/node.log"))):
+        lines = path.read_text(errors="replace").splitlines()
+        problems = list(filter(PROBLEM_PATTERN.search, lines[:-LOG_LINE_COUNT]))
+        sections += [f"==> {path}", *problems[-LOG_LINE_COUNT:], *lines[-LOG_LINE_COUNT:]]
+    return "\n".join(sections)
 
 
 @dataclass
@@ -91,6 +105,7 @@ class User:
                 yield process.stdout.readline().strip()
             finally:
                 process.terminate()
+                print(process.communicate()[1], end="", file=sys.stderr)
         assert process.returncode == 0
 
 
@@ -149,5 +164,8 @@ def run_network(directory: Path, *flags: str) -> Iterator[Network]:
         network = Network(directory, *users)
         yield network
         network.assert_no_honest_rejection()
+    except BaseException:
+        print(format_node_logs(directory), file=sys.stderr)
+        raise
     finally:
         run_command("localnet", "down", "--dir", directory)

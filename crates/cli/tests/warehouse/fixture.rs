@@ -50,7 +50,10 @@ pub struct Fixture {
 /// Fails the test if a client or a node has rejected an honest node's reply, which failover hides.
 impl Drop for Fixture {
     fn drop(&mut self) {
-        if std::thread::panicking() || self.has_byzantine_node.load(Ordering::Relaxed) {
+        if std::thread::panicking() {
+            return self.print_logged_problems();
+        }
+        if self.has_byzantine_node.load(Ordering::Relaxed) {
             return;
         }
         let sessions = self.sessions.get_mut().unwrap();
@@ -183,6 +186,19 @@ impl Fixture {
         (load.write_rows(build_rows(0..LOADED_ROW_COUNT)).await).unwrap();
         load.finish().await.unwrap();
         fixture
+    }
+
+    /// Prints the last warnings, errors and panics of each node.
+    fn print_logged_problems(&self) {
+        for node in self.network.list_nodes() {
+            let log = std::fs::read_to_string(self.network.get_log_path(node)).unwrap_or_default();
+            let markers = ["WARN", "ERROR", "error:", "panicked"];
+            let is_problem = |line: &&str| markers.iter().any(|marker| line.contains(marker));
+            let lines = Vec::from_iter(log.lines().filter(is_problem));
+            for line in &lines[lines.len().saturating_sub(8)..] {
+                eprintln!("node {node}: {line}");
+            }
+        }
     }
 
     pub fn get_table_name(&self) -> TableName {
