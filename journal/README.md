@@ -7,6 +7,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Scans for ad hoc queries](ad-hoc-scans.md)
 - [The points and batches of a wide answer](answer-points.md)
 - [Automatic views](automatic-views.md)
+- [Background costs with many nodes and many segments](background-costs.md)
 - [The baseline](baseline.md)
 - [The benchmark's oracle and driver](benchmark.md)
 - [Circuit version 4, and its review](circuit-version-4.md)
@@ -46,6 +47,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of retention, column changes and the write path](lifecycle-review.md)
 - [A manifest that follows what the query reads](manifest.md)
+- [Scans with many groups](many-groups.md)
 - [Indexes on measures](measure-indexes.md)
 - [Scheduling by measured speed](measured-speed.md)
 - [Changing the members of a running network](membership-changes.md)
@@ -58,6 +60,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Review of the proved noise](noise-review.md)
 - [Proved noise](noise.md)
 - [The states of a payment](payment-states.md)
+- [Speeds and overloads on pinned cores](pinned-networks.md)
 - [Answering PostgreSQL's catalog queries](postgres-catalogs.md)
 - [Finding SQL that differs from PostgreSQL without an error](postgres-conformance.md)
 - [The proof system](proof-system.md)
@@ -84,15 +87,19 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Separators, indexes on several columns, and default indexes](separators.md)
 - [Setup A: sixty machines with AVX2](setup-a.md)
 - [Setup H with streamed answers and indexes over runs](setup-h.md)
+- [Setup L: 2 billion rows on 1,200 cores](setup-l.md)
 - [Setup M: sixty machines with 500 million rows](setup-m.md)
 - [The SQL planner](sql-planner.md)
 - [Storage and repair with many segments](storage-growth.md)
 - [Streams beyond the capacity of one lane](stream-overload.md)
 - [Streamed answers](streamed-answers.md)
 - [Review of streams, runs, rewrites and automatic views](streams-and-runs-review.md)
+- [Recovery of dropped tables, and their transfer](table-recovery-and-transfer.md)
 - [The test cycle](test-cycle.md)
 - [Percentiles in two passes](two-pass-percentiles.md)
 - [Typed errors across RPC](typed-errors.md)
+- [Unfinished changes](unfinished-changes.md)
+- [Upserts](upserts.md)
 - [The verifier's boundary](verifier-boundary.md)
 - [The audit of views](view-audit.md)
 - [The cost of deriving views](view-derivation.md)
@@ -324,6 +331,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A18: results had no precision or scale](bug-results-lack-numeric-modifier.md)
 - [D17: a resumed stream advised a smaller `--skip-rows`](bug-resumed-stream-advises-smaller-skip.md)
 - [A stream lane of a table with retention stopped at its first segment end](bug-retention-stops-stream.md)
+- [A reused answer failed `verify`](bug-reused-answer-fails-verify.md)
 - [Right answers of 0.1.0 failed verification](bug-right-answers-of-format-1.md)
 - [Lead: The error of `ROLLBACK` hid the original error](bug-rollback-hides-error.md)
 - [D12: rows above a later, wider header were skipped](bug-rows-above-header-are-skipped.md)
