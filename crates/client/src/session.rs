@@ -389,7 +389,7 @@ impl Session {
     }
 
     /// Returns the height of the newest write that any key has reported in this state directory.
-    pub(crate) fn get_write_height(&self) -> Result<u64, ClientError> {
+    pub fn get_write_height(&self) -> Result<u64, ClientError> {
         let cell = StateCell::new(&self.state_directory, WRITE_HEIGHT_FILE);
         Ok(cell.read_value()?.unwrap_or(0))
     }

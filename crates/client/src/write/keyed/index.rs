@@ -15,7 +15,7 @@ use tallyhouse_storage::VerifiedRows;
 
 use super::rows::{KeyHash, RowDecoder};
 use crate::{
-    ClientError, Session, TableSnapshot,
+    BatchReceipt, ClientError, Session, TableSnapshot,
     mutation::holders::{MAX_CONCURRENT_SEGMENTS, RowFilter, Segment, count_rows},
     write::{encoder::run_encoding, receipt::SessionMark},
 };
@@ -35,6 +35,7 @@ pub(super) struct KeyState {
     pub segments: Vec<Segment>,
     pub history: KeyHistory,
     pub mark: SessionMark,
+    pub lane_row_count: u64,
     pub update_privilege: Result<(), Rejection>,
 }
 
@@ -61,6 +62,21 @@ pub(super) struct KeyIndex {
 }
 
 impl KeyState {
+    /// Returns the receipt of the last batch of `mark`, which has `row_count` rows.
+    pub fn build_receipt(&self, row_count: u32) -> BatchReceipt {
+        BatchReceipt {
+            lane: self.mark.lane,
+            row_count,
+            lane_row_count: self.lane_row_count,
+            height: self.table.header().height,
+            timestamp_ms: self.table.header().timestamp_ms,
+            head: self.table.table.head.clone(),
+            is_first_version: false,
+            was_saved_before: false,
+            lane_delay: None,
+        }
+    }
+
     /// Returns the changes that pass `predicate` after `row_counts`, from `cluster_count` holders each.
     async fn fetch_changes(
         &self,

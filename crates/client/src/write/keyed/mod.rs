@@ -144,6 +144,13 @@ impl KeyedWrite {
         }
     }
 
+    fn record_saved_batch(&mut self, batch: &SentBatch) {
+        self.record_rows(batch.row_count, batch.skipped_count);
+        if let Some(feed) = &mut self.feed {
+            feed.position_tag = batch.mark.get_tip().position_tag;
+        }
+    }
+
     fn record_rows(&mut self, row_count: usize, skipped_count: usize) {
         self.report.row_count += row_count as u64;
         self.report.skipped_row_count += skipped_count as u64;
@@ -159,8 +166,19 @@ struct Attempts {
     min_height: u64,
     /// Whether the next state must include every write that has completed.
     needs_barrier: bool,
-    /// For each sent attempt: the mark after it, the rows that it covers, and those that it skips.
-    sent: Vec<(SessionMark, usize, usize)>,
+    /// Whether `min_height` or the encoder's snapshot is newer than the start of the write.
+    is_current: bool,
+    sent: Vec<SentBatch>,
+}
+
+#[derive(Clone, Copy)]
+struct SentBatch {
+    /// The mark of its session once it is saved.
+    mark: SessionMark,
+    revision_count: u32,
+    /// The rows of the write that it covers, and those of them that have no effect.
+    row_count: usize,
+    skipped_count: usize,
 }
 
 impl KeyedWriter {
@@ -255,6 +273,7 @@ impl KeyedWriter {
                     .unwrap_or(Instant::now() + encoder.timeout),
                 min_height: encoder.client.get_write_height()?,
                 needs_barrier: state.expects_skipped_rows && write.get_deadline().is_none(),
+                is_current: write.get_deadline().is_some(),
                 sent: Vec::new(),
             };
             let result = self.save_batch(&mut state, write, attempts).await;
@@ -284,6 +303,14 @@ impl KeyedWriter {
             let look_up = || self.resolve_rows(&index, &attempts, rows.clone(), &write.on_conflict);
             let (state, mut resolution) = retry_until(attempts.deadline, look_up).await?;
             let (table, height) = (&state.table.table, state.table.header().height);
+            // A refusal proves nothing, so only the signed state says what became of earlier attempts.
+            if let Some(saved) = attempts.sent.iter().find(|x| x.mark == state.mark) {
+                write.record_saved_batch(saved);
+                write
+                    .receipts
+                    .push(state.build_receipt(saved.revision_count));
+                return self.record_state(write, &state).await;
+            }
             if (write.feed.as_ref())
                 .is_some_and(|x| x.position_tag != state.mark.get_tip().position_tag)
             {
@@ -291,12 +318,6 @@ impl KeyedWriter {
                 return Err(ClientError::unavailable(
                     "another process has continued the feed",
                 ));
-            }
-            // A refusal proves nothing, so only the signed state says what became of earlier attempts.
-            let saved = attempts.sent.iter().find(|(mark, ..)| *mark == state.mark);
-            if let Some(&(_, row_count, skipped_count)) = saved {
-                write.record_rows(row_count, skipped_count);
-                return self.record_state(write, &state).await;
             }
             (write.unconfirmed).take_if(|(version, _)| *version < state.history.version);
             if is_statement && table.definition.schema != *encoder.schema() {
@@ -307,7 +328,7 @@ impl KeyedWriter {
             // Replicas check the rows that a batch replaces, but none that it only reads.
             writer.expects_skipped_rows = resolution.skipped_count > 0;
             if (writer.expects_skipped_rows || resolution.error.is_some())
-                && !is_statement
+                && !attempts.is_current
                 && !attempts.needs_barrier
             {
                 attempts.needs_barrier = true;
@@ -362,7 +383,13 @@ impl KeyedWriter {
                 mark.lane,
                 &config.sign_batch(mark.get_tip(), batch.clone()).info,
             )?;
-            attempts.sent.push((mark, row_count, skipped_count));
+            let sent = SentBatch {
+                mark,
+                revision_count: batch.row_count,
+                row_count,
+                skipped_count,
+            };
+            attempts.sent.push(sent);
             let earlier_count = write.unconfirmed.map_or(0, |(_, count)| count);
             write.unconfirmed = Some((state.history.version, row_count.max(earlier_count)));
             let permit = Arc::new(Semaphore::new(1))
@@ -370,16 +397,22 @@ impl KeyedWriter {
                 .expect("the semaphore is new");
             let outcome = BatchSender::continue_session(config, state.mark, height)
                 .send_batch_until(batch, permit, attempts.deadline);
-            match outcome.await {
+            // Candidates drop a queued batch silently. A process that learned of that only from its
+            // resend would lose every race against a stream of the same writer.
+            let outcome = tokio::select! {
+                outcome = outcome => outcome,
+                height = self.wait_for_next_version(&state), if attempts.sent.len() > 1 => {
+                    (attempts.min_height, attempts.needs_barrier, attempts.is_current) = (height, false, true);
+                    continue;
+                }
+            };
+            match outcome {
                 Ok(receipt) => {
-                    write.record_rows(row_count, skipped_count);
+                    write.record_saved_batch(&sent);
                     write
                         .report
                         .record_state(receipt.height, receipt.head.clone());
                     write.receipts.push(receipt);
-                    if let Some(feed) = &mut write.feed {
-                        feed.position_tag = mark.get_tip().position_tag;
-                    }
                     return Ok(());
                 }
                 Err(BatchFailure {
@@ -392,6 +425,27 @@ impl KeyedWriter {
                     attempts.needs_barrier = true
                 }
                 Err(BatchFailure { cause, .. }) => return Err(cause),
+            }
+        }
+    }
+
+    /// Returns a height at which the writer's key version is above that of `state`.
+    async fn wait_for_next_version(&self, state: &KeyState) -> u64 {
+        let client = &self.encoder.client;
+        let (table, writer) = (state.table.table.id, client.identity());
+        let mut height = state.table.header().height;
+        loop {
+            let queries = vec![StateQuery::Contribution { table, writer }];
+            let read = client.read_state(
+                client.choose_recent_header(false, height + 1),
+                queries,
+                |x| x.get_contribution(table, writer).key_history.version,
+            );
+            match read.await {
+                Ok(read) if read.value > state.history.version => return read.header().height,
+                Ok(read) => height = read.header().height,
+                // The batch's own outcome reports an outage.
+                Err(_) => return std::future::pending().await,
             }
         }
     }
@@ -441,6 +495,7 @@ impl KeyedWriter {
                 requester: writer,
             },
             StateQuery::Contribution { table, writer },
+            StateQuery::Lane { table, lane },
             StateQuery::Session {
                 table,
                 writer,
@@ -458,11 +513,12 @@ impl KeyedWriter {
                     history,
                     mark,
                     state.check_privilege(table, writer, Privilege::Update),
+                    state.find_lane(table, lane).map_or(0, |x| x.row_count),
                 )
             },
         );
         let read = read.await?;
-        let (segments, history, mark, update_privilege) = read.value;
+        let (segments, history, mark, update_privilege, lane_row_count) = read.value;
         Ok(KeyState {
             table: snapshot,
             evidence: read.evidence,
@@ -470,6 +526,7 @@ impl KeyedWriter {
             history,
             mark: mark.unwrap_or(SessionMark::new(lane)),
             update_privilege,
+            lane_row_count,
         })
     }
 
