@@ -8,6 +8,8 @@ mod automatic_views;
 mod bad_pieces;
 mod bench;
 mod chain_faults;
+#[cfg(feature = "byzantine")]
+mod change_histories;
 mod changing_plans;
 mod column_changes;
 mod decoders;

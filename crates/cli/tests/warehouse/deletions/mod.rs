@@ -88,7 +88,7 @@ fn build_batch<'a>(rows: impl IntoIterator<Item = &'a Row>) -> RowBatch {
 }
 
 /// Returns the number of affected rows.
-async fn run_mutation(client: &Client, sql: &str) -> Result<u64, ClientError> {
+pub async fn run_mutation(client: &Client, sql: &str) -> Result<u64, ClientError> {
     let options = StatementOptions {
         timeout: TIMEOUT,
         ..StatementOptions::default()
