@@ -32,7 +32,8 @@ pub use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
 pub use compressed::{CompressedPoint, InvalidPoint, decompress_points};
 pub use group::{Curve, CurveAffine, Group};
 pub use msm::{
-    Bases, BitTerms, Msm, Scalars, TABLE_WINDOW_BITS, Window, compute_msm, compute_msms, reference,
+    Bases, BitTerms, Msm, Scalars, TABLE_WINDOW_BITS, Window, build_split_scalar, compute_msm,
+    compute_msms, reference,
 };
 pub use pairing::{PreparedPairings, is_pairing_product_one};
 pub use point_cache::PointCache;

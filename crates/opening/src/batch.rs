@@ -4,9 +4,9 @@ use std::collections::HashMap;
 
 use tallyhouse_curve::{
     CompressedPoint, CurveAffine, G1Affine, HintedGroup, InvalidPoint, Msm, POINTS_PER_HINT,
-    RootHint, clear_cofactors, compute_msms, recover_points,
+    RootHint, build_split_scalar, clear_cofactors, compute_msms, recover_points,
 };
-use tallyhouse_field::{Field, PrimeField, Scalar};
+use tallyhouse_field::{Field, Scalar};
 use tallyhouse_primitives::{CheckedSlice, InvariantError, Level};
 
 use crate::{
@@ -264,7 +264,7 @@ impl BatchVerifier {
         Ok(())
     }
 
-    /// Derives one 128-bit weight per equation from a hash of all equations.
+    /// Derives one of 2^128 weights for each equation from a hash of all equations.
     fn derive_weights(&self) -> impl Iterator<Item = Scalar> {
         let mut hasher = blake3::Hasher::new_derive_key("tallyhouse/batch-weights/v1");
         hasher.update(&self.key.fields.prover_digest.0);
@@ -278,7 +278,7 @@ impl BatchVerifier {
         std::iter::repeat_with(move || {
             let mut bytes = [0; 16];
             reader.fill(&mut bytes);
-            Scalar::from_u128(u128::from_le_bytes(bytes))
+            build_split_scalar(u128::from_le_bytes(bytes))
         })
     }
 }

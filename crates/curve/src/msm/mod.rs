@@ -17,6 +17,7 @@ pub use pippenger::{BitTerms, Window};
 pub(crate) use point_ref::PointRef;
 pub use scalars::Scalars;
 use scalars::Term;
+pub use split::build_split_scalar;
 use tallyhouse_field::Scalar;
 
 use crate::CurveBackend;
