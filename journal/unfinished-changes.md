@@ -9,6 +9,7 @@ These commits are in the history, but their changes are not in the tree.
 | 1cdcd3f0 | Differential tests of changed tables | Fails at `MIN` and `MAX` in joined subqueries, which are refused |
 | 011898e1 | Batch weights that verify openings 3 to 7% faster | Needs a soundness review |
 | 746adf01 | The script of [the runs on pinned cores](pinned-networks.md) | Ran once |
+| 965f297c | The scheduler wakes its waiters in order, so that a seed determines a simulation | It makes `the_scans_of_one_node_do_not_delay_the_cheaper_queries_of_its_siblings` fail every time: one large scan gets no answer. Without it, that test failed 1 of 24 runs, and about 1 of 8 in the full suite |
 | dec71a05 | A sequencer's timeout grows with its lanes | Untested |
 
 Format 4 has pinned encodings, but no fixture of a stored network yet, and the version is still 0.3.0. Write that fixture before the next change of any encoding.
