@@ -32,12 +32,30 @@ pub struct ViewProgress {
     /// The table's full blocks and segments. For an automatic view, only the segments in runs.
     pub unit_count: usize,
     pub attested_unit_count: usize,
-    /// Without those that a larger one replaces.
+    /// Without those that a larger one encloses.
     pub generations: Vec<Generation>,
 }
 
-/// A view with its [`ViewProgress::generations`].
+/// A view with all of its generations.
 type MergedView = (Arc<View>, Vec<Generation>);
+
+fn list_outermost<'a>(
+    generations: impl IntoIterator<Item = &'a Generation> + Clone,
+) -> Vec<Generation> {
+    let all = generations.clone().into_iter();
+    Vec::from_iter(
+        all.filter(|x| x.id.is_outermost(generations.clone()))
+            .cloned(),
+    )
+}
+
+/// Omits the `generations` of `view` that the nodes are about to remove.
+fn list_retained(view: &View, schema: &TableSchema, generations: &[Generation]) -> Vec<Generation> {
+    let has_subranges = view.definition.has_subranges(schema);
+    let is_retained =
+        |x: &&Generation| x.id.list_replacements(generations, has_subranges).count() == 0;
+    generations.iter().filter(is_retained).cloned().collect()
+}
 
 fn count_merged_segments<'a>(generations: impl IntoIterator<Item = &'a Generation>) -> u32 {
     generations
@@ -73,6 +91,7 @@ fn list_page_counts<'a>(
     (view, generations): &MergedView,
     units: impl IntoIterator<Item = &'a ManifestUnit>,
 ) -> Vec<u32> {
+    let generations = &list_outermost(generations);
     let run_segments = list_run_segments(view, generations);
     let count_pages = |unit: &ManifestUnit| match run_segments.contains_unit(unit.number) {
         // A segment has an equal part of its generation.
@@ -205,19 +224,14 @@ impl Client {
         if queries.is_empty() {
             return Ok(views.iter().map(|x| (x.clone(), Vec::new())).collect());
         }
-        let list_largest = |state: &ProvenState<'_>, view: &View| {
-            let all = match has_generations(view) {
-                true => state.read_generations(table, view.id),
-                false => Vec::new(),
-            };
-            let is_largest =
-                |own: &&Generation| !all.iter().any(|x| x.id.replaces_generation(own.id));
-            all.iter().filter(is_largest).cloned().collect()
+        let read_all = |state: &ProvenState<'_>, view: &View| match has_generations(view) {
+            true => state.read_generations(table, view.id),
+            false => Vec::new(),
         };
         let read =
             self.session()
                 .read_state(HeaderChoice::AtHeight(header.height), queries, |state| {
-                    Vec::from_iter(views.iter().map(|x| (x.clone(), list_largest(state, x))))
+                    Vec::from_iter(views.iter().map(|x| (x.clone(), read_all(state, x))))
                 });
         Ok(read.await?.value)
     }
@@ -236,7 +250,7 @@ impl Client {
         let geometry = self.session().genesis().geometry();
         let run_segment_count = self.count_run_segments(table, &views, deadline).await?;
         let to_progress = |merged @ (view, generations): &MergedView| ViewProgress {
-            generations: generations.clone(),
+            generations: list_outermost(generations),
             name: view.name.clone(),
             unit_count: count_units(view, &units, run_segment_count),
             attested_unit_count: list_page_counts(geometry, merged, &units).len(),
@@ -274,8 +288,10 @@ impl Client {
                 to_integer(page_counts.len() as u64),
                 to_integer(count_units(view, &units, run_segment_count) as u64),
                 to_integer(page_count << geometry.page_bits),
-                to_integer(generations.len() as u64),
-                to_integer(u64::from(count_merged_segments(generations))),
+                to_integer(list_retained(view, schema, generations).len() as u64),
+                to_integer(u64::from(count_merged_segments(&list_outermost(
+                    generations,
+                )))),
             ]
         };
         Ok(Listing::Views.build_response(views.iter().map(describe_view)))
@@ -326,7 +342,7 @@ impl Client {
                     format_keys(schema, &keys)
                 );
             }
-            let usable = Vec::from_iter(generations.iter().filter(|generation| {
+            let usable = list_outermost(generations.iter().filter(|generation| {
                 let days = query.list_column_days(generation.days, &generation.column_days);
                 query.filter().selects_unit(&days) && serves_days(days)
             }));
@@ -334,7 +350,7 @@ impl Client {
                 line += &format!(
                     "; or {} generations of {} segments: {} rows",
                     usable.len(),
-                    count_merged_segments(usable.iter().copied()),
+                    count_merged_segments(&usable),
                     usable.iter().map(|x| u64::from(x.page_count)).sum::<u64>()
                         << geometry.page_bits,
                 );

@@ -14,6 +14,9 @@ use crate::{LaneId, TableId, UnitId, ViewId};
 /// The segments of a generation are an aligned power of two within these limits.
 pub const MIN_GENERATION_SEGMENTS: u32 = 8;
 pub const MAX_GENERATION_SEGMENTS: u32 = 4_096;
+/// See [`SegmentInterval::list_subranges`]. Each subrange adds about 100 bytes to an answer.
+const MAX_SUBRANGE_COUNT: u32 = 16;
+const MIN_SUBRANGE_SEGMENTS: u32 = 32;
 /// A run has indexes of its own if its number of segments is within these limits.
 pub const MIN_RUN_SEGMENTS: u32 = 4;
 pub const MAX_RUN_SEGMENTS: u32 = 64;
@@ -115,6 +118,21 @@ impl SegmentInterval {
             && self.start.is_multiple_of(count)
     }
 
+    fn count_subrange_segments(self) -> u32 {
+        (self.count_segments() / MAX_SUBRANGE_COUNT).max(MIN_SUBRANGE_SEGMENTS)
+    }
+
+    /// Partitions this aligned interval of an outermost generation into the intervals of the generations
+    /// that a view without dates keeps beside it. Those serve a window that starts or ends inside it.
+    pub fn list_subranges(self) -> impl Iterator<Item = Self> {
+        let length = self.count_subrange_segments();
+        let starts = (self.start..self.end).step_by(length as usize);
+        starts.map(move |start| Self {
+            start,
+            end: self.end.min(start.saturating_add(length)),
+        })
+    }
+
     /// Returns the intervals of the generations of a fully merged view of `segment_count` segments.
     pub fn list_targets(segment_count: u32) -> impl Iterator<Item = Self> {
         let find_next = move |start: u32| {
@@ -153,8 +171,29 @@ impl SegmentSet {
 
 impl GenerationId {
     /// Returns whether `other` is a smaller generation of the same view, within this one's segments.
-    pub fn replaces_generation(self, other: Self) -> bool {
+    pub fn encloses_generation(self, other: Self) -> bool {
         self != other && self.view == other.view && self.segments.contains(other.segments)
+    }
+
+    /// Returns those of a view's `generations` that make this one obsolete. If the view `has_subranges`,
+    /// a generation within a [subrange](SegmentInterval::list_subranges) is replaced only within it.
+    pub fn list_replacements(
+        self,
+        generations: &[Generation],
+        has_subranges: bool,
+    ) -> impl Iterator<Item = &Generation> {
+        let enclosing = (generations.iter()).filter(move |x| x.id.encloses_generation(self));
+        let max_length = (enclosing.clone())
+            .map(|x| x.id.segments.count_subrange_segments())
+            .max()
+            .filter(|length| has_subranges && self.segments.count_segments() <= *length)
+            .unwrap_or(u32::MAX);
+        enclosing.filter(move |x| x.id.segments.count_segments() <= max_length)
+    }
+
+    /// Returns whether none of `generations` encloses this one.
+    pub fn is_outermost<'a>(self, generations: impl IntoIterator<Item = &'a Generation>) -> bool {
+        !(generations.into_iter()).any(|x| x.id.encloses_generation(self))
     }
 
     /// Returns the id under which pieces read the shard at `index`, as they read a segment.

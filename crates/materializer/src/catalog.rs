@@ -53,6 +53,8 @@ pub struct PreparedView {
     pub(crate) has_range_key: bool,
     /// Whether the holders of a run derive one generation of it from their own rows.
     pub is_derived_by_run: bool,
+    /// Whether it keeps a generation for each subrange of its outermost ones.
+    pub(crate) has_subranges: bool,
     /// Set for an automatic view, which has only generations.
     pub(crate) merge_policy: Option<MergePolicy>,
     demand: Mutex<Demand>,
@@ -87,6 +89,7 @@ impl PreparedView {
             layout,
             table_layout,
             is_derived_by_run: false,
+            has_subranges: false,
             merge_policy: None,
             demand: Mutex::default(),
             table_query_count: AtomicU64::new(0),
@@ -221,6 +224,7 @@ impl Catalog {
                     .inspect_err(|error| tracing::warn!(view.name, %error, "ignoring a view"));
                 Some(Arc::new(PreparedView {
                     is_derived_by_run: view.definition.is_derived_by_run(),
+                    has_subranges: view.definition.has_subranges(schema),
                     merge_policy: (view.definition.kind == ViewKind::Automatic)
                         .then(|| MergePolicy::new(&view.definition.plan, schema)),
                     ..PreparedView::with_table_layout(

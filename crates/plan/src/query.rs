@@ -154,6 +154,15 @@ impl ViewDefinition {
         }
     }
 
+    /// Returns whether the table has a date or timestamp, and no key of this declared materialized view
+    /// reads one. Its generations serve only windows that contain them, so it also keeps smaller ones.
+    pub fn has_subranges(&self, schema: &TableSchema) -> bool {
+        let times = (schema.iter_columns()).filter(|(_, x)| x.data_type.ticks_per_day().is_some());
+        let is_key =
+            |(column, _)| (self.plan.group_keys.iter()).any(|x| x.list_columns().contains(&column));
+        self.kind == ViewKind::Materialized && times.map(is_key).max() == Some(false)
+    }
+
     /// Returns the definition of an index. Each key is a column, divided by a constant or not.
     pub fn for_index(sql: String, keys: Vec<Expr>) -> Self {
         let plan = QueryPlan {

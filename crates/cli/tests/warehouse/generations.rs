@@ -8,11 +8,13 @@ use tallyhouse_ledger::{LaneId, TableId, UnitId, ViewId};
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction, Suppression};
 use tallyhouse_primitives::{I256, Level, NodeId, codec};
 use tallyhouse_rpc::{ErrorKind, Rpc};
+use tallyhouse_schema::MICROSECONDS_PER_DAY;
 use tallyhouse_verifier::Answer;
 use tokio::time::Instant;
 
 use crate::fixture::{
-    Fixture, TIMEOUT, format_rows, get_dwell, get_note, get_port, query_lines, run_sql,
+    Fixture, LOADED_ROW_COUNT, TIMEOUT, format_rows, get_dwell, get_note, get_port, query_lines,
+    run_sql,
 };
 
 pub const SEGMENT_ROWS: i64 = 1_024;
@@ -207,6 +209,49 @@ async fn answers_do_not_grow_with_the_segments_that_are_merged() {
         .await
         .unwrap();
     assert!(fixture.request_rare_port().await.0.generations.is_none());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_without_dates_serves_a_window_that_starts_inside_its_generation() {
+    let fixture = Fixture::start().await;
+    let owner = &fixture.owner;
+    fixture.create_merged_views().await;
+    run_sql(owner, "DROP INDEX by_port").await.unwrap();
+    fixture.append_rows(0..LOADED_ROW_COUNT).await;
+    wait_until("a generation of 64 segments and its halves", async || {
+        query_lines(owner, "SHOW VIEWS ON calls").await[0].ends_with(",3,64")
+    })
+    .await;
+    (fixture.wait_for_generations(&[64], &fixture.network.list_nodes())).await;
+    let report = query_lines(owner, "AUDIT VIEW totals").await.concat();
+    assert!(
+        report.ends_with(",64,65536,the MIN and MAX of its generations"),
+        "{report}"
+    );
+
+    // The first segment has the days up to 2024-01-11.
+    for (first_day, first_id, expected_interval) in [(1, 0, [0, 64]), (6, 500, [32, 64])] {
+        let day = Expr::Value(2).floor_divide(Expr::Constant(MICROSECONDS_PER_DAY.into()));
+        let in_window = day.apply_step(StepFunction::at_least(I256::new(19_722 + first_day)));
+        let plan = QueryPlan {
+            filter: Expr::And(vec![Expr::IsValid(2).into(), in_window.into()]),
+            aggregates: vec![Aggregate::COUNT_ROWS],
+            ..build_rare_port_plan()
+        };
+        wait_until(&format!("a read of {expected_interval:?}"), async || {
+            let (.., reply) = fixture.send_plan(owner, &plan).await.unwrap();
+            let answer: Answer = codec::decode(&reply.answer).unwrap();
+            let covers = answer.generations.iter().flat_map(|x| &x.covers);
+            (covers.map(|x| [x.id.segments.start, x.id.segments.end])).eq([expected_interval])
+        })
+        .await;
+        let sql = format!(
+            "SELECT count(*), sum(dwell) FROM calls WHERE arrived_at >= '2024-01-0{first_day}'"
+        );
+        let sum: i64 = (first_id..LOADED_ROW_COUNT).filter_map(get_dwell).sum();
+        let expected = format!("{},{sum}", LOADED_ROW_COUNT - first_id);
+        assert_eq!(query_lines(owner, &sql).await, [expected]);
+    }
 }
 
 #[cfg(feature = "byzantine")]

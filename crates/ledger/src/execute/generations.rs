@@ -33,12 +33,15 @@ impl Executor {
             )));
         }
         let mut generations = self.state.list_generations(table, id.view).to_vec();
+        let view = (self.state.list_views(table).into_iter()).find(|view| view.id == id.view);
+        let has_subranges = (view.zip(self.state.get_table(table)))
+            .is_some_and(|(view, table)| view.definition.has_subranges(&table.definition.schema));
         match (
             &change.action,
             generations.binary_search_by_key(&id, |x| x.id),
         ) {
             (GenerationAction::Add(generation), Err(index))
-                if !(generations.iter()).any(|x| x.id.segments.contains(id.segments)) =>
+                if id.list_replacements(&generations, has_subranges).count() == 0 =>
             {
                 self.check_generation(table, generation)?;
                 generations.insert(index, generation.clone());

@@ -545,3 +545,55 @@ fn enough_merge_nodes_stay_active_after_the_first_ones_are_lost() {
         );
     }
 }
+
+#[test]
+fn a_view_without_dates_keeps_one_generation_for_each_subrange() {
+    let fixture = Fixture::new();
+    let intervals = [
+        (0, 32),
+        (0, 64),
+        (0, 512),
+        (0, 1_024),
+        (64, 96),
+        (1_024, 1_032),
+        (1_024, 1_040),
+    ];
+    let generations = intervals.map(|(start, end)| fixture.build_generation(start, end));
+    let list_retained = |has_subranges| {
+        let retained = (generations.iter())
+            .filter(|x| x.id.list_replacements(&generations, has_subranges).count() == 0);
+        Vec::from_iter(retained.map(|x| (x.id.segments.start, x.id.segments.end)))
+    };
+    assert_eq!(list_retained(false), [(0, 1_024), (1_024, 1_040)]);
+    assert_eq!(
+        list_retained(true),
+        [(0, 64), (0, 1_024), (64, 96), (1_024, 1_040)]
+    );
+    for target in SegmentInterval::list_targets(8_191) {
+        let subranges = Vec::from_iter(target.list_subranges());
+        assert!(subranges.len() <= 16 && subranges.iter().all(|x| x.is_aligned()));
+        assert!((subranges.iter().flat_map(|x| x.start..x.end)).eq(target.start..target.end));
+    }
+}
+
+#[test]
+fn a_subrange_is_added_inside_a_generation_but_nothing_inside_a_subrange() {
+    let mut fixture = Fixture::with_numbered_segments(128);
+    for (start, end, expected) in [
+        (0, 128, Ok(())),
+        (0, 64, Err(Rejection::NoEffect)),
+        (32, 48, Ok(())),
+        (32, 64, Ok(())),
+        (32, 64, Err(Rejection::NoEffect)),
+        (48, 64, Err(Rejection::NoEffect)),
+    ] {
+        let mut generation = fixture.build_generation(start, end);
+        let bounds = (fixture.chain.state).bound_segments(fixture.table, generation.id.segments);
+        (generation.days, generation.column_days) = bounds.unwrap();
+        assert_eq!(
+            fixture.add_generation(generation),
+            expected,
+            "{start}..{end}"
+        );
+    }
+}

@@ -145,9 +145,7 @@ impl Materializer {
         });
         let existing = Vec::from_iter(views.iter().map(|view| {
             let all = state.list_generations(table.id, view.id);
-            let largest = all
-                .iter()
-                .filter(|own| !all.iter().any(|x| x.id.replaces_generation(own.id)));
+            let largest = all.iter().filter(|own| own.id.is_outermost(all));
             ExistingView {
                 plan: &view.definition.plan,
                 row_count: largest

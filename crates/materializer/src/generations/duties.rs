@@ -97,8 +97,7 @@ impl ViewPass<'_> {
             return false;
         }
         let list_replacements = |generation: &Generation| {
-            let id = generation.id;
-            (generations.iter()).filter(move |x| x.id.replaces_generation(id))
+            (generation.id).list_replacements(generations, self.view.has_subranges)
         };
         // The holders of a view's quantiles change only when its largest generation doubles.
         let page_count = generations.iter().map(|x| x.page_count as usize).max();

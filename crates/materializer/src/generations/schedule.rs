@@ -1,7 +1,8 @@
 //! The merges that a state calls for. Every node computes the same ones.
 //!
 //! The generations of a view follow the binary digits of the table's segment count. A row is so
-//! merged again about once for every fourfold growth, and a query reads few generations.
+//! merged again about once for every fourfold growth, and a query reads few generations. A view
+//! without dates then merges the subranges of those generations too.
 
 use std::{ops::Range, sync::Arc};
 
@@ -96,9 +97,13 @@ impl Schedule {
             }
             return schedule;
         }
+        let generations = state.list_generations(table, view.id);
         for target in SegmentInterval::list_targets(state.count_numbered_segments(table)) {
             let mut steps = Self::default();
-            steps.add_merges(state, table, view, target);
+            steps.add_merges(state, table, view, generations, target);
+            if view.has_subranges && steps.merges.is_empty() && steps.waiting_count == 0 {
+                steps.add_subrange_merges(state, table, view, target);
+            }
             // Generations that are merged meanwhile would be merged again at once.
             if steps.waiting_count > 0 || steps.merges.iter().any(ScheduledMerge::reads_segments) {
                 steps.merges.retain(ScheduledMerge::reads_segments);
@@ -162,15 +167,41 @@ impl Schedule {
         self.merges.extend(merges);
     }
 
-    /// Adds the merge that yields the generation of `segments`, or else those of its halves.
+    /// Adds the merges for the subranges of the outermost generations within `target`.
+    fn add_subrange_merges(
+        &mut self,
+        state: &State,
+        table: TableId,
+        view: &PreparedView,
+        target: SegmentInterval,
+    ) {
+        let generations = state.list_generations(table, view.id);
+        let outermost = (generations.iter())
+            .filter(|x| target.contains(x.id.segments) && x.id.is_outermost(generations));
+        for subrange in outermost.flat_map(|x| x.id.segments.list_subranges()) {
+            let inner = generations
+                .iter()
+                .filter(|x| subrange.contains(x.id.segments));
+            self.add_merges(
+                state,
+                table,
+                view,
+                &Vec::from_iter(inner.cloned()),
+                subrange,
+            );
+        }
+    }
+
+    /// Adds the merge that yields the generation of `segments`, or else those of its halves, unless one of
+    /// `generations` contains them.
     fn add_merges(
         &mut self,
         state: &State,
         table: TableId,
         view: &PreparedView,
+        generations: &[Generation],
         segments: SegmentInterval,
     ) {
-        let generations = state.list_generations(table, view.id);
         if generations.iter().any(|x| x.id.segments.contains(segments)) {
             return;
         }
@@ -218,7 +249,7 @@ impl Schedule {
                 },
             ];
             for half in halves.into_iter().filter(|half| half.is_aligned()) {
-                self.add_merges(state, table, view, half);
+                self.add_merges(state, table, view, generations, half);
             }
         } else if page_counts.contains(&None) {
             self.waiting_count += 1;

@@ -140,7 +140,7 @@ impl TablePass<'_> {
             };
             let is_replaced = view.is_automatic()
                 && (state.list_generations(table, view.id).iter())
-                    .any(|x| x.id.replaces_generation(id));
+                    .any(|x| x.id.encloses_generation(id));
             let is_needed = match view.is_automatic() {
                 true => !is_replaced && is_replica,
                 false => !is_replicated,

@@ -47,7 +47,7 @@ impl QueryService {
             let segment_pages = query.get_geometry().fanout().pow(2) / SCAN_SHARE_DIVISOR;
             let estimate_saving = |view: &[(&UsableView, &Generation)], is_exact: bool| {
                 let is_largest =
-                    |own: &Generation| !view.iter().any(|x| x.1.id.replaces_generation(own.id));
+                    |own: &Generation| !view.iter().any(|x| x.1.id.encloses_generation(own.id));
                 let savings =
                     view.iter()
                         .filter(|x| is_largest(x.1))

@@ -17,7 +17,7 @@ use crate::{
     listing::{Listing, to_integer, to_text},
     session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
     tables::UNKNOWN_TABLE_SQLSTATE,
-    views::{format_keys, list_run_segments},
+    views::{format_keys, list_retained, list_run_segments},
 };
 
 /// The units and shards that have been audited, each with the root of its view.
@@ -172,8 +172,9 @@ impl Client {
         let max_age = Duration::from_millis(session.genesis().parameters().max_header_age_ms / 2);
         let views = [Arc::new(view.clone())];
         let merged = (self.read_generations(table.id, &views, snapshot.header())).await?;
+        let generations = Vec::from_iter(merged.into_iter().flat_map(|(_, all)| all));
         Ok(AuditedState {
-            generations: merged.into_iter().flat_map(|(_, all)| all).collect(),
+            generations: list_retained(view, &table.definition.schema, &generations),
             geometry: session.genesis().geometry(),
             empty_root: TreeDigests::default().compute_root(layout.compute_digest()),
             expires_at: Instant::now() + max_age,
