@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use moka::{
     policy::EvictionPolicy,
     sync::{Cache, CacheBuilder},
@@ -18,10 +17,10 @@ use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{TableId, TableName};
 use tallyhouse_plan::{CodeLimits, QueryPlan};
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_sql::PlanOutput;
 use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache};
 
 use crate::{
+    catalog::PlanAnswer,
     pending_requests::PendingRequests,
     plan_changes::FirstPlans,
     remote::{PurchaseQueue, ReceivedPieces},
@@ -62,7 +61,7 @@ pub(crate) struct QueryCaches {
     /// The pieces of the last answer to each plan, and that answer's size in bytes.
     known_pieces: Cache<Digest, (Arc<KnownPieces>, u32)>,
     /// Free answers by plan and table version, such as the rows of a joined table.
-    pub answers: Cache<(Digest, Digest), (Arc<PlanOutput>, Bytes)>,
+    pub answers: Cache<(Digest, Digest), PlanAnswer>,
     /// The candidates of each table's first stream lane and its replication, from a verified state.
     pub coordinators: Cache<TableId, Arc<Coordinators>>,
     /// Those of them that the last reply has called slow.
@@ -109,8 +108,8 @@ impl QueryCaches {
                 .weigher(|_, (_, byte_count)| *byte_count)
                 .build(),
             answers: answers
-                .weigher(|_, (_, encoded): &(_, Bytes)| {
-                    encoded.len().try_into().unwrap_or(u32::MAX)
+                .weigher(|_, answer: &PlanAnswer| {
+                    answer.encoded.len().try_into().unwrap_or(u32::MAX)
                 })
                 .build(),
             slow_coordinators: build_lru_cache(MAX_CACHED_TABLES).build(),

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Genesis, Header, StateProof, TableName};
+use tallyhouse_ledger::{CertifiedHeader, Genesis, StateProof, TableName};
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity};
 use tallyhouse_rpc::ErrorCause;
@@ -31,6 +31,8 @@ use crate::{
 pub(crate) struct PlanAnswer {
     pub output: Arc<PlanOutput>,
     pub encoded: Bytes,
+    /// The header of the state proofs in `encoded`. A cached answer is reused at other headers.
+    pub certified: Arc<CertifiedHeader>,
     /// The size of the reply, which omits the pieces that the client had.
     pub received_bytes: usize,
     /// The pieces that were verified before the reply arrived.
@@ -136,13 +138,13 @@ impl PlanAnswer {
     /// Verifies `encoded`. Takes milliseconds to seconds of CPU time.
     pub fn verify(
         key: &VerifierKey,
-        header: &Header,
+        certified: &CertifiedHeader,
         query: &CompiledQuery,
         encoded: Bytes,
         cache: &impl PieceCache,
     ) -> Result<Self, ClientError> {
         let start = Instant::now();
-        let verified = verify_answer(key, header, query, &encoded, cache)
+        let verified = verify_answer(key, &certified.header, query, &encoded, cache)
             .map_err(ClientError::verification)?;
         let output = Arc::new(PlanOutput {
             result: verified.result,
@@ -153,6 +155,7 @@ impl PlanAnswer {
             received_bytes: encoded.len(),
             streamed_piece_count: 0,
             encoded,
+            certified: certified.clone().into(),
             verify_time: start.elapsed(),
             charge: None,
         })

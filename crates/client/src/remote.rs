@@ -624,21 +624,21 @@ impl AnswerSource for RemoteSource<'_> {
         // Only a coordinator can tell whether an aggregate grant and its escrow allow another answer.
         let key = (table.iter_tables().all(|x| x.access.can_select))
             .then(|| (table.compute_version_digest(), plan_id));
-        if let Some((output, encoded)) = key.and_then(|key| self.caches.answers.get(&key)) {
-            return Ok(PlanAnswer {
-                output,
-                encoded,
-                received_bytes: 0,
-                streamed_piece_count: 0,
-                verify_time: Duration::ZERO,
-                charge: None,
-            });
+        if let Some(answer) = key.and_then(|key| self.caches.answers.get(&key)) {
+            return Ok(answer);
         }
         let answer = self
             .request_answer(table, plan, source_plan, &mut pending)
             .await?;
         if let Some(key) = key {
-            (self.caches.answers).insert(key, (answer.output.clone(), answer.encoded.clone()));
+            let cached = PlanAnswer {
+                received_bytes: 0,
+                streamed_piece_count: 0,
+                verify_time: Duration::ZERO,
+                charge: None,
+                ..answer.clone()
+            };
+            self.caches.answers.insert(key, cached);
         }
         Ok(answer)
     }

@@ -20,7 +20,7 @@ use tallyhouse_primitives::{Digest, Identity, codec};
 use tallyhouse_rpc::{credentials::decode_verifier_key, messages::state::StateEvidence};
 use tallyhouse_schema::{Dictionaries, Dictionary};
 use tallyhouse_sql::{Bindings, Datum, SqlType, Statement, WindowScope, parse_statement};
-use tallyhouse_verifier::{Answer, FinalStep, NoCache};
+use tallyhouse_verifier::{Answer, NoCache};
 
 use crate::{
     Client, ClientError, QueryResponse, TableSnapshot,
@@ -60,6 +60,9 @@ pub struct SavedAnswer {
     epoch_changes: Vec<EpochChange>,
     certified: Option<CertifiedHeader>,
     tables: BTreeMap<TableName, (StateProof, Dictionaries)>,
+    /// By the id of a plan, the header of its answer's state proofs, if that is not `certified`.
+    #[serde(with = "codec::Extension::<4>")]
+    answer_headers: BTreeMap<Digest, CertifiedHeader>,
     views: BTreeMap<TableName, StateProof>,
     /// By the id of a plan, in whose place `answers` has a stable form.
     #[serde(with = "codec::Extension::<4>")]
@@ -69,7 +72,7 @@ pub struct SavedAnswer {
 
 struct SavedSource<'a> {
     saved: &'a SavedAnswer,
-    /// Verified.
+    /// Verified, as are the `answer_headers` of `saved`.
     certified: &'a CertifiedHeader,
     genesis: &'a Genesis,
     verifier_key: VerifierKey,
@@ -91,9 +94,19 @@ impl SavedAnswer {
                 .map(|(name, (snapshot, _))| (name.clone(), snapshot))
         };
         let epochs = client.session().tracker().get_epochs();
-        let epoch = snapshots()
-            .next()
-            .map_or(0, |(_, snapshot)| snapshot.header().epoch);
+        let certified =
+            (snapshots().next()).map(|(_, snapshot)| snapshot.evidence.certified.clone());
+        let header = certified
+            .as_ref()
+            .map(|x| x.header)
+            .filter(|x| x.get_rules().has_generations);
+        let answer_headers = BTreeMap::from_iter(
+            (record.answers.iter())
+                .filter(|(_, x)| header.is_some_and(|header| header != x.certified.header))
+                .map(|(id, x)| (*id, CertifiedHeader::clone(&x.certified))),
+        );
+        let headers = answer_headers.values().chain(&certified);
+        let epoch = headers.map(|x| x.header.epoch).max().unwrap_or(0);
         Self {
             epoch_changes: epochs
                 .list_changes()
@@ -112,9 +125,8 @@ impl SavedAnswer {
             parameter_types: bindings.parameter_types.clone(),
             requester: client.session().identity(),
             namespace: client.namespace(),
-            certified: snapshots()
-                .next()
-                .map(|(_, snapshot)| snapshot.evidence.certified.clone()),
+            certified,
+            answer_headers,
             tables: snapshots()
                 .map(|(name, snapshot)| {
                     (
@@ -237,7 +249,9 @@ impl SavedAnswer {
             }
             epochs.add_change(change)?;
         }
-        epochs.verify_header(certified)?;
+        for certified in self.answer_headers.values().chain([certified]) {
+            epochs.verify_header(certified)?;
+        }
         let Ok(Statement::Query(query)) = parse_statement(&self.sql) else {
             return Err(ClientError::verification(
                 "the saved statement is not a query",
@@ -343,30 +357,25 @@ impl AnswerSource for SavedSource<'_> {
         table: &TableSnapshot,
         plan: &QueryPlan,
     ) -> Result<PlanAnswer, ClientError> {
-        let encoded = self.saved.answers.get(&compute_plan_id(table, plan));
+        let plan_id = compute_plan_id(table, plan);
+        let encoded = self.saved.answers.get(&plan_id);
         let encoded = encoded.ok_or_else(|| {
             ClientError::verification("the file has no proof for the query's plan")
         })?;
         let query = compile_query(self.genesis, table, plan)?;
-        // A cached answer was made at an earlier header, for the same version of the table.
         let mut answer = Answer::decode(&query, encoded).map_err(ClientError::verification)?;
-        answer.manifest.replace_head(table.evidence.proof.clone());
-        if let (FinalStep::Joined(step), Some(joined), Some(query)) = (
-            &mut answer.final_step,
-            &table.joined,
-            query.get_joined_query(),
-        ) {
-            let right = Answer::decode(query, &step.right_answer);
-            let mut right = right.map_err(ClientError::verification)?;
-            right.manifest.replace_head(joined.evidence.proof.clone());
-            step.right_answer = codec::encode(&right);
+        // A reused answer is from another header. `query` has the digest of each table's head at the
+        // file's header, and verification requires the same heads, and so the same rows, at that one.
+        let certified = self
+            .saved
+            .answer_headers
+            .get(&plan_id)
+            .unwrap_or(self.certified);
+        // Earlier formats omit that header, since their answers read only the head from its state.
+        if !self.certified.header.get_rules().has_generations {
+            answer.manifest.replace_head(table.evidence.proof.clone());
         }
-        PlanAnswer::verify(
-            &self.verifier_key,
-            table.header(),
-            &query,
-            codec::encode(&answer).into(),
-            &NoCache,
-        )
+        let encoded = codec::encode(&answer).into();
+        PlanAnswer::verify(&self.verifier_key, certified, &query, encoded, &NoCache)
     }
 }

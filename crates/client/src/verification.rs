@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use tallyhouse_ledger::Header;
+use tallyhouse_ledger::CertifiedHeader;
 use tallyhouse_primitives::codec;
 use tallyhouse_sql::PlanOutput;
 use tallyhouse_verifier::{AnswerError, DeferredEquations, KnownPieces};
@@ -61,7 +61,7 @@ pub(crate) fn report_panic(_: oneshot::error::RecvError) -> ClientError {
 /// if there are equations in the result.
 fn reduce_reply(
     caches: &QueryCaches,
-    header: &Header,
+    certified: Arc<CertifiedHeader>,
     request: &PlanRequest,
     reply: &[u8],
     stream: Option<&ReceivedPieces>,
@@ -78,6 +78,7 @@ fn reduce_reply(
             "the answer's source_plan differs from that of the request",
         ));
     }
+    let header = &certified.header;
     let equations = verdicts.reduce_answer(&caches.verifier_key, header, query, &restored, caches);
     let equations = equations.map_err(ClientError::verification)?;
     let (streamed_piece_count, mut equations) = (equations.early_piece_count, Some(equations));
@@ -98,6 +99,7 @@ fn reduce_reply(
             long_texts: restored.long_texts,
         }),
         encoded,
+        certified,
         received_bytes,
         streamed_piece_count,
         verify_time: stream.verify_time + start.elapsed(),
@@ -125,7 +127,7 @@ impl ReplyVerifier {
     /// Verifies `reply`, and keeps its pieces.
     pub async fn verify_reply(
         &self,
-        header: Header,
+        certified: Arc<CertifiedHeader>,
         request: Arc<PlanRequest>,
         reply: Bytes,
         stream: Option<PendingStream>,
@@ -135,7 +137,7 @@ impl ReplyVerifier {
         let stream = OptionFuture::from(stream).await.transpose()?;
         let (start, plan_id) = (Instant::now(), request.plan_id);
         let caches = self.caches.clone();
-        let reduce = move || reduce_reply(&caches, &header, &request, &reply, stream.as_deref());
+        let reduce = move || reduce_reply(&caches, certified, &request, &reply, stream.as_deref());
         let reduced = (self.work_queue.run_job(estimate, reduce).await).map_err(report_panic)?;
         let (mut answer, pieces, equations) = reduced?;
         if let Some(equations) = equations {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_client::SavedAnswer;
 use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_ledger::{LaneId, TableId, UnitId, ViewId};
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction, Suppression};
@@ -335,4 +336,32 @@ async fn a_view_that_precedes_a_grant_with_noise_serves_its_queries_from_a_gener
     })
     .await;
     assert_eq!(query_lines(&fixture.buyer, sql).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reused_answer_that_reads_a_generation_verifies_offline() {
+    let fixture = Fixture::start().await;
+    fixture.create_merged_views().await;
+    fixture.append_rows(0..8 * SEGMENT_ROWS + 9).await;
+    fixture
+        .wait_for_generations(&[8], &fixture.network.list_nodes())
+        .await;
+    wait_until("an answer that reads a generation", async || {
+        fixture.request_rare_port().await.0.generations.is_some()
+    })
+    .await;
+    wait_until("a cached answer at a later header", async || {
+        let sql = "SELECT count(DISTINCT dwell) FROM calls WHERE port = 'ZZZ'";
+        let first = run_sql(&fixture.owner, sql).await.unwrap();
+        // The owner's next query includes this statement, which leaves the table's head unchanged.
+        fixture.revoke_aggregate().await;
+        let second = run_sql(&fixture.owner, sql).await.unwrap();
+        assert!(second.commitments[0].height > first.commitments[0].height);
+        let saved = SavedAnswer::from_bytes(&second.saved_answer.unwrap().to_bytes()).unwrap();
+        let verified = saved.verify(fixture.network.genesis()).await.unwrap();
+        assert_eq!(verified.output, first.output);
+        assert_eq!(verified.commitments, second.commitments);
+        second.proof_bytes == 0
+    })
+    .await;
 }

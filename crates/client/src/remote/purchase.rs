@@ -116,11 +116,12 @@ impl RemoteSource<'_> {
         stream: Option<PendingStream>,
         slot: Option<BatchSlot>,
     ) -> impl FnOnce(Bytes) -> PendingAnswer + use<> {
-        let (header, query, verifier) = (*table.header(), query.clone(), self.verifier.clone());
+        let certified = Arc::new(table.evidence.certified.clone());
+        let (query, verifier) = (query.clone(), self.verifier.clone());
         move |answer| {
             Box::pin(async move {
                 (verifier
-                    .verify_reply(header, query, answer, stream, slot)
+                    .verify_reply(certified, query, answer, stream, slot)
                     .await)
                     .inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))
             })
