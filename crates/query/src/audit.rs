@@ -155,6 +155,9 @@ impl QueryService {
         message: &ViewAuditRequest,
     ) -> Result<AuditTask, RpcError> {
         let (genesis, state) = (self.chain.genesis(), &state);
+        if message.challenge.is_some() {
+            self.check_fingerprint_prover(state, message)?;
+        }
         let shard_range = (message.unit.is_shard())
             .then(|| self.find_shard_range(state, &table, message))
             .transpose()?;

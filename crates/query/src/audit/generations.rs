@@ -75,7 +75,76 @@ fn disclose_trees(
     ))
 }
 
+/// Returns the generations of `view` that contain `unit`, a segment or a shard.
+fn list_unit_generations(
+    state: &State,
+    table: TableId,
+    view: ViewId,
+    unit: UnitId,
+) -> Vec<GenerationId> {
+    let number = state.get_unit(table, unit).and_then(|unit| unit.number);
+    let has_unit = |generation: &GenerationId| {
+        unit.lane == LaneId::Generation(*generation)
+            || number.is_some_and(|x| {
+                generation
+                    .segments
+                    .contains(SegmentInterval::from_number(x))
+            })
+    };
+    let generations = state.list_generations(table, view).iter().map(|x| x.id);
+    generations.filter(has_unit).collect()
+}
+
+/// The nodes whose fingerprints a comparison over one generation accepts. A false opening lets its
+/// prover test a guess about the unit, so it must be allowed to know those rows.
+struct FingerprintProvers<'a> {
+    state: &'a State,
+    table: TableId,
+    generation_readers: Vec<NodeId>,
+}
+
+impl<'a> FingerprintProvers<'a> {
+    fn new(state: &'a State, table: TableId, generation: GenerationId) -> Result<Self, RpcError> {
+        let mut generation_readers = state.list_generation_nodes(table, generation);
+        if !state.is_run_generation(table, generation) {
+            generation_readers.extend(state.list_coordinators(table)?);
+        }
+        Ok(Self {
+            state,
+            table,
+            generation_readers,
+        })
+    }
+
+    fn contains(&self, unit: UnitId, node: NodeId) -> bool {
+        let segment = unit.get_segment(self.state.genesis().geometry(), self.table);
+        self.generation_readers.contains(&node)
+            || self.state.list_assigned_nodes(segment).contains(&node)
+    }
+}
+
 impl QueryService {
+    /// Refuses a fingerprint that no comparison would accept, so that the client asks another node. A
+    /// node keeps its copy of a segment for some time after the segment has moved.
+    pub(super) fn check_fingerprint_prover(
+        &self,
+        state: &State,
+        message: &ViewAuditRequest,
+    ) -> Result<(), RpcError> {
+        let ViewAuditRequest {
+            table, view, unit, ..
+        } = *message;
+        for generation in list_unit_generations(state, table, view, unit) {
+            if !FingerprintProvers::new(state, table, generation)?.contains(unit, self.node) {
+                return Err(RpcError::not_found(format!(
+                    "{unit:?} is not assigned to node {}",
+                    self.node
+                )));
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) fn register_generation_audits(self: &Arc<Self>, router: &Router) {
         router.register_method(self, Self::disclose_shards);
         router.register_method(self, Self::open_fingerprint);
@@ -146,23 +215,8 @@ impl QueryService {
         id: FingerprintId,
     ) -> Result<Option<FingerprintOpening>, RpcError> {
         let state = &self.chain.get_fresh()?.state;
-        let number = state
-            .get_unit(id.table, id.unit)
-            .and_then(|unit| unit.number);
-        let has_unit = |generation: &GenerationId| {
-            id.unit.lane == LaneId::Generation(*generation)
-                || number.is_some_and(|x| {
-                    generation
-                        .segments
-                        .contains(SegmentInterval::from_number(x))
-                })
-        };
-        let generations = state
-            .list_generations(id.table, id.view)
-            .iter()
-            .map(|x| x.id);
-        let mut readers = generations
-            .filter(has_unit)
+        let mut readers = list_unit_generations(state, id.table, id.view, id.unit)
+            .into_iter()
             .flat_map(|x| state.list_generation_nodes(id.table, x));
         match readers.any(|node| Some(node) == peer) {
             true => Ok(self.fingerprints.get(&id)),
@@ -184,8 +238,8 @@ impl QueryService {
     ) -> Result<FingerprintComparison, RpcError> {
         let ((state, table), message) = (self.admit_audit(&request).await?, request.message);
         let (_, directory) = self.find_audited_generation(&state, &table, &message)?;
-        let mut readers = state.list_generation_nodes(table.id, directory.generation.id);
-        if !readers.contains(&self.node) {
+        let signers = state.list_generation_nodes(table.id, directory.generation.id);
+        if !signers.contains(&self.node) {
             return Err(RpcError::not_found(format!(
                 "node {} may not sign generation {}",
                 self.node, directory.generation.id
@@ -202,15 +256,10 @@ impl QueryService {
                 units.len()
             )));
         }
-        if !state.is_run_generation(table.id, directory.generation.id) {
-            readers.extend(state.list_coordinators(table.id)?);
-        }
+        let provers = FingerprintProvers::new(&state, table.id, directory.generation.id)?;
         let timeout = FIRST_TIMEOUT * (1 << failure_count.min(MAX_TIMEOUT_DOUBLINGS));
         let request_opening = |(unit, (prover, commitment)): (UnitId, _)| {
-            // A false opening lets its prover test a guess about the unit, so it must know those rows.
-            let segment = unit.get_segment(state.genesis().geometry(), table.id);
-            let is_reader =
-                readers.contains(&prover) || state.list_assigned_nodes(segment).contains(&prover);
+            let is_reader = provers.contains(unit, prover);
             let id = FingerprintId {
                 table: table.id,
                 view: message.view,
