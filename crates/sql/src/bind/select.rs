@@ -4,7 +4,7 @@ use sqlparser::ast::{self, Distinct, Expr, SelectItem, SelectItemQualifiedWildca
 
 use super::{Binder, ScopeColumn, Table, grouping::GroupingSets, intern, query::to_sort_key};
 use crate::{
-    SqlType,
+    MutationStatement, SqlType,
     error::{Result, bail},
     logical::{ColumnId, Grouping, Node, Relation, Scalar, SortKey},
     statement::normalize_identifier,
@@ -58,6 +58,15 @@ impl<'a> Binder<'a> {
             .transpose()?;
         self.get_scope().allows_windows = true;
         let mut columns = self.bind_select_list(&select.projection)?;
+        let scope = self.get_scope();
+        if MutationStatement::selects_target(select)
+            && !(scope.windows.is_empty() && scope.aggregates.is_empty())
+        {
+            bail!(
+                Grouping,
+                "aggregate and window functions are not allowed in UPDATE"
+            );
+        }
         let sets = self.bind_group_by(&select.group_by, &mut columns)?;
         let bind_key = |key: &'a ast::OrderByExpr| {
             to_sort_key(key, self.bind_output_reference(&key.expr, &columns)?)

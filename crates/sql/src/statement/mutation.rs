@@ -1,13 +1,13 @@
 //! `DELETE` and `UPDATE`. Each is evaluated as a query that selects the ids of its rows, and for an
 //! update their new values.
 
-use sqlparser::{keywords::Keyword, parser::Parser, tokenizer::Token};
+use sqlparser::{ast, keywords::Keyword, parser::Parser, tokenizer::Token};
 use tallyhouse_ledger::{Privilege, RowId};
 use tallyhouse_schema::{Column, DataType, Role, TableSchema, Value};
 
 use super::{
     Query, Statement, TextCursor, normalize_identifier, options::Options, parse_statement,
-    parser::parse_name,
+    parse_table_name, parser::parse_name,
 };
 use crate::{
     Access, Datum, SqlState, SqlType, TableInfo, TableName,
@@ -118,6 +118,14 @@ impl MutationStatement {
     /// Returns whether the result of [`Self::to_query`] reads the statement's rows by `name`.
     pub fn is_target(name: &TableName) -> bool {
         name.name == TARGET_NAME
+    }
+
+    /// Returns whether `select` is the outermost one of a result of [`Self::to_query`].
+    pub(crate) fn selects_target(select: &ast::Select) -> bool {
+        select.from.iter().any(|item| {
+            matches!(&item.relation, ast::TableFactor::Table { name, .. }
+                if parse_table_name(name).is_ok_and(|name| Self::is_target(&name)))
+        })
     }
 
     /// Returns the relation that [`Self::is_target`] names: `table`, with each row's id as a last column.

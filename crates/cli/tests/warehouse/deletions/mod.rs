@@ -320,6 +320,16 @@ async fn answers_equal_those_of_a_table_with_only_the_live_rows() {
         .await;
     this.compare_with_twin().await;
     this.run_statements(&["AUDIT VIEW totals"]).await;
+    this.fixture
+        .grant_aggregate("join_columns = 'id', all_options = true, exact = true")
+        .await;
+    let sql = "SELECT count(*) FROM calls JOIN (SELECT id, max(dwell) AS longest FROM calls GROUP BY 1) AS x USING (id) WHERE longest > 5";
+    let error = run_sql(&this.fixture.buyer, sql).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Denied, "{error}");
+    assert!(
+        error.message.contains("which has deleted or updated rows"),
+        "{error}"
+    );
 
     this.delete_rows(OWNER, "", |_| true).await;
     this.compare_with_twin().await;
@@ -376,6 +386,18 @@ async fn a_deleted_load_leaves_no_trace_in_noise_across_column_changes() {
             "DELETE FROM calls",
             ErrorKind::Denied,
             "no DELETE grant",
+        ),
+        (
+            &this.writer,
+            "UPDATE calls SET dwell = row_number() OVER ()",
+            ErrorKind::Invalid,
+            "window functions are not allowed in UPDATE",
+        ),
+        (
+            &this.writer,
+            "UPDATE calls SET dwell = max(dwell)",
+            ErrorKind::Invalid,
+            "window functions are not allowed in UPDATE",
         ),
         (
             &this.writer,

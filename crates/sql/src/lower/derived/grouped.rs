@@ -252,6 +252,16 @@ impl GroupedJoin {
                 "a subquery that is joined on a hidden key can have only count(*), and the sum, min or max of a number or time that is no dimension"
             );
         };
+        let is_extreme = |(_, call): &(_, AggregateCall)| {
+            matches!(call.kind, AggregateKind::Min | AggregateKind::Max)
+        };
+        if input.scan.table.has_retractions && calls.iter().any(is_extreme) {
+            bail!(
+                Unsupported,
+                "a subquery that is joined on a hidden key cannot have the min or max of {}, which has deleted or updated rows",
+                input.scan.name.name
+            );
+        }
         self.join.aggregates = columns;
         // A mark join has no right values, so the left keys stand for the equal right ones.
         let mut replacements = BTreeMap::new();
