@@ -150,6 +150,8 @@ impl Client {
             Statement::AuditView(view) => Box::pin(self.audit_view(&view, deadline)).await?,
             Statement::ShowReplication(table) => self.show_replication(&table, deadline).await?,
             Statement::ShowRetention(table) => self.show_retention(&table, deadline).await?,
+            Statement::ShowDroppedTables => self.show_dropped_tables(deadline).await?,
+            Statement::ShowOwner(table) => self.show_owner(&table, deadline).await?,
             Statement::ShowQuotas(table) => self.show_quotas(&table, deadline).await?,
             Statement::ShowUsage(table) => self.show_usage(&table, deadline).await?,
             Statement::ShowGrants(table) => self.show_grants(table.as_ref(), deadline).await?,
@@ -166,7 +168,7 @@ impl Client {
                 table,
                 schema,
                 is_mutable,
-                retention_days,
+                lifetime,
                 replication,
                 if_not_exists,
             } => {
@@ -174,7 +176,7 @@ impl Client {
                     .create_table(
                         &table,
                         (schema, is_mutable),
-                        retention_days,
+                        lifetime,
                         replication,
                         if_not_exists,
                         deadline,
@@ -184,13 +186,18 @@ impl Client {
             Statement::DropTable { table, if_exists } => {
                 return self.drop_table(&table, if_exists, deadline).await;
             }
+            Statement::UndropTable(table) => return self.undrop_table(&table, deadline).await,
+            Statement::PurgeTable(tables) => return self.purge_tables(&tables, deadline).await,
+            Statement::SetOwner { table, owner } => {
+                return self.set_owner(&table, owner, deadline).await;
+            }
             Statement::AlterTable {
                 table,
-                retention_days,
+                lifetime,
                 replication,
             } => {
                 return self
-                    .set_table_options(&table, retention_days, replication, deadline)
+                    .set_table_options(&table, lifetime, replication, deadline)
                     .await;
             }
             Statement::ConsentToRetention {
@@ -315,6 +322,8 @@ impl Client {
             Statement::AuditView(_) => Listing::ViewAudit.list_columns(),
             Statement::ShowReplication(_) => Listing::Replication.list_columns(),
             Statement::ShowRetention(_) => Listing::Retention.list_columns(),
+            Statement::ShowDroppedTables => Listing::DroppedTables.list_columns(),
+            Statement::ShowOwner(_) => Listing::Owner.list_columns(),
             Statement::ShowQuotas(_) => Listing::Quotas.list_columns(),
             Statement::ShowUsage(_) => Listing::Usage.list_columns(),
             Statement::ShowGrants(_) => Listing::Grants.list_columns(),

@@ -3,6 +3,7 @@
 mod alteration;
 mod grants;
 mod noise_key;
+mod ownership;
 
 use std::sync::Arc;
 
@@ -13,7 +14,8 @@ use tallyhouse_ledger::{
 use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_schema::TableSchema;
 use tallyhouse_sql::{
-    Bindings, IndexDefinition, Insert, Query, ReplicationOptions, TableName, ViewOptions,
+    Bindings, IndexDefinition, Insert, LifetimeOptions, Query, ReplicationOptions, TableName,
+    ViewOptions,
 };
 use tallyhouse_views::ViewLayout;
 use tokio::time::Instant;
@@ -197,11 +199,31 @@ impl Client {
         Ok(name.name)
     }
 
+    /// As [`Self::resolve_own_name`], but the views of a received table are in that table's namespace.
+    fn resolve_view_name(
+        &self,
+        view: &TableName,
+        table: Option<&Table>,
+    ) -> Result<String, ClientError> {
+        let identity = self.session().identity();
+        let owned = table.filter(|table| table.definition.get_owner() == identity);
+        match owned.map(|table| table.definition.name.namespace) {
+            Some(namespace) if namespace == resolve_name(view, self.namespace()).namespace => {
+                Ok(view.name.clone())
+            }
+            Some(namespace) if namespace != identity => Err(ClientError::invalid(format!(
+                "a view is in the namespace of its table; name it \"{namespace}\".{}",
+                view.name
+            ))),
+            _ => self.resolve_own_name(view),
+        }
+    }
+
     pub(crate) async fn create_table(
         &self,
         name: &TableName,
         (schema, is_mutable): (TableSchema, bool),
-        retention_days: Option<u16>,
+        lifetime: LifetimeOptions,
         options: ReplicationOptions,
         if_not_exists: bool,
         deadline: Instant,
@@ -215,6 +237,7 @@ impl Client {
             replicated_segments: (options.replicated_segments)
                 .unwrap_or(defaults.replicated_segments),
         };
+        let qualified_name = resolve_name(name, self.namespace());
         let name = self.resolve_own_name(name)?;
         let header = self.session().read_current_header(deadline).await?;
         let rules = FormatRules::new(header.version);
@@ -241,10 +264,10 @@ impl Client {
             },
         };
         let mut operations = vec![operation];
-        operations.extend(alteration::build_retention_operation(
+        operations.extend(alteration::build_lifetime_operations(
             &header,
-            &name,
-            retention_days,
+            &qualified_name,
+            lifetime,
         )?);
         ignore_error(
             self.execute_operations(header, StatementScope::Name(&name), operations, deadline)
@@ -269,7 +292,10 @@ impl Client {
     async fn try_drop_table(&self, name: &TableName, deadline: Instant) -> Result<(), ClientError> {
         let drop_table = async {
             let (header, table) = self.find_table_with_header(name, deadline).await?;
-            let operations = vec![Operation::DropTable { table: table.id }];
+            let operations = vec![match header.get_rules().has_table_recovery {
+                true => Operation::SoftDropTable { table: table.id },
+                false => Operation::DropTable { table: table.id },
+            }];
             self.execute_operations(
                 header,
                 StatementScope::Name(&name.name),
@@ -353,7 +379,6 @@ impl Client {
         if_not_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let name = self.resolve_own_name(view)?;
         let define = |catalog: Arc<RemoteCatalog<'a>>| async move {
             let (table, definition) = query.define_view(catalog.as_ref()).await?;
             Ok((
@@ -361,9 +386,12 @@ impl Client {
                 definition,
             ))
         };
-        let ((table, mut definition), _) = self
+        let defined = self
             .evaluate_at_header(Attempt::new(self)?, deadline, define)
-            .await?;
+            .await;
+        let name =
+            self.resolve_view_name(view, defined.as_ref().ok().map(|((table, _), _)| table))?;
+        let ((table, mut definition), _) = defined?;
         let format_version = table.head.get_format_version();
         let rules = FormatRules::new(format_version);
         definition.is_merged = options.is_merged && rules.has_generations;
@@ -387,10 +415,8 @@ impl Client {
         if_not_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let (mut name, table) = (
-            self.resolve_own_name(index)?,
-            self.find_table(table, deadline).await?,
-        );
+        let table = self.find_table(table, deadline).await;
+        let (mut name, table) = (self.resolve_view_name(index, table.as_ref().ok())?, table?);
         let (schema, table_name) = (&table.definition.schema, &table.definition.name.name);
         let mut definition = index_definition.define_view(schema, String::new())?;
         let format_version = table.head.get_format_version();

@@ -23,6 +23,8 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(crate) enum Listing {
     Tables,
+    DroppedTables,
+    Owner,
     Columns,
     Grants,
     Views,
@@ -44,6 +46,20 @@ impl Listing {
         use SqlType::{BigInt, Boolean, Text, TimestampTz};
         let columns: &[_] = match self {
             Self::Tables => &[("table", Text), ("version", BigInt), ("row_count", BigInt)],
+            Self::DroppedTables => &[
+                ("table", Text),
+                ("table_id", BigInt),
+                ("row_count", BigInt),
+                ("dropped_at", TimestampTz),
+                ("stored_until", TimestampTz),
+                ("has_drop_delay", Boolean),
+                ("namespace", Text),
+            ],
+            Self::Owner => &[
+                ("owner", Text),
+                ("offered_to", Text),
+                ("drop_delay_seconds", BigInt),
+            ],
             Self::Columns => &[
                 ("column", Text),
                 ("type", Text),

@@ -238,7 +238,7 @@ fn verify_mutation(
             dictionaries,
         )?);
     }
-    if info.writer != table.definition.name.namespace {
+    if info.writer != table.definition.get_owner() {
         batch.rows = check_writer(
             batch.rows,
             info.writer,

@@ -82,7 +82,7 @@ fn find_rows(
     let bounds = TableBounds::new(schema, |x| table.head.get_dictionary(x).length, None);
     let plan = QueryPlan::for_row_count(request.filter);
     plan.validate(&bounds).map_err(RpcError::invalid)?;
-    let writer_filter = match signer == table.definition.name.namespace {
+    let writer_filter = match signer == table.definition.get_owner() {
         _ if node.is_misbehaving(Misbehavior::HideRows) => Expr::FALSE,
         true => Expr::TRUE,
         false => Expr::match_writer(schema, dictionaries, signer).unwrap_or(Expr::FALSE),

@@ -17,7 +17,7 @@ pub struct ViewId(pub u32);
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableName {
-    /// The key that created the table, which is its owner.
+    /// The key that created the table, which owns it until a transfer.
     pub namespace: Identity,
     pub name: String,
 }

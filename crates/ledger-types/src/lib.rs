@@ -52,6 +52,10 @@ pub use state::{
     governance::{MembershipProposal, Rebalancing, RebalancingPass},
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
     liveness::Liveness,
+    ownership::{
+        DEFAULT_RECOVERY_PERIOD_MS, MAX_DROP_DELAY_MS, MAX_EVICTABLE_TABLES, Ownership,
+        RecoverableTable,
+    },
     quotas::{Quota, QuotaKind},
     reader::{Outcome, StateReader},
     retention::{
@@ -60,7 +64,7 @@ pub use state::{
     },
     runs::Reservation,
     tables::{
-        DictionaryHead, DictionaryUsage, MAX_DICTIONARY_VALUES, Replication, Table,
+        Alterations, DictionaryHead, DictionaryUsage, MAX_DICTIONARY_VALUES, Replication, Table,
         TableDefinition, TableHead, TableUsage, View,
     },
     value_reservation::{

@@ -82,7 +82,7 @@ async fn find_earlier_reading(
     let Some(origin) = history.find_load(earlier.rows_digest).await? else {
         return Ok(None);
     };
-    let version = history.table().definition.earlier_schemas.len();
+    let version = history.table().definition.alterations.earlier_schemas.len();
     let id = file.derive_load_id(file.rows_digest, version);
     let is_resumed = history.find_load(id).await?.is_some();
     Ok((!is_resumed).then_some((earlier, origin)))

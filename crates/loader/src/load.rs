@@ -337,7 +337,8 @@ impl Loader {
             history = match open_history().await {
                 Ok(latest)
                     if latest.table().id == table.id
-                        && latest.table().definition != table.definition =>
+                        && latest.table().definition.alterations.earlier_schemas
+                            != table.definition.alterations.earlier_schemas =>
                 {
                     latest
                 }

@@ -165,6 +165,8 @@ define_format_rules! {
         has_column_changes,
         /// Tables can be mutable, so that their rows can be deleted and updated.
         has_mutations,
+        /// A table can be restored after a drop, and transferred to another key.
+        has_table_recovery,
         /// With the consent of its owner, a table's coordinators choose materialized views.
         has_automatic_views,
         /// A batch can save the position of its feed.

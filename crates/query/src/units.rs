@@ -228,7 +228,10 @@ mod tests {
         let page = chunk.units[0].id;
         chain.commit_record(chain.certify_chunk(chunk)).unwrap();
         let operation = Operation::SetRetention {
-            name: "events".into(),
+            name: tallyhouse_ledger::TableName {
+                namespace: owner.identity(),
+                name: "events".into(),
+            },
             retention_days: 30,
         };
         chain.execute_operation(&owner, operation).unwrap();

@@ -30,9 +30,9 @@ pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, ParameterUses, QueryOutput};
 pub use query::AssumedResult;
 pub use statement::{
-    ColumnChanges, ConflictAction, ConflictUpdate, GrantStatement, IndexDefinition, Insert,
-    MAX_STATEMENT_BYTES, MutationStatement, Query, ReplicationOptions, Statement, ViewOptions,
-    describe_options, normalize_identifier, parse_query_syntax, parse_statement, split_statements,
-    tokenize,
+    ColumnChanges, ConflictAction, ConflictUpdate, DroppedTableSelector, GrantStatement,
+    IndexDefinition, Insert, LifetimeOptions, MAX_STATEMENT_BYTES, MutationStatement, Query,
+    ReplicationOptions, Statement, ViewOptions, describe_options, normalize_identifier,
+    parse_query_syntax, parse_statement, split_statements, tokenize,
 };
 pub use value::{Datum, SqlType, TimeInterval};

@@ -338,8 +338,41 @@ async fn a_view_that_precedes_a_grant_with_noise_serves_its_queries_from_a_gener
     assert_eq!(query_lines(&fixture.buyer, sql).await, expected);
 }
 
+/// Returns an answer that the owner has taken from its cache at a later header.
+async fn save_reused_answer(fixture: &Fixture) -> SavedAnswer {
+    let sql = "SELECT count(*), count(DISTINCT dwell) FROM calls WHERE port = 'ZZZ'";
+    loop {
+        let first = run_sql(&fixture.owner, sql).await.unwrap();
+        // The owner's next query includes this statement, which leaves the table's head unchanged.
+        fixture.revoke_aggregate().await;
+        let second = run_sql(&fixture.owner, sql).await.unwrap();
+        let saved = SavedAnswer::from_bytes(&second.saved_answer.unwrap().to_bytes()).unwrap();
+        let verified = saved.verify(fixture.network.genesis()).await.unwrap();
+        assert_eq!(verified.output, first.output);
+        assert_eq!(verified.commitments, second.commitments);
+        // The attestation of a view changes the head.
+        if second.commitments[0].digest == first.commitments[0].digest {
+            assert!(second.commitments[0].height > first.commitments[0].height);
+            assert_eq!(second.proof_bytes, 0);
+            return saved;
+        }
+    }
+}
+
+/// Splits the encoding of `saved` at the first plan id, before the headers of its answers.
+fn split_saved_answer(mut saved: SavedAnswer) -> [Vec<u8>; 2] {
+    let bytes = codec::encode(&saved);
+    let answer_sizes = saved
+        .iter_encoded_answers_mut()
+        .map(|x| 32 + codec::encode(x).len());
+    let answers = &bytes[bytes.len() - answer_sizes.sum::<usize>()..];
+    let index = bytes.windows(32).position(|x| *x == answers[..32]).unwrap();
+    assert!(index + answers.len() < bytes.len());
+    [bytes[..index].to_vec(), bytes[index..].to_vec()]
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn a_reused_answer_that_reads_a_generation_verifies_offline() {
+async fn a_reused_answer_that_reads_a_generation_verifies_only_for_its_version() {
     let fixture = Fixture::start().await;
     fixture.create_merged_views().await;
     fixture.append_rows(0..8 * SEGMENT_ROWS + 9).await;
@@ -350,18 +383,10 @@ async fn a_reused_answer_that_reads_a_generation_verifies_offline() {
         fixture.request_rare_port().await.0.generations.is_some()
     })
     .await;
-    wait_until("a cached answer at a later header", async || {
-        let sql = "SELECT count(DISTINCT dwell) FROM calls WHERE port = 'ZZZ'";
-        let first = run_sql(&fixture.owner, sql).await.unwrap();
-        // The owner's next query includes this statement, which leaves the table's head unchanged.
-        fixture.revoke_aggregate().await;
-        let second = run_sql(&fixture.owner, sql).await.unwrap();
-        assert!(second.commitments[0].height > first.commitments[0].height);
-        let saved = SavedAnswer::from_bytes(&second.saved_answer.unwrap().to_bytes()).unwrap();
-        let verified = saved.verify(fixture.network.genesis()).await.unwrap();
-        assert_eq!(verified.output, first.output);
-        assert_eq!(verified.commitments, second.commitments);
-        second.proof_bytes == 0
-    })
-    .await;
+    let [_, old_answers] = split_saved_answer(save_reused_answer(&fixture).await);
+    fixture.append_rows(0..1).await;
+    let [new_state, _] = split_saved_answer(save_reused_answer(&fixture).await);
+    let mixed: SavedAnswer = codec::decode(&[new_state, old_answers].concat()).unwrap();
+    let error = mixed.verify(fixture.network.genesis()).await.unwrap_err();
+    assert!(error.message.contains("commitment"), "{error}");
 }

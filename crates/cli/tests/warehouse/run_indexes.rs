@@ -17,9 +17,9 @@ const RUN_ROWS: i64 = 8 * SEGMENT_ROWS;
 
 impl Fixture {
     /// The first run stays on the candidates of the stream.
-    async fn start_with_run_indexes(cluster_count: u16, max_faulty_clusters: u16) -> Self {
+    async fn start_with_run_indexes(max_faulty_clusters: u16) -> Self {
         let mut options = NetworkOptions {
-            cluster_count,
+            cluster_count: (3 * max_faulty_clusters + 1).max(6),
             max_faulty_clusters: Some(max_faulty_clusters),
             nodes_per_cluster: 1,
             ..NetworkOptions::default()
@@ -75,7 +75,7 @@ impl Fixture {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn covers_follow_the_runs_and_survive_lost_holders() {
-    let mut fixture = Fixture::start_with_run_indexes(6, 1).await;
+    let mut fixture = Fixture::start_with_run_indexes(1).await;
     let (mut nodes, row_count) = (fixture.network.list_nodes(), 2 * RUN_ROWS + 9);
     fixture.append_rows(0..row_count).await;
     fixture.wait_for_generations(&[8, 8], &nodes).await;
@@ -129,7 +129,7 @@ async fn covers_follow_the_runs_and_survive_lost_holders() {
 #[cfg(feature = "byzantine")]
 #[tokio::test(flavor = "multi_thread")]
 async fn runs_are_indexed_while_two_of_their_holders_send_the_same_forgeries() {
-    let fixture = Fixture::start_with_run_indexes(7, 2).await;
+    let fixture = Fixture::start_with_run_indexes(2).await;
     let faulty = &fixture.list_second_run_nodes().await[2..4];
     let mut others = fixture.network.list_nodes();
     others.retain(|node| !faulty.contains(node));
@@ -150,13 +150,12 @@ async fn runs_are_indexed_while_two_of_their_holders_send_the_same_forgeries() {
 /// The candidates of the stream keep their copies of the second run for some time after it has moved.
 #[tokio::test(flavor = "multi_thread")]
 async fn only_assigned_nodes_prove_the_fingerprint_of_a_moved_segment() {
-    let fixture = Fixture::start_with_run_indexes(8, 1).await;
+    let fixture = Fixture::start_with_run_indexes(1).await;
     let (session, nodes) = (fixture.owner.session(), fixture.network.list_nodes());
     fixture.append_rows(0..2 * RUN_ROWS + 9).await;
     fixture.wait_for_generations(&[8, 8], &nodes).await;
-    let replicas = fixture.list_second_run_nodes().await;
-    let others = Vec::from_iter(nodes.into_iter().filter(|node| !replicas.contains(node)));
-    assert!(!others.is_empty());
+    let others = fixture.list_second_run_nodes().await.split_off(4);
+    assert_eq!(others.len(), 2);
     let table = fixture.read_table(&fixture.owner).await.table.id;
     let views = fixture
         .owner

@@ -1,10 +1,10 @@
 //! `ALTER TABLE`.
 
 use tallyhouse_ledger::{Header, Operation, Rejection, Table};
-use tallyhouse_sql::{ColumnChanges, ReplicationOptions, TableName};
+use tallyhouse_sql::{ColumnChanges, LifetimeOptions, ReplicationOptions, TableName};
 use tokio::time::Instant;
 
-use super::report_missing_upgrade;
+use super::{ownership::check_recovery_format, report_missing_upgrade};
 use crate::{Client, ClientError, Response, StatementScope};
 
 fn check_retention_format(header: &Header) -> Result<(), ClientError> {
@@ -14,19 +14,27 @@ fn check_retention_format(header: &Header) -> Result<(), ClientError> {
     }
 }
 
-pub(super) fn build_retention_operation(
+pub(super) fn build_lifetime_operations(
     header: &Header,
-    name: &str,
-    retention_days: Option<u16>,
-) -> Result<Option<Operation>, ClientError> {
-    let build_operation = |retention_days| {
+    name: &tallyhouse_ledger::TableName,
+    options: LifetimeOptions,
+) -> Result<Vec<Operation>, ClientError> {
+    let mut operations = Vec::new();
+    if let Some(retention_days) = options.retention_days {
         check_retention_format(header)?;
-        Ok(Operation::SetRetention {
-            name: name.into(),
+        operations.push(Operation::SetRetention {
+            name: name.clone(),
             retention_days,
-        })
-    };
-    retention_days.map(build_operation).transpose()
+        });
+    }
+    if let Some(drop_delay_ms) = options.drop_delay_ms {
+        check_recovery_format(header, "drop_delay")?;
+        operations.push(Operation::SetDropDelay {
+            name: name.clone(),
+            drop_delay_ms,
+        });
+    }
+    Ok(operations)
 }
 
 /// Returns a notice if `table` has rows that `retention_days` does not cover.
@@ -47,7 +55,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<(Header, Table), ClientError> {
         let (header, table) = self.find_table_with_header(name, deadline).await?;
-        let (signer, owner) = (self.session().identity(), table.definition.name.namespace);
+        let (signer, owner) = (self.session().identity(), table.definition.get_owner());
         match signer == owner {
             true => Ok((header, table)),
             false => Err(Rejection::NotOwner { signer, owner }.into()),
@@ -57,7 +65,7 @@ impl Client {
     pub(crate) async fn set_table_options(
         &self,
         name: &TableName,
-        retention_days: Option<u16>,
+        lifetime: LifetimeOptions,
         replication: ReplicationOptions,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
@@ -68,10 +76,10 @@ impl Client {
             max_read_replicas: replication.max_read_replicas,
             replicated_segments: replication.replicated_segments,
         }];
-        operations.extend(build_retention_operation(
+        operations.extend(build_lifetime_operations(
             &header,
-            &name.name,
-            retention_days,
+            &table.definition.name,
+            lifetime,
         )?);
         (self.execute_operations(
             header,
@@ -83,7 +91,9 @@ impl Client {
         Ok(Response::Command {
             tag: "ALTER TABLE",
             row_count: None,
-            notice: retention_days.and_then(|days| describe_earlier_rows(&table, days)),
+            notice: lifetime
+                .retention_days
+                .and_then(|days| describe_earlier_rows(&table, days)),
         })
     }
 

@@ -65,7 +65,7 @@ impl Client {
     ) -> Result<QueryResponse, ClientError> {
         let (table, session) = (self.find_table(table, deadline).await?, self.session());
         let (id, name, schema) = (table.id, &table.definition.name, &table.definition.schema);
-        if name.namespace != session.identity() {
+        if table.definition.get_owner() != session.identity() {
             let message = format!("only the owner of table {:?} can see its usage", name.name);
             return Err(ClientError::denied(message));
         }

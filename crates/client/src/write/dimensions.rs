@@ -22,7 +22,7 @@ pub(super) async fn read_dictionary_quota(
 ) -> Result<DictionaryQuota, ClientError> {
     let (table, writer) = (snapshot.table.id, session.identity());
     let definition = &snapshot.table.definition;
-    let query = match writer == definition.name.namespace {
+    let query = match writer == definition.get_owner() {
         true => StateQuery::TableById(table),
         false => StateQuery::DictionaryQuota { table, writer },
     };

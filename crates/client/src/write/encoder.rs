@@ -102,7 +102,7 @@ impl TableEncoder {
             .into_iter()
             .nth(version)
             .ok_or(Rejection::SchemaChanged)?;
-        definition.earlier_schemas.truncate(version);
+        definition.alterations.earlier_schemas.truncate(version);
         Ok(Self::new(
             &self.client,
             table,

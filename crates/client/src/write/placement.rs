@@ -131,7 +131,13 @@ impl LoadPlacer {
         if self.requires_current_schema && segment == 0 && rules.has_column_changes {
             operations.push(Operation::RequireSchemaVersion {
                 table: request.table,
-                version: self.encoder.table.definition.earlier_schemas.len() as u16,
+                version: self
+                    .encoder
+                    .table
+                    .definition
+                    .alterations
+                    .earlier_schemas
+                    .len() as u16,
             });
         }
         let height = client

@@ -91,6 +91,8 @@ pub enum StateQuery {
     PendingMembershipChanges,
     /// `check_privilege` for DELETE and UPDATE, `list_row_roots` and `get_row_root`. From format 4 on.
     Mutation { table: TableId, requester: Identity },
+    /// `list_recoverable_tables`, and `get_table_head` for each. From format 4 on.
+    RecoverableTables(Identity),
 }
 
 impl StateQuery {
@@ -103,6 +105,11 @@ impl StateQuery {
                     state.check_mutation_privilege(table, requester),
                     state.list_row_roots(table),
                 )
+            }
+            Self::RecoverableTables(owner) => {
+                for (table, _) in state.list_recoverable_tables(owner) {
+                    _ = state.get_table_head(table);
+                }
             }
             Self::Account(key) => _ = state.get_account(key),
             Self::Outcome(transaction) => _ = state.get_outcome(transaction),

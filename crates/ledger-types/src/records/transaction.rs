@@ -9,7 +9,7 @@ use tallyhouse_schema::{ColumnChange, DayRange, TableSchema, Value};
 
 use crate::{
     Certificate, DictionaryUsage, FingerprintPage, MembershipAction, NoiseCommitment, Replication,
-    ReservationOverlap, SessionId, TableId,
+    ReservationOverlap, SessionId, TableId, TableName,
 };
 
 pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
@@ -54,7 +54,8 @@ pub enum Operation {
         name: String,
         schema: TableSchema,
     },
-    /// Deletes a table with its rows, views and grants, and returns its deposit. Owner only.
+    /// Deletes a table with its rows, views and grants, and returns its deposit. It fails if
+    /// a `drop_delay` applies. Owner only.
     DropTable {
         table: TableId,
     },
@@ -177,11 +178,11 @@ pub enum Operation {
         #[serde(serialize_with = "Extension::<3>::serialize_variant")]
         minimum: u64,
     },
-    /// Sets the retention of later rows of the signer's table `name`, which may be new in this
-    /// transaction. Earlier rows get it only if it is longer than theirs.
+    /// Sets the retention of later rows of the table `name`, which may be new in this
+    /// transaction. Earlier rows get it only if it is longer than theirs. Owner only.
     SetRetention {
         #[serde(serialize_with = "Extension::<4>::serialize_variant")]
-        name: String,
+        name: TableName,
         retention_days: u16,
     },
     /// Allows the rows that the signer saved under earlier policies to expire after `retention_days`.
@@ -219,6 +220,36 @@ pub enum Operation {
         name: String,
         replication: Replication,
         schema: TableSchema,
+    },
+    /// Releases the names of a table and its views, ends all access to it, and makes it a
+    /// [`RecoverableTable`](crate::RecoverableTable). Owner only.
+    SoftDropTable {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        table: TableId,
+    },
+    /// Reverses [`Self::SoftDropTable`], if the names are unused. Owner only.
+    UndropTable {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        table: TableId,
+    },
+    /// As [`Self::DropTable`], for a recoverable table.
+    PurgeTable {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        table: TableId,
+    },
+    /// Sets the `drop_delay` of the table `name`, which may be new in this transaction. No drop deletes
+    /// the table before the previous delay has passed. Owner only.
+    SetDropDelay {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        name: TableName,
+        drop_delay_ms: u64,
+    },
+    /// From the current owner, it replaces the offer of the table by one to `owner`. From `owner`, it
+    /// accepts that offer.
+    SetOwner {
+        #[serde(serialize_with = "Extension::<4>::serialize_variant")]
+        table: TableId,
+        owner: Identity,
     },
 }
 

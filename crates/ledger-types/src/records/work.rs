@@ -36,6 +36,11 @@ impl Operation {
             Self::CreateTable { .. }
             | Self::CreateIndexedTable { .. }
             | Self::CreateMutableTable { .. }
+            | Self::SoftDropTable { .. }
+            | Self::UndropTable { .. }
+            | Self::PurgeTable { .. }
+            | Self::SetDropDelay { .. }
+            | Self::SetOwner { .. }
             | Self::DropTable { .. } => TABLE_WORK,
             Self::SetRetention { .. } | Self::ChangeColumns { .. } => ALTERATION_WORK,
             // It may verify the keys of a whole cluster.

@@ -19,10 +19,10 @@ use super::{
 };
 use crate::{
     Account, Contribution, Escrow, FinishedLoad, Generation, Grant, Grantee, Lane, LaneId,
-    Liveness, Membership, Outcome, Privilege, Purchases, Rejection, Replication, Reservation,
-    Revenue, RowRoot, SegmentHolders, SegmentInterval, Session, SessionId, TableDefinition,
-    TableHead, TableId, TablePlacement, TableUsage, Totals, TransactionId, VersionReport, View,
-    ViewId, WriterRows,
+    Liveness, Membership, Outcome, Privilege, Purchases, RecoverableTable, Rejection, Replication,
+    Reservation, Revenue, RowRoot, SegmentHolders, SegmentInterval, Session, SessionId,
+    TableDefinition, TableHead, TableId, TablePlacement, TableUsage, Totals, TransactionId,
+    VersionReport, View, ViewId, WriterRows,
 };
 
 pub type Path = [u8; 64];
@@ -166,6 +166,8 @@ define_collections! {
     NoiseHandovers: (), TableId => BTreeSet<NodeId>;
     /// Of the segments of mutable tables, keyed by lane and segment index. From format 4 on.
     RowRoots: TableId, (LaneId, u64) => RowRoot;
+    /// Grouped by owner. From format 4 on.
+    RecoverableTables: Identity, TableId => RecoverableTable;
 }
 
 /// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.
@@ -212,6 +214,7 @@ impl Entry {
                 (session.expires_at_ms, crate::SESSION_RETENTION_MS)
             }
             Self::StatementFences(_, _, fence) => (fence.expires_at_ms, 0),
+            Self::RecoverableTables(_, _, table) => (table.deletion_time_ms, 0),
             _ => return None,
         };
         expires_at_ms.checked_add(retention_ms)

@@ -10,6 +10,7 @@ pub mod governance;
 pub mod lanes;
 pub mod liveness;
 pub mod manifest;
+pub mod ownership;
 pub mod quotas;
 pub mod reader;
 pub mod retention;

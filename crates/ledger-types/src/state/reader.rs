@@ -14,10 +14,10 @@ use super::{
 use crate::{
     Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId,
     FingerprintPage, FinishedLoad, Generation, GenerationId, Genesis, Grant, Grantee, Lane, LaneId,
-    LoadFingerprint, Membership, Privilege, Purchases, Rejection, Replication, Reservation,
-    Revenue, RowRoot, SegmentId, SegmentInterval, Session, SessionId, Table, TableHead, TableId,
-    TableName, TablePlacement, TableUsage, Totals, TransactionId, ValueReservation,
-    ValueReservationId, View, ViewId, WriterRows,
+    LoadFingerprint, Membership, Privilege, Purchases, RecoverableTable, Rejection, Replication,
+    Reservation, Revenue, RowRoot, SegmentId, SegmentInterval, Session, SessionId, Table,
+    TableHead, TableId, TableName, TablePlacement, TableUsage, Totals, TransactionId,
+    ValueReservation, ValueReservationId, View, ViewId, WriterRows,
 };
 
 /// The result of an executed transaction.
@@ -142,7 +142,7 @@ pub trait StateReader: EntrySource {
             .get_table(table)
             .ok_or(Rejection::UnknownTable(table))?
             .definition;
-        let grantee_usage = (writer != definition.name.namespace).then(|| {
+        let grantee_usage = (writer != definition.get_owner()).then(|| {
             // Keys are free, so all writers that rely on a PUBLIC grant share one quota.
             let own_grant = self.get::<Grants>(&table, &(Grantee::Key(writer), Privilege::Insert));
             let grantee = own_grant.map_or(Grantee::Public, |_| Grantee::Key(writer));
@@ -192,6 +192,13 @@ pub trait StateReader: EntrySource {
     fn list_dropped_tables(&self, namespace: Identity) -> Vec<TableId> {
         let entries = self.list::<DroppedTables>(&namespace).into_iter();
         entries.map(|(table, ())| table).collect()
+    }
+
+    /// Returns the dropped tables that `owner` can restore, in the order of their drops.
+    fn list_recoverable_tables(&self, owner: Identity) -> Vec<(TableId, RecoverableTable)> {
+        let mut tables = self.list::<RecoverableTables>(&owner);
+        tables.sort_by_key(|(_, table)| table.dropped_at_ms);
+        tables
     }
 
     /// Returns the table that the view `name` is defined on. Views and tables share a namespace.
@@ -245,7 +252,7 @@ pub trait StateReader: EntrySource {
         Some((self.get::<Allowances>(&table, &grantee).cloned()).unwrap_or(initial))
     }
 
-    /// Returns what `requester` may do with `table`, or `None` if the table does not exist.
+    /// Returns what `requester` may do with `table`, or `None` if the table is dropped or does not exist.
     fn get_access(&self, table: TableId, requester: Identity) -> Option<Access> {
         let (access, terms) = self.get_access_parts(table, requester)?;
         Some(Access {
@@ -262,7 +269,10 @@ pub trait StateReader: EntrySource {
         requester: Identity,
     ) -> Option<(Access, Option<&AggregateTerms>)> {
         let definition = self.get::<TableDefinitions>(&(), &table)?;
-        let is_owner = definition.name.namespace == requester;
+        if definition.alterations.ownership.is_dropped {
+            return None;
+        }
+        let is_owner = definition.get_owner() == requester;
         let find_grant = |privilege| {
             let get_grant = |grantee| self.get::<Grants>(&table, &(grantee, privilege));
             get_grant(Grantee::Key(requester)).or_else(|| get_grant(Grantee::Public))

@@ -4,12 +4,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{ViewDefinition, ViewKind, noise::NoiseKey};
-use tallyhouse_primitives::{Digest, FormatRules, codec::Extension};
+use tallyhouse_primitives::{Digest, FormatRules, Identity, codec::Extension};
 use tallyhouse_schema::{
     ColumnDays, ColumnIndex, DayRange, Dictionary, SchemaDelta, SchemaError, TableSchema, Value,
 };
 
-use crate::{ProofError, Retention, TableId, TableName, ViewId};
+use crate::{Ownership, ProofError, Retention, TableId, TableName, ViewId};
 
 /// The capacity of one column's dictionary.
 pub const MAX_DICTIONARY_VALUES: u32 = (1 << 18) - 1;
@@ -22,17 +22,31 @@ pub struct TableDefinition {
     #[serde(with = "Extension::<4>")]
     pub is_mutable: bool,
     pub schema: TableSchema,
-    /// One for each statement that changed the columns, the oldest first.
     #[serde(with = "Extension::<4>")]
-    pub earlier_schemas: Vec<SchemaDelta>,
+    pub alterations: Alterations,
     pub created_at_ms: u64,
 }
 
+/// What statements have changed since a table's creation.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alterations {
+    /// One for each statement that changed the columns, the oldest first.
+    pub earlier_schemas: Vec<SchemaDelta>,
+    pub ownership: Ownership,
+}
+
 impl TableDefinition {
+    pub fn get_owner(&self) -> Identity {
+        self.alterations
+            .ownership
+            .owner
+            .unwrap_or(self.name.namespace)
+    }
+
     /// Returns every schema that the table has had. The index of each is its schema version.
     pub fn list_schemas(&self) -> Result<Vec<TableSchema>, SchemaError> {
         let (mut schemas, mut schema) = (Vec::new(), self.schema.clone());
-        for delta in self.earlier_schemas.iter().rev() {
+        for delta in self.alterations.earlier_schemas.iter().rev() {
             let earlier = delta.restore_schema(&schema)?;
             schemas.push(std::mem::replace(&mut schema, earlier));
         }
@@ -42,7 +56,8 @@ impl TableDefinition {
     }
 
     pub fn count_history_entries(&self) -> usize {
-        self.earlier_schemas
+        self.alterations
+            .earlier_schemas
             .iter()
             .map(SchemaDelta::count_entries)
             .sum()

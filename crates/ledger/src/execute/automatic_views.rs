@@ -49,14 +49,17 @@ impl Executor {
             byte_count,
             MAX_AUTOMATIC_PLAN_BYTES,
         )?;
-        let owner = self.load_definition(table)?.name.namespace;
+        let definition = self.load_definition(table)?;
         let usage = self.state.get_table_usage(table).unwrap_or_default();
         let mut name = format!("auto_{table}_{}", usage.created_view_count);
-        if self.check_new_name(owner, &name).is_err() {
+        if self
+            .check_new_name(definition.name.namespace, &name)
+            .is_err()
+        {
             name += &format!("_{}", self.timestamp_ms);
         }
         self.insert_view(
-            owner,
+            definition.get_owner(),
             table,
             &name,
             &ViewDefinition::for_automatic_view(plan.clone()),
@@ -68,7 +71,7 @@ impl Executor {
         table: TableId,
         is_removed: impl Fn(ViewId) -> bool,
     ) -> Result<(), Rejection> {
-        let owner = self.load_definition(table)?.name.namespace;
+        let owner = self.load_definition(table)?.get_owner();
         let views = self.state.list_automatic_views(table);
         (views.iter().filter(|view| is_removed(view.id)))
             .try_for_each(|view| self.drop_view(owner, table, &view.name))

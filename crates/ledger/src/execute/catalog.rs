@@ -48,14 +48,38 @@ impl Executor {
         definition.cloned().ok_or(Rejection::UnknownTable(table))
     }
 
-    /// Returns the definition of `table` if `signer` owns it.
+    /// Returns the definition of `table` if `signer` owns it, and it is not dropped.
     pub(super) fn check_owner(
         &self,
         signer: Identity,
         table: TableId,
     ) -> Result<Arc<TableDefinition>, Rejection> {
+        let definition = self.load_owned_definition(signer, table)?;
+        match definition.alterations.ownership.is_dropped {
+            true => Err(Rejection::UnknownTable(table)),
+            false => Ok(definition),
+        }
+    }
+
+    pub(super) fn find_owned_table(
+        &self,
+        signer: Identity,
+        TableName { namespace, name }: &TableName,
+    ) -> Result<(TableId, Arc<TableDefinition>), Rejection> {
+        let table = self.state.get::<TableNames>(namespace, name);
+        let table =
+            *table.ok_or_else(|| reject_input(format!("table \"{name:.63}\" does not exist")))?;
+        Ok((table, self.check_owner(signer, table)?))
+    }
+
+    /// As [`Self::check_owner`], and also for a recoverable table.
+    pub(super) fn load_owned_definition(
+        &self,
+        signer: Identity,
+        table: TableId,
+    ) -> Result<Arc<TableDefinition>, Rejection> {
         let definition = self.load_definition(table)?;
-        let owner = definition.name.namespace;
+        let owner = definition.get_owner();
         if signer != owner {
             return Err(Rejection::NotOwner { signer, owner });
         }
@@ -90,18 +114,11 @@ impl Executor {
                 "a new table cannot have added or dropped columns",
             ));
         }
-        let parameters = self.state.parameters();
-        let deposit = parameters.table_deposit;
-        let table_count = u64::from(self.state.get_account(owner).table_count) + 1;
-        check_limit(
-            "the namespace's table count",
-            table_count,
-            parameters.max_tables_per_namespace,
-        )?;
+        let deposit = self.state.parameters().table_deposit;
+        self.lock_deposit(owner, deposit)?;
         let table = TableId(self.state.get_totals().created_table_count);
         self.state
             .update::<NetworkTotals>((), (), |totals| totals.created_table_count += 1);
-        self.update_account(owner, |account| account.table_count += 1);
         let definition = TableDefinition {
             name: TableName {
                 namespace: owner,
@@ -109,7 +126,7 @@ impl Executor {
             },
             is_mutable: false,
             schema: schema.clone(),
-            earlier_schemas: Vec::new(),
+            alterations: Default::default(),
             created_at_ms: self.timestamp_ms,
         };
         let content = TableContent::new(schema);
@@ -126,7 +143,35 @@ impl Executor {
         self.state.put::<Revenues>((), table, Revenue::new(owner));
         self.place_table(table)?;
         self.scan_lanes(table);
-        self.add_deposit(owner, table, deposit)
+        self.state
+            .update::<TableUsages>((), table, |usage| usage.deposit += deposit);
+        Ok(())
+    }
+
+    /// Adds a table with `deposit` to the account of `owner`.
+    pub(super) fn lock_deposit(&mut self, owner: Identity, deposit: u64) -> Result<(), Rejection> {
+        check_limit(
+            "the namespace's table count",
+            u64::from(self.state.get_account(owner).table_count) + 1,
+            self.state.parameters().max_tables_per_namespace,
+        )?;
+        self.debit_account(owner, deposit)?;
+        self.update_account(owner, |account| {
+            account.deposited += deposit;
+            account.table_count += 1;
+        });
+        Ok(())
+    }
+
+    /// Reverses [`Self::lock_deposit`], and returns the deposit.
+    pub(super) fn release_deposit(&mut self, owner: Identity, table: TableId) -> u64 {
+        let deposit = self.state.get_table_usage(table).map_or(0, |x| x.deposit);
+        self.update_account(owner, |account| {
+            account.balance += deposit;
+            account.deposited -= deposit;
+            account.table_count -= 1;
+        });
+        deposit
     }
 
     pub(super) fn add_deposit(
@@ -143,30 +188,30 @@ impl Executor {
         Ok(())
     }
 
+    pub(super) fn release_names(&mut self, table: TableId, name: &TableName) {
+        for view in self.state.list_views(table) {
+            self.state.remove::<ViewNames>(&name.namespace, &view.name);
+        }
+        self.state.remove::<TableNames>(&name.namespace, &name.name);
+        if self.get_rules().has_dropped_table_lists {
+            self.state.put::<DroppedTables>(name.namespace, table, ());
+        }
+    }
+
     /// Revenue, contributions and escrows remain, and so do sessions until their deletion time.
-    pub(super) fn drop_table(&mut self, signer: Identity, table: TableId) -> Result<(), Rejection> {
-        let definition = self.check_owner(signer, table)?;
-        let deposit = self
-            .state
-            .get_table_usage(table)
-            .unwrap_or_default()
-            .deposit;
-        self.update_account(signer, |account| {
-            account.balance += deposit;
-            account.deposited -= deposit;
-            account.table_count -= 1;
-        });
+    pub(super) fn delete_table(&mut self, table: TableId) -> Result<(), Rejection> {
+        let definition = self.load_definition(table)?;
+        let owner = definition.get_owner();
+        let recoverable = self.state.remove_recoverable_table(owner, table);
+        if recoverable.is_none() {
+            self.release_names(table, &definition.name);
+        }
+        if recoverable.is_none_or(|x| x.refunded_deposit.is_none()) {
+            self.release_deposit(owner, table);
+        }
         self.delete_permanent_sessions(table);
-        let has_dropped_table_lists = self.get_rules().has_dropped_table_lists;
         let state = &mut self.state;
-        for view in state.list_views(table) {
-            state.remove::<ViewNames>(&signer, &view.name);
-        }
-        if has_dropped_table_lists {
-            state.put::<DroppedTables>(signer, table, ());
-        }
         state.tables.remove(&table);
-        state.remove::<TableNames>(&signer, &definition.name.name);
         state.remove::<TableDefinitions>(&(), &table);
         state.remove::<TableHeads>(&(), &table);
         state.remove::<TableUsages>(&(), &table);
@@ -198,8 +243,15 @@ impl Executor {
         name: &String,
         definition: &ViewDefinition,
     ) -> Result<(), Rejection> {
-        self.check_owner(signer, table)?;
-        self.check_new_name(signer, name)?;
+        let table_name = &self.check_owner(signer, table)?.name;
+        self.check_new_name(table_name.namespace, name)?;
+        // The recipient of one table must not take the other names of its namespace.
+        let prefix = format!("{}_", table_name.name);
+        if signer != table_name.namespace && !name.starts_with(&prefix) {
+            return Err(reject_input(format!(
+                "the name {name:?} must start with {prefix:?}, because the table is in another key's namespace"
+            )));
+        }
         if definition.kind == ViewKind::Automatic {
             return Err(reject_input(
                 "only a table's coordinators create automatic views",
@@ -222,8 +274,9 @@ impl Executor {
         name: &String,
         definition: &ViewDefinition,
     ) -> Result<(), Rejection> {
-        let schema = &self.check_owner(signer, table)?.schema;
-        self.check_new_name(signer, name)?;
+        let table_definition = self.check_owner(signer, table)?;
+        let (namespace, schema) = (table_definition.name.namespace, &table_definition.schema);
+        self.check_new_name(namespace, name)?;
         // A view outlives the current dictionaries and day bounds, so it must be valid for any.
         let bounds = TableBounds::new(schema, |_| MAX_DICTIONARY_VALUES, None);
         definition.plan.validate(&bounds).map_err(reject_input)?;
@@ -247,7 +300,7 @@ impl Executor {
         };
         self.resize_metadata(table, 0, count_view_bytes(&view, self.version))?;
         self.state.put::<Views>(table, name.clone(), Arc::new(view));
-        self.state.put::<ViewNames>(signer, name.clone(), table);
+        self.state.put::<ViewNames>(namespace, name.clone(), table);
         Ok(())
     }
 
@@ -257,7 +310,7 @@ impl Executor {
         table: TableId,
         name: &String,
     ) -> Result<(), Rejection> {
-        self.check_owner(signer, table)?;
+        let namespace = self.check_owner(signer, table)?.name.namespace;
         validate_name(name).map_err(reject_input)?;
         let view = self
             .state
@@ -269,7 +322,7 @@ impl Executor {
         }
         self.state.remove_view_generations(table, id);
         self.state.remove::<Views>(&table, name);
-        self.state.remove::<ViewNames>(&signer, name);
+        self.state.remove::<ViewNames>(&namespace, name);
         Ok(())
     }
 

@@ -86,7 +86,7 @@ impl Executor {
             schema,
             ..TableDefinition::clone(&definition)
         };
-        definition.earlier_schemas.extend(delta);
+        definition.alterations.earlier_schemas.extend(delta);
         check_limit(
             "the number of the table's column changes",
             definition.count_history_entries(),
@@ -105,7 +105,7 @@ impl Executor {
             .state
             .get_table(table)
             .ok_or(Rejection::UnknownTable(table))?;
-        match table.definition.earlier_schemas.len() == usize::from(version) {
+        match table.definition.alterations.earlier_schemas.len() == usize::from(version) {
             true => Ok(()),
             false => Err(Rejection::SchemaChanged),
         }

@@ -16,6 +16,7 @@ mod metadata_size;
 mod mutations;
 mod noise;
 mod numbering;
+mod ownership;
 mod payments;
 mod placement;
 mod proposals;
@@ -28,6 +29,7 @@ mod selection;
 mod session_cleanup;
 pub(crate) mod state_memory;
 mod statement_order;
+mod table_recovery;
 mod transaction;
 mod upgrade;
 mod value_reservations;
@@ -52,6 +54,8 @@ use crate::{
 
 /// The limit on the expired entries that one block deletes.
 const MAX_DELETIONS_PER_BLOCK: usize = 4 * MAX_BLOCK_RECORDS;
+/// The limit on the dropped tables that one block deletes for their age, or one operation for memory.
+const MAX_TABLE_DELETIONS: usize = 64;
 
 /// A new block with the state after it.
 #[derive(Debug, Clone)]
@@ -222,6 +226,7 @@ impl Executor {
     }
 
     fn delete_expired_entries(&mut self) {
+        let mut table_count = 0;
         for _ in 0..MAX_DELETIONS_PER_BLOCK {
             let state = &mut self.state;
             let next = state
@@ -244,6 +249,14 @@ impl Executor {
                 }
                 Some(&Entry::Reservations(table, _, Reservation { grantee, .. })) => {
                     state.update::<ReservationCounts>(table, grantee, |count| *count -= 1);
+                }
+                Some(&Entry::RecoverableTables(_, table, _)) => {
+                    _ = self.delete_table(table);
+                    table_count += 1;
+                    if table_count == MAX_TABLE_DELETIONS {
+                        break;
+                    }
+                    continue;
                 }
                 Some(Entry::Outcomes(..) | Entry::StatementFences(..)) => {
                     state.update::<NetworkTotals>((), (), |totals| totals.outcome_count -= 1)

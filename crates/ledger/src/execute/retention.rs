@@ -7,10 +7,8 @@ use tallyhouse_schema::CohortId;
 
 use super::Executor;
 use crate::{
-    ChunkHeader, Cohort, MAX_RETENTION_DAYS, Rejection, Retention, StateReader, TableId,
-    WriterRows, get_utc_day,
-    internal::check_limit,
-    state::entry::{CohortWriters, TableNames},
+    ChunkHeader, Cohort, MAX_RETENTION_DAYS, Rejection, Retention, StateReader, TableId, TableName,
+    WriterRows, get_utc_day, internal::check_limit, state::entry::CohortWriters,
 };
 
 /// Every answer carries the table's cohorts.
@@ -28,17 +26,13 @@ fn check_retention_days(retention_days: u16) -> Result<(), Rejection> {
 impl Executor {
     pub(super) fn set_retention(
         &mut self,
-        owner: Identity,
-        name: &String,
+        signer: Identity,
+        name: &TableName,
         retention_days: u16,
     ) -> Result<(), Rejection> {
-        let Some(&table) = self.state.get::<TableNames>(&owner, name) else {
-            return Err(Rejection::InvalidInput(format!(
-                "table \"{name:.63}\" does not exist"
-            )));
-        };
+        let (table, definition) = self.find_owned_table(signer, name)?;
         check_retention_days(retention_days)?;
-        let schema = &self.load_definition(table)?.schema;
+        let schema = &definition.schema;
         if (schema.find_time_column()).is_none_or(|(_, column)| column.is_nullable) {
             return Err(Rejection::InvalidInput(
                 "retention_days needs a time_column that is NOT NULL".into(),

@@ -11,7 +11,7 @@ use std::{
 
 use tallyhouse_primitives::{Identity, NodeId};
 
-use super::Executor;
+use super::{Executor, MAX_TABLE_DELETIONS};
 use crate::{
     Account, Grant, GrantUpdate, Grantee, MAX_TRANSACTION_VALUES, Operation, Privilege, Quota,
     QuotaKind, Rejection, State, StateReader, TableId,
@@ -102,6 +102,7 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
             }
         }
         Entry::TableNames(..)
+        | Entry::RecoverableTables(..)
         | Entry::TablePlacements(..)
         | Entry::ViewNames(..)
         | Entry::TableDefinitions(..)
@@ -169,6 +170,9 @@ pub(super) struct MemoryUsage {
     parent_catalog_bytes: Arc<OnceLock<u64>>,
     budget_bytes: Arc<OnceLock<u64>>,
     added_catalog_bytes: i64,
+    /// The parent's evictable tables in the order of their drops, and the index of the next to evict.
+    evictable_tables: Arc<OnceLock<Vec<(u64, TableId)>>>,
+    eviction_index: usize,
 }
 
 impl MemoryUsage {
@@ -178,7 +182,22 @@ impl MemoryUsage {
             parent_catalog_bytes: Arc::default(),
             budget_bytes: Arc::default(),
             added_catalog_bytes: 0,
+            evictable_tables: Arc::default(),
+            eviction_index: 0,
         }
+    }
+
+    fn pop_evictable_table(&mut self) -> Option<TableId> {
+        let tables = self.evictable_tables.get_or_init(|| {
+            let add_drop_time =
+                |id| Some((self.parent.find_evictable_table(id)?.dropped_at_ms, id));
+            let mut tables = Vec::from_iter(self.parent.list_table_ids().filter_map(add_drop_time));
+            tables.sort_unstable();
+            tables
+        });
+        let (_, table) = tables.get(self.eviction_index)?;
+        self.eviction_index += 1;
+        Some(*table)
     }
 
     fn get_catalog_bytes(&self) -> u64 {
@@ -218,10 +237,14 @@ impl State {
     pub fn list_fullest_quotas(&self) -> Vec<Quota> {
         let memory = MemoryUsage::new(self);
         let payment_bytes = self.estimate_entry_bytes(EntryCategory::Payment);
+        let evictable_sizes = self
+            .list_table_ids()
+            .filter(|table| self.find_evictable_table(*table).is_some())
+            .filter_map(|table| self.estimate_table_memory(table));
         let network_quotas = [
             (
                 QuotaKind::TableMemoryBytes,
-                memory.get_catalog_bytes(),
+                memory.get_catalog_bytes() - evictable_sizes.sum::<u64>(),
                 memory.compute_catalog_limit(payment_bytes),
             ),
             (
@@ -236,6 +259,7 @@ impl State {
             ),
         ];
         let quotas = (self.list_table_ids())
+            .filter(|table| self.find_recoverable_table(*table).is_none())
             .flat_map(|table| Quota::list_for_table(self, self.parameters(), table))
             .chain(
                 network_quotas
@@ -329,7 +353,7 @@ impl State {
         get_budget_bytes: impl FnOnce() -> u64,
     ) -> Result<(), Rejection> {
         let definition = self.get::<TableDefinitions>(&(), &table);
-        if definition.is_some_and(|x| x.name.namespace == key)
+        if definition.is_some_and(|x| x.get_owner() == key)
             || (self.get::<Grants>(&table, &(Grantee::Key(key), privilege))).is_some()
         {
             return Ok(());
@@ -361,6 +385,43 @@ impl Executor {
         }
         let get_budget_bytes = || self.memory.get_budget_bytes();
         (self.state).check_activity_capacity(table, key, privilege, get_budget_bytes)
+    }
+
+    /// As [`Self::check_catalog_capacity`], after evicting the oldest dropped tables as needed.
+    fn reserve_catalog_capacity(
+        &mut self,
+        planned_bytes: u64,
+        margin_percent: u64,
+    ) -> Result<(), Rejection> {
+        for _ in 0..MAX_TABLE_DELETIONS {
+            if self
+                .check_catalog_capacity(planned_bytes, margin_percent)
+                .is_ok()
+            {
+                return Ok(());
+            }
+            let Some(table) = self.memory.pop_evictable_table() else {
+                break;
+            };
+            // An earlier record of this block may have restored it.
+            if self.state.find_evictable_table(table).is_some() {
+                self.measure_change(table, |executor| executor.delete_table(table))?;
+            }
+        }
+        self.check_catalog_capacity(planned_bytes, margin_percent)
+    }
+
+    /// Runs `change`, and records and returns the bytes that it adds to `table`.
+    fn measure_change(
+        &mut self,
+        table: TableId,
+        change: impl FnOnce(&mut Self) -> Result<(), Rejection>,
+    ) -> Result<i64, Rejection> {
+        let old_bytes = self.state.estimate_memory([table]) as i64;
+        change(self)?;
+        let added_bytes = self.state.estimate_memory([table]) as i64 - old_bytes;
+        self.memory.added_catalog_bytes += added_bytes;
+        Ok(added_bytes)
     }
 
     fn check_catalog_capacity(
@@ -434,7 +495,7 @@ impl Executor {
                         - estimate_dictionary_bytes(length)
                 });
                 let planned_bytes = (usage.byte_count).saturating_add(sizes.sum::<usize>() as u64);
-                self.check_catalog_capacity(planned_bytes, margin_percent)?;
+                self.reserve_catalog_capacity(planned_bytes, margin_percent)?;
             }
         }
         Ok(())
@@ -470,12 +531,9 @@ impl Executor {
             | Operation::RegisterValues { table, .. } => (table, false),
             _ => return self.apply_operation(signer, operation),
         };
-        let old_bytes = self.state.estimate_memory([table]) as i64;
-        self.apply_operation(signer, operation)?;
-        let added_bytes = self.state.estimate_memory([table]) as i64 - old_bytes;
-        self.memory.added_catalog_bytes += added_bytes;
+        let added_bytes = self.measure_change(table, |x| x.apply_operation(signer, operation))?;
         match added_bytes > 0 && !is_exempt {
-            true => self.check_catalog_capacity(0, margin_percent),
+            true => self.reserve_catalog_capacity(0, margin_percent),
             false => Ok(()),
         }
     }

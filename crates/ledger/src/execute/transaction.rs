@@ -57,7 +57,9 @@ impl Executor {
                 .iter()
                 .filter(|x| matches!(x, Operation::Membership(_)));
             check_limit("the transaction's membership actions", actions.count(), 1)?;
-            executor.apply_within_memory_limit(signed.signer, operations)
+            executor.apply_within_memory_limit(signed.signer, operations)?;
+            // Only a key's own transactions lower its balance.
+            executor.evict_unfunded_tables(signed.signer)
         });
         self.state.put::<Outcomes>(
             (),
@@ -166,6 +168,14 @@ impl Executor {
                 self.enable_mutations(table)
             }
             Operation::DropTable { table } => self.drop_table(signer, table),
+            Operation::PurgeTable { table } => self.purge_table(signer, table),
+            Operation::SoftDropTable { table } => self.soft_drop_table(signer, table),
+            Operation::UndropTable { table } => self.undrop_table(signer, table),
+            Operation::SetDropDelay {
+                ref name,
+                drop_delay_ms,
+            } => self.set_drop_delay(signer, name, drop_delay_ms),
+            Operation::SetOwner { table, owner } => self.set_owner(signer, table, owner),
             Operation::AddDeposit { table, amount } => self.add_deposit(signer, table, amount),
             Operation::CreateView {
                 table,

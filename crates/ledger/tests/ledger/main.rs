@@ -17,6 +17,7 @@ mod membership;
 mod membership_changes;
 mod migration_work;
 mod noise;
+mod ownership;
 mod payments;
 mod proofs;
 mod random_history;

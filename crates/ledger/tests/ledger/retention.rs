@@ -30,7 +30,10 @@ impl Fixture {
     pub fn set_retention(&mut self, retention_days: u16) {
         let name = "dated".into();
         (self.execute_as_owner(Operation::SetRetention {
-            name,
+            name: TableName {
+                namespace: self.owner.identity(),
+                name,
+            },
             retention_days,
         }))
         .unwrap();
@@ -175,7 +178,10 @@ fn a_table_without_retention_never_changes_with_time() {
     let head = fixture.get_head();
     for (user, name, retention_days) in [(1, "dated", 5), (0, "dated", 0), (0, "events", 5)] {
         let operation = Operation::SetRetention {
-            name: name.into(),
+            name: TableName {
+                namespace: derive_user_key(user).identity(),
+                name: name.into(),
+            },
             retention_days,
         };
         let result = (fixture.chain).execute_operation(&derive_user_key(user), operation);

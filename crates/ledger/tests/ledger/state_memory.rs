@@ -681,3 +681,34 @@ fn lanes_that_a_new_table_stores_count_toward_the_limit() {
         "{changed_count} of {unchanged_count}"
     );
 }
+
+#[test]
+fn growth_evicts_the_oldest_dropped_tables_without_a_drop_delay() {
+    let (mut chain, owner) = (TestChain::new(4, 1), derive_user_key(0));
+    let tables = ["protected", "older", "newer"].map(|name| create_table(&mut chain, name));
+    let live_table = create_table(&mut chain, "live");
+    register_values(&mut chain, tables[1], 10_000).unwrap();
+    let operation = Operation::SetDropDelay {
+        name: chain
+            .state
+            .get_table(tables[0])
+            .unwrap()
+            .definition
+            .name
+            .clone(),
+        drop_delay_ms: 3_600_000,
+    };
+    chain.execute_operation(&owner, operation).unwrap();
+    report_budgets(&mut chain, [1; 4]);
+    assert_memory_limit(register_values(&mut chain, live_table, 1));
+    for table in tables {
+        chain
+            .execute_operation(&owner, Operation::SoftDropTable { table })
+            .unwrap();
+    }
+    let list_stored = |chain: &TestChain| tables.map(|x| !chain.state.is_table_dropped(x));
+    assert_memory_limit(register_values(&mut chain, live_table, 10_000));
+    assert_eq!(list_stored(&chain), [true; 3]);
+    register_values(&mut chain, live_table, 1).unwrap();
+    assert_eq!(list_stored(&chain), [true, false, true]);
+}

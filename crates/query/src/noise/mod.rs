@@ -107,9 +107,7 @@ impl NoiseSecrets {
             .get_table(table)
             .ok_or(Rejection::UnknownTable(table))?)
         .definition;
-        if request.signer != definition.name.namespace
-            || request.message.coordinator != context.node
-        {
+        if request.signer != definition.get_owner() || request.message.coordinator != context.node {
             return Err(RpcError::denied(format!(
                 "the request is not from the owner of table {table}, or not for node {}",
                 context.node

@@ -11,7 +11,7 @@ use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 use super::{
     MutationStatement, ReplicationOptions, normalize_identifier,
     options::{Options, resolve_columns},
-    retention::RETENTION_OPTION,
+    ownership::LifetimeOptions,
 };
 use crate::{
     Datum, SqlState, SqlType, TableInfo,
@@ -41,7 +41,8 @@ pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, Options)> {
         &[
             &role_names[..],
             &ReplicationOptions::NAMES,
-            &[RETENTION_OPTION, MUTABLE_OPTION],
+            &LifetimeOptions::NAMES,
+            &[MUTABLE_OPTION],
         ]
         .concat(),
     )?;

@@ -9,6 +9,7 @@ mod index;
 mod insert;
 mod mutation;
 mod options;
+mod ownership;
 mod parser;
 mod replication;
 mod retention;
@@ -16,6 +17,7 @@ mod retention;
 use sqlparser::ast;
 use tallyhouse_ledger::{Grantee, Privilege};
 use tallyhouse_plan::ViewKind;
+use tallyhouse_primitives::Identity;
 use tallyhouse_schema::TableSchema;
 
 pub use alter_columns::ColumnChanges;
@@ -24,6 +26,7 @@ pub use grant::{GrantStatement, describe_options};
 pub use index::IndexDefinition;
 pub use insert::Insert;
 pub use mutation::MutationStatement;
+pub use ownership::{DroppedTableSelector, LifetimeOptions};
 pub use parser::{
     MAX_STATEMENT_BYTES, normalize_identifier, parse_query_syntax, parse_statement,
     split_statements, tokenize,
@@ -41,7 +44,7 @@ pub enum Statement {
         table: TableName,
         schema: TableSchema,
         is_mutable: bool,
-        retention_days: Option<u16>,
+        lifetime: LifetimeOptions,
         replication: ReplicationOptions,
         if_not_exists: bool,
     },
@@ -49,10 +52,17 @@ pub enum Statement {
         table: TableName,
         if_exists: bool,
     },
+    UndropTable(DroppedTableSelector),
+    PurgeTable(DroppedTableSelector),
+    /// `ALTER TABLE table OWNER TO owner`. `None` is `CURRENT_USER`.
+    SetOwner {
+        table: TableName,
+        owner: Option<Identity>,
+    },
     /// `ALTER TABLE table SET (option = value, ...)`.
     AlterTable {
         table: TableName,
-        retention_days: Option<u16>,
+        lifetime: LifetimeOptions,
         replication: ReplicationOptions,
     },
     /// `ALTER TABLE table CONSENT TO (retention_days = days)`, by a writer.
@@ -95,6 +105,9 @@ pub enum Statement {
         if_exists: bool,
     },
     ShowTables,
+    ShowDroppedTables,
+    /// `SHOW OWNER ON table`.
+    ShowOwner(TableName),
     Describe(TableName),
     /// `SHOW GRANTS [ON table]`.
     ShowGrants(Option<TableName>),

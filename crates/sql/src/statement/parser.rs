@@ -15,7 +15,8 @@ use super::{
     dialect::{StrictDialect, correct_tokens},
     grant,
     options::Options,
-    retention::{RETENTION_OPTION, get_retention_days, parse_consent},
+    ownership::{DroppedTableSelector, LifetimeOptions, parse_new_owner},
+    retention::parse_consent,
 };
 use crate::{
     SqlState, TableName,
@@ -232,7 +233,7 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
             table,
             is_mutable: create_table::check_mutable(&schema, &options)?,
             schema,
-            retention_days: get_retention_days(&options)?,
+            lifetime: LifetimeOptions::from_options(&options)?,
             replication: ReplicationOptions::from_options(&options)?,
             if_not_exists,
         }
@@ -244,6 +245,14 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
             table: parse_name(parser)?,
             if_exists,
         }
+    } else if parse_words(parser, &["undrop", "table"]) {
+        Statement::UndropTable(DroppedTableSelector::parse(parser)?)
+    } else if parse_words(parser, &["purge", "table"]) {
+        Statement::PurgeTable(DroppedTableSelector::parse(parser)?)
+    } else if parse_words(parser, &["show", "dropped", "tables"]) {
+        Statement::ShowDroppedTables
+    } else if parse_words(parser, &["show", "owner", "on"]) {
+        Statement::ShowOwner(parse_name(parser)?)
     } else if parser.parse_keywords(&[CREATE, MATERIALIZED, VIEW]) {
         let if_not_exists = parser.parse_keywords(&[IF, NOT, EXISTS]);
         let view = parse_name(parser)?;
@@ -344,13 +353,17 @@ fn parse_alter_table(parser: &mut Parser) -> Result<Statement> {
     if parse_words(parser, &["consent"]) {
         return parse_consent(parser, table);
     }
+    if parse_words(parser, &["owner", "to"]) {
+        return parse_new_owner(parser, table);
+    }
     if !parser.peek_keyword(Keyword::SET) {
         let changes = ColumnChanges::parse(parser)?;
         return Ok(Statement::AlterColumns { table, changes });
     }
     let names = [
         &ReplicationOptions::NAMES[..],
-        &[RETENTION_OPTION, create_table::MUTABLE_OPTION],
+        &LifetimeOptions::NAMES,
+        &[create_table::MUTABLE_OPTION],
     ]
     .concat();
     let options = Options::parse_after(parser, Keyword::SET, &names)?;
@@ -362,7 +375,7 @@ fn parse_alter_table(parser: &mut Parser) -> Result<Statement> {
     }
     Ok(Statement::AlterTable {
         table,
-        retention_days: get_retention_days(&options)?,
+        lifetime: LifetimeOptions::from_options(&options)?,
         replication: ReplicationOptions::from_options(&options)?,
     })
 }
