@@ -4,8 +4,8 @@ from pathlib import Path
 
 import psycopg
 import pytest
-import tallyhouse
 
+import tallyhouse
 from network import TIMEOUT_SECONDS, Network, run_command, run_network
 
 
