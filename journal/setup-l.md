@@ -39,6 +39,6 @@ The rate until then puts the end near 280 s. Derivation took about 185,000 core-
 | Nodes used 144 of 1,200 cores, and pieces 86 of those | The tail is not a matter of capacity |
 | 114 of the 131 queries over 2 s were ad hoc, and 341 of the 427 over 1 s | p99 within 1 s needs two thirds fewer of the latter |
 | All three timeouts grouped the whole table by `port` and `origin_port` | Results of several hundred thousand rows remain the worst case |
-| Percentiles by country over the whole history of the busiest port took 15 and 24 s | No view serves them |
+| Percentiles by country over the whole history of the busiest port took 15 and 24 s | Not traced. [A view does match them](views-without-dates.md) |
 | The idle scan had 2.6 MB, against 1.2 MB at setup M. Whole-table ad hoc answers had up to 17 MB | Bytes still grow with the table |
 | 1,768 of 58,252 piece proofs were joint, and 99 failed | A cluster's nodes were 2 ms apart here, and on one machine at setup M |

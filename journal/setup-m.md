@@ -75,6 +75,6 @@ derivation should take about 10 minutes. That is an extrapolation.
 | Observation | What to try next |
 |---|---|
 | The reported failures were scans with `MIN` or `MAX` by two wide dimensions | Automatic views; cheaper sparse tables |
-| Joins with `ports` had a p99 of 3.7 s | No view serves percentiles by country |
+| Joins with `ports` had a p99 of 3.7 s | The guess that no view serves percentiles by country [was wrong](views-without-dates.md) |
 | I/O and consensus take more cores than queries | Profile a follower under the stream. 1,000 nodes would not fit these machines well |
 | The choice of joint pieces rests on estimates | Alternate `--joint-proving auto` and `never` |
