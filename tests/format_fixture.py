@@ -67,7 +67,8 @@ def write_contents(network: Network, directory: Path) -> None:
     owner.run_sql(SCHEMA)
     owner.run_sql(f"GRANT INSERT ON shipments TO '{writer.get_identity()}'")
     owner.run_sql(
-        f"GRANT AGGREGATE ON shipments TO '{buyer.get_identity()}' WITH (price = {PRICE})"
+        f"GRANT AGGREGATE ON shipments TO '{buyer.get_identity()}' "
+        f"WITH (exact = true, price = {PRICE})"
     )
     rows_path = directory / "rows.csv"
     rows_path.write_text(format_rows(range(LOADED_ROW_COUNT)))
