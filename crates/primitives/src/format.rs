@@ -2,7 +2,7 @@
 
 /// The newest format that this release reads and executes. A network starts in the format of its
 /// genesis file, and each header names the format of its block.
-pub const FORMAT_VERSION: u16 = 4;
+pub const FORMAT_VERSION: u16 = 5;
 
 macro_rules! define_format_rules {
     ($($first_version:literal => { $($(#[$documentation:meta])* $flag:ident,)* })*) => {
@@ -197,5 +197,7 @@ define_format_rules! {
         has_plan_rewrites,
         /// The histogram of a percentile can have intervals in place of the values far from its ranks.
         has_interval_histograms,
+    }
+    5 => {
     }
 }
