@@ -199,5 +199,20 @@ define_format_rules! {
         has_interval_histograms,
     }
     5 => {
+        /// The provers of an audit commit to their extremes before its challenge, and prove each count and
+        /// extreme of a shard in range.
+        has_committed_audit_witnesses,
+        /// The expiry of a day ends the epoch of each retraction lane, so no saved chunk retracts an
+        /// expired row.
+        has_expiry_epochs,
+        /// A longer retention of a table with a primary key starts a cohort, and one lane retracts the rows
+        /// of all its cohorts.
+        has_keyed_cohorts,
+        /// A `drop_delay` never shortens the default period for which a dropped table is kept.
+        has_minimum_recovery_period,
+        /// An update of all of a writer's rows keeps its consent to a shorter retention.
+        has_persistent_consent,
+        /// The noise of a perturbed plan is seeded by a sum of keys that are hashes of its rows.
+        has_row_keys,
     }
 }
