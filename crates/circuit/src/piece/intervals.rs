@@ -130,6 +130,7 @@ pub(super) fn add_interval_keys(
             let [least_value, span] = enclose_value(&ranked, group_bounds);
             max_span = max_span.max(span.bounds.max);
             scan.rows.keys.extend([least_value, span]);
+            scan.has_free_keys |= scan.rows.has_unproved_sums && span.bounds.max > 0;
         }
         if max_span > 0 {
             // Equal values can have different intervals.
@@ -166,7 +167,8 @@ fn enclose_value<'a>(argument: &RankedArgument<'a>, group_bounds: &[Interval]) -
         return [argument.value, table.add_constant(0)];
     };
     if rows.has_unproved_sums {
-        // Two invented rows that cancel could otherwise get different intervals.
+        // Invented rows that cancel can get different intervals, so they must add nothing to this
+        // histogram. Their other sums stay free: see `ScanRows::has_free_keys`.
         rows.get_sum(0).is_positive();
     }
     let (marks, offsets) = solution.map(|x| (x.marks, x.offsets)).unzip();

@@ -11,8 +11,9 @@ use super::{
     truncation::truncate_arguments,
 };
 use crate::{
+    CircuitError,
     builder::Builder,
-    gadgets::{GroupShape, Grouping, Rows},
+    gadgets::{GroupLayout, GroupShape, Grouping, Rows},
     partial::{OutputTable, SourceRows, TableSources, commit_outputs},
     query::Partials,
 };
@@ -28,13 +29,10 @@ const COMPACTION_RATIO_BEFORE_COARSENING: usize = 32;
 pub fn build_outputs<'a>(
     builder: &'a Builder<'a>,
     statement: &PieceStatement,
-) -> Result<Vec<OutputTable>, InvariantError> {
+) -> Result<Vec<OutputTable>, CircuitError> {
     builder.mark_piece();
-    commit_outputs(
-        builder,
-        &statement.partials,
-        &read_scans(builder, statement)?,
-    )
+    let sources = read_scans(builder, statement)?;
+    Ok(commit_outputs(builder, &statement.partials, &sources)?)
 }
 
 /// Adds the scans, whose parts come first. Returns the sources of the totals and of each histogram,
@@ -42,7 +40,7 @@ pub fn build_outputs<'a>(
 pub fn read_scans<'a>(
     builder: &'a Builder<'a>,
     statement: &PieceStatement,
-) -> Result<Vec<TableSources<'a>>, InvariantError> {
+) -> Result<Vec<TableSources<'a>>, CircuitError> {
     let PieceStatement {
         scans, partials, ..
     } = statement;
@@ -56,7 +54,7 @@ pub fn read_scans<'a>(
     builder.set_fixed_classes(statement.has_fixed_classes);
     let (mut scan_rows, mut shape) = statement.build_scan_rows(builder);
     let columns = add_interval_keys(&mut scan_rows, &mut shape, partials)?.into_iter();
-    let (sources, total_sources) = reduce_rows(builder, scan_rows, &shape, partials);
+    let (sources, total_sources) = reduce_rows(builder, scan_rows, &shape, partials)?;
 
     let select_table = |((keys, sums), mut table_shape): ((Vec<usize>, Vec<usize>), GroupShape)| {
         let select_source = |source: &Rows<'a>| SourceRows {
@@ -120,12 +118,18 @@ impl PieceStatement {
 ///
 /// A compaction groups by all keys and arguments at once, if that leaves far fewer rows. Each
 /// output then costs an interaction on the small result instead of one on the scans.
+///
+/// # Soundness
+///
+/// A dense compaction packs its keys, and its sums count as proved. Both need every invented row to
+/// cancel on all keys, so it is refused for [free keys](ScanRows::has_free_keys). No honest prover
+/// names one: their span takes a few of at least 256 values, so most of the domain is empty.
 fn reduce_rows<'a>(
     builder: &'a Builder<'a>,
     scans: Vec<ScanRows<'a>>,
     shape: &GroupShape,
     partials: &Partials,
-) -> (Vec<Rows<'a>>, Vec<SourceRows<'a>>) {
+) -> Result<(Vec<Rows<'a>>, Vec<SourceRows<'a>>), CircuitError> {
     let (group_keys, sums) = (
         partials.list_group_keys(),
         Vec::from_iter(0..partials.sum_count),
@@ -141,7 +145,7 @@ fn reduce_rows<'a>(
     let sources = Vec::from_iter(scans.iter().map(|scan| scan.rows.clone()));
     if shape.key_bounds.len() == partials.group_key_count {
         let totals = sources.iter().map(select_totals).collect();
-        return (sources, totals);
+        return Ok((sources, totals));
     }
     let has_coarse_cells = can_coarsen(&scans, shape, partials);
     let is_large = sources.iter().any(|rows| rows.table.is_large());
@@ -154,8 +158,14 @@ fn reduce_rows<'a>(
     if row_count / ratio >= builder.get_least_capacity().min(shape.max_group_count) {
         let grouping = Grouping::new(builder, &sources, shape);
         if let Some(layout) = grouping.choose_small_layout(row_count / ratio) {
+            if layout == GroupLayout::Dense && scans.iter().any(|scan| scan.has_free_keys) {
+                return Err(CircuitError::MalformedProof(
+                    "it names a dense compaction of deferred cells with intervals, which does not \
+                     prove the sums of the groups",
+                ));
+            }
             let cells = grouping.commit_groups(layout).rows;
-            return (vec![cells.clone()], vec![select_totals(&cells)]);
+            return Ok((vec![cells.clone()], vec![select_totals(&cells)]));
         }
     }
     let (mut totals, mut remaining) = (Vec::new(), Vec::new());
@@ -174,5 +184,5 @@ fn reduce_rows<'a>(
         Some(cells) => totals.push(cells),
         None => totals.extend(remaining.iter().map(|scan| select_totals(&scan.rows))),
     }
-    (sources, totals)
+    Ok((sources, totals))
 }

@@ -51,6 +51,9 @@ pub struct ScanRows<'a> {
     pub low_digits: Vec<Wire<'a>>,
     /// Set if `rows` are these terms on the scanned table itself.
     pub direct_terms: Option<(ScanTable<'a>, RowTerms)>,
+    /// Whether invented rows that cancel can differ in the keys of their [intervals](super::intervals).
+    /// They then cancel only in a grouping that omits those keys.
+    pub has_free_keys: bool,
 }
 
 impl RowTerms {
@@ -178,6 +181,7 @@ impl Scan {
                 rows: table.emit_terms(&terms),
                 low_digits: terms.keys.iter().map(|x| table.read_low_digit(x)).collect(),
                 direct_terms: Some((table, terms)),
+                has_free_keys: false,
             };
         };
         let inner_rows = [table.emit_terms(&stages.inner)];
@@ -252,6 +256,7 @@ impl<'a> From<Rows<'a>> for ScanRows<'a> {
             rows,
             low_digits,
             direct_terms: None,
+            has_free_keys: false,
         }
     }
 }
