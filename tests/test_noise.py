@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,8 @@ from network import TIMEOUT_SECONDS, Network, User, wait_until
 
 BY_PORT = """SELECT port, count(*), sum(weight), avg(cost) FROM calls
     GROUP BY 1 HAVING count(*) >= 10 ORDER BY 1"""
+COUNTS = "SELECT port, count(*) AS n FROM calls GROUP BY 1"
+LARGE_COUNTS = f"{COUNTS} HAVING count(*) >= 10"
 
 
 @pytest.fixture(scope="module")
@@ -25,6 +28,24 @@ def buyer(network: Network) -> User:
         INSERT INTO calls VALUES {", ".join(rows)};
         GRANT AGGREGATE ON calls TO '{network.buyer.get_identity()}'""")
     return network.buyer
+
+
+@pytest.fixture(scope="module")
+def proxy(buyer: User) -> Iterator[psycopg.Connection]:
+    with (
+        buyer.run_proxy("--timeout", TIMEOUT_SECONDS) as uri,
+        psycopg.connect(uri, autocommit=True) as connection,
+    ):
+        yield connection
+
+
+def fetch_margins(connection: psycopg.Connection, rows: Any) -> list[list[float | None]]:
+    """Returns the margins of `rows`, which are the last result of `connection`."""
+    margins: list[list[float | None]] = [[0.0] * len(row) for row in rows]
+    listing = "SELECT row_number, column_number, margin FROM tallyhouse.last_margins"
+    for row_number, column_number, margin in connection.execute(listing):
+        margins[row_number - 1][column_number - 1] = margin
+    return margins
 
 
 def assert_within_margins(rows: Any, margins: Any, owner: User) -> None:
@@ -71,13 +92,48 @@ def test_proxy_lists_margins_and_serves_a_top_chart(owner: User, buyer: User) ->
         assert "PERTURBED RESULT" in notices[0]
         flags = connection.execute("SELECT is_exact FROM tallyhouse.last_answer").fetchall()
         assert flags == [(False,)]
-        margins = [[0.0] * 4 for _ in rows]
-        listing = "SELECT row_number, column_number, margin FROM tallyhouse.last_margins"
-        for row_number, column_number, margin in connection.execute(listing):
-            margins[row_number - 1][column_number - 1] = margin
-        assert_within_margins(rows, margins, owner)
-        top = "SELECT port FROM calls GROUP BY 1 ORDER BY sum(weight) DESC LIMIT 2"
-        assert connection.execute(top).fetchall() == [("A",), ("B",)]
+        assert_within_margins(rows, fetch_margins(connection, rows), owner)
+        for clauses in "ORDER BY count(*)", "HAVING count(*) >= 14 ORDER BY sum(weight)":
+            top = f"SELECT port FROM calls GROUP BY 1 {clauses} DESC LIMIT 2"
+            assert connection.execute(top).fetchall() == [("A",), ("B",)]
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="plus 4 if it adds noise"):
+            connection.execute("SELECT port FROM calls GROUP BY 1 ORDER BY port DESC LIMIT 2")
+
+
+@pytest.mark.parametrize(
+    ("sql", "is_partial", "margins"),
+    [
+        (f"{COUNTS} ORDER BY port DESC LIMIT 1", True, [[0, 4]]),
+        (f"{COUNTS} ORDER BY n DESC LIMIT 1", False, [[0, 4]]),
+        (f"SELECT DISTINCT * FROM ({COUNTS}) t", False, [[0, 4]] * 3),
+        (f"SELECT sum(n) FROM ({COUNTS} ORDER BY port LIMIT 1000) t", False, [[None]]),
+        (f"SELECT count(*) FROM ({LARGE_COUNTS}) t GROUP BY n > 50", False, [[None]]),
+        (f"SELECT n FROM ({LARGE_COUNTS}) t UNION SELECT 1", False, [[None]] * 4),
+        (f"SELECT rank() OVER (ORDER BY port) FROM ({LARGE_COUNTS}) t", False, [[None]] * 3),
+        (
+            f"""SELECT coalesce(n, 0) FROM (VALUES ('A'), ('D')) p (port)
+            LEFT JOIN ({LARGE_COUNTS}) t USING (port) ORDER BY port""",
+            False,
+            [[4], [None]],
+        ),
+        ("SELECT 'few', (SELECT count(*) FROM calls) > 1001", False, [[0, None]]),
+    ],
+)
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_clients_report_the_same_flags_and_margins(
+    buyer: User, proxy: psycopg.Connection, sql: str, is_partial: bool, margins: Any
+) -> None:
+    document = buyer.query_json(sql)
+    assert (document["is_partial"], document["margins"]) == (is_partial, margins)
+    with tallyhouse.connect(buyer.profile) as connection:
+        answer = connection.query(sql, timeout=TIMEOUT_SECONDS)
+    assert (answer.is_partial, [list(row) for row in answer.margins]) == (is_partial, margins)
+    proxy.execute("SET partial_results = off")
+    if is_partial:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            proxy.execute(sql)
+        proxy.execute("SET partial_results = on")
+    assert fetch_margins(proxy, proxy.execute(sql).fetchall()) == margins
 
 
 def test_noise_outlasts_a_new_grant_and_lost_secrets(network: Network, buyer: User) -> None:

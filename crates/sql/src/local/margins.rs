@@ -38,6 +38,16 @@ fn to_number(datum: &Datum) -> Option<f64> {
     }
 }
 
+/// A column without a margin is exact. So is one with the margin NULL, which is that of an aggregate over
+/// no rows or of an outer join's padding.
+fn read_margin(margin: Option<&Datum>) -> f64 {
+    match margin {
+        None | Some(Datum::Null) => 0.0,
+        Some(Datum::Double(margin)) => *margin,
+        Some(_) => UNBOUNDED_MARGIN,
+    }
+}
+
 impl Range {
     const ALL: Self = Self(f64::NEG_INFINITY, f64::INFINITY);
 
@@ -94,7 +104,7 @@ impl Range {
 
 impl Bounds {
     fn from_margin(value: &Datum, margin: Option<&Datum>) -> Self {
-        match (margin.and_then(to_number).unwrap_or(0.0), to_number(value)) {
+        match (read_margin(margin), to_number(value)) {
             (0.0, _) => Self::Exact,
             (margin @ ..UNBOUNDED_MARGIN, Some(value)) => {
                 Self::Within(Range(value - margin, value + margin))
@@ -313,16 +323,15 @@ impl Rows {
         let find_index = |column: ColumnId| columns.iter().position(|x| *x == column);
         let indexes = Vec::from_iter(self.columns.iter().map(|x| find_index(x.to_margin())));
         let split_row = |row: &mut Vec<Datum>| {
-            let margins = Vec::from_iter(indexes.iter().map(|index| to_number(&row[(*index)?])));
+            let margins = Vec::from_iter(indexes.iter().map(|x| read_margin(x.map(|x| &row[x]))));
             let mut columns = columns.iter();
             row.retain(|_| columns.next().is_some_and(|x| !x.is_margin()));
-            let convert_margin =
-                |(value, margin): (&Datum, Option<f64>)| match (value, margin.unwrap_or(0.0)) {
-                    (Datum::Withheld, _) | (_, UNBOUNDED_MARGIN..) => None,
-                    (_, 0.0) => Some(0.0),
-                    (Datum::Interval(_), margin) => round_margin(margin / MICROSECONDS_PER_SECOND),
-                    (_, margin) => round_margin(margin),
-                };
+            let convert_margin = |(value, margin): (&Datum, f64)| match (value, margin) {
+                (Datum::Withheld, _) | (_, UNBOUNDED_MARGIN..) => None,
+                (_, 0.0) => Some(0.0),
+                (Datum::Interval(_), margin) => round_margin(margin / MICROSECONDS_PER_SECOND),
+                (_, margin) => round_margin(margin),
+            };
             row.iter().zip(margins).map(convert_margin).collect()
         };
         self.rows.iter_mut().map(split_row).collect()

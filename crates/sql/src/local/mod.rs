@@ -42,6 +42,10 @@ pub struct Rows {
     pub rows: Vec<Row>,
     /// Set if the true result can have more rows.
     pub missing: Option<MissingRows>,
+    /// Set if a withheld group can be among them, which makes a sorted `LIMIT` partial. Under noise this
+    /// can outlast `missing`: a sorted `LIMIT` or `HAVING count(*) >= min_group_size` clears that, and
+    /// makes the rows [uncertain](crate::logical::margins) instead.
+    pub withheld_groups: Option<MissingRows>,
     /// Whether the rows were sorted by a value that is withheld.
     pub has_unknown_order: bool,
     /// Whether the rows are the result of a perturbed plan.

@@ -4,7 +4,9 @@
 //! rows of which some are missing, returns the true result or a withheld one, records a
 //! [`PartialOperation`], or fails.
 
-use std::fmt;
+use std::{borrow::Cow, fmt};
+
+use sqlparser::ast::SetOperator;
 
 use super::{Context, Evaluator, Rows};
 use crate::{
@@ -77,7 +79,11 @@ impl MissingRows {
     }
 
     fn is_count(&self, scalar: &Scalar) -> bool {
-        (scalar.as_column()).is_some_and(|column| self.count_columns.contains(&column))
+        match scalar.operator {
+            Operator::Column(column) => self.count_columns.contains(&column),
+            Operator::WithMargin => self.is_count(&scalar.operands[0]),
+            _ => false,
+        }
     }
 }
 
@@ -102,6 +108,22 @@ pub fn check_not_withheld<'a>(
     }
 }
 
+/// Fails if `node` is a set operation whose result depends on withheld data of `inputs`.
+pub(super) fn check_set_operation(node: &Node, inputs: &[Cow<Rows>]) -> Result<()> {
+    if let Node::SetOperation {
+        operator,
+        keeps_duplicates,
+    } = node
+        && (*operator != SetOperator::Union || !keeps_duplicates)
+        && (inputs.iter().any(|input| input.has_withheld_values())
+            || *operator == SetOperator::Except
+                && inputs[1..].iter().any(|input| input.missing.is_some()))
+    {
+        return refuse_withheld_input(&operator.to_string());
+    }
+    Ok(())
+}
+
 pub fn refuse_withheld_input<T>(operation: &str) -> Result<T> {
     bail!(
         Denied,
@@ -119,8 +141,44 @@ impl Evaluator<'_> {
         self.partial_operation.get_or_init(|| operation);
     }
 
+    /// Returns which rows the result of `node` lacks because `inputs` lack those of `get_missing`.
+    pub(super) fn derive_missing_rows(
+        &self,
+        node: &Node,
+        inputs: &[Cow<Rows>],
+        get_missing: fn(&Rows) -> &Option<MissingRows>,
+    ) -> Option<MissingRows> {
+        let mut all_missing = inputs.iter().filter_map(|x| get_missing(x).clone());
+        match node {
+            Node::Proved { index, .. } => get_missing(&self.results[*index]).clone(),
+            Node::Project(outputs) => Some(all_missing.next()?.project(outputs)),
+            Node::Filter(conjuncts) => all_missing
+                .find(|missing| !(conjuncts.iter()).any(|x| self.rejects_missing_rows(x, missing))),
+            Node::Sort(_) | Node::Window(_) | Node::Limit { .. } => all_missing.next(),
+            Node::SetOperation {
+                operator: SetOperator::Union,
+                ..
+            } => all_missing.reduce(MissingRows::merge),
+            _ => all_missing.next().map(|_| MissingRows::default()),
+        }
+    }
+
+    /// Returns whether `relation` is a sorted `LIMIT` under noise, over a plan that may lack groups. Its
+    /// rows are uncertain instead of missing, so that a plan can still be filtered by them.
+    pub fn hides_missing_rows(&self, relation: &Relation) -> bool {
+        matches!(relation.node, Node::Limit { .. })
+            && has_sort(relation)
+            && self.reads_result(relation, |rows| rows.is_perturbed)
+            && self.reads_result(relation, |rows| rows.missing.is_some())
+    }
+
+    fn reads_result(&self, relation: &Relation, is_match: fn(&Rows) -> bool) -> bool {
+        matches!(relation.node, Node::Proved { index, .. } if self.results.get(index).is_some_and(is_match))
+            || (relation.inputs.iter()).any(|x| self.reads_result(x, is_match))
+    }
+
     /// Returns whether `conjunct` rejects every missing row, as `count(*) >= min_group_size` does.
-    pub(super) fn rejects_missing_rows(&self, conjunct: &Scalar, missing: &MissingRows) -> bool {
+    fn rejects_missing_rows(&self, conjunct: &Scalar, missing: &MissingRows) -> bool {
         let is_rejecting = |operand| self.rejects_missing_rows(operand, missing);
         match conjunct.operator {
             Operator::And if conjunct.operands.iter().any(is_rejecting) => return true,
@@ -141,7 +199,7 @@ impl Evaluator<'_> {
     /// Accounts for a `LIMIT` or `OFFSET` that selects among `rows`, the result of `input`.
     pub(super) fn check_truncation(&self, input: &Relation, rows: &Rows) {
         let is_exact = rows
-            .missing
+            .withheld_groups
             .as_ref()
             .is_none_or(|missing| match &input.node {
                 Node::Sort(keys) => missing.is_sorted_after(rows, &keys[0]),
@@ -153,6 +211,6 @@ impl Evaluator<'_> {
     }
 }
 
-pub(super) fn has_sort(relation: &Relation) -> bool {
+fn has_sort(relation: &Relation) -> bool {
     matches!(relation.node, Node::Sort(_)) || relation.inputs.iter().any(has_sort)
 }

@@ -79,7 +79,8 @@ pub enum Operator {
     Extreme(Ordering),
     /// The sum of the non-NULL operands. It is withheld if any of them is.
     AddParts,
-    /// The first operand: the constant result of a perturbed subquery. The second is its margin.
+    /// The first operand: the result of a perturbed subquery, or a value that depends on one.
+    /// The second is its margin.
     WithMargin,
     /// A bound on the noise in the product of the operands.
     Margin,
@@ -262,9 +263,10 @@ impl Function {
 }
 
 impl ColumnId {
-    /// Returns this identifier, and advances it to the next.
     /// No allocated id has this bit.
     const MARGIN_BIT: u32 = 1 << 31;
+    /// The margin of the conditions that selected a row. It belongs to no column.
+    pub const ROW_MARGIN: Self = Self(u32::MAX);
 
     /// Returns the column that holds this one's margin, if it is perturbed.
     pub fn to_margin(self) -> Self {
@@ -275,6 +277,7 @@ impl ColumnId {
         self == self.to_margin()
     }
 
+    /// Returns this identifier, and advances it to the next.
     pub fn allocate(&mut self) -> Self {
         self.0 += 1;
         Self(self.0 - 1)

@@ -29,8 +29,6 @@ pub struct Request {
     pub(super) has_withheld_row: bool,
     /// An upper bound on the number of groups, suppressed ones included, if one is known.
     pub(super) max_group_count: Option<usize>,
-    /// Set if the plan has a constant that is itself perturbed, so that its cells have no known margin.
-    pub(super) has_perturbed_constant: bool,
 }
 
 pub(super) struct ProvedColumn {
@@ -181,19 +179,18 @@ impl Request {
         }
     }
 
-    /// Returns the columns that have a margin.
-    fn iter_perturbed_columns(&self) -> impl Iterator<Item = &ProvedColumn> {
-        self.columns.iter().filter(|column| match column.origin {
-            Origin::Count(_) | Origin::Cell(_) => {
-                self.plan.is_perturbed() || self.has_perturbed_constant
-            }
-            Origin::Key { .. } => self.has_perturbed_constant && column.sql_type.is_number(),
+    /// Returns the columns that have a margin, each with the index of its cell.
+    fn iter_perturbed_columns(&self) -> impl Iterator<Item = (&ProvedColumn, usize)> {
+        let columns = self.columns.iter().filter(|_| self.plan.is_perturbed());
+        columns.filter_map(|column| match column.origin {
+            Origin::Count(index) | Origin::Cell(index) => Some((column, index)),
+            Origin::Key { .. } => None,
         })
     }
 
     /// Returns the columns of the decoded result, whose margins come last.
     pub(super) fn list_columns(&self) -> Vec<ColumnId> {
-        let margins = self.iter_perturbed_columns().map(|x| x.id.to_margin());
+        let margins = self.iter_perturbed_columns().map(|x| x.0.id.to_margin());
         self.columns.iter().map(|x| x.id).chain(margins).collect()
     }
 
@@ -222,13 +219,8 @@ impl Request {
                     row.cells.len()
                 );
             }
-            let margins = self.iter_perturbed_columns().map(|column| {
-                Ok(Datum::Double(match column.origin {
-                    Origin::Count(index) | Origin::Cell(index) if !self.has_perturbed_constant => {
-                        column.coding.decode_margin(row.cells[index])
-                    }
-                    _ => UNBOUNDED_MARGIN,
-                }))
+            let margins = self.iter_perturbed_columns().map(|(column, index)| {
+                Ok(Datum::Double(column.coding.decode_margin(row.cells[index])))
             });
             self.columns
                 .iter()
@@ -249,12 +241,7 @@ impl Request {
                 Origin::Count(_) => Datum::Integer(0),
                 _ => Datum::Null,
             };
-            let margin = if self.has_perturbed_constant {
-                UNBOUNDED_MARGIN
-            } else {
-                0.0
-            };
-            let margins = self.iter_perturbed_columns().map(|_| Datum::Double(margin));
+            let margins = self.iter_perturbed_columns().map(|_| Datum::Double(0.0));
             rows.push(
                 self.columns
                     .iter()
@@ -263,12 +250,19 @@ impl Request {
                     .collect(),
             );
         }
+        let missing = lacks_rows.then(|| MissingRows {
+            max_row_count: (self.max_group_count).and_then(|count| count.checked_sub(rows.len())),
+            ..self.describe_suppressed_groups()
+        });
+        // Conditions and orders read perturbed counts, and that of a withheld group is below this one.
+        let min_shown_count = (self.plan.suppression.filter(|rule| rule.is_perturbed))
+            .map(|rule| u32::try_from(rule.get_min_perturbed_count()).unwrap_or(u32::MAX));
         Ok(Rows {
-            missing: lacks_rows.then(|| MissingRows {
-                max_row_count: (self.max_group_count)
-                    .and_then(|count| count.checked_sub(rows.len())),
-                ..self.describe_suppressed_groups()
+            withheld_groups: missing.clone().map(|missing| MissingRows {
+                min_group_size: min_shown_count.unwrap_or(missing.min_group_size),
+                ..missing
             }),
+            missing,
             is_perturbed: self.plan.is_perturbed(),
             ..Rows::new(self.list_columns(), rows)
         })

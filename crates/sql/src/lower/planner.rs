@@ -24,7 +24,7 @@ use crate::{
         fold::fold_root,
         margins::{
             UNBOUNDED_MARGIN, add_margins, build_unbounded_margin, has_perturbed_source,
-            scans_with_perturbed_value, selects_by_noise,
+            mark_perturbed, mark_unbounded, projects_perturbed_side, scans_with_perturbed_value,
         },
     },
 };
@@ -150,9 +150,21 @@ impl<'a> Planner<'a> {
                 }
                 if is_ready {
                     self.evaluator.index_filter_input(relation)?;
+                    self.mark_uncertain_limit(relation);
                 }
                 Ok(is_ready)
             }
+        }
+    }
+
+    /// If `relation` is a `LIMIT` that hides missing rows, gives its offset an unknown margin: they may
+    /// precede any row.
+    fn mark_uncertain_limit(&self, relation: &mut Relation) {
+        if self.evaluator.hides_missing_rows(relation)
+            && let Node::Limit { offset, .. } = &mut relation.node
+            && offset.operator != Operator::WithMargin
+        {
+            *offset = mark_unbounded(offset.clone());
         }
     }
 
@@ -232,8 +244,7 @@ impl<'a> Planner<'a> {
     fn find_subquery_margin(&self, kind: SubqueryKind, subquery: &Relation) -> Option<Scalar> {
         let mut relation = has_perturbed_source(subquery).then(|| subquery.clone())?;
         let column = relation.list_columns().pop().map(ColumnId::to_margin);
-        add_margins(&mut relation);
-        if selects_by_noise(&relation) {
+        if add_margins(&mut relation) {
             return Some(build_unbounded_margin());
         }
         let column = column.filter(|_| kind != SubqueryKind::Exists)?;
@@ -343,6 +354,8 @@ impl<'a> Planner<'a> {
         if has_perturbed_constant {
             planned.visit_scalars(&mut |scalar| self.remove_margins(scalar))?;
         }
+        let is_perturbed = has_perturbed_constant
+            || matches!(relation.node, Node::Project(_)) && projects_perturbed_side(&relation);
         let outer = OuterQuery::split_off(&mut relation, &self.evaluator)?;
         let source = Source::flatten(relation.inputs.remove(0), &self.evaluator)?;
         source.inline_projections(&mut relation.node, &self.evaluator)?;
@@ -357,8 +370,7 @@ impl<'a> Planner<'a> {
             part_aggregate_count: None,
             outer,
         };
-        let (mut request, mut remainder) = planner.plan_node(source, &relation.node)?;
-        request.has_perturbed_constant = has_perturbed_constant;
+        let (request, mut remainder) = planner.plan_node(source, &relation.node)?;
         remainder.visit_nodes(&mut |relation| {
             if let Node::Proved { index, columns } = &mut relation.node
                 && *index == request_index
@@ -367,7 +379,10 @@ impl<'a> Planner<'a> {
             }
         });
         self.requests.push(request);
-        Ok(remainder)
+        Ok(match is_perturbed {
+            true => mark_perturbed(remainder),
+            false => remainder,
+        })
     }
 }
 

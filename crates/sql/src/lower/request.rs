@@ -57,7 +57,6 @@ impl<'a> RequestBuilder<'a> {
                 has_default_row: false,
                 has_withheld_row: false,
                 max_group_count: None,
-                has_perturbed_constant: false,
             },
         }
     }

@@ -8,6 +8,7 @@ mod grant_options;
 mod interval_fields;
 mod large_joins;
 mod limits;
+mod margins;
 mod nesting;
 mod noise;
 mod parameters;

@@ -5,6 +5,7 @@
 
 mod expression;
 mod pattern;
+mod perturbed;
 mod query;
 mod table;
 mod withheld;
@@ -12,6 +13,7 @@ mod withheld;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use perturbed::PerturbedQuery;
 pub use query::RandomQuery;
 use table::{Column, Table};
 

@@ -1,0 +1,194 @@
+//! Results under the default grant against the owner's. `DIFFERENTIAL_SEEDS=0..1000` runs 100,000 queries.
+
+use tallyhouse_sql::{Datum, PartialOperation, QueryOutput};
+use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User, random::Workload, read_seeds};
+
+const QUERIES_PER_SEED: usize = 100;
+
+fn is_within_margin(actual: &Datum, margin: Option<f64>, expected: &Datum) -> bool {
+    let [left, right] = [actual, expected].map(|x| x.to_string().parse::<f64>().ok());
+    let error = left.zip(right).map(|(left, right)| (left - right).abs());
+    actual == expected || margin.is_none_or(|margin| error.is_some_and(|x| x <= margin))
+}
+
+/// Returns the index of a row of `actual` that is not within its margins of any of `candidates`.
+fn find_wrong_row(actual: &QueryOutput, candidates: &[Vec<Datum>]) -> Option<usize> {
+    (0..actual.rows.len()).find(|row| {
+        let get_margin = |column| actual.get_margin(*row, column);
+        let columns = 0..actual.columns.len();
+        let is_match = |expected: &Vec<Datum>| {
+            (columns.clone())
+                .all(|x| is_within_margin(&actual.rows[*row][x], get_margin(x), &expected[x]))
+        };
+        columns.clone().any(|x| get_margin(x).is_some()) && !candidates.iter().any(is_match)
+    })
+}
+
+#[test]
+fn cells_of_random_queries_are_within_their_margins() {
+    let (mut query_count, mut bounded_count, mut mismatches) = (0, 0, Vec::new());
+    for seed in read_seeds(0..30) {
+        let (mut workload, mut database) = (Workload::new(seed), ReferenceDatabase::default());
+        database.noise_key = seed;
+        for sql in workload.generate_perturbed_tables() {
+            database.run_statement(User::Owner, &sql).expect(&sql);
+        }
+        for _ in 0..QUERIES_PER_SEED {
+            query_count += 1;
+            let query = workload.generate_perturbed_query();
+            let (sql, candidates_sql) = (&query.sql, &query.candidates_sql);
+            let actual = match database.run_statement(User::Buyer, sql) {
+                Ok(actual) if actual.partial_operation.is_none() => actual,
+                Ok(_) => continue,
+                Err(failure) if ["42501", "0A000"].contains(&&*failure.sqlstate) => continue,
+                Err(failure) => {
+                    mismatches.push(format!("seed {seed}: {sql}\n  {failure}"));
+                    continue;
+                }
+            };
+            let candidates = match database.run_statement(User::Owner, candidates_sql) {
+                Err(failure) if failure.sqlstate == "54000" => continue,
+                result => result.expect(candidates_sql).rows,
+            };
+            let mut margins = actual.margins.iter().flatten().flatten();
+            bounded_count += usize::from(margins.any(|x| x.is_some_and(|x| x > 0.0)));
+            if let Some(index) = find_wrong_row(&actual, &candidates) {
+                mismatches.push(format!(
+                    "seed {seed}: {sql}\n  got {:?} ± {:?}\n  expected one of {candidates:?}",
+                    actual.rows[index],
+                    [0, 1, 2].map(|column| actual.get_margin(index, column)),
+                ));
+            }
+        }
+    }
+    assert!(
+        mismatches.is_empty(),
+        "{} mismatches:\n{}",
+        mismatches.len(),
+        mismatches.join("\n")
+    );
+    assert!(
+        bounded_count > query_count / 8,
+        "{bounded_count} of {query_count} results have a perturbed cell with a known margin"
+    );
+}
+
+const TOTALS: &str = "SELECT port, count(*) AS n, sum(weight) AS total FROM calls GROUP BY port";
+
+/// The default grant withholds the ports `a` and, for most keys, `e`, whose rows are the heaviest.
+fn create_calls(port_type: &str, row_counts: [usize; 5]) -> ReferenceDatabase {
+    let ports = ["a", "b", "c", "d", "e"].into_iter().zip(row_counts);
+    let rows = ports.flat_map(|(port, count)| {
+        (0..count).map(move |index| format!("('{port}', {})", 9_000 / count + index % 7))
+    });
+    let mut database = ReferenceDatabase::default();
+    for sql in [
+        &format!(
+            "CREATE TABLE calls (port {port_type}, weight INTEGER) WITH (dimensions = 'port', measures = 'weight')"
+        ),
+        &format!(
+            "INSERT INTO calls VALUES {}",
+            Vec::from_iter(rows).join(", ")
+        ),
+        "GRANT AGGREGATE ON calls TO PUBLIC",
+        "CREATE TABLE ships (name VARCHAR, capacity INTEGER)",
+        "INSERT INTO ships VALUES ('p', 612), ('q', 613), ('r', 614), ('s', 900)",
+        "GRANT SELECT ON ships TO PUBLIC",
+    ] {
+        database.run_statement(User::Owner, sql).expect(sql);
+    }
+    database
+}
+
+fn query_small_ports(sql: &str) -> QueryOutput {
+    let mut database = create_calls("VARCHAR", [3, 300, 200, 100, 10]);
+    database.run_statement(User::Buyer, sql).expect(sql)
+}
+
+#[test]
+fn a_sorted_limit_is_partial_unless_no_withheld_group_can_be_in_it() {
+    for (clauses, is_partial) in [
+        ("ORDER BY port LIMIT 1", true),
+        ("ORDER BY avg(weight) DESC LIMIT 4", true),
+        ("ORDER BY n LIMIT 1", true),
+        ("ORDER BY port OFFSET 1", true),
+        (
+            "HAVING count(*) >= 10 ORDER BY avg(weight) DESC LIMIT 1",
+            true,
+        ),
+        (
+            "HAVING count(*) >= 14 ORDER BY avg(weight) DESC LIMIT 1",
+            false,
+        ),
+        ("HAVING count(*) >= 18 ORDER BY port LIMIT 10", false),
+        ("HAVING count(*) >= 10 ORDER BY n DESC LIMIT 2", false),
+        ("ORDER BY n DESC LIMIT 2", false),
+        ("ORDER BY n DESC LIMIT 4", false),
+        ("ORDER BY port LIMIT 1000", false),
+    ] {
+        assert_eq!(
+            query_small_ports(&format!("{TOTALS} {clauses}")).partial_operation,
+            is_partial.then_some(PartialOperation::Limit),
+            "{clauses}"
+        );
+    }
+    let sql = "SELECT 'b' IN (SELECT port FROM calls GROUP BY 1 ORDER BY avg(weight) DESC LIMIT 4)";
+    assert!(query_small_ports(sql).partial_operation.is_some());
+}
+
+#[test]
+fn a_limit_that_is_not_reached_does_not_hide_withheld_groups() {
+    for sql in [
+        format!("SELECT sum(n) FROM ({TOTALS} ORDER BY port LIMIT 1000) t"),
+        format!("SELECT count(*) FROM ({TOTALS} ORDER BY port LIMIT 1000) t"),
+        "SELECT 'a' IN (SELECT port FROM calls GROUP BY 1 ORDER BY 1 LIMIT 1000)".into(),
+    ] {
+        assert_eq!(query_small_ports(&sql).get_margin(0, 0), None, "{sql}");
+    }
+}
+
+#[test]
+fn distinct_keeps_margins() {
+    let expected = query_small_ports(&format!("{TOTALS} ORDER BY 1"));
+    let actual = query_small_ports(&format!("SELECT DISTINCT * FROM ({TOTALS}) t ORDER BY 1"));
+    assert_eq!(expected.get_margin(0, 1), Some(4.0));
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn an_aggregate_over_perturbed_keys_has_no_margin() {
+    let mut database = create_calls("VARCHAR NOT NULL", [50; 5]);
+    for sql in [
+        format!("SELECT count(*) FROM ({TOTALS}) t GROUP BY n >= 50"),
+        format!("SELECT count(*) FROM (SELECT DISTINCT n FROM ({TOTALS}) t) d"),
+        format!("SELECT count(*) FROM (SELECT n FROM ({TOTALS}) t UNION SELECT 50) u"),
+    ] {
+        let output = database.run_statement(User::Buyer, &sql).expect(&sql);
+        assert!(!output.rows[0][0].is_withheld(), "{sql}");
+        assert_eq!(output.get_margin(0, 0), None, "{sql}");
+    }
+}
+
+#[test]
+fn an_outer_join_has_margins_only_for_certain_matches() {
+    let sql = format!(
+        "SELECT coalesce(n, 0) FROM (VALUES ('b'), ('c'), ('e')) p (port)
+         LEFT JOIN ({TOTALS} HAVING count(*) >= 10 AND count(*) != 200) t USING (port) ORDER BY port"
+    );
+    let margins = query_small_ports(&sql).margins.unwrap().concat();
+    assert_eq!(margins, [Some(4.0), None, None]);
+}
+
+#[test]
+fn cells_of_a_table_that_a_perturbed_subquery_filters_have_no_margin() {
+    const FITS: &str = "capacity >= (SELECT count(*) FROM calls)";
+    for sql in [
+        format!("SELECT name FROM ships WHERE {FITS}"),
+        format!("SELECT CASE WHEN {FITS} THEN 'fits' END FROM ships GROUP BY 1"),
+        format!("SELECT count(*) FROM (SELECT DISTINCT name FROM ships WHERE {FITS}) s"),
+        format!("SELECT row_number() OVER (ORDER BY name) FROM ships WHERE {FITS}"),
+        "SELECT n FROM (SELECT (SELECT count(*) FROM calls) AS n FROM ships) s GROUP BY 1".into(),
+    ] {
+        assert_eq!(query_small_ports(&sql).get_margin(0, 0), None, "{sql}");
+    }
+}
