@@ -223,9 +223,10 @@ def fill_network(network: Network, file_row_counts: list[int], stream_row_count:
         INSERT INTO ports VALUES {", ".join(f"('P{n:02}', 'C{n % 4}', {n})" for n in range(35))};
         GRANT SELECT ON ports TO PUBLIC;
         GRANT INSERT ON moves TO '{writer.get_identity()}';
-        GRANT AGGREGATE ON moves TO '{network.buyer.get_identity()}' WITH (price = {PRICE});
+        GRANT AGGREGATE ON moves TO '{network.buyer.get_identity()}'
+          WITH (exact = true, price = {PRICE});
         GRANT AGGREGATE ON moves TO '{get_user(network, "treasury").get_identity()}' WITH (
-          min_group_size = 5, min_contributors = 3, contributor_column = 'firm',
+          exact = true, min_group_size = 5, min_contributors = 3, contributor_column = 'firm',
           dimension_sets = 'port, size; due_on', time_granularity = 'hour', percentiles = true,
           measure_thresholds = true, distinct_counts = true, min_max = true,
           expressions = 'rate * weight', max_cells = 5000, query_budget = 1000)""")

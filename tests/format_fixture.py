@@ -22,6 +22,10 @@ LOADED_ROW_COUNT = 2_900
 ROW_COUNT = 2_950
 PRICE = 5
 PORTS = ("DEHAM", "NLRTM", "SGSIN")
+FAKETIME_SETTINGS = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+}
 
 SCHEMA = """
 CREATE TABLE shipments (id BIGINT NOT NULL, label VARCHAR, port VARCHAR, is_held BOOLEAN,
@@ -67,7 +71,8 @@ def write_contents(network: Network, directory: Path) -> None:
     owner.run_sql(SCHEMA)
     owner.run_sql(f"GRANT INSERT ON shipments TO '{writer.get_identity()}'")
     owner.run_sql(
-        f"GRANT AGGREGATE ON shipments TO '{buyer.get_identity()}' WITH (price = {PRICE})"
+        f"GRANT AGGREGATE ON shipments TO '{buyer.get_identity()}' "
+        f"WITH (exact = true, price = {PRICE})"
     )
     rows_path = directory / "rows.csv"
     rows_path.write_text(format_rows(range(LOADED_ROW_COUNT)))
@@ -99,11 +104,7 @@ def create_archive(archive_path: Path) -> None:
 
 
 def backdate_child_processes() -> None:
-    os.environ.update(
-        LD_PRELOAD="/usr/$LIB/faketime/libfaketimeMT.so.1",
-        FAKETIME="-2y",
-        FAKETIME_DONT_FAKE_MONOTONIC="1",
-    )
+    os.environ.update(FAKETIME_SETTINGS, FAKETIME="-2y")
 
 
 if __name__ == "__main__":

@@ -9,6 +9,8 @@ import json
 import shutil
 import sys
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from format_corpus import extract_archive
@@ -34,12 +36,14 @@ def load_rows(network: Network, row_ids: range, path: Path | None = None) -> Non
     network.owner.run_command("load", "shipments", path or "-", stdin=text)
 
 
-def create_archive(archive_path: Path) -> None:
+@contextmanager
+def record_network(archive_path: Path, cluster_count: int, run_length: int) -> Iterator[Network]:
+    """Run a new network, and then write the parent of its directory to `archive_path`."""
     with tempfile.TemporaryDirectory() as name:
         directory, key_directory = Path(name) / "archive", Path(name) / "keys"
         network_directory = directory / "network"
         flags = ("--small-geometry", "--nodes-per-cluster=1", "--threads-per-node=1")
-        with run_network(network_directory, f"--clusters={CLUSTER_COUNT}", *flags):
+        with run_network(network_directory, f"--clusters={cluster_count}", *flags):
             extract_archive("format-1", key_directory)
         for path in network_directory.glob("nodes/*/data"):
             shutil.rmtree(path)
@@ -48,20 +52,28 @@ def create_archive(archive_path: Path) -> None:
             for parent in (directory, key_directory)
         )
         genesis["verifier_key"] = key_genesis["verifier_key"]
-        genesis["parameters"]["run_length"] = RUN_LENGTH
+        genesis["parameters"]["run_length"] = run_length
         (network_directory / "genesis.json").write_text(json.dumps(genesis))
         (key_directory / "network/prover.key").replace(network_directory / "prover.key")
 
         with run_network(network_directory) as network:
-            network.owner.run_sql(
-                "CREATE TABLE shipments (port VARCHAR, day DATE, dwell SMALLINT) "
-                "WITH (dimensions = 'port', measures = 'dwell', time_column = 'day')"
-            )
-            load_rows(network, range(LOADED_ROW_COUNT), key_directory / "rows.csv")
-            load_rows(network, range(LOADED_ROW_COUNT, ROW_COUNT))
+            yield network
         for path in network_directory.glob("*prover.key*"):
             path.unlink()
         write_archive(directory, archive_path)
+
+
+def create_archive(archive_path: Path) -> None:
+    with (
+        record_network(archive_path, CLUSTER_COUNT, RUN_LENGTH) as network,
+        tempfile.TemporaryDirectory() as input_directory,
+    ):
+        network.owner.run_sql(
+            "CREATE TABLE shipments (port VARCHAR, day DATE, dwell SMALLINT) "
+            "WITH (dimensions = 'port', measures = 'dwell', time_column = 'day')"
+        )
+        load_rows(network, range(LOADED_ROW_COUNT), Path(input_directory, "rows.csv"))
+        load_rows(network, range(LOADED_ROW_COUNT, ROW_COUNT))
 
 
 if __name__ == "__main__":

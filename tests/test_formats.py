@@ -1,6 +1,5 @@
 """Networks and answers that earlier releases stored still open, whole."""
 
-import csv
 import fcntl
 import json
 import re
@@ -21,6 +20,7 @@ from format_corpus import (
     read_accounts,
     run_query,
 )
+from format_features import read_merged_segment_counts
 from format_fixture import (
     PORTS,
     PRICE,
@@ -34,7 +34,7 @@ from format_fixture import (
 from network import Network, User, run_network, wait_until
 from test_operations import check_membership, read_status
 
-FORMAT_VERSIONS = (1, 2, 3)
+FORMAT_VERSIONS = (1, 2, 3, 4)
 
 
 @pytest.fixture(params=FORMAT_VERSIONS)
@@ -143,12 +143,6 @@ def test_large_network_keeps_its_placement_and_merges_its_segments(tmp_path: Pat
     extract_archive("format-1", tmp_path, "./network/prover.key")
     stored_count, row_count = format_placement.ROW_COUNT, format_placement.ROW_COUNT + 1_100
 
-    def count_merged_segments() -> int:
-        views = csv.DictReader(
-            owner.run_sql("SHOW VIEWS ON shipments", "--format=csv").stdout.splitlines()
-        )
-        return sum(int(view["merged_segments"] or 0) for view in views)
-
     with run_stored_network(tmp_path) as network:
         owner = network.owner
         assert owner.query_rows(SUM_BY_PORT) == compute_sums(stored_count)
@@ -158,7 +152,7 @@ def test_large_network_keeps_its_placement_and_merges_its_segments(tmp_path: Pat
             "CREATE MATERIALIZED VIEW sums AS "
             "SELECT port, count(dwell), sum(dwell) FROM shipments GROUP BY 1"
         )
-        wait_until(lambda: count_merged_segments() == 8)
+        wait_until(lambda: sum(read_merged_segment_counts(network, "shipments")) == 8)
         format_placement.load_rows(network, range(stored_count, row_count), tmp_path / "rows.csv")
         assert owner.query_rows(SUM_BY_PORT) == compute_sums(row_count)
     with run_stored_network(tmp_path):
