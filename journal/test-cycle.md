@@ -27,3 +27,16 @@ So the tests mostly wait for blocks and timeouts, and the build is two thirds of
 **Too many threads.** The first settings ran 20 networks at once, and a fresh clone took 10 minutes; the quick tier took 2. But on 32 cores a node has up to 280 threads, and `pid_max` was 32,768. Starting 24 more networks made nodes and commands fail with `EAGAIN`. Hence the limits on networks, with which the peak is 17,700 threads and a fresh clone takes about 14 minutes.
 
 **One failure without a confirmed cause.** With those settings, and a fault test's network beside them, the proxy closed a connection in `test_client_that_is_short_of_cpu_pays_only_for_returned_answers`, in one of seven runs. The test does not keep the proxy's standard error. A thread that could not start would explain it. The test then passed 48 of 48 runs under load, with nodes that had fewer threads.
+
+**Builds side by side.** With the Kafka broker, `.ci/run` took 991 s. The broker and the wheel now build at a low priority beside the tests' build, and six Rust networks and seven Python files run at a time. One run in a fresh clone took 695 s: 300 s of builds and 395 s of tests.
+
+**A flaky simulation.** Eight runs of the Rust tests and six of the Python tests found one new failure: `the_scans_of_one_node_do_not_delay_the_cheaper_queries_of_its_siblings`. Tokio's `watch` wakes waiters in a random order, and its seed is an unstable feature. In some orders, machines counted as saturated after the test's burst, and scans were refused for a wait of 1 to 3 s. The test is unchanged.
+
+| Wake order | `SATURATED_SHARE` | Failed runs |
+|---|---|---|
+| Random | 0.85 | 2 of 48 |
+| Fixed | 0.85 | 24 of 24 |
+| Random | 0.9 | No infinite p99 in 150 |
+| **Fixed** | **0.9** | 0 of 24; the p99 of large scans falls from about 8 s to 5.8 s |
+
+The higher threshold has a cost. At the onset of a simulated overload, timely answers fall from 44 to 36 and from 64 to 52 a second. Sustained throughput changes by under 2%. No other value was tried, and none on a real network.

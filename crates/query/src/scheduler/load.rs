@@ -21,7 +21,7 @@ const MAX_BACKGROUND_SLOWDOWN: f64 = 10.0;
 pub const MIN_SPEEDUP: f64 = 1.3;
 /// A machine has more than a burst to absorb if its cores have been this busy over several seconds,
 /// the work that precedes a query included.
-const SATURATED_SHARE: f64 = 0.85;
+const SATURATED_SHARE: f64 = 0.9;
 /// How long a query may be expected to wait for other queries: this many seconds, plus this many times
 /// its own duration up to [`MAX_SCAN_DELAY_SECONDS`].
 const MAX_BURST_DELAY: (f64, f64) = (6.0, 5.0);

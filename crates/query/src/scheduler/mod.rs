@@ -31,6 +31,7 @@ mod stragglers;
 mod teams;
 mod ticket;
 mod timeline;
+mod watched;
 mod weight;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};

@@ -6,12 +6,11 @@ use std::time::Duration;
 use moka::sync::Cache;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
-use super::{Scheduler, TaskKind, Ticket, cost_model::WorkClass, jobs::compute_hedge_delay};
+use super::{
+    Scheduler, TaskKind, Ticket, cost_model::WorkClass, jobs::compute_hedge_delay, watched::Watched,
+};
 
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_ABANDONMENT_DELAY: Duration = Duration::from_secs(3);
@@ -24,7 +23,7 @@ pub struct StallTimeouts(Cache<Digest, Duration>);
 /// The attempts of one job.
 pub struct Attempts {
     max_faulty_clusters: usize,
-    counts: watch::Sender<AttemptCounts>,
+    counts: Watched<AttemptCounts>,
 }
 
 #[derive(Default)]
@@ -94,17 +93,16 @@ impl Attempts {
     pub fn new(max_faulty_clusters: usize) -> Self {
         Self {
             max_faulty_clusters,
-            counts: watch::Sender::default(),
+            counts: Watched::default(),
         }
     }
 
     pub fn has_pending_attempt(&self) -> bool {
-        let counts = self.counts.borrow();
-        counts.started_count > counts.ended_count
+        (self.counts).read_value(|counts| counts.started_count > counts.ended_count)
     }
 
     pub fn start_attempt(&self) -> PendingAttempt<'_> {
-        self.counts.send_modify(|counts| counts.started_count += 1);
+        self.counts.update_value(|counts| counts.started_count += 1);
         PendingAttempt(self)
     }
 }
@@ -112,19 +110,18 @@ impl Attempts {
 impl PendingAttempt<'_> {
     /// Returns after `timeout`, once another attempt has failed meanwhile and at most `f` are pending.
     pub async fn wait_for_stall(&self, timeout: Duration) {
-        let mut receiver = self.0.counts.subscribe();
-        let previous_count = receiver.borrow().ended_count;
+        let previous_count = self.0.counts.read_value(|counts| counts.ended_count);
         sleep(timeout).await;
         let is_stalled = |counts: &AttemptCounts| {
             counts.ended_count > previous_count
                 && counts.started_count - counts.ended_count <= self.0.max_faulty_clusters
         };
-        _ = receiver.wait_for(is_stalled).await;
+        self.0.counts.wait_until(is_stalled).await;
     }
 }
 
 impl Drop for PendingAttempt<'_> {
     fn drop(&mut self) {
-        self.0.counts.send_modify(|counts| counts.ended_count += 1);
+        self.0.counts.update_value(|counts| counts.ended_count += 1);
     }
 }

@@ -7,12 +7,9 @@ use std::time::Duration;
 
 use futures::future::select_all;
 use tallyhouse_primitives::NodeId;
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep_until},
-};
+use tokio::time::{Instant, sleep_until};
 
-use super::{Scheduler, Ticket, speed::find_median};
+use super::{Scheduler, Ticket, speed::find_median, watched::Watched};
 
 /// A straggler has taken this multiple of the time that the finished jobs predict, plus the margin.
 const STRAGGLER_FACTOR: f64 = 1.25;
@@ -23,7 +20,7 @@ const MAX_POLLED_HOLDERS: usize = 3;
 
 /// The progress of the jobs of one kind of one query.
 #[derive(Default)]
-pub struct JobProgress(watch::Sender<ProgressState>);
+pub struct JobProgress(Watched<ProgressState>);
 
 #[derive(Default)]
 struct ProgressState {
@@ -34,12 +31,12 @@ struct ProgressState {
 
 impl JobProgress {
     pub fn add_job(&self) {
-        self.0.send_modify(|state| state.job_count += 1);
+        self.0.update_value(|state| state.job_count += 1);
     }
 
     /// `time_ratio` is `None` for a cached job, which says nothing about the others.
     pub fn finish_job(&self, time_ratio: Option<f64>) {
-        self.0.send_modify(|state| match time_ratio {
+        self.0.update_value(|state| match time_ratio {
             Some(ratio) => state.time_ratios.push(ratio),
             None => state.job_count -= 1,
         });
@@ -49,8 +46,9 @@ impl JobProgress {
     pub async fn wait_for_straggler(&self, expected_seconds: f64) {
         let start = Instant::now();
         let is_half_finished = |x: &ProgressState| 2 * x.time_ratios.len() >= x.job_count.max(1);
-        _ = self.0.subscribe().wait_for(is_half_finished).await;
-        let ratio = find_median(self.0.borrow().time_ratios.iter().copied()).unwrap_or(1.0);
+        self.0.wait_until(is_half_finished).await;
+        let ratio =
+            (self.0).read_value(|x| find_median(x.time_ratios.iter().copied()).unwrap_or(1.0));
         // Workers that answer early must not make all other jobs late.
         let seconds = STRAGGLER_FACTOR * ratio.max(0.5) * expected_seconds;
         let delay = Duration::from_secs_f64(seconds.min(MAX_DELAY_SECONDS));

@@ -5,11 +5,11 @@ use std::time::Duration;
 use moka::sync::Cache;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_runtime::build_lru_cache;
-use tokio::sync::watch;
 
 use super::{
     Scheduler, Ticket,
     messages::{JobWeight, SetWaiterCount},
+    watched::Watched,
 };
 
 const MAX_WAITER_COUNT: u32 = 32;
@@ -24,16 +24,20 @@ const UPDATE_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Weight {
     pub plan_id: Digest,
     /// The requests for the plan that are in progress at the query's coordinator.
-    pub waiter_count: watch::Sender<u32>,
+    pub waiter_count: Watched<u32>,
     pub is_hedge: bool,
     pub is_continuation: bool,
 }
 
 /// The waiter counts of recent plans, by their coordinator and id.
-pub struct WaiterCounts(Cache<(NodeId, Digest), watch::Sender<u32>>);
+pub struct WaiterCounts(Cache<(NodeId, Digest), Watched<u32>>);
 
 /// Counts a request as a waiter until it is dropped.
-pub struct Waiter(watch::Sender<u32>);
+pub struct Waiter(Watched<u32>);
+
+fn clamp_waiter_count(count: &u32) -> u32 {
+    (*count).clamp(1, MAX_WAITER_COUNT)
+}
 
 impl Weight {
     /// Returns the weight of the query's own request.
@@ -60,7 +64,7 @@ impl Weight {
     fn build_update(&self) -> SetWaiterCount {
         SetWaiterCount {
             plan_id: self.plan_id,
-            waiter_count: (*self.waiter_count.borrow()).clamp(1, MAX_WAITER_COUNT),
+            waiter_count: self.waiter_count.read_value(clamp_waiter_count),
         }
     }
 }
@@ -70,14 +74,14 @@ impl WaiterCounts {
         Self(build_lru_cache(MAX_PLAN_COUNT))
     }
 
-    fn get_counter(&self, coordinator: NodeId, plan_id: Digest) -> watch::Sender<u32> {
+    fn get_counter(&self, coordinator: NodeId, plan_id: Digest) -> Watched<u32> {
         self.0.get_with((coordinator, plan_id), Default::default)
     }
 
     /// Returns the counter that `update` has changed.
-    pub fn apply_update(&self, coordinator: NodeId, update: SetWaiterCount) -> watch::Sender<u32> {
+    pub fn apply_update(&self, coordinator: NodeId, update: SetWaiterCount) -> Watched<u32> {
         let counter = self.get_counter(coordinator, update.plan_id);
-        counter.send_replace(update.waiter_count);
+        counter.update_value(|count| *count = update.waiter_count);
         counter
     }
 
@@ -95,7 +99,7 @@ impl Scheduler {
     /// Adds the request of `ticket` to those that wait for the work of the plan `plan_id`.
     pub fn add_waiter(&self, ticket: &Ticket, plan_id: Digest) -> Waiter {
         let counter = self.waiter_counts.get_counter(self.node, plan_id);
-        counter.send_modify(|count| *count += 1);
+        counter.update_value(|count| *count += 1);
         let weight = &mut ticket.state.lock().weight;
         (weight.plan_id, weight.waiter_count) = (plan_id, counter.clone());
         Waiter(counter)
@@ -111,20 +115,19 @@ impl Scheduler {
         let Some(mut sent_count) = sent.map(|x| x.waiters.waiter_count) else {
             match std::future::pending::<std::convert::Infallible>().await {}
         };
-        let mut changes = weight.waiter_count.subscribe();
         loop {
+            let has_doubled = |count: &u32| clamp_waiter_count(count) >= 2 * sent_count;
+            weight.waiter_count.wait_until(has_doubled).await;
             let update = weight.build_update();
-            if update.waiter_count >= 2 * sent_count {
-                sent_count = update.waiter_count;
-                _ = self.pool.call(worker, &update, UPDATE_TIMEOUT).await;
-            }
-            _ = changes.changed().await;
+            sent_count = update.waiter_count;
+            _ = self.pool.call(worker, &update, UPDATE_TIMEOUT).await;
         }
     }
 }
 
 impl Drop for Waiter {
     fn drop(&mut self) {
-        self.0.send_modify(|count| *count = count.saturating_sub(1));
+        self.0
+            .update_value(|count| *count = count.saturating_sub(1));
     }
 }
