@@ -44,7 +44,7 @@ use crate::{
     submitter::Submitter,
 };
 pub use store::{check_stored_network, read_stored_state};
-pub use validator::{Equivocation, elect_leader, verify_equivocation};
+pub use validator::{EpochFile, Equivocation, elect_leader, verify_equivocation};
 
 /// A voting validator reports that the chain has stopped when its tip is older than this.
 const STOPPED_CHAIN_AGE_MS: u64 = 2_500;
@@ -67,6 +67,8 @@ pub struct ConsensusConfig {
 pub struct ValidatorConfig {
     pub key: ValidatorKey,
     pub listen_address: SocketAddr,
+    /// Outside [`ConsensusConfig::directory`].
+    pub epoch_file: EpochFile,
 }
 
 /// The state that a node's consensus tasks share.

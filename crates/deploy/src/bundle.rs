@@ -165,6 +165,7 @@ pub(crate) fn write_node(
         }),
         threads: options.threads_per_node,
         memory_budget_mib: options.memory_budget_mib,
+        state_dir: None,
         query_cache_mib: None,
         joint_proving: None,
     };

@@ -21,6 +21,8 @@ pub struct NodeConfig {
     /// The secret key, which determines the node's id. It must be outside `data_dir`.
     pub key: PathBuf,
     pub data_dir: PathBuf,
+    /// Where a validator stores its latest epoch, outside `data_dir`. Defaults to the directory of `key`.
+    pub state_dir: Option<PathBuf>,
     pub listen: SocketAddr,
     /// Required for node 0 of a cluster, its validator.
     pub consensus_listen: Option<SocketAddr>,
@@ -43,7 +45,7 @@ impl NodeConfig {
         if let Some(path) = path {
             let parse = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
             table = parse().with_context(|| format!("cannot read {}", path.display()))?;
-            for name in ["genesis", "prover_key", "key", "data_dir"] {
+            for name in ["genesis", "prover_key", "key", "data_dir", "state_dir"] {
                 if let Some(toml::Value::String(value)) = table.get_mut(name) {
                     *value = path.with_file_name(&value).display().to_string();
                 }
@@ -51,6 +53,10 @@ impl NodeConfig {
         }
         table.extend(overrides);
         table.try_into().context("invalid node configuration")
+    }
+
+    pub(crate) fn get_state_directory(&self) -> PathBuf {
+        (self.state_dir.clone()).unwrap_or_else(|| self.key.with_file_name("."))
     }
 
     pub fn get_thread_count(&self) -> std::io::Result<usize> {

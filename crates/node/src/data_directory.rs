@@ -74,6 +74,14 @@ pub(crate) fn lock_data_directory(config: &NodeConfig) -> anyhow::Result<File> {
         "key {} is inside data_dir {directory}, which is replaceable and the key is not",
         config.key.display()
     );
+    let state_directory = config.get_state_directory();
+    fs::create_dir_all(&state_directory)
+        .with_context(|| format!("cannot create {}", state_directory.display()))?;
+    ensure!(
+        !(state_directory.canonicalize()?).starts_with(config.data_dir.canonicalize()?),
+        "state_dir {} is inside data_dir {directory}, which it must outlive",
+        state_directory.display()
+    );
     let lock = File::open(&config.data_dir)?;
     lock.try_lock()
         .with_context(|| format!("another node uses data_dir {directory}"))?;

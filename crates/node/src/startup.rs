@@ -9,12 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tallyhouse_commit::ProverKey;
-use tallyhouse_consensus::{Consensus, ConsensusConfig, ValidatorConfig};
+use tallyhouse_consensus::{Consensus, ConsensusConfig, EpochFile, ValidatorConfig};
 use tallyhouse_field::Backend;
 use tallyhouse_ledger::{Genesis, MemberStatus};
 use tallyhouse_primitives::{Identity, NodeId, SigningKey};
@@ -122,16 +122,27 @@ async fn find_own_id(
         });
         tokio::join!(search, tokio::time::sleep(MEMBER_SEARCH_INTERVAL));
     }
-    let node = find_node().with_context(|| {
+    find_node().with_context(|| {
         format!(
             "the genesis file has no node {identity}, and neither has the membership that its nodes and seeds reported; add the node or rotate its key first"
         )
+    })
+}
+
+/// Fails if `node` has retired, after it has made sure that the node never votes in a past epoch.
+fn check_retirement(
+    tracker: &MembershipTracker,
+    node: NodeId,
+    epoch_file: &EpochFile,
+) -> anyhow::Result<()> {
+    if tracker.get_membership().get_status(node) != Some(MemberStatus::Retired) {
+        return Ok(());
+    }
+    let epoch = tracker.get_epochs().latest().epoch();
+    epoch_file.raise_epoch(epoch).with_context(|| {
+        format!("node {node} has retired from the network; delete its key before its data_dir")
     })?;
-    ensure!(
-        tracker.get_membership().get_status(node) != Some(MemberStatus::Retired),
-        "node {node} has retired from the network; its data_dir can be deleted"
-    );
-    Ok(node)
+    bail!("node {node} has retired from the network; its data_dir can be deleted")
 }
 
 fn build_validator_config(
@@ -139,6 +150,7 @@ fn build_validator_config(
     genesis: &Genesis,
     node: NodeId,
     key: &SigningKey,
+    epoch_file: EpochFile,
 ) -> anyhow::Result<Option<ValidatorConfig>> {
     if node.index != 0 {
         return Ok(None);
@@ -148,6 +160,7 @@ fn build_validator_config(
     Ok(Some(ValidatorConfig {
         key: derive_validator_key(key),
         listen_address: config.consensus_listen.with_context(missing)?,
+        epoch_file,
     }))
 }
 
@@ -173,6 +186,8 @@ async fn start_tasks(
     let tracker = Arc::new(MembershipTracker::open(genesis.clone(), &chain_directory));
     let pool = Pool::new(genesis.clone(), Some(&key)).with_faults(misbehavior.clone());
     let node = find_own_id(&tracker, &pool, &clock, key.identity()).await?;
+    let epoch_file = EpochFile::new(&config.get_state_directory(), &genesis, key.identity());
+    check_retirement(&tracker, node, &epoch_file)?;
     let prover_key = ProverKey::load(&config.prover_key, &decode_verifier_key(&genesis)?);
     let prover_key = prover_key.with_context(|| config.prover_key.display().to_string())?;
     bind_data_directory(&config.data_dir, &genesis, node)?;
@@ -185,7 +200,7 @@ async fn start_tasks(
         genesis: genesis.clone(),
         node,
         key: key.clone(),
-        validator: build_validator_config(&config, &genesis, node, &key)?,
+        validator: build_validator_config(&config, &genesis, node, &key, epoch_file)?,
         directory: chain_directory,
         pool: pool.clone(),
         clock,

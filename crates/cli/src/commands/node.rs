@@ -42,6 +42,9 @@ struct Settings {
     key: Option<PathBuf>,
     #[arg(long)]
     data_dir: Option<PathBuf>,
+    /// Where a validator stores its latest epoch, outside the data directory [default: the key's directory]
+    #[arg(long)]
+    state_dir: Option<PathBuf>,
     /// IP:PORT for clients and other nodes
     #[arg(long)]
     listen: Option<SocketAddr>,

@@ -115,7 +115,9 @@ pub(super) fn connect_validators(
         max_handshake_age: Duration::from_secs(30),
         version: sake::Version::V1,
     };
-    let max_peer_count = validators.cluster_count() + rand::random_range(SPARE_PEER_COUNTS);
+    // The tip may be in a later epoch, whose validators the mesh tracks before the engine hands over.
+    let peer_count = (validators.cluster_count()).max(validator.peers.borrow().len());
+    let max_peer_count = peer_count + rand::random_range(SPARE_PEER_COUNTS);
     // Quotas are per peer, and commonware preallocates two slots per peer and message of a burst.
     let burst = (CHANNEL_CAPACITY / max_peer_count as u32).max(64);
     let mut config = lookup::Config::recommended(
@@ -126,7 +128,7 @@ pub(super) fn connect_validators(
         MAX_MESSAGE_BYTES as u32,
         NZUsize!(burst as usize),
     );
-    adapt_config(&mut config, validators.cluster_count() as u32);
+    adapt_config(&mut config, peer_count as u32);
     let (mut network, oracle) = Network::new(context.child("network"), config);
     let quota = Quota::per_second(NZU32!(1_024)).allow_burst(NZU32!(burst));
     let engine_channels = EpochChannels::new(&context, |id| network.register(id, quota));

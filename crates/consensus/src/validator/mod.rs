@@ -10,6 +10,7 @@ mod compact_block;
 mod dialing;
 mod elector;
 mod engine;
+mod epoch_file;
 mod equivocations;
 mod journal;
 mod mempool;
@@ -66,6 +67,7 @@ use self::{
 };
 use crate::{Node, ValidatorConfig, run_blocking};
 pub use elector::elect_leader;
+pub use epoch_file::EpochFile;
 pub use equivocations::{Equivocation, verify_equivocation};
 
 const WRITE_PROBE_BYTES: usize = 256 << 10;
@@ -308,6 +310,8 @@ impl Validator {
 
     /// Follows the epochs until one includes this validator, and it is safe to vote in that one.
     async fn wait_for_own_epoch(&self, start_time: Instant) -> anyhow::Result<Recovery> {
+        let epoch_file = &self.config().epoch_file;
+        let (mut known_epoch, mut is_reported) = (epoch_file.read_epoch(), false);
         loop {
             let validators = self.node.replica.get_validators();
             let next_epoch =
@@ -316,13 +320,26 @@ impl Validator {
                 next_epoch.await;
                 continue;
             };
-            tokio::select! {
+            let (resumption, votes) = tokio::select! {
                 biased;
-                _ = next_epoch => {}
-                (resumption, votes) = recovery::wait_until_safe_to_vote(&self.node, &validators, start_time) => {
-                    return Ok((Arc::new(committee), resumption, votes));
-                }
+                _ = next_epoch => continue,
+                outcome = recovery::wait_until_safe_to_vote(&self.node, &validators, start_time) => outcome,
+            };
+            if known_epoch.is_none() && resumption == Resumption::AfterStoppedChain {
+                known_epoch = recovery::find_latest_epoch(&self.node).await;
             }
+            let has_block = self.node.replica.get_header().height > 0;
+            if has_block.then_some(validators.epoch()) >= known_epoch {
+                return Ok((Arc::new(committee), resumption, votes));
+            }
+            if !std::mem::replace(&mut is_reported, true) {
+                tracing::error!(
+                    known_epoch,
+                    epoch_file = %epoch_file.get_path().display(),
+                    "data_dir lacks the blocks of an epoch that has begun; cannot vote until a peer supplies them"
+                );
+            }
+            tokio::time::sleep(RESTART_DELAY).await;
         }
     }
 
@@ -331,6 +348,7 @@ impl Validator {
             result = self.clone().supervise_engine() => result,
             Err(error) = addresses::follow_validators(&self.node.replica, &self.peers) => Err(error),
             () = self.peer_votes.write_changes() => Ok(()),
+            never = self.config().epoch_file.record_epochs(&self.node) => match never {},
         }
     }
 

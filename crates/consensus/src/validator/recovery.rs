@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future;
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tallyhouse_ledger::{Header, ValidatorSet};
 use tallyhouse_primitives::NodeId;
@@ -63,6 +64,21 @@ pub(super) async fn wait_until_safe_to_vote(
         }
         votes = wait_for_stopped_chain(node, validators) => (Resumption::AfterStoppedChain, votes),
     }
+}
+
+/// Returns the latest epoch of which a member, a genesis address or a seed has a final block. The
+/// validators that report a stopped chain may all have retired since, and lost their disks.
+pub(super) async fn find_latest_epoch(node: &Node) -> Option<u64> {
+    let (config, latest_epoch) = (&node.config, Mutex::new(None));
+    let record_epoch = |header: &Header| {
+        let mut latest_epoch = latest_epoch.lock();
+        *latest_epoch = latest_epoch.max(Some(header.epoch));
+        false
+    };
+    (config.tracker)
+        .search_network(&config.pool, &config.clock, record_epoch)
+        .await;
+    latest_epoch.into_inner()
 }
 
 /// What is known of a peer to which a call has ended.

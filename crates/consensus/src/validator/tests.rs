@@ -261,11 +261,12 @@ async fn start_validator(
         tracker,
         node,
         pool: Pool::new(genesis.clone(), Some(&key)),
-        key,
         validator: Some(ValidatorConfig {
             key: derive_validator_key(cluster),
+            epoch_file: super::EpochFile::new(&directory.join("state"), genesis, key.identity()),
             listen_address: addresses.consensus_address.parse().unwrap(),
         }),
+        key,
         directory,
         clock: Clock::default(),
         misbehavior: Default::default(),

@@ -1,0 +1,79 @@
+//! The latest epoch in which a validator has seen a final block. It is stored outside the chain's
+//! directory, because a quorum of empty or old directories would otherwise start a second chain.
+
+use std::{
+    convert::Infallible,
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use tallyhouse_ledger::Genesis;
+use tallyhouse_primitives::Identity;
+use tallyhouse_rpc::state_file::StateFile;
+
+use crate::{Node, run_blocking};
+
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+pub struct EpochFile {
+    directory: PathBuf,
+    name: String,
+}
+
+impl EpochFile {
+    /// Names the file of the key `identity` in the network of `genesis`.
+    pub fn new(directory: &Path, genesis: &Genesis, identity: Identity) -> Self {
+        Self {
+            directory: directory.into(),
+            name: format!("epoch-{}-{identity}.v1", genesis.network_id()),
+        }
+    }
+
+    pub(super) fn get_path(&self) -> PathBuf {
+        self.directory.join(&self.name)
+    }
+
+    /// Returns `None` if the file is missing or damaged.
+    pub(super) fn read_epoch(&self) -> Option<u64> {
+        let epoch = StateFile::read_value(&self.directory, &self.name);
+        (epoch.inspect_err(|error| tracing::error!(%error, "cannot read the latest epoch"))).ok()?
+    }
+
+    /// Returns once the file has `epoch` or a later one on stable storage.
+    pub fn raise_epoch(&self, epoch: u64) -> anyhow::Result<()> {
+        let lock_file = || StateFile::<u64>::lock(&self.directory, &self.name);
+        let mut file = lock_file().or_else(|error| {
+            // The file is damaged, unless it cannot be removed either.
+            fs::remove_file(self.get_path()).map_or(Err(error), |()| lock_file())
+        })?;
+        if file.value < Some(epoch) {
+            file.write_value(&epoch)?;
+            file.sync_value()?;
+        }
+        Ok(())
+    }
+
+    /// Stores the epoch of each final block of `node`, after that block. In the other order, a power
+    /// loss would leave validators that refuse to finalize the block again.
+    pub(super) async fn record_epochs(&self, node: &Node) -> Infallible {
+        let mut stored_epoch = None;
+        loop {
+            let chain = node.replica.wait_until(|x| Some(x.epoch) > stored_epoch);
+            let block = chain.await.get_latest();
+            let (file, epoch) = (self.clone(), block.header().epoch);
+            let store_epoch = async {
+                node.store.clone().persist_finalized(block).await?;
+                run_blocking(move || file.raise_epoch(epoch)).await
+            };
+            match store_epoch.await {
+                Ok(()) => stored_epoch = Some(epoch),
+                Err(error) => {
+                    tracing::error!(%error, epoch, "cannot store the latest epoch in state_dir");
+                    tokio::time::sleep(WRITE_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+}
