@@ -289,10 +289,17 @@ impl CompiledQuery {
         self.head_digest
     }
 
-    /// The digest of everything but the units that the final proof depends on. It omits the
+    /// The digest that binds the final proof to its network, table and plan. It omits the
     /// table's version, so a proof stays valid while rows are appended outside its time range.
     pub fn context(&self) -> Digest {
         self.context
+    }
+
+    /// Equal digests imply equal statements over equal units. A cache that skips the comparison of
+    /// statements must use this, since [`Self::context`] does not determine the circuit.
+    pub fn compute_statement_key(&self) -> Digest {
+        let content = (self.circuit_digest, self.context, self.is_joined_query);
+        Digest::hash_value("tallyhouse/statement-key/v5", &content)
     }
 
     /// As [`Self::manifest_query`], for other columns. A statement that lacks one is refused.

@@ -23,9 +23,8 @@ pub struct Subtree {
 pub struct PlanHistory {
     /// The table's version.
     pub version: u64,
-    /// The [`context`](tallyhouse_verifier::CompiledQuery::context) and the `plan_id` for which `roots`
-    /// were valid.
-    pub context: (Digest, Digest),
+    /// The [key](tallyhouse_verifier::CompiledQuery::compute_statement_key) for which `roots` were valid.
+    pub statement_key: Digest,
     /// The inputs of the final step.
     pub roots: Vec<Subtree>,
     /// For the content of each unit that the final step scanned, how many final steps have.
@@ -115,7 +114,7 @@ impl PlanHistory {
     ) -> Option<Arc<PieceUnits>> {
         let current = (piece.units.iter()).map(|unit| Some(units[find_unit(units, unit)?].clone()));
         let current: Vec<_> = current.collect::<Option<_>>()?;
-        if self.context == (query.context, query.plan_id)
+        if self.statement_key == query.compiled.compute_statement_key()
             && (current.iter().zip(&piece.units)).all(|(new, old)| new.views == old.views)
         {
             return Some(piece.clone());

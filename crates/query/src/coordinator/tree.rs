@@ -2,10 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{
-    FutureExt,
-    future::{BoxFuture, pending, ready, try_join_all},
-};
+use futures::future::{BoxFuture, pending, ready, try_join_all};
 use parking_lot::Mutex;
 use tallyhouse_circuit::{MergeStatement, VerifiedPiece};
 use tallyhouse_ledger::{Unit, UnitId};
@@ -13,6 +10,7 @@ use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_runtime::{Consumer, Reservation};
 use tallyhouse_witness::{MergeStatementExt, PieceSecret, TreeStorage};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     assembly::ProvedAnswer,
@@ -40,6 +38,8 @@ const CELL_TIME: Duration = Duration::from_nanos(25);
 const FIXED_MERGE_TIME: Duration = Duration::from_millis(15);
 /// A merge adds about 12 KB and 2 ms for each new client, so it must save more than that.
 const MIN_MERGE_GAIN: Duration = Duration::from_millis(3);
+
+type PartsFuture<T> = BoxFuture<'static, Result<T, RpcError>>;
 
 /// The state of one answer while it is proved.
 pub struct TreeProver {
@@ -151,7 +151,7 @@ impl QueryService {
             };
             let history = PlanHistory {
                 version,
-                context: (query.context, query.plan_id),
+                statement_key: query.compiled.compute_statement_key(),
                 roots: roots.clone(),
                 scan_counts: plan.scan.units.iter().map(count_scans).collect(),
                 row_cost: Some(plan.row_cost),
@@ -207,12 +207,23 @@ impl TreeProver {
         nodes
     }
 
-    fn share_pieces(
+    /// Splits `task`, and passes its parts to `process_parts`. Those can be split again, so they run in
+    /// a Tokio task of their own: the depth of the stack must not follow the number of splits.
+    async fn run_parts<T: Send + 'static>(
         self: &Arc<Self>,
-        tasks: Vec<Arc<PieceTask>>,
-    ) -> BoxFuture<'_, Result<Vec<Subtree>, RpcError>> {
-        let pieces = try_join_all(tasks.into_iter().map(|task| self.share_piece(task)));
-        async { Ok(pieces.await?.concat()) }.boxed()
+        task: Arc<PieceTask>,
+        process_parts: fn(Arc<Self>, Vec<Arc<PieceTask>>) -> PartsFuture<T>,
+    ) -> Result<T, RpcError> {
+        let parts = self.run_planning(move |x| x.service.split_task(&task, x.row_cost));
+        let processing = tokio::spawn(process_parts(self.clone(), parts.await?));
+        (AbortOnDropHandle::new(processing).await).map_err(RpcError::internal)?
+    }
+
+    fn share_pieces(self: Arc<Self>, tasks: Vec<Arc<PieceTask>>) -> PartsFuture<Vec<Subtree>> {
+        Box::pin(async move {
+            let pieces = try_join_all(tasks.into_iter().map(|task| self.share_piece(task)));
+            Ok(pieces.await?.concat())
+        })
     }
 
     /// Concurrent answers, such as those of adjacent versions, wait for one proof of `task`.
@@ -279,26 +290,21 @@ impl TreeProver {
 
     /// Waits until workers have cached `tasks`, whose outputs they withhold until the claim. It fails
     /// only with a retryable error.
-    fn prepare_pieces(
-        self: &Arc<Self>,
-        mut tasks: Vec<Arc<PieceTask>>,
-    ) -> BoxFuture<'_, Result<(), RpcError>> {
-        let service = &self.service;
-        tasks.retain(|task| !service.checked_pieces.has_key(&task.cache_key));
-        let prepare_piece = move |task: Arc<PieceTask>| async move {
-            let prepare_parts = async {
-                let task = task.clone();
-                let parts = self.run_planning(move |x| x.service.split_task(&task, x.row_cost));
-                self.prepare_pieces(parts.await?).await
-            };
-            let result = tokio::select! {
-                result = self.obtain_whole_or_parts(&task, drop, prepare_parts) => result,
-                error = self.abandon_late_shards(&task) => Err(error),
-            };
-            (result.err().filter(RpcError::is_retryable)).map_or(Ok(()), Err)
+    fn prepare_pieces(self: Arc<Self>, mut tasks: Vec<Arc<PieceTask>>) -> PartsFuture<()> {
+        tasks.retain(|task| !self.service.checked_pieces.has_key(&task.cache_key));
+        Box::pin(async move {
+            let pieces = try_join_all(tasks.into_iter().map(|task| self.prepare_piece(task)));
+            pieces.await.map(drop)
+        })
+    }
+
+    async fn prepare_piece(self: &Arc<Self>, task: Arc<PieceTask>) -> Result<(), RpcError> {
+        let prepare_parts = self.run_parts(task.clone(), Self::prepare_pieces);
+        let result = tokio::select! {
+            result = self.obtain_whole_or_parts(&task, drop, prepare_parts) => result,
+            error = self.abandon_late_shards(&task) => Err(error),
         };
-        let pieces = try_join_all(tasks.into_iter().map(prepare_piece));
-        async { pieces.await.map(drop) }.boxed()
+        (result.err().filter(RpcError::is_retryable)).map_or(Ok(()), Err)
     }
 
     /// Returns only if `task` reads a shard and is late. All of a shard's few holders may be faulty, so
@@ -327,11 +333,7 @@ impl TreeProver {
                 use_count: 0,
             }]
         };
-        let obtain_parts = async {
-            let task = task.clone();
-            let parts = self.run_planning(move |x| x.service.split_task(&task, x.row_cost));
-            self.share_pieces(parts.await?).await
-        };
+        let obtain_parts = self.run_parts(task.clone(), Self::share_pieces);
         let leaves = match service.checked_pieces.get_value(&task.cache_key) {
             Some(checked) => to_leaf(checked),
             None => (self.obtain_whole_or_parts(&task, to_leaf, obtain_parts)).await?,

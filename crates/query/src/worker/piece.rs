@@ -81,7 +81,7 @@ impl PieceTask {
     /// Returns the task with a key that covers every input of its statements, and so is not shared
     /// with other plans.
     pub fn with_exclusive_key(&self) -> Arc<Self> {
-        let content = (self.cache_key, self.query.plan_id, self.query.context);
+        let content = (self.cache_key, self.query.compiled.compute_statement_key());
         Arc::new(Self {
             cache_key: Digest::hash_value("tallyhouse/exclusive-piece-key/v3", &content),
             ..self.clone()
