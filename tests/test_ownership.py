@@ -31,6 +31,8 @@ def test_undrop_restores_rows_views_and_grants(network: Network) -> None:
     owner.run_sql("DROP TABLE pooled")
     dropped = [row for row in owner.query_rows("SHOW DROPPED TABLES") if row[0] == "pooled"]
     assert [row[2] for row in dropped] == [2, 0]
+    error = owner.run_sql("PURGE TABLE pooled", expected_code=2).stderr
+    assert f"one of {dropped[1][1]}, {dropped[0][1]}," in error
     owner.run_sql(f"UNDROP TABLE pooled WITH (table_id = {dropped[0][1]}); PURGE TABLE pooled")
     assert "no dropped table" in owner.run_sql("PURGE TABLE pooled", expected_code=2).stderr
     writer.run_sql(insert)

@@ -17,6 +17,8 @@ use crate::{
     tables::UNKNOWN_TABLE_SQLSTATE,
 };
 
+const AMBIGUOUS_TABLE_SQLSTATE: &str = "42P09";
+
 pub(super) fn check_recovery_format(header: &Header, feature: &str) -> Result<(), ClientError> {
     match header.get_rules().has_table_recovery {
         true => Ok(()),
@@ -99,11 +101,17 @@ impl Client {
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let (header, tables) = self.select_dropped_tables(selector, deadline).await?;
-        let operations = Vec::from_iter(
-            tables
-                .into_iter()
-                .map(|table| Operation::PurgeTable { table }),
-        );
+        let [table] = tables[..] else {
+            let ids = Vec::from_iter(tables.iter().map(TableId::to_string));
+            return Err(ClientError::invalid(format!(
+                "{} dropped tables have the name {:?}, so none was deleted; select one WITH (table_id = N), where N is one of {}, newest first",
+                ids.len(),
+                selector.name.name,
+                ids.join(", ")
+            ))
+            .with_sqlstate(AMBIGUOUS_TABLE_SQLSTATE));
+        };
+        let operations = vec![Operation::PurgeTable { table }];
         let scope = StatementScope::Name(&selector.name.name);
         self.execute_operations(header, scope, operations, deadline)
             .await?;
