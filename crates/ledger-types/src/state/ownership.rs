@@ -5,7 +5,7 @@ use tallyhouse_primitives::Identity;
 
 use crate::{MILLISECONDS_PER_DAY, TableName};
 
-/// How long the state keeps a dropped table that has no `drop_delay`, unless it is evicted.
+/// How long the state keeps a dropped table at least, unless it is evicted or purged.
 pub const DEFAULT_RECOVERY_PERIOD_MS: u64 = MILLISECONDS_PER_DAY;
 pub const MAX_DROP_DELAY_MS: u64 = 365 * MILLISECONDS_PER_DAY;
 /// The limit on one key's dropped tables without a `drop_delay`.

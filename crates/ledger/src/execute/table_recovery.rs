@@ -38,11 +38,15 @@ impl State {
 }
 
 impl Executor {
-    /// Returns the time until which a `drop_delay` would protect the table after a drop in this block.
-    fn compute_protection_end_ms(&self, definition: &TableDefinition) -> Option<u64> {
+    /// Returns the time until which a `drop_delay` protects the table after a drop at `dropped_at_ms`, unless
+    /// that time has passed.
+    fn compute_protection_end_ms(
+        &self,
+        definition: &TableDefinition,
+        dropped_at_ms: u64,
+    ) -> Option<u64> {
         let ownership = definition.alterations.ownership;
-        let end_ms = self
-            .timestamp_ms
+        let end_ms = dropped_at_ms
             .saturating_add(ownership.drop_delay_ms)
             .max(ownership.min_deletion_time_ms);
         (end_ms > self.timestamp_ms).then_some(end_ms)
@@ -56,7 +60,7 @@ impl Executor {
     ) -> Result<(), Rejection> {
         let (table, definition) = self.find_owned_table(signer, name)?;
         check_limit("drop_delay in ms", drop_delay_ms, MAX_DROP_DELAY_MS)?;
-        let end_ms = self.compute_protection_end_ms(&definition);
+        let end_ms = self.compute_protection_end_ms(&definition, self.timestamp_ms);
         self.update_ownership(table, |ownership| {
             ownership.min_deletion_time_ms = end_ms.unwrap_or(0);
             ownership.drop_delay_ms = drop_delay_ms;
@@ -69,12 +73,15 @@ impl Executor {
         table: TableId,
     ) -> Result<(), Rejection> {
         let definition = self.check_owner(owner, table)?;
-        let protection_end_ms = self.compute_protection_end_ms(&definition);
+        let protection_end_ms = self.compute_protection_end_ms(&definition, self.timestamp_ms);
+        let default_end_ms = self.timestamp_ms.saturating_add(DEFAULT_RECOVERY_PERIOD_MS);
         let recoverable = RecoverableTable {
             name: definition.name.clone(),
             dropped_at_ms: self.timestamp_ms,
-            deletion_time_ms: protection_end_ms
-                .unwrap_or(self.timestamp_ms.saturating_add(DEFAULT_RECOVERY_PERIOD_MS)),
+            deletion_time_ms: match protection_end_ms {
+                Some(end_ms) if !self.get_rules().has_minimum_recovery_period => end_ms,
+                end_ms => default_end_ms.max(end_ms.unwrap_or(0)),
+            },
             refunded_deposit: protection_end_ms
                 .is_none()
                 .then(|| self.release_deposit(owner, table)),
@@ -111,28 +118,29 @@ impl Executor {
 
     pub(super) fn drop_table(&mut self, owner: Identity, table: TableId) -> Result<(), Rejection> {
         let definition = self.check_owner(owner, table)?;
-        self.check_unprotected(self.compute_protection_end_ms(&definition))?;
+        self.check_unprotected(self.compute_protection_end_ms(&definition, self.timestamp_ms))?;
         self.delete_table(table)
     }
 
     pub(super) fn purge_table(&mut self, owner: Identity, table: TableId) -> Result<(), Rejection> {
-        self.load_owned_definition(owner, table)?;
+        let definition = self.load_owned_definition(owner, table)?;
         let recoverable = self
             .state
             .find_recoverable_table(table)
             .ok_or(Rejection::UnknownTable(table))?;
-        let is_protected = recoverable.refunded_deposit.is_none();
-        self.check_unprotected(is_protected.then_some(recoverable.deletion_time_ms))?;
+        self.check_unprotected(
+            self.compute_protection_end_ms(&definition, recoverable.dropped_at_ms),
+        )?;
         self.delete_table(table)
     }
 
     fn check_unprotected(&self, protection_end_ms: Option<u64>) -> Result<(), Rejection> {
         match protection_end_ms {
-            Some(end_ms) if end_ms > self.timestamp_ms => Err(reject_input(format!(
+            Some(end_ms) => Err(reject_input(format!(
                 "the table's drop_delay prevents its deletion for another {} s",
                 (end_ms - self.timestamp_ms).div_ceil(1_000)
             ))),
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 

@@ -165,6 +165,25 @@ fn a_drop_delay_survives_its_removal_an_empty_balance_and_a_snapshot() {
 }
 
 #[test]
+fn a_drop_delay_that_ends_within_a_day_does_not_shorten_the_recovery() {
+    let mut fixture = Fixture::new();
+    let table = fixture.table;
+    fixture.set_drop_delay(0, 1).unwrap();
+    fixture.set_drop_delay(0, 0).unwrap();
+    fixture.advance_time(MILLISECONDS_PER_DAY - 60_000);
+    fixture.execute_as_owner(SoftDropTable { table }).unwrap();
+    assert_error!(
+        fixture.execute_as_owner(PurgeTable { table }),
+        Rejection::InvalidInput(_)
+    );
+    fixture.advance_time(MILLISECONDS_PER_DAY - 60_000);
+    assert!(!fixture.chain.state.is_table_dropped(table));
+    let (balance, deposit, _) = fixture.get_holdings(0);
+    fixture.execute_as_owner(PurgeTable { table }).unwrap();
+    assert_eq!(fixture.get_holdings(0), (balance + deposit, 0, 0));
+}
+
+#[test]
 fn dropped_tables_are_bounded_by_their_count_and_by_unspent_deposits() {
     let mut fixture = Fixture::new();
     let (balance, deposit, _) = fixture.get_holdings(0);
