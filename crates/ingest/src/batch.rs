@@ -153,8 +153,8 @@ pub(crate) fn verify_batch(
         LaneId::Stream(_) | LaneId::Late | LaneId::Bulk(_) => {
             verify_new_rows(&table, dictionaries, batch)
         }
-        LaneId::Retraction(cohort) => {
-            verify_mutation(chain, state, (&table, dictionaries), cohort, batch)
+        LaneId::Retraction(index) => {
+            verify_mutation(chain, state, (&table, dictionaries), index, batch)
         }
         LaneId::Generation(_) | LaneId::Revision(_) => {
             return Err(Rejection::UnknownLane(lane).into());
@@ -172,21 +172,10 @@ pub(crate) fn verify_batch(
     let batch = (rows.and_then(check_days)).map_err(|reason| {
         RpcError::invalid(format!("batch {} is invalid: {reason}", info.sequence))
     })?;
-    if lane.is_retraction()
-        && find_first_day(&table, &batch) < state.get_first_retractable_day(table.id, lane)
-    {
+    if !state.can_retract_days(table.id, &batch.first_days) {
         return Err(Rejection::RowRetracted.into());
     }
     Ok(batch)
-}
-
-/// Returns the earliest day of the rows of `batch`, not counting its revisions.
-pub(crate) fn find_first_day(table: &Table, batch: &BatchRows) -> i32 {
-    let layout = Layout::new(&table.definition.schema);
-    (batch
-        .rows
-        .compute_day_range(&layout, 0..batch.rows.row_count))
-    .first
 }
 
 fn verify_new_rows(
@@ -206,6 +195,7 @@ fn verify_new_rows(
         labels: vec![label; rows.row_count * usize::from(table.definition.is_mutable)],
         rows,
         revisions: None,
+        first_days: Default::default(),
     })
 }
 
@@ -214,7 +204,7 @@ fn verify_mutation(
     chain: &Chain,
     state: &State,
     (table, dictionaries): (&Table, &Dictionaries),
-    cohort: u16,
+    lane_index: u16,
     batch: &Batch,
 ) -> Result<BatchRows, String> {
     let (info, geometry) = (&batch.info, state.genesis().geometry());
@@ -229,7 +219,7 @@ fn verify_mutation(
     chain
         .verify_header(&mutation.certified)
         .map_err(|x| x.to_string())?;
-    let mut batch = mutation.verify_rows(geometry, (table, dictionaries), cohort, info)?;
+    let mut batch = mutation.verify_rows(geometry, (table, dictionaries), lane_index, info)?;
     if let Some(rows) = batch.revisions.take_if(|_| info.upsert.is_some()) {
         batch.revisions = Some(check_writer(
             rows,

@@ -31,7 +31,7 @@ pub struct RowRoot {
     /// The root of a Merkle tree over the salted rows.
     pub digest: Digest,
     pub row_count: u32,
-    /// The index of the retraction lane for these rows.
+    /// It selects the [retraction lane](Retention::get_lane_index) of these rows.
     pub cohort: u16,
     /// The union of the [`Unit::days`] of the segment.
     pub days: DayRange,
@@ -41,7 +41,7 @@ pub struct RowRoot {
 ///
 /// # Soundness
 ///
-/// A replica signs retractions only if each is an exact copy of an unexpired row of the lane's cohort, which
+/// A replica signs retractions only if each is an exact copy of an unexpired row of the lane's cohorts, which
 /// the batch's signer may delete, and which no earlier row of the lane retracts.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkMutations {
@@ -118,7 +118,10 @@ impl LaneId {
     /// Returns the lane that orders the upserts of a table with `retention`.
     pub fn for_upserts(retention: Option<&Retention>) -> Self {
         let cohort = retention.and_then(Retention::get_current_cohort);
-        Self::Retraction(cohort.map_or(0, |(id, _)| id as u16))
+        Self::Retraction(Retention::get_lane_index(
+            retention,
+            cohort.map_or(0, |(id, _)| id),
+        ))
     }
 
     /// Returns the lane whose chunks extend this one.

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
-    BatchInfo, CertifiedHeader, DayCounts, LaneId, StateProof, StateReader, Table, UNDATED_DAY,
+    BatchInfo, CertifiedHeader, DayCounts, LaneId, Retention, StateProof, StateReader, Table,
+    UNDATED_DAY,
 };
 use tallyhouse_primitives::{Geometry, Identity, IntSlice, codec};
-use tallyhouse_schema::{Dictionaries, EncodedRows, Layout, TableSchema, Value};
+use tallyhouse_schema::{CohortId, Dictionaries, EncodedRows, Layout, TableSchema, Value};
 
 use crate::{
     RowLabel, RowProof, clear_dropped_columns, concatenate_vectors, get_max_packed_rows,
@@ -39,6 +40,8 @@ pub struct BatchRows {
     /// One for each row if the table is mutable, and otherwise none.
     pub labels: Vec<RowLabel>,
     pub revisions: Option<EncodedRows>,
+    /// The earliest day of the retracted rows of each cohort.
+    pub first_days: BTreeMap<CohortId, i32>,
 }
 
 impl Mutation {
@@ -67,18 +70,18 @@ impl Mutation {
             .ok_or("its rows have more vectors than its vector_count".into())
     }
 
-    /// Checks that the parts are saved rows of `cohort`, that each revision is a valid row with the same
-    /// writer as the row that it replaces, and that both are as many as `info` says.
+    /// Checks that the parts are saved rows that the lane with `lane_index` retracts, that each revision is
+    /// a valid row with the same writer as the row that it replaces, and that both are as many as `info` says.
     ///
     /// # Soundness
     ///
     /// The caller verifies `certified`, and checks that the signer may retract the rows, and that none is
-    /// retracted twice, and the writer of new rows. It limits `info.row_count` with [`get_max_packed_rows`].
+    /// expired or retracted twice, and the writer of new rows. It limits `info.row_count` with [`get_max_packed_rows`].
     pub fn verify_rows(
         self,
         geometry: Geometry,
         (table, dictionaries): (&Table, &Dictionaries),
-        cohort: u16,
+        lane_index: u16,
         info: &BatchInfo,
     ) -> Result<BatchRows, String> {
         let row_count = info.count_lane_rows() as usize;
@@ -90,7 +93,8 @@ impl Mutation {
         let roots = self.roots.verify(&self.certified.header, |state| {
             Vec::from_iter(self.parts.iter().map(|x| state.get_row_root(x.segment)))
         });
-        let mut parts = Vec::new();
+        let (mut parts, mut first_days, layout) =
+            (Vec::new(), BTreeMap::new(), Layout::new(schema));
         for (part, root) in self
             .parts
             .into_iter()
@@ -98,15 +102,22 @@ impl Mutation {
         {
             let segment = part.segment;
             let root = (root.filter(|x| {
-                x.cohort == cohort && segment.table == table.id && !segment.lane.is_retraction()
+                Retention::get_lane_index(table.head.retention.as_ref(), x.cohort.into())
+                    == lane_index
+                    && segment.table == table.id
+                    && !segment.lane.is_retraction()
             }))
             .ok_or_else(|| {
                 format!(
                     "segment {segment} has no rows that lane {} can retract",
-                    LaneId::Retraction(cohort)
+                    LaneId::Retraction(lane_index)
                 )
             })?;
-            parts.push(part.verify_rows(geometry, &root, schema, dictionaries)?);
+            let part = part.verify_rows(geometry, &root, schema, dictionaries)?;
+            let days = part.rows.compute_day_range(&layout, 0..part.rows.row_count);
+            let first_day = first_days.entry(root.cohort.into()).or_insert(days.first);
+            *first_day = days.first.min(*first_day);
+            parts.push(part);
         }
         let join_parts = |vector: usize| {
             concatenate_vectors(&Vec::from_iter(
@@ -121,13 +132,12 @@ impl Mutation {
         let revisions = (self.revisions)
             .map(|x| unpack_rows(&x, info.row_count as usize, schema, dictionaries));
         let mut batch = BatchRows {
+            first_days,
             labels: labels.collect(),
             revisions: revisions.transpose()?,
             rows: EncodedRows {
                 row_count,
-                vectors: (0..Layout::new(schema).vector_count())
-                    .map(join_parts)
-                    .collect(),
+                vectors: (0..layout.vector_count()).map(join_parts).collect(),
                 long_texts: parts.into_iter().flat_map(|x| x.rows.long_texts).collect(),
             },
         };

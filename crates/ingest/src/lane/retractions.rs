@@ -13,11 +13,11 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::{Identity, Level};
 use tallyhouse_rpc::RpcError;
+use tallyhouse_schema::CohortId;
 use tallyhouse_storage::{BatchRows, RowLabel, list_writer_codes};
 
 use super::ActiveLane;
 use crate::{
-    batch::find_first_day,
     node::{Node, convert_storage_error},
     repair::{Purpose, download_units},
 };
@@ -30,8 +30,8 @@ pub(super) struct Retractions {
     key_versions: BTreeSet<(Identity, u64)>,
     /// At least the number of writers of those rows.
     writer_count: usize,
-    /// The earliest day of the rows of a batch.
-    pub first_day: i32,
+    /// The [`BatchRows::first_days`] of a batch.
+    first_days: BTreeMap<CohortId, i32>,
 }
 
 /// The saved retractions of the lanes of which this node is a candidate. They are rebuilt from the
@@ -87,7 +87,7 @@ impl Retractions {
         let rows = batch.revisions.as_ref().unwrap_or(&batch.rows);
         let writer_count = list_writer_codes(rows, &table.definition.schema).len();
         let mut retractions = Self {
-            first_day: find_first_day(&table, batch),
+            first_days: batch.first_days.clone(),
             ..Self::new(&batch.labels, writer_count)?
         };
         retractions.add_key_version(info)?;
@@ -224,7 +224,6 @@ impl ActiveLane {
         }
         let is_current = saved.row_count == lane.row_count;
         if is_current {
-            let first_day = state.get_first_retractable_day(lane.table, lane.id);
             let is_outdated = |(writer, version): &(Identity, u64)| {
                 *version
                     < state
@@ -233,7 +232,7 @@ impl ActiveLane {
                         .version
             };
             self.shared.lock().queue.remove_conflicts(|x| {
-                x.first_day >= first_day
+                state.can_retract_days(lane.table, &x.first_days)
                     && x.ids.is_disjoint(&saved.ids)
                     && !x.key_versions.iter().any(is_outdated)
             });

@@ -3,9 +3,10 @@
 //! Each change of a table's `retention_days` starts a cohort, and no segment has rows of two cohorts.
 //! A row is live from its cohort's `first_day` on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::codec::Extension;
 use tallyhouse_schema::{CohortId, ColumnDays, DayRange};
 
 pub const MILLISECONDS_PER_DAY: u64 = 86_400_000;
@@ -23,6 +24,15 @@ pub fn get_utc_day(timestamp_ms: u64) -> i32 {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
+    /// The index of the one retraction lane of a table with a primary key, once that has had two cohorts.
+    ///
+    /// # Soundness
+    ///
+    /// The lane's rows join the current cohort, so a retraction can be in a later cohort than its row. All
+    /// cohorts have the same `retention_days`, and none has a later `first_day` than an earlier one. So the
+    /// retraction of a live row expires together with it.
+    #[serde(with = "Extension::<5>")]
+    pub shared_lane_index: Option<u16>,
     /// The cohort of new rows, which is the last, and the earlier ones that have stored rows.
     pub cohorts: BTreeMap<CohortId, Cohort>,
     /// An expired row of cohort 0 counts until its unit is removed, because its day is unknown.
@@ -66,6 +76,7 @@ impl Retention {
             stored_row_count: row_count,
         };
         Self {
+            shared_lane_index: None,
             cohorts: BTreeMap::from([(0, cohort)]),
             live_row_count: row_count,
             change_count: row_count,
@@ -84,6 +95,31 @@ impl Retention {
     /// Returns the cohort of new rows.
     pub fn get_current_cohort(&self) -> Option<(CohortId, Cohort)> {
         self.cohorts.last_key_value().map(|(id, x)| (*id, *x))
+    }
+
+    pub fn is_live(&self, cohort: CohortId, day: i32) -> bool {
+        (self.cohorts.get(&cohort)).is_some_and(|x| day >= x.first_day)
+    }
+
+    /// Returns the index of the lane that retracts the rows of `cohort`.
+    pub fn get_lane_index(retention: Option<&Self>, cohort: CohortId) -> u16 {
+        (retention.and_then(|x| x.shared_lane_index)).unwrap_or(cohort as u16)
+    }
+
+    /// Returns the indexes of the retraction lanes of a mutable table.
+    pub fn list_lane_indexes(retention: Option<&Self>) -> BTreeSet<u16> {
+        let cohorts = retention.map_or(vec![0], |x| x.cohorts.keys().copied().collect());
+        BTreeSet::from_iter(
+            cohorts
+                .into_iter()
+                .map(|id| Self::get_lane_index(retention, id)),
+        )
+    }
+
+    /// Returns the cohort of new rows of the retraction lane and the revision lane with `index`.
+    pub fn get_lane_cohort(retention: Option<&Self>, index: u16) -> CohortId {
+        let shared = retention.filter(|x| x.shared_lane_index == Some(index));
+        (shared.and_then(Self::get_current_cohort)).map_or(index.into(), |(id, _)| id)
     }
 
     pub fn count_stored_rows(&self) -> u64 {

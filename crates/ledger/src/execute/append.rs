@@ -5,8 +5,8 @@ use tallyhouse_schema::CohortId;
 
 use super::{Executor, expiry::is_expired, runs::number_stream_segment};
 use crate::{
-    BatchInfo, Certificate, ChunkHeader, Lane, LaneId, Rejection, Revenue, SESSION_RETENTION_MS,
-    Session, StateReader, TableId, Unit, ViewBackfill, ViewId,
+    BatchInfo, Certificate, ChunkHeader, Lane, LaneId, Rejection, Retention, Revenue,
+    SESSION_RETENTION_MS, Session, StateReader, TableId, Unit, ViewBackfill, ViewId,
     state::entry::{Contributions, Holders, Lanes, Revenues, RunAllocators, Sessions},
 };
 
@@ -65,7 +65,10 @@ impl Executor {
         chunk.check_shape(geometry, self.state.get_content(table)?.vector_count.into())?;
         let mut revenue = self.load_revenue(table)?;
         let (cohort, live_counts) = match chunk.lane {
-            LaneId::Retraction(cohort) => (cohort.into(), vec![0; chunk.batches.len()]),
+            LaneId::Retraction(index) => (
+                Retention::get_lane_cohort(self.state.get_retention(table), index),
+                vec![0; chunk.batches.len()],
+            ),
             LaneId::Stream(_) | LaneId::Late | LaneId::Bulk(_) => self.add_cohort_rows(chunk)?,
             LaneId::Generation(_) | LaneId::Revision(_) => {
                 return Err(Rejection::UnknownLane(chunk.lane));

@@ -36,14 +36,20 @@ impl Executor {
             lane.row_count = (segment.index + 1) << geometry.row_bits(Level::Segment);
             lane.epoch += 1;
             lane.complaints.clear();
-            if let LaneId::Revision(cohort) = lane.id
-                && let Some(mut ordering) = state.find_lane(table, LaneId::Retraction(cohort))
-            {
-                ordering.epoch += 1;
-                ordering.complaints.clear();
-                state.put::<Lanes>(table, ordering.id, ordering);
+            let id = lane.id;
+            state.put::<Lanes>(table, id, lane);
+            if let LaneId::Revision(index) = id {
+                self.end_lane_epoch(table, LaneId::Retraction(index));
             }
-            state.put::<Lanes>(table, lane.id, lane);
+        }
+    }
+
+    /// Voids the unsaved chunks of lane `id`.
+    pub(super) fn end_lane_epoch(&mut self, table: TableId, id: LaneId) {
+        if let Some(mut lane) = self.state.find_lane(table, id) {
+            lane.epoch += 1;
+            lane.complaints.clear();
+            self.state.put::<Lanes>(table, id, lane);
         }
     }
 }

@@ -1,13 +1,16 @@
 //! Expires rows as the chain's day advances, and removes their units, a bounded number in each block.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyhouse_primitives::Identity;
 use tallyhouse_schema::CohortId;
 
 use super::Executor;
 use crate::{
-    Rejection, Retention, State, StateReader, TableId, Unit, WriterRows, get_utc_day,
+    LaneId, Rejection, Retention, State, StateReader, TableId, Unit, WriterRows, get_utc_day,
     state::{
         entry::{
             CohortWriters, Collection, Contributions, Holders, PendingExpiries, Revenues, RowRoots,
@@ -87,9 +90,19 @@ impl Executor {
         };
         let (mut retention, today) = (previous.clone(), get_utc_day(self.timestamp_ms));
         self.apply_consents(table, &mut retention);
-        for cohort in retention.cohorts.values_mut() {
-            if let Some(retention_days) = cohort.retention_days {
-                cohort.first_day = cohort.first_day.max(today - i32::from(retention_days));
+        let mut lane_indexes = BTreeSet::new();
+        for (id, cohort) in &mut retention.cohorts {
+            if let Some(retention_days) = cohort.retention_days
+                && cohort.first_day < today - i32::from(retention_days)
+            {
+                cohort.first_day = today - i32::from(retention_days);
+                lane_indexes.insert(Retention::get_lane_index(Some(&previous), *id));
+            }
+        }
+        // A signed chunk may retract a row that expires now, and its revision would revive the row.
+        if self.get_rules().has_expiry_epochs && self.state.is_mutable(table) {
+            for index in lane_indexes {
+                self.end_lane_epoch(table, LaneId::Retraction(index));
             }
         }
         if retention.get_current_cohort() != previous.get_current_cohort() {

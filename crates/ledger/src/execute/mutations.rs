@@ -61,14 +61,10 @@ impl State {
         }
     }
 
-    /// Returns the first day of the rows that `lane` may retract. Candidates forget earlier retractions.
-    pub fn get_first_retractable_day(&self, table: TableId, lane: LaneId) -> i32 {
-        match (lane, self.get_retention(table)) {
-            (LaneId::Retraction(cohort), Some(retention)) => {
-                (retention.cohorts.get(&cohort.into())).map_or(i32::MAX, |x| x.first_day)
-            }
-            _ => i32::MIN,
-        }
+    /// Returns whether rows with these `first_days` are unexpired. Candidates forget earlier retractions.
+    pub fn can_retract_days(&self, table: TableId, first_days: &BTreeMap<CohortId, i32>) -> bool {
+        (self.get_retention(table))
+            .is_none_or(|x| first_days.iter().all(|(id, day)| x.is_live(*id, *day)))
     }
 
     /// Returns whether `node` needs `segment` in order to sign the chunks of a retraction lane.
@@ -79,13 +75,9 @@ impl State {
 
     /// Returns the retraction lane and the revision lane of each cohort, if `table` is mutable.
     pub fn list_mutation_lanes(&self, table: TableId) -> Vec<LaneId> {
-        let cohorts = match self.get_retention(table) {
-            _ if !self.is_mutable(table) => Vec::new(),
-            Some(retention) => retention.cohorts.keys().map(|id| *id as u16).collect(),
-            None => vec![0],
-        };
-        let lanes = cohorts
+        let lanes = Retention::list_lane_indexes(self.get_retention(table))
             .into_iter()
+            .filter(|_| self.is_mutable(table))
             .flat_map(|x| [LaneId::Retraction(x), LaneId::Revision(x)]);
         lanes.collect()
     }
@@ -153,20 +145,38 @@ impl Executor {
                 "the chunk's retracted_counts do not add up to {retracted_count}"
             )));
         }
+        // A writer's consent ends when it has no rows, so the revisions are counted first.
+        let are_revisions_first = self.get_rules().has_persistent_consent;
+        if are_revisions_first {
+            self.save_revisions(chunk, cohort, signers)?;
+        }
         if retracted_count > 0 {
             self.change_live_rows(table, cohort, &mutations.retracted_counts, -1)?;
         }
+        if !are_revisions_first {
+            self.save_revisions(chunk, cohort, signers)?;
+        }
+        Ok(())
+    }
+
+    fn save_revisions(
+        &mut self,
+        chunk: &ChunkHeader,
+        cohort: CohortId,
+        signers: &[NodeId],
+    ) -> Result<(), Rejection> {
+        let table = chunk.table;
+        let retracted_count = chunk.count_rows() * u64::from(chunk.lane.is_retraction());
         let inserted_count = chunk.count_inserted_rows();
-        let Some(revisions) = &mutations.revisions else {
+        let Some(revisions) = chunk.get_revisions() else {
             return check_limit(
                 "the inserted rows of a chunk without revisions",
                 inserted_count,
                 0u64,
             );
         };
-        let lane = self
-            .state
-            .get_lane(table, LaneId::Revision(cohort as u16))?;
+        let index = Retention::get_lane_index(self.state.get_retention(table), cohort);
+        let lane = self.state.get_lane(table, LaneId::Revision(index))?;
         let row_count = sum_writer_counts(&revisions.counts);
         let expected = inserted_count.max(1)..=inserted_count + retracted_count;
         if revisions.first_row != lane.row_count || !expected.contains(&row_count) {

@@ -52,40 +52,89 @@ impl Executor {
             None => self.create_undated_cohort(table)?,
         };
         let current = retention.get_current_cohort();
-        if current.is_some_and(|(_, x)| x.retention_days == Some(retention_days)) {
+        let first_day = get_utc_day(self.timestamp_ms) - i32::from(retention_days);
+        let has_one_lane = self.state.has_primary_key(table)
+            && (retention.shared_lane_index.is_some()
+                || current.is_some_and(|(_, x)| x.saved_row_count > 0));
+        // This also repairs a table whose retention was lengthened in format 4.
+        let has_earlier_days = has_one_lane
+            && self.get_rules().has_keyed_cohorts
+            && current.is_some_and(|(_, x)| first_day < x.first_day);
+        if !has_earlier_days
+            && current.is_some_and(|(_, x)| x.retention_days == Some(retention_days))
+        {
             return Ok(());
         }
-        if self.state.has_primary_key(table) && current.is_some_and(|(_, x)| x.saved_row_count > 0)
-        {
-            return self.change_only_cohort(table, retention, retention_days);
+        let cohort = Cohort {
+            retention_days: Some(retention_days),
+            first_day,
+            saved_row_count: 0,
+            stored_row_count: 0,
+        };
+        if has_one_lane {
+            self.change_all_cohorts(table, &mut retention, retention_days)?;
+            if has_earlier_days && let Some(previous) = current {
+                (retention.shared_lane_index).get_or_insert(previous.0 as u16);
+                let id = previous.0 + 1;
+                check_limit(
+                    "the changes of a mutable table's retention_days",
+                    id,
+                    u16::MAX,
+                )?;
+                self.start_cohort(table, &mut retention, id, cohort)?;
+                self.move_live_rows(table, previous, id);
+            }
+            self.edit_content(table)?.retention = Some(retention);
+            self.schedule_expiry(table);
+            return Ok(());
         }
         retention.cohorts.retain(|_, x| x.saved_row_count > 0);
         for cohort in retention.cohorts.values_mut() {
             cohort.retention_days = cohort.retention_days.map(|x| x.max(retention_days));
         }
-        let cohort = Cohort {
-            retention_days: Some(retention_days),
-            first_day: get_utc_day(self.timestamp_ms) - i32::from(retention_days),
-            saved_row_count: 0,
-            stored_row_count: 0,
-        };
-        (retention.cohorts).insert(current.map_or(1, |(id, _)| id + 1), cohort);
+        let id = current.map_or(1, |(id, _)| id + 1);
+        self.start_cohort(table, &mut retention, id, cohort)?;
+        self.edit_content(table)?.retention = Some(retention);
+        self.schedule_expiry(table);
+        self.create_mutation_lanes(table)
+    }
+
+    fn start_cohort(
+        &mut self,
+        table: TableId,
+        retention: &mut Retention,
+        id: CohortId,
+        cohort: Cohort,
+    ) -> Result<(), Rejection> {
+        retention.cohorts.insert(id, cohort);
         check_limit(
             "the number of retention policies under which the table's rows were saved",
             retention.cohorts.len(),
             MAX_COHORTS,
         )?;
-        self.edit_content(table)?.retention = Some(retention);
         self.close_open_segments(table, |_| true);
-        self.schedule_expiry(table);
-        self.create_mutation_lanes(table)
+        Ok(())
     }
 
-    /// A table with a primary key has one cohort, because one lane must order all of its upserts.
-    fn change_only_cohort(
-        &mut self,
+    /// Counts the live rows of cohort `source` in cohort `target`, where their retractions will be.
+    fn move_live_rows(&mut self, table: TableId, source: (CohortId, Cohort), target: CohortId) {
+        let writers = self.state.iter_cohort_writers(table);
+        let writers = writers.filter(|((id, _), _)| *id == source.0);
+        for (key, mut rows) in Vec::from_iter(writers.map(|(key, rows)| (*key, rows.clone()))) {
+            let live_rows = WriterRows {
+                day_counts: rows.day_counts.split_off(&source.1.first_day),
+                ..rows
+            };
+            self.put_writer_rows(table, key, rows);
+            self.put_writer_rows(table, (target, key.1), live_rows);
+        }
+    }
+
+    /// All rows of a table with a primary key have one retention, because one lane must order its upserts.
+    fn change_all_cohorts(
+        &self,
         table: TableId,
-        mut retention: Retention,
+        retention: &mut Retention,
         retention_days: u16,
     ) -> Result<(), Rejection> {
         for cohort in retention.cohorts.values_mut() {
@@ -100,8 +149,6 @@ impl Executor {
                 )));
             }
         }
-        self.edit_content(table)?.retention = Some(retention);
-        self.schedule_expiry(table);
         Ok(())
     }
 

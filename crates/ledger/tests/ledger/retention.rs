@@ -1,7 +1,9 @@
 //! Expiry, consent, and the size of the state under a steady stream.
 
+use std::collections::BTreeMap;
+
 use tallyhouse_ledger::{testing::*, *};
-use tallyhouse_primitives::{Identity, codec};
+use tallyhouse_primitives::{Digest, Identity, codec};
 use tallyhouse_schema::{DayRange, TableSchema};
 
 use crate::fixture::*;
@@ -25,6 +27,53 @@ impl Fixture {
         let mut fixture = Self::with_dated_table(build_genesis_config(4, 1));
         fixture.set_retention(retention_days);
         fixture
+    }
+
+    /// User 1 has ten rows, which are `age_days` old.
+    fn with_mutable_table(retention_days: u16, age_days: i32) -> Self {
+        let mut fixture = Self::from_config(build_genesis_config(4, 1));
+        let mut columns = Vec::from(build_schema());
+        (columns[0].holds_writer, columns[1].is_nullable) = (true, false);
+        let operation = Operation::CreateMutableTable {
+            name: "dated".into(),
+            replication: Default::default(),
+            schema: TableSchema::new(columns).unwrap(),
+        };
+        fixture.execute_as_owner(operation).unwrap();
+        fixture.table = TableId(fixture.table.0 + 1);
+        fixture.add_grant(Grantee::Public, Grant::Insert);
+        fixture.set_retention(retention_days);
+        let batch = fixture.build_batch(get_identity(1), 10);
+        let mut chunk = fixture.build_aged_chunk(STREAM, batch, age_days);
+        chunk.mutations = Some(Box::new(ChunkMutations {
+            row_roots: vec![Digest::default()],
+            ..ChunkMutations::default()
+        }));
+        fixture.commit_chunk(chunk).unwrap();
+        fixture
+    }
+
+    /// Returns an update that moves the rows of [`Self::with_mutable_table`] to today.
+    fn build_update(&mut self, age_days: i32) -> ChunkHeader {
+        let today = get_utc_day(self.chain.next_timestamp_ms);
+        let count_rows = |day| BTreeMap::from([(get_identity(1), DayCounts::from([(day, 10)]))]);
+        let batch = self.build_batch(get_identity(1), 10);
+        let revisions = Revisions {
+            first_row: 0,
+            counts: count_rows(today),
+            units: (self.build_aged_chunk(LaneId::Revision(1), batch, 0)).units,
+            row_roots: vec![Digest::default()],
+        };
+        ChunkHeader {
+            mutations: Some(Box::new(ChunkMutations {
+                inserted_count: 0,
+                row_roots: vec![Digest::default()],
+                retracted_counts: count_rows(today - age_days),
+                revisions: Some(revisions),
+            })),
+            day_counts: Vec::new(),
+            ..self.build_aged_chunk(LaneId::Retraction(1), batch, age_days)
+        }
     }
 
     pub fn set_retention(&mut self, retention_days: u16) {
@@ -230,4 +279,28 @@ fn the_state_stays_flat_over_ten_retention_periods() {
         .iter()
         .try_fold(initial, |state, block| state.apply_block(block)))
     .unwrap();
+}
+
+#[test]
+fn an_update_that_was_signed_before_its_rows_expired_is_void() {
+    let mut fixture = Fixture::with_mutable_table(5, 5);
+    let update = fixture.build_update(5);
+    fixture.set_retention(4);
+    fixture.give_consent(1, 4);
+    assert_eq!(fixture.count_live_rows(), [0, 0]);
+    assert_error!(fixture.commit_chunk(update), Rejection::WrongEpoch { .. });
+    assert_eq!(fixture.count_live_rows(), [0, 0]);
+}
+
+#[test]
+fn an_update_of_all_of_a_writers_rows_keeps_its_consent() {
+    let mut fixture = Fixture::with_mutable_table(90, 5);
+    fixture.set_retention(30);
+    fixture.give_consent(1, 60);
+    let update = fixture.build_update(5);
+    fixture.commit_chunk(update).unwrap();
+    let writers = fixture.chain.state.list_cohort_writers(fixture.table);
+    let consents = Vec::from_iter(writers.iter().map(|(_, rows)| rows.consented_days));
+    assert_eq!(consents, [Some(60)]);
+    assert_eq!(fixture.count_live_rows(), [10, 0]);
 }
