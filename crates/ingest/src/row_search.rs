@@ -12,7 +12,10 @@ use tallyhouse_rpc::{
 use tallyhouse_runtime::Consumer;
 use tallyhouse_storage::RowSearch;
 
-use crate::node::{Node, convert_storage_error};
+use crate::{
+    node::{Node, convert_storage_error},
+    repair::{Purpose, download_units},
+};
 
 /// One call evaluates this many nodes of its filter, or the filter on one page.
 const MAX_EVALUATED_NODES: u32 = 1 << 26;
@@ -36,7 +39,16 @@ pub(crate) async fn handle_row_request(
         .await?
         .state
         .clone();
-    state.check_mutation_privilege(request.message.segment.table, request.signer)?;
+    let segment = request.message.segment;
+    state.check_mutation_privilege(segment.table, request.signer)?;
+    if node.is_misbehaving(Misbehavior::StallRowSearch) {
+        std::future::pending::<()>().await;
+    }
+    // A client needs `f + 1` answers, and `f` faults leave only two of a segment's holders.
+    if state.is_mutation_candidate(segment, expected) {
+        let units = state.list_segment_units(segment);
+        download_units(&node, segment.table, &units, Purpose::Append).await?;
+    }
     let memory = &node.context.memory;
     let byte_count = SEARCH_BYTES.min(memory.get_limit(Consumer::BulkIngest));
     let (owner, permit) = (

@@ -54,6 +54,8 @@ pub enum Misbehavior {
     SubtractLiveRows,
     /// Ingest: tells a DELETE or UPDATE that no row matches.
     HideRows,
+    /// Ingest: never answers a search for rows.
+    StallRowSearch,
 }
 
 impl FromStr for Misbehavior {

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use tallyhouse_ledger::{RowId, RowRoot, SegmentId};
+use tallyhouse_ledger::{
+    LaneId, ProvenState, Retention, RowId, RowRoot, SegmentId, StateQuery, StateReader, Table,
+};
 use tallyhouse_plan::Expr;
-use tallyhouse_primitives::{Geometry, NodeId, codec};
+use tallyhouse_primitives::{Geometry, Identity, NodeId, codec};
 use tallyhouse_rpc::messages::mutation::{FindRows, RowRequest};
 use tallyhouse_schema::Layout;
 use tallyhouse_storage::{RowProof, VerifiedRows};
@@ -34,6 +36,33 @@ pub(crate) struct RowFilter {
     pub first_offset: u32,
     /// The ascending offsets of the matching rows, if they are known. A holder must return exactly those.
     pub offsets: Option<Arc<[u32]>>,
+}
+
+/// Returns the queries whose proof [`list_segments`] reads.
+pub(crate) fn build_segment_queries(table: &Table, requester: Identity) -> Vec<StateQuery> {
+    let indexes = Retention::list_lane_indexes(table.head.retention.as_ref());
+    let table = table.id;
+    let lanes = indexes.into_iter().map(|index| StateQuery::Lane {
+        table,
+        lane: LaneId::Retraction(index),
+    });
+    Vec::from_iter(lanes.chain([StateQuery::Mutation { table, requester }]))
+}
+
+/// Returns the segments of `table`. Those of retractions and revisions also list the `2f + 2` candidates of
+/// their lane, which download them on request, so that `f` faults leave `f + 1` clusters to answer.
+pub(crate) fn list_segments(state: &ProvenState<'_>, table: &Table) -> Vec<Segment> {
+    let mut segments = state.list_row_roots(table.id);
+    for (segment, _, nodes) in &mut segments {
+        let lane = segment.lane.get_ordering_lane();
+        if lane.is_retraction()
+            && let Some(mut lane) = state.find_lane(table.id, lane)
+        {
+            lane.candidates.retain(|node| !nodes.contains(node));
+            nodes.extend(lane.candidates);
+        }
+    }
+    segments
 }
 
 pub(crate) fn count_rows(parts: &[VerifiedRows]) -> u64 {
@@ -68,15 +97,14 @@ impl RowFilter {
             .verify_rows(geometry, root, schema, &self.table.dictionaries)
             .map_err(ClientError::verification)?;
         let (layout, rows) = (Layout::new(schema), &part.rows);
-        let cohort =
-            (table.head.retention.as_ref()).and_then(|x| x.cohorts.get(&root.cohort.into()));
-        let expiry = cohort
+        let expiry = (table.head.retention.as_ref())
             .zip(layout.find_day_vectors())
             .filter(|_| !self.includes_expired);
         let is_match = |row: usize| {
             let read_column = |x| layout.get_column(x)?.read_row(|x| rows.get_vector(x), row);
-            expiry.is_none_or(|(cohort, (days, _))| {
-                rows.get_vector(days).get_padded(row).as_i32() >= cohort.first_day
+            expiry.is_none_or(|(retention, (days, _))| {
+                let day = rows.get_vector(days).get_padded(row).as_i32();
+                retention.is_live(root.cohort.into(), day)
             }) && self.load_id.is_none_or(|id| id == part.labels[row].load_id)
                 && self.predicate.evaluate(&read_column) == 1
         };

@@ -1,9 +1,16 @@
 //! `DELETE` and `UPDATE`. The statement's rows are selected at one header, and then retracted.
 
 pub(crate) mod holders;
+mod remainder;
 mod search;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use parking_lot::Mutex;
 use tallyhouse_ledger::RowId;
@@ -17,7 +24,7 @@ use tallyhouse_sql::{
 use tallyhouse_storage::VerifiedRows;
 use tokio::time::Instant;
 
-use self::search::RowFinder;
+use self::{holders::RowIds, remainder::FixedSelection, search::RowFinder};
 use crate::{
     Client, ClientError, Response, TableSnapshot,
     query::{Attempt, RemoteCatalog},
@@ -43,8 +50,19 @@ struct MutationCatalog<'a> {
     finder: RowFinder<'a>,
     target: Arc<TableInfo>,
     query: Query,
-    /// The rows that the plans so far have read.
+    /// The plans on the target so far, and the rows that they have read.
+    plans: Mutex<Vec<QueryPlan>>,
     parts: Mutex<Vec<VerifiedRows>>,
+    /// Whether a subquery reads the table that the statement changes.
+    is_self_referencing: AtomicBool,
+}
+
+/// Returns the conditions of `plan` that holders can evaluate.
+fn build_predicate(plan: &QueryPlan, layout: &Layout) -> Expr {
+    let id_column = layout.columns().len() as ColumnIndex;
+    let mut conjuncts = plan.filter.clone().into_conjuncts();
+    conjuncts.retain(|conjunct| !conjunct.list_columns().contains(&id_column));
+    Expr::all(conjuncts)
 }
 
 /// Executes `plan` over `parts`. The column after those of `layout` is the row id.
@@ -73,7 +91,6 @@ impl<'a> MutationCatalog<'a> {
         client: &'a Client,
         remote: Arc<RemoteCatalog<'a>>,
         statement: &MutationStatement,
-        is_retry: bool,
     ) -> Result<Self, ClientError> {
         let (table, info) = remote.open_table(&statement.table).await?;
         if !table.table.definition.is_mutable {
@@ -87,10 +104,52 @@ impl<'a> MutationCatalog<'a> {
         Ok(Self {
             query: statement.to_query(&info.schema)?,
             target: MutationStatement::describe_target(&info)?.into(),
-            finder: RowFinder::open(client.session(), table, statement, is_retry).await?,
+            finder: RowFinder::open(client.session(), table, statement).await?,
             remote,
+            plans: Mutex::default(),
             parts: Mutex::default(),
+            is_self_referencing: AtomicBool::new(false),
         })
+    }
+
+    async fn open_subquery_table(&self, name: &TableName) -> Result<Arc<TableInfo>, ClientError> {
+        let (table, info) = self.remote.open_table(name).await?;
+        // An aggregate grant withholds and perturbs values, which must not decide what is deleted.
+        if info.access != Access::Select {
+            return Err(ClientError::denied(format!(
+                "a subquery of DELETE or UPDATE needs a SELECT grant on {name}"
+            )));
+        }
+        let is_target = table.table.id == self.finder.table.table.id;
+        (self.is_self_referencing).fetch_or(is_target, Ordering::Relaxed);
+        Ok(info)
+    }
+
+    /// Evaluates `statement`. It also returns what a `DELETE` needs if it cannot be evaluated again.
+    async fn select_rows(
+        self,
+        statement: &MutationStatement,
+        bindings: &Bindings,
+    ) -> Result<(SelectedRows, Option<FixedSelection>), ClientError> {
+        let rows = self.query.execute(&self, bindings).await?.rows;
+        let is_fixed = self.is_self_referencing.into_inner() && !statement.is_update();
+        let (plans, revision_count) = (self.plans.into_inner(), self.finder.count_revisions());
+        let mut selected = SelectedRows {
+            table: self.finder.table,
+            evidence: self.finder.evidence,
+            parts: self.parts.into_inner(),
+            values: BTreeMap::new(),
+        };
+        let statement = statement.clone();
+        let convert = move || {
+            let schema = &selected.table.table.definition.schema;
+            selected.values = (rows.iter())
+                .map(|row| statement.convert_row(schema, row))
+                .collect::<Result<_, _>>()?;
+            let fixed = is_fixed.then(|| FixedSelection::new(&selected, &plans, revision_count));
+            Ok((selected, fixed))
+        };
+        self.remote.run_blocking(convert).await?
     }
 }
 
@@ -100,14 +159,19 @@ impl Catalog for MutationCatalog<'_> {
     async fn get_table(&self, name: &TableName) -> Result<Arc<TableInfo>, ClientError> {
         match MutationStatement::is_target(name) {
             true => Ok(self.target.clone()),
-            false => self.remote.get_table(name).await,
+            false => self.open_subquery_table(name).await,
         }
     }
 
     async fn get_relation(&self, name: &TableName) -> Result<NamedRelation, ClientError> {
         match MutationStatement::is_target(name) {
             true => Ok(NamedRelation::Table(self.target.clone())),
-            false => self.remote.get_relation(name).await,
+            false => match self.remote.get_relation(name).await? {
+                NamedRelation::Table(_) => {
+                    (self.open_subquery_table(name).await).map(NamedRelation::Table)
+                }
+                view @ NamedRelation::View(_) => Ok(view),
+            },
         }
     }
 
@@ -128,12 +192,7 @@ impl Catalog for MutationCatalog<'_> {
         plan: &QueryPlan,
     ) -> Result<Arc<PlanOutput>, ClientError> {
         if !MutationStatement::is_target(name) {
-            // An aggregate grant withholds and perturbs values, which must not decide what is deleted.
-            if self.remote.get_table(name).await?.access != Access::Select {
-                return Err(ClientError::denied(format!(
-                    "a subquery of DELETE or UPDATE needs a SELECT grant on {name}"
-                )));
-            }
+            self.open_subquery_table(name).await?;
             return self.remote.execute_plan(name, plan).await;
         }
         if plan.outer.is_some() {
@@ -142,12 +201,10 @@ impl Catalog for MutationCatalog<'_> {
             ));
         }
         let layout = Layout::new(&self.finder.table.table.definition.schema);
-        let id_column = layout.columns().len() as ColumnIndex;
-        let mut conjuncts = plan.filter.clone().into_conjuncts();
-        conjuncts.retain(|conjunct| !conjunct.list_columns().contains(&id_column));
+        self.plans.lock().push(plan.clone());
         let parts = self
             .finder
-            .find_live_rows(&self.remote, Expr::all(conjuncts))
+            .find_live_rows(&self.remote, build_predicate(plan, &layout))
             .await?;
         let plan = plan.clone();
         let (output, parts) = self
@@ -166,7 +223,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<Description, ClientError> {
         let describe = |remote: Arc<RemoteCatalog<'a>>| async move {
-            let catalog = MutationCatalog::open(self, remote, statement, false).await?;
+            let catalog = MutationCatalog::open(self, remote, statement).await?;
             catalog.query.describe(&catalog, declared_types).await
         };
         let (mut description, _) =
@@ -175,36 +232,28 @@ impl Client {
         Ok(description)
     }
 
-    /// Selects the rows in a state that is newer than this call.
+    /// Selects the rows in a state that is newer than this call: those of `statement`, or else what
+    /// remains of `fixed`.
     async fn select_rows<'a>(
         &'a self,
         statement: &MutationStatement,
         bindings: &Bindings,
-        is_retry: bool,
+        fixed: Option<&FixedSelection>,
         deadline: Instant,
-    ) -> Result<SelectedRows, ClientError> {
+    ) -> Result<(SelectedRows, Option<FixedSelection>), ClientError> {
         let mut attempt = Attempt::new(self)?;
         let write_height = attempt.minimum.height;
         attempt.minimum = self.session().find_current_minimum(deadline).await;
         attempt.minimum.height = attempt.minimum.height.max(write_height);
         let select = |remote: Arc<RemoteCatalog<'a>>| async move {
-            let catalog = MutationCatalog::open(self, remote, statement, is_retry).await?;
-            let rows = catalog.query.execute(&catalog, bindings).await?.rows;
-            let (statement, definition) = (
-                statement.clone(),
-                catalog.finder.table.table.definition.clone(),
-            );
-            let convert = move || {
-                (rows.iter())
-                    .map(|row| statement.convert_row(&definition.schema, row))
-                    .collect::<Result<_, _>>()
-            };
-            Ok(SelectedRows {
-                values: catalog.run_blocking(convert).await??,
-                table: catalog.finder.table,
-                evidence: catalog.finder.evidence,
-                parts: catalog.parts.into_inner(),
-            })
+            let catalog = MutationCatalog::open(self, remote, statement).await?;
+            match fixed {
+                None => catalog.select_rows(statement, bindings).await,
+                Some(fixed) => {
+                    let search = fixed.find_remainder(catalog.finder, &catalog.remote);
+                    search.await.map(|(rows, fixed)| (rows, Some(fixed)))
+                }
+            }
         };
         Ok(self.evaluate_at_header(attempt, deadline, select).await?.0)
     }
@@ -215,51 +264,56 @@ impl Client {
         bindings: &Bindings,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let (mut saved_count, mut is_retry) = (0, false);
-        let mut error = loop {
-            let result = match self
-                .select_rows(statement, bindings, is_retry, deadline)
-                .await
-            {
-                Ok(rows) => {
-                    save_mutation(
-                        self.session(),
-                        rows,
-                        statement.is_update(),
-                        deadline,
-                        &mut saved_count,
-                    )
-                    .await
-                }
-                Err(error) => Err(error),
+        let (is_update, mut saved_count) = (statement.is_update(), 0);
+        let mut fixed: Option<FixedSelection> = None;
+        let result = loop {
+            // Until a batch is saved, no state has the statement's own deletions.
+            let earlier = fixed.as_ref().filter(|_| saved_count > 0);
+            let rows;
+            (rows, fixed) = match (self.select_rows(statement, bindings, earlier, deadline)).await {
+                Ok(selection) => selection,
+                Err(error) => break Err(error),
             };
+            let mut saved_ids = RowIds::default();
+            let result =
+                save_mutation(self.session(), rows, is_update, deadline, &mut saved_ids).await;
+            saved_count += saved_ids.len() as u64;
             match result {
-                Ok(()) => {
-                    return Ok(Response::Command {
-                        tag: if statement.is_update() {
-                            "UPDATE"
-                        } else {
-                            "DELETE"
-                        },
-                        row_count: Some(saved_count),
-                        notice: None,
-                    });
-                }
-                Err(error) if error.cause != Some(ErrorCause::RowRetracted) => break error,
-                // A refusal proves nothing, so a second batch could update the rows twice.
-                Err(error) if statement.is_update() => {
-                    break error.with_sqlstate(SERIALIZATION_FAILURE_SQLSTATE);
-                }
-                Err(_) => is_retry = true,
+                Err(error) if error.cause == Some(ErrorCause::RowRetracted) => match &mut fixed {
+                    // A refusal proves nothing, so a second batch could update the rows twice.
+                    _ if is_update => {
+                        break Err(error.with_sqlstate(SERIALIZATION_FAILURE_SQLSTATE));
+                    }
+                    Some(fixed) => fixed.remove_rows(&saved_ids),
+                    None => {}
+                },
+                result => break result,
             }
         };
-        match (statement.is_update(), error.has_unconfirmed_rows) {
+        let check_selection = |()| {
+            fixed
+                .as_ref()
+                .map_or(Ok(()), FixedSelection::check_complete)
+        };
+        let Err(mut error) = result.and_then(check_selection) else {
+            return Ok(Response::Command {
+                tag: if is_update { "UPDATE" } else { "DELETE" },
+                row_count: Some(saved_count),
+                notice: None,
+            });
+        };
+        match (is_update, error.has_unconfirmed_rows) {
             (_, false) if saved_count == 0 => {}
             (true, _) => error.message += "; all or none of the rows may be updated",
             (false, _) => {
-                error.message += &format!(
-                    "; at least {saved_count} rows were deleted, and the same statement deletes the rest"
-                );
+                let advice = match fixed {
+                    Some(_) => {
+                        "the same statement can now select other rows, because a subquery reads the table"
+                    }
+                    None => "the same statement deletes the rest",
+                };
+                error.message +=
+                    &format!("; at least {saved_count} rows were deleted, and {advice}");
                 error.has_unconfirmed_rows = true;
             }
         }

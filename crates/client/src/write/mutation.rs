@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tallyhouse_ledger::{LaneId, MAX_RETRACTED_WRITERS, RowId, SessionId, StateReader};
+use tallyhouse_ledger::{LaneId, MAX_RETRACTED_WRITERS, Retention, RowId, SessionId, StateReader};
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::messages::state::StateEvidence;
 use tallyhouse_schema::{RowBatch, Value};
@@ -19,7 +19,10 @@ use super::{
     retention::count_expired_rows,
     sender::BatchSender,
 };
-use crate::{ClientError, Session, mutation::SelectedRows};
+use crate::{
+    ClientError, Session,
+    mutation::{SelectedRows, holders::RowIds},
+};
 
 /// Leaves room in a batch for the revisions.
 const MAX_RETRACTION_BYTES: usize = MAX_BATCH_BYTES / 2;
@@ -30,7 +33,7 @@ const MAX_TIMEOUT_MS: u128 = 86_400_000;
 /// The retractions of one batch.
 #[derive(Default)]
 struct RetractionBatch {
-    cohort: u16,
+    lane_index: u16,
     parts: Vec<RowProof>,
     ids: Vec<RowId>,
     byte_count: usize,
@@ -55,24 +58,25 @@ fn cut_batches(
     });
     let mut remaining = foldhash::HashSet::from_iter(selected.values.keys().copied());
     let mut batches = Vec::<RetractionBatch>::new();
+    let retention = encoder.table.head.retention.as_ref();
     for part in parts {
         let Some(part) = part.select_rows(|id| remaining.contains(&id), encoder.schema()) else {
             continue;
         };
         part.ids.iter().for_each(|id| _ = remaining.remove(id));
-        let (cohort, byte_count) = (
-            roots[&part.proof.segment].cohort,
+        let (lane_index, byte_count) = (
+            Retention::get_lane_index(retention, roots[&part.proof.segment].cohort.into()),
             codec::encode(&part.proof).len(),
         );
         let writers = list_writer_codes(&part.rows, encoder.schema());
         let has_capacity = |batch: &mut RetractionBatch| {
-            batch.cohort == cohort
+            batch.lane_index == lane_index
                 && batch.ids.len() + part.ids.len() <= encoder.max_batch_rows
                 && batch.byte_count + byte_count <= MAX_RETRACTION_BYTES
                 && batch.writers.union(&writers).count() <= MAX_RETRACTED_WRITERS
         };
         let mut batch = batches.pop_if(has_capacity).unwrap_or_default();
-        batch.cohort = cohort;
+        batch.lane_index = lane_index;
         batch.byte_count += byte_count;
         batch.writers.extend(writers);
         batch.ids.extend(part.ids);
@@ -99,7 +103,7 @@ pub(super) fn build_mutation(
 /// Packs the new values of `ids`, and registers those that the dictionaries lack.
 async fn pack_revisions(
     encoder: &Arc<TableEncoder>,
-    cohort: u16,
+    lane_index: u16,
     ids: &[RowId],
     values: &mut BTreeMap<RowId, Vec<Value>>,
 ) -> Result<Bytes, ClientError> {
@@ -107,10 +111,11 @@ async fn pack_revisions(
         encoder.schema().columns().len(),
         ids.iter().filter_map(|id| values.remove(id)),
     );
-    // The rows stay in their cohort, which need not be that of new rows.
+    // The cohort of the lane need not be that of new rows.
     let mut table = encoder.table.clone();
     if let Some(retention) = &mut table.head.retention {
-        retention.cohorts.retain(|id, _| *id == u32::from(cohort));
+        let cohort = Retention::get_lane_cohort(Some(retention), lane_index);
+        retention.cohorts.retain(|id, _| *id == cohort);
     }
     let now_ms = encoder.client.clock().now_ms();
     let expired_count = count_expired_rows(&table, encoder.schema(), &rows, now_ms)
@@ -135,14 +140,14 @@ async fn pack_revisions(
     Ok(encoder.register_and_finalize(draft).await?.rows)
 }
 
-/// Returns once a verified state has all changes. It adds the rows of each saved batch to `saved_count`,
+/// Returns once a verified state has all changes. It adds the rows of each saved batch to `saved_ids`,
 /// also if another batch fails.
 pub(crate) async fn save_mutation(
     session: &Arc<Session>,
     mut selected: SelectedRows,
     is_update: bool,
     deadline: Instant,
-    saved_count: &mut u64,
+    saved_ids: &mut RowIds,
 ) -> Result<(), ClientError> {
     let timeout = deadline.saturating_duration_since(Instant::now());
     let encoder = TableEncoder::new(
@@ -160,7 +165,7 @@ pub(crate) async fn save_mutation(
     let batches = batches?;
     // Nobody could tell which rows an interrupted update has changed.
     if let ([first, second, ..], true) = (&batches[..], is_update) {
-        return Err(ClientError::invalid(match first.cohort == second.cohort {
+        return Err(ClientError::invalid(match first.lane_index == second.lane_index {
             true => format!(
                 "the UPDATE has {row_count} rows, and one atomic batch has at most {} rows and {} MiB; narrow its condition, or delete the rows and load them again",
                 encoder.max_batch_rows, MAX_RETRACTION_BYTES >> 20
@@ -174,11 +179,14 @@ pub(crate) async fn save_mutation(
     let (mut senders, mut outcomes) = (BTreeMap::new(), Vec::new());
     let permits = Arc::new(Semaphore::new(batches.len()));
     for RetractionBatch {
-        cohort, parts, ids, ..
+        lane_index,
+        parts,
+        ids,
+        ..
     } in batches
     {
         let revisions = match is_update {
-            true => Some(pack_revisions(&encoder, cohort, &ids, &mut selected.values).await?),
+            true => Some(pack_revisions(&encoder, lane_index, &ids, &mut selected.values).await?),
             false => None,
         };
         let mutation = build_mutation(&selected.evidence, parts, revisions);
@@ -195,20 +203,20 @@ pub(crate) async fn save_mutation(
                 batch.rows.len()
             )));
         }
-        let sender = senders.entry(cohort).or_insert_with(|| {
-            let id = SessionId::for_mutations(cohort, is_update, expires_at_ms, rand::random());
-            BatchSender::start(encoder.build_sender_config(LaneId::Retraction(cohort), id))
+        let sender = senders.entry(lane_index).or_insert_with(|| {
+            let id = SessionId::for_mutations(lane_index, is_update, expires_at_ms, rand::random());
+            BatchSender::start(encoder.build_sender_config(LaneId::Retraction(lane_index), id))
         });
         let permit = permits
             .clone()
             .try_acquire_owned()
             .expect("each batch has a permit");
-        outcomes.push(sender.send_batch_until(batch, permit, deadline));
+        outcomes.push((ids, sender.send_batch_until(batch, permit, deadline)));
     }
     let mut result = Ok(());
-    for outcome in outcomes {
+    for (ids, outcome) in outcomes {
         match outcome.await {
-            Ok(receipt) => *saved_count += u64::from(receipt.row_count),
+            Ok(_) => saved_ids.extend(ids),
             Err(failure) => {
                 result = result.and(Err(ClientError {
                     has_unconfirmed_rows: failure.is_unconfirmed,

@@ -1,10 +1,13 @@
 //! What a table's retention means for the rows of a write.
 
-use tallyhouse_ledger::{Retention, Table};
+use tallyhouse_ledger::{Retention, Table, get_utc_day};
 use tallyhouse_schema::{BatchError, RowBatch, TableSchema, Value};
 
+/// By how much the chain's day can start earlier than the client's.
+const MAX_CLOCK_LAG_MS: u64 = 60_000;
+
 /// Returns how many of `rows`, which have the columns of `schema`, are already expired in `table`.
-/// Fails if one lies too far after `timestamp_ms`.
+/// Fails if one lies too far after `timestamp_ms`, or would expire within the table's `retention_days`.
 pub fn count_expired_rows(
     table: &Table,
     schema: &TableSchema,
@@ -15,17 +18,25 @@ pub fn count_expired_rows(
     let Some(((_, cohort), (index, column))) = cohort.zip(schema.find_time_column()) else {
         return Ok(0);
     };
+    // Before format 5, a longer retention did not lower the first day of a table with a primary key.
+    let uncovered_days = (cohort.retention_days.filter(|_| schema.has_primary_key())).map(|days| {
+        get_utc_day(timestamp_ms + MAX_CLOCK_LAG_MS) - i32::from(days)..cohort.first_day
+    });
+    let check_day = |day| {
+        match &uncovered_days {
+        Some(days) if days.contains(&day) => Err("the row is within retention_days, but would expire at once, because the retention was lengthened before format 5; upgrade the network, and then SET (retention_days) again".into()),
+        _ => Retention::check_new_day(day, timestamp_ms),
+    }
+    };
     let mut expired_count = 0;
     for (row, value) in (rows.columns.get(usize::from(index)).into_iter().flatten()).enumerate() {
         if let Value::Integer(ticks) = value
             && let Some(day) = column.data_type.convert_to_day(*ticks)
         {
-            Retention::check_new_day(day, timestamp_ms).map_err(|reason| {
-                BatchError::InvalidValue {
-                    row,
-                    column: column.name.clone(),
-                    reason,
-                }
+            check_day(day).map_err(|reason| BatchError::InvalidValue {
+                row,
+                column: column.name.clone(),
+                reason,
             })?;
             expired_count += u64::from(day < cohort.first_day);
         }

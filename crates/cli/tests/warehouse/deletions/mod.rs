@@ -1,6 +1,7 @@
 //! `DELETE` and `UPDATE`, compared with tables that have only ever had the live rows.
 
 mod forgeries;
+mod selection;
 mod upserts;
 
 use std::ops::Range;

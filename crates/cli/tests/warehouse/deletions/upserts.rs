@@ -1,7 +1,7 @@
 //! Tables with a primary key.
 
 use futures::future::join_all;
-use tallyhouse_client::{KeyedWriter, OnConflict, retry_until};
+use tallyhouse_client::{KeyedWriter, OnConflict, TableSnapshot, retry_until};
 use tallyhouse_ledger::{LaneId, SessionId, UpsertInfo, build_session_id};
 use tallyhouse_rpc::{
     Misbehavior,
@@ -39,6 +39,42 @@ impl MutableFixture {
         ])
         .await;
         this
+    }
+
+    fn sign_again(&self, table: &TableSnapshot, mut batch: Batch) -> Batch {
+        let session = self.writer.session();
+        batch.signature = Batch::sign_info(
+            session.key(),
+            session.genesis().network_id(),
+            table.table.id,
+            &batch.info,
+        );
+        batch
+    }
+
+    /// Returns the writer's batch of one row.
+    fn sign_upsert(
+        &self,
+        table: &TableSnapshot,
+        mutation: &Mutation,
+        key_version: u64,
+        replaced_count: u32,
+    ) -> Batch {
+        let mut batch = self.sign_mutation(table, WRITER, mutation, true);
+        let info = &mut batch.info;
+        info.session = SessionId::for_upserts(
+            LaneId::Retraction(0),
+            info.session.expires_at_ms,
+            info.session.nonce,
+        );
+        (info.row_count, info.upsert) = (
+            1,
+            Some(UpsertInfo {
+                key_version,
+                replaced_count,
+            }),
+        );
+        self.sign_again(table, batch)
     }
 
     fn replace_expected_rows(&mut self, rows: impl IntoIterator<Item = Row>) {
@@ -201,31 +237,8 @@ async fn candidates_sign_one_upsert_for_each_key_version() {
         ..insertion.clone()
     };
     let session = this.writer.session();
-    let sign_again = |mut batch: Batch| {
-        batch.signature = Batch::sign_info(
-            session.key(),
-            session.genesis().network_id(),
-            table.table.id,
-            &batch.info,
-        );
-        batch
-    };
     let sign_upsert = |mutation, key_version, replaced_count| {
-        let mut batch = this.sign_mutation(&table, WRITER, mutation, true);
-        let info = &mut batch.info;
-        info.session = SessionId::for_upserts(
-            LaneId::Retraction(0),
-            info.session.expires_at_ms,
-            info.session.nonce,
-        );
-        (info.row_count, info.upsert) = (
-            1,
-            Some(UpsertInfo {
-                key_version,
-                replaced_count,
-            }),
-        );
-        sign_again(batch)
+        this.sign_upsert(&table, mutation, key_version, replaced_count)
     };
     for (batch, message) in [
         (sign_upsert(&insertion, 0, 0), "key version 0"),
@@ -249,7 +262,7 @@ async fn candidates_sign_one_upsert_for_each_key_version() {
             table: table.table.id,
             lane: LaneId::Late,
             min_height: table.header().height,
-            batches: vec![sign_again(batch.clone())],
+            batches: vec![this.sign_again(&table, batch.clone())],
         };
         let node = this.fixture.network.list_nodes()[0];
         let submit = || async { Ok(session.pool().call(node, &request, TIMEOUT).await?) };
@@ -295,4 +308,97 @@ async fn a_shorter_retention_needs_consent_and_frees_expired_keys() {
     assert_eq!(run_mutation(&this.writer, sql).await, Ok(1));
     this.rows.retain(|x| x.id >= 199);
     this.check_row_counts().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upsert_that_changes_nothing_voids_an_unconfirmed_one() {
+    let mut this = MutableFixture::start_with_key("").await;
+    this.insert_rows(0..10, WRITER).await;
+    let table = this.fixture.read_table(&this.writer).await;
+    let found = this.find_rows(&this.writer, LaneId::Revision(0), 5).await;
+    let mut update = found.unwrap();
+    update.revisions = Some(change_value(&table, &update, 3, 9));
+    let name = this.fixture.get_table_name();
+    let writer = KeyedWriter::open(this.writer.session(), &name, TIMEOUT);
+    let writer = writer.await.unwrap();
+
+    let write = writer.save_rows(build_batch(&this.rows), OnConflict::ReplaceChanged);
+    assert_eq!(write.await.unwrap().skipped_row_count, 10);
+    this.fixture.read_table(&this.writer).await;
+    let late_batch = this.sign_upsert(&table, &update, 1, 1);
+    this.assert_chunk_refused(vec![late_batch], "key version 1")
+        .await;
+
+    let sql = format_insert(7, 1, "ON CONFLICT (id) DO UPDATE SET dwell = 1 WHERE false");
+    assert_eq!(run_mutation(&this.writer, &sql).await, Ok(0));
+    let late_batch = this.sign_upsert(&table, &update, 2, 1);
+    this.assert_chunk_refused(vec![late_batch], "key version 2")
+        .await;
+    this.compare_with_twin().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_longer_retention_keeps_older_new_rows_and_revives_none() {
+    let base_day = Clock::default().now_ms() / MILLISECONDS_PER_DAY + 1;
+    let format_option =
+        |expired_days| format!("retention_days = {}", base_day - FIRST_DAY - expired_days);
+    let format_change = |days| format!("ALTER TABLE calls SET ({})", format_option(days));
+    let mut this = MutableFixture::start_with_key(&format!(", {}", format_option(6))).await;
+    this.set_day(base_day);
+    let name = this.fixture.get_table_name();
+    let writer = KeyedWriter::open(this.writer.session(), &name, TIMEOUT);
+    let writer = writer.await.unwrap();
+    let save_rows = async |ids: Range<i64>, on_conflict| {
+        let write = writer.save_rows(build_batch(&create_rows(ids, WRITER)), on_conflict);
+        write.await.unwrap().expired_row_count
+    };
+    // A day has 100 rows.
+    assert_eq!(save_rows(0..1_000, OnConflict::Fail).await, 600);
+    this.run_statements(&[&format_change(4)]).await;
+    this.fixture.read_table(&this.writer).await;
+    assert_eq!(save_rows(350..550, OnConflict::Fail).await, 50);
+    this.run_statements(&[&format_change(3), &format_change(1)])
+        .await;
+    this.fixture.read_table(&this.writer).await;
+    assert_eq!(save_rows(100..200, OnConflict::Fail).await, 0);
+    assert_eq!(save_rows(520..650, OnConflict::Replace).await, 0);
+    this.rows = [100..200, 400..1_000]
+        .map(|ids| create_rows(ids, WRITER))
+        .concat();
+
+    // One batch retracts rows of three cohorts.
+    let sql = "UPDATE calls SET dwell = 7 WHERE id % 10 = 0";
+    let set_dwell = |x: Row| {
+        let dwell = Some(7);
+        (x.id % 10 == 0).then_some(Some(Row { dwell, ..x }))
+    };
+    this.mutate_rows(OWNER, sql, set_dwell).await;
+    this.delete_rows(WRITER, "WHERE id % 7 = 0", |x| x.id % 7 == 0)
+        .await;
+    this.compare_with_twin().await;
+
+    this.set_day(base_day + 6);
+    this.rows.retain(|x| x.id >= 700);
+    this.delete_rows(WRITER, "WHERE id % 9 = 0", |x| x.id % 9 == 0)
+        .await;
+    this.compare_with_twin().await;
+    assert_eq!(save_rows(690..701, OnConflict::Fail).await, 10);
+
+    // The notice counts the computed rows, and not those of `VALUES`.
+    for (time, assignment, expected) in [
+        ("2000-01-01", "dwell = 1", None),
+        ("2024-02-01", "arrived_at = '2000-01-01'", Some("1 of")),
+    ] {
+        let sql = format!(
+            "INSERT INTO calls (id, arrived_at) VALUES (802, '{time}') ON CONFLICT (id) DO UPDATE SET {assignment}"
+        );
+        let options = StatementOptions {
+            timeout: TIMEOUT,
+            ..StatementOptions::default()
+        };
+        let Ok(Response::Command { notice, .. }) = this.writer.execute(&sql, &options).await else {
+            panic!("{sql} failed");
+        };
+        assert_eq!(notice.as_ref().map(|x| &x[..4]), expected, "{sql}");
+    }
 }

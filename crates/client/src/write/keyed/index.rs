@@ -6,11 +6,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tallyhouse_ledger::{KeyHistory, Rejection, Retention, RowId, SegmentId};
+use tallyhouse_ledger::{KeyHistory, Rejection, RowId, SegmentId};
 use tallyhouse_plan::{Expr, StepFunction};
 use tallyhouse_primitives::{I256, Level};
 use tallyhouse_rpc::messages::state::StateEvidence;
-use tallyhouse_schema::{RowBatch, Value, encode_text};
+use tallyhouse_schema::{CohortId, RowBatch, Value, encode_text};
 use tallyhouse_storage::VerifiedRows;
 
 use super::rows::{KeyHash, RowDecoder};
@@ -42,20 +42,21 @@ pub(super) struct KeyState {
 struct KeyChange {
     key: KeyHash,
     id: RowId,
+    cohort: CohortId,
     day: i32,
     is_retraction: bool,
 }
 
-/// The id and the day of each live row of one writer. It follows the table's lanes, and is never stored.
+/// The id, cohort and day of each live row of one writer. It follows the table's lanes, and is never stored.
 #[derive(Default)]
 pub(super) struct KeyIndex {
-    entries: foldhash::HashMap<KeyHash, (RowId, i32)>,
+    entries: foldhash::HashMap<KeyHash, (RowId, CohortId, i32)>,
     /// The rows of each segment that `entries` covers.
     row_counts: BTreeMap<SegmentId, u32>,
     /// The [`KeyHistory::saved_row_count`] of those rows.
     saved_row_count: u64,
-    /// No entry has an earlier day.
-    first_day: i32,
+    /// No entry has an earlier day than that of its cohort.
+    first_days: Vec<(CohortId, i32)>,
     /// The work of the searches so far. Once it equals that of reading all rows, the index is built.
     searched_row_count: u64,
 }
@@ -80,7 +81,11 @@ impl KeyState {
                 .fetch_segment(session, segment, cluster_count)
                 .await?;
             let row_count = count_rows(&parts) as usize;
-            run_encoding(row_count, move || list_changes(&filter.table, &parts)).await?
+            let cohort = segment.1.cohort.into();
+            run_encoding(row_count, move || {
+                list_changes(&filter.table, cohort, &parts)
+            })
+            .await?
         };
         let grown = (self.segments.iter())
             .filter(|(id, root, _)| row_counts.get(id) != Some(&root.row_count));
@@ -147,6 +152,7 @@ impl KeyState {
 
 fn list_changes(
     table: &TableSnapshot,
+    cohort: CohortId,
     parts: &[VerifiedRows],
 ) -> Result<Vec<KeyChange>, ClientError> {
     let mut changes = Vec::new();
@@ -156,6 +162,7 @@ fn list_changes(
             changes.push(KeyChange {
                 key: decoder.hash_key(row)?,
                 id: label.source.unwrap_or(*id),
+                cohort,
                 day: decoder.read_day(row),
                 is_retraction: label.source.is_some(),
             });
@@ -214,24 +221,26 @@ impl KeyIndex {
 
     /// `changes` are all that follow `row_counts` in `state`, in any order.
     fn apply_changes(&mut self, state: &KeyState, mut changes: Vec<KeyChange>) {
-        let cohort =
-            (state.table.table.head.retention.as_ref()).and_then(Retention::get_current_cohort);
-        let first_day = cohort.map_or(i32::MIN, |(_, x)| x.first_day);
-        if std::mem::replace(&mut self.first_day, first_day) != first_day {
-            self.entries.retain(|_, (_, day)| *day >= first_day);
+        if let Some(retention) = &state.table.table.head.retention {
+            let first_days = retention.list_first_days();
+            if self.first_days != first_days {
+                (self.entries).retain(|_, (_, cohort, day)| retention.is_live(*cohort, *day));
+                self.first_days = first_days;
+            }
+            changes.retain(|change| retention.is_live(change.cohort, change.day));
         }
-        changes.retain(|change| change.day >= first_day);
         changes.sort_by_key(|change| (change.is_retraction, change.id));
         for KeyChange {
             key,
             id,
+            cohort,
             day,
             is_retraction,
         } in changes
         {
             if !is_retraction {
-                self.entries.insert(key, (id, day));
-            } else if self.entries.get(&key) == Some(&(id, day)) {
+                self.entries.insert(key, (id, cohort, day));
+            } else if self.entries.get(&key).is_some_and(|entry| entry.0 == id) {
                 self.entries.remove(&key);
             }
         }

@@ -3,6 +3,9 @@
 //! Each batch is a compare-and-swap: it names the writer's key version at which its keys were looked up,
 //! retracts the rows that it replaces, and adds the new ones. If another write comes first, the keys are
 //! looked up again. All attempts have the same session and sequence, so at most one of them is saved.
+//!
+//! A saved batch also voids every unconfirmed one. So a write that could replace rows, but changes none,
+//! saves one of them again.
 
 mod index;
 mod queue;
@@ -26,7 +29,7 @@ pub(super) use self::queue::WriteQueue;
 pub use self::rows::OnConflict;
 use self::{
     index::{KeyIndex, KeyState},
-    rows::{Resolution, hash_keys},
+    rows::{Resolution, RowCounts, hash_keys},
 };
 use super::{
     DimensionValues, LoadReport, WriteError,
@@ -37,7 +40,11 @@ use super::{
     sender::BatchSender,
     stream::{SESSION_USE_MS, compute_session_expiry_ms, wait_before_sending},
 };
-use crate::{ClientError, HeaderChoice, Session, retry_until};
+use crate::{
+    ClientError, HeaderChoice, Session,
+    mutation::holders::{build_segment_queries, list_segments},
+    retry_until,
+};
 
 /// Saves rows in a table with a primary key, one batch at a time. Keep it open: it has the key index.
 pub struct KeyedWriter {
@@ -144,9 +151,10 @@ impl KeyedWrite {
         }
     }
 
-    fn record_rows(&mut self, row_count: usize, skipped_count: usize) {
-        self.report.row_count += row_count as u64;
-        self.report.skipped_row_count += skipped_count as u64;
+    fn record_rows(&mut self, counts: RowCounts) {
+        self.report.row_count += counts.row_count as u64;
+        self.report.skipped_row_count += counts.skipped_count as u64;
+        self.report.expired_row_count += counts.expired_count;
         self.unconfirmed = None;
     }
 }
@@ -159,8 +167,8 @@ struct Attempts {
     min_height: u64,
     /// Whether the next state must include every write that has completed.
     needs_barrier: bool,
-    /// For each sent attempt: the mark after it, the rows that it covers, and those that it skips.
-    sent: Vec<(SessionMark, usize, usize)>,
+    /// For each sent attempt: the mark after it, and its effect.
+    sent: Vec<(SessionMark, RowCounts)>,
 }
 
 impl KeyedWriter {
@@ -229,9 +237,9 @@ impl KeyedWriter {
                 .fill_writer_column(rows)
                 .map_err(|x| convert_batch_error(x, 0))?;
         }
-        let expired_count =
-            (rows.validate(encoder.schema())).and_then(|()| encoder.count_expired_rows(rows));
-        write.report.expired_row_count = expired_count.map_err(|x| convert_batch_error(x, 0))?;
+        (rows.validate(encoder.schema()))
+            .and_then(|()| encoder.count_expired_rows(rows))
+            .map_err(|x| convert_batch_error(x, 0))?;
         while write.report.row_count < write.rows.row_count() as u64 {
             let mut state = wait_before_sending(write.get_deadline(), self.state.lock()).await?;
             let now_ms = encoder.client.clock().now_ms();
@@ -294,8 +302,8 @@ impl KeyedWriter {
             }
             // A refusal proves nothing, so only the signed state says what became of earlier attempts.
             let saved = attempts.sent.iter().find(|(mark, ..)| *mark == state.mark);
-            if let Some(&(_, row_count, skipped_count)) = saved {
-                write.record_rows(row_count, skipped_count);
+            if let Some(&(_, counts)) = saved {
+                write.record_rows(counts);
                 return self.record_state(write, &state).await;
             }
             (write.unconfirmed).take_if(|(version, _)| *version < state.history.version);
@@ -305,7 +313,7 @@ impl KeyedWriter {
                 ));
             }
             // Replicas check the rows that a batch replaces, but none that it only reads.
-            writer.expects_skipped_rows = resolution.skipped_count > 0;
+            writer.expects_skipped_rows = resolution.counts.skipped_count > 0;
             if (writer.expects_skipped_rows || resolution.error.is_some())
                 && !is_statement
                 && !attempts.needs_barrier
@@ -313,11 +321,7 @@ impl KeyedWriter {
                 attempts.needs_barrier = true;
                 continue;
             }
-            let Resolution {
-                row_count,
-                skipped_count,
-                ..
-            } = resolution;
+            let counts @ RowCounts { row_count, .. } = resolution.counts;
             if let Some(error) = resolution
                 .error
                 .take()
@@ -327,7 +331,7 @@ impl KeyedWriter {
             }
             let revision_count = resolution.revisions.row_count();
             if revision_count == 0 {
-                write.record_rows(row_count, skipped_count);
+                write.record_rows(counts);
                 return self.record_state(write, &state).await;
             }
             let report_size = |limit: String| {
@@ -362,7 +366,7 @@ impl KeyedWriter {
                 mark.lane,
                 &config.sign_batch(mark.get_tip(), batch.clone()).info,
             )?;
-            attempts.sent.push((mark, row_count, skipped_count));
+            attempts.sent.push((mark, counts));
             let earlier_count = write.unconfirmed.map_or(0, |(_, count)| count);
             write.unconfirmed = Some((state.history.version, row_count.max(earlier_count)));
             let permit = Arc::new(Semaphore::new(1))
@@ -372,7 +376,7 @@ impl KeyedWriter {
                 .send_batch_until(batch, permit, attempts.deadline);
             match outcome.await {
                 Ok(receipt) => {
-                    write.record_rows(row_count, skipped_count);
+                    write.record_rows(counts);
                     write
                         .report
                         .record_state(receipt.height, receipt.head.clone());
@@ -435,18 +439,15 @@ impl KeyedWriter {
         let (table, writer) = (snapshot.table.id, client.identity());
         let lane = LaneId::for_upserts(snapshot.table.head.retention.as_ref());
         let session = SessionId::for_upserts(lane, attempts.expires_at_ms, attempts.nonce);
-        let queries = vec![
-            StateQuery::Mutation {
-                table,
-                requester: writer,
-            },
+        let mut queries = build_segment_queries(&snapshot.table, writer);
+        queries.extend([
             StateQuery::Contribution { table, writer },
             StateQuery::Session {
                 table,
                 writer,
                 session,
             },
-        ];
+        ]);
         let read = client.read_state(
             HeaderChoice::AtHeight(snapshot.header().height),
             queries,
@@ -454,7 +455,7 @@ impl KeyedWriter {
                 let mark = state.get_session(table, writer, session);
                 let history = state.get_contribution(table, writer).key_history;
                 (
-                    state.list_row_roots(table),
+                    list_segments(state, &snapshot.table),
                     history,
                     mark,
                     state.check_privilege(table, writer, Privilege::Update),
@@ -493,8 +494,15 @@ impl KeyedWriter {
             .await?;
         let parts = state.fetch_rows(client, ids).await?;
         let (table, on_conflict) = (state.table.clone(), on_conflict.clone());
+        let can_update = state.update_privilege.is_ok();
         let resolution = run_encoding(keys.len(), move || {
-            on_conflict.resolve_rows((&table, parts), (encoder.schema(), &rows), &keys)
+            on_conflict.resolve_rows(
+                (&table, parts),
+                (encoder.schema(), &rows),
+                &keys,
+                can_update,
+                encoder.client.clock().now_ms(),
+            )
         });
         Ok((state, resolution.await??))
     }

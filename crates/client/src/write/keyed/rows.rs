@@ -11,7 +11,7 @@ use tallyhouse_schema::{
 use tallyhouse_sql::{ConflictAction, Datum, SqlState};
 use tallyhouse_storage::{RowProof, VerifiedRows};
 
-use crate::{ClientError, TableSnapshot};
+use crate::{ClientError, TableSnapshot, write::count_expired_rows};
 
 const UNIQUE_VIOLATION_SQLSTATE: &str = "23505";
 
@@ -54,11 +54,19 @@ pub(super) struct Resolution {
     pub parts: Vec<RowProof>,
     /// The new version of each row of `parts`, and then the rows with new keys.
     pub revisions: RowBatch,
-    /// The number of the write's rows that it covers, and the error of the next one.
-    pub row_count: usize,
+    pub counts: RowCounts,
+    /// The error of the write's next row.
     pub error: Option<ClientError>,
-    /// Those of the rows that have no effect.
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct RowCounts {
+    /// The rows of the write that a resolution covers.
+    pub row_count: usize,
+    /// Those of them that have no effect.
     pub skipped_count: usize,
+    /// The revisions that expire at once.
+    pub expired_count: u64,
 }
 
 fn hash_values<V: std::borrow::Borrow<Value>>(values: impl IntoIterator<Item = V>) -> KeyHash {
@@ -143,6 +151,14 @@ fn format_key(schema: &TableSchema, row: &[Value]) -> String {
 }
 
 impl OnConflict {
+    fn can_replace(&self) -> bool {
+        match self {
+            Self::Fail | Self::SkipEqual => false,
+            Self::Replace | Self::ReplaceChanged => true,
+            Self::Evaluate(action) => matches!(**action, ConflictAction::Update(_)),
+        }
+    }
+
     /// Returns the values that replace `existing`, if any do.
     fn resolve_row(
         &self,
@@ -175,12 +191,14 @@ impl OnConflict {
     }
 
     /// Applies `rows`, which have `keys` and the columns of `schema`, in order and up to the first error.
-    /// `parts` are the live rows of `table` with those keys.
+    /// `parts` are the live rows of `table` with those keys. `can_update` says that the writer has `UPDATE`.
     pub(super) fn resolve_rows(
         &self,
         (table, parts): (&TableSnapshot, Vec<VerifiedRows>),
         (schema, rows): (&TableSchema, &RowBatch),
         keys: &[KeyHash],
+        can_update: bool,
+        now_ms: u64,
     ) -> Result<Resolution, ClientError> {
         let (mut versions, mut indexes) = (Vec::new(), foldhash::HashMap::default());
         for part in &parts {
@@ -215,6 +233,14 @@ impl OnConflict {
             row_count += 1;
             Ok(())
         });
+        // Otherwise a batch of the writer that has timed out could still replace the skipped rows.
+        if can_update
+            && self.can_replace()
+            && !versions.iter().any(|version| version.is_new)
+            && let Some(version) = versions.first_mut()
+        {
+            version.is_new = true;
+        }
         versions.retain(|version| version.is_new);
         let replaced = foldhash::HashSet::from_iter(versions.iter().filter_map(|x| x.id));
         let select_replaced = |part: VerifiedRows| {
@@ -223,15 +249,19 @@ impl OnConflict {
                     .proof,
             )
         };
+        let revisions =
+            RowBatch::from_rows(rows.columns.len(), versions.into_iter().map(|x| x.values));
+        // `DO UPDATE` computes the times of its revisions.
+        let expired_count = count_expired_rows(&table.table, schema, &revisions, now_ms);
         Ok(Resolution {
             parts: parts.into_iter().filter_map(select_replaced).collect(),
-            revisions: RowBatch::from_rows(
-                rows.columns.len(),
-                versions.into_iter().map(|x| x.values),
-            ),
-            row_count,
+            revisions,
+            counts: RowCounts {
+                row_count,
+                skipped_count,
+                expired_count: expired_count.map_err(ClientError::invalid)?,
+            },
             error: result.err(),
-            skipped_count,
         })
     }
 }
