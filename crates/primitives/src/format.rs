@@ -217,5 +217,10 @@ define_format_rules! {
         /// A transaction can save a feed's source mark: what identifies its source, and the offsets that
         /// have no rows.
         has_source_marks,
+        /// A member retires only after attestations of every table's noise secret, not only of those that
+        /// it coordinates.
+        has_complete_noise_handovers,
+        /// A change of the members moves or cancels the start of the next format.
+        has_upgrade_rescheduling,
     }
 }
