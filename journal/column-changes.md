@@ -15,6 +15,6 @@ Adding a column made every writer reload. NULL is 0 in every vector, so an old u
 | The row limit of a batch falls beyond 64 vectors | An earlier writer's full batches are refused | The limit follows the batch's own vectors |
 | A table with one dimension has no allowance | A buyer takes the added dimension as a second unlimited one | `ADD` records the first as claimed |
 
-Writers still send the values of a dropped column if their input has them, and replicas clear them. Clearing them in the client would change the batches of a resumed load.
+Writers [clear a dropped column](bug-dropped-dimension-is-published.md), and so do replicas. [Fields keep their columns](field-binding.md).
 
 A materialized view that is read by name runs its stored text, so renaming one of its columns is refused. Rewriting that text would change its output names, and cannot be checked by the ledger.

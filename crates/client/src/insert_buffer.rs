@@ -1,8 +1,12 @@
 //! Rows of consecutive `INSERT` statements, which are saved together.
+//!
+//! The statements share one look-up of the table. None completes before the buffer is saved, so a second
+//! look-up then finds every `ALTER TABLE` that preceded one of them.
 
 use std::sync::Arc;
 
-use tallyhouse_schema::{RowBatch, Value};
+use tallyhouse_ledger::Rejection;
+use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tallyhouse_sql::{Statement, TableName, parse_statement};
 
 use crate::{
@@ -12,6 +16,8 @@ use crate::{
 
 /// The memory at which a buffer is saved.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
+/// `object_not_in_prerequisite_state`. Drivers repeat no statement after it.
+const CHANGED_COLUMNS_SQLSTATE: &str = "55000";
 
 /// Valid rows that are not saved yet. Dropping the buffer discards them.
 #[derive(Default)]
@@ -19,6 +25,8 @@ pub struct InsertBuffer {
     target: Option<(TableName, Arc<TableWriter>)>,
     rows: RowBatch,
     byte_count: usize,
+    /// Whether a statement had no column list, so that its values depend on the order of the columns.
+    has_positional_rows: bool,
 }
 
 impl InsertBuffer {
@@ -35,9 +43,53 @@ impl InsertBuffer {
     /// Returns once a signed version has the buffered rows. The buffer is empty afterwards, also
     /// after an error, which says which of its rows were saved.
     pub async fn save_rows(&mut self) -> Result<(), WriteError> {
+        let check = match &self.target {
+            Some((_, writer)) if self.get_row_count() > 0 => {
+                (writer.read_current_definition().await)
+                    .and_then(|x| self.check_columns(&writer.table().definition.schema, &x.schema))
+            }
+            _ => Ok(()),
+        };
         let Self { target, rows, .. } = std::mem::take(self);
+        check?;
         if let Some((_, writer)) = target.filter(|_| rows.row_count() > 0) {
             writer.write_rows(rows).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a statement that was bound to the `earlier` schema gives a value another column in `later`.
+    fn check_columns(&self, earlier: &TableSchema, later: &TableSchema) -> Result<(), ClientError> {
+        let has_other_column =
+            earlier
+                .iter_columns()
+                .zip(&self.rows.columns)
+                .any(|((index, column), values)| {
+                    later.find_column(&column.name).is_some_and(|x| x != index)
+                        && values.iter().any(|value| *value != Value::Null)
+                });
+        if has_other_column || self.has_positional_rows && earlier.apply_drops(later) != *earlier {
+            let message = format!(
+                "ALTER TABLE ({}) changed the target columns of {} pipelined INSERT statements; send them again",
+                earlier.describe_changes(later),
+                self.get_row_count()
+            );
+            return Err(ClientError::invalid(message).with_sqlstate(CHANGED_COLUMNS_SQLSTATE));
+        }
+        Ok(())
+    }
+
+    /// Converts the rows to the columns of `writer`, which is a newer one of the same table.
+    fn replace_writer(&mut self, writer: Arc<TableWriter>) -> Result<(), ClientError> {
+        if let Some((name, earlier)) = self.target.clone() {
+            if earlier.table().id != writer.table().id {
+                return Err(Rejection::UnknownTable(earlier.table().id).into());
+            }
+            let schema = &writer.table().definition.schema;
+            self.check_columns(&earlier.table().definition.schema, schema)?;
+            let nulls = vec![Value::Null; self.get_row_count()];
+            self.rows.columns.resize(schema.columns().len(), nulls);
+            self.target = Some((name, writer));
         }
         Ok(())
     }
@@ -60,23 +112,37 @@ impl Client {
             }
             _ => return Ok(false),
         };
-        let writer = match &buffer.target {
-            Some((_, writer)) if buffer.has_space_for(&insert.table) => writer,
+        let (name, bindings) = (
+            resolve_name(&insert.table, self.namespace()),
+            self.create_bindings(options),
+        );
+        let open_writer = || (self.writers).open_writer(self.session(), &name, options.timeout);
+        let bind_row =
+            |writer: &TableWriter| insert.to_batch(&writer.table().definition.schema, &bindings);
+        let (writer, row) = match buffer.target.clone() {
+            Some((_, writer)) if buffer.has_space_for(&insert.table) => match bind_row(&writer) {
+                Ok(row) => (writer, row),
+                // The statement may be valid in columns that have changed since the last look-up.
+                Err(_) => {
+                    let writer = open_writer().await?;
+                    let row = bind_row(&writer)?;
+                    buffer.replace_writer(writer.clone())?;
+                    (writer, row)
+                }
+            },
             _ => {
                 buffer.save_rows().await?;
-                let name = resolve_name(&insert.table, self.namespace());
-                let writer = self
-                    .writers
-                    .open_writer(self.session(), &name, options.timeout)
-                    .await?;
-                &buffer.target.insert((insert.table.clone(), writer)).1
+                let writer = open_writer().await?;
+                let row = bind_row(&writer)?;
+                buffer.target = Some((insert.table.clone(), writer.clone()));
+                (writer, row)
             }
         };
         let schema = &writer.table().definition.schema;
-        let row = insert.to_batch(schema, &self.create_bindings(options))?;
         if let Some((_, cause)) = find_invalid_writer(schema, &row, self.session().identity()) {
             return Err(ClientError::invalid(cause));
         }
+        buffer.has_positional_rows |= !insert.has_column_list();
         buffer.rows.columns.resize(row.columns.len(), Vec::new());
         for (column, values) in buffer.rows.columns.iter_mut().zip(row.columns) {
             if let [Value::Text(text)] = &values[..] {

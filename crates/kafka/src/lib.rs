@@ -5,12 +5,16 @@ mod reader;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use futures::{future::try_join_all, stream};
+use futures::{
+    FutureExt,
+    future::{try_join, try_join_all},
+    stream,
+};
 use tallyhouse_client::{ClientError, Feed, FeedRecords, FeedWriter, LoadReport};
 use tallyhouse_loader::{Loader, MessageParser, ReadOptions};
 use tokio::{sync::mpsc, task::spawn_blocking};
 
-use crate::reader::{PartitionQueue, ReadEnd, TopicReader};
+use crate::reader::{ColumnCheck, PartitionQueue, ReadEnd, TopicReader};
 
 const MAX_QUEUED_FLUSHES: usize = 2;
 
@@ -57,9 +61,11 @@ pub async fn consume_topic(
                 )
             })
             .unzip();
-        let parser = MessageParser::new(&feed.table().definition.schema, read_options);
-        let read = spawn_blocking(move || reader.read_messages(&parser, queues));
-        for report in try_join_all(saves).await? {
+        let parser = MessageParser::new(&feed.table().definition, read_options)?;
+        let (checks, requests) = mpsc::channel(1);
+        let read = spawn_blocking(move || reader.read_messages(&parser, queues, &checks));
+        let answers = answer_column_checks(loader, &feed, requests).map(Ok);
+        for report in try_join(try_join_all(saves), answers).await?.0 {
             total.row_count += report.row_count - report.skipped_row_count;
             total.expired_row_count += report.expired_row_count;
             total.state = total
@@ -75,9 +81,24 @@ pub async fn consume_topic(
             .ok_or_else(report_interrupt)?;
         match end.map_err(ClientError::unavailable)?? {
             ReadEnd::Finished => return Ok(total),
-            ReadEnd::NewPartitions => {}
+            ReadEnd::NewPartitions | ReadEnd::NewColumns => {}
         }
     }
+}
+
+/// Returns when the reader has ended, or at an interrupt.
+async fn answer_column_checks(
+    loader: &Loader,
+    feed: &Feed,
+    mut requests: mpsc::Receiver<ColumnCheck>,
+) {
+    let answer_requests = async {
+        while let Some(reply) = requests.recv().await {
+            let current = feed.read_current_definition().await;
+            _ = reply.send(current.map(|x| x.schema != feed.table().definition.schema));
+        }
+    };
+    loader.interrupt.run_until_cancelled(answer_requests).await;
 }
 
 async fn open_writers(

@@ -9,9 +9,9 @@ use rdkafka::{
 };
 use tallyhouse_client::{ClientError, FeedRecords};
 use tallyhouse_loader::MessageParser;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
-use crate::TopicOptions;
+use crate::{TopicOptions, report_interrupt};
 
 /// The longest that a message waits for others before it is sent.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
@@ -44,6 +44,17 @@ pub(crate) struct PartitionQueue {
 pub(crate) enum ReadEnd {
     Finished,
     NewPartitions,
+    /// The unsent messages must be read again, with a parser for the table's current columns.
+    NewColumns,
+}
+
+/// Receives whether an `ALTER TABLE` that has completed by now changed the parser's columns.
+pub(crate) type ColumnCheck = oneshot::Sender<Result<bool, ClientError>>;
+
+fn has_new_columns(checks: &mpsc::Sender<ColumnCheck>) -> Result<bool, ClientError> {
+    let (reply, answer) = oneshot::channel();
+    _ = checks.blocking_send(reply);
+    answer.blocking_recv().map_err(|_| report_interrupt())?
 }
 
 impl PartitionQueue {
@@ -141,6 +152,7 @@ impl TopicReader {
         &self,
         parser: &MessageParser,
         mut queues: Vec<PartitionQueue>,
+        checks: &mpsc::Sender<ColumnCheck>,
     ) -> Result<ReadEnd, ClientError> {
         let mut assignment = TopicPartitionList::new();
         for (queue, partition) in queues.iter().zip(0..) {
@@ -154,6 +166,9 @@ impl TopicReader {
         let mut metadata_time = Instant::now();
         loop {
             self.poll_messages(&mut queues)?;
+            if queues.iter().any(|queue| !queue.messages.is_empty()) && has_new_columns(checks)? {
+                return Ok(ReadEnd::NewColumns);
+            }
             for (queue, partition) in queues.iter_mut().zip(0..) {
                 let (records, failure) =
                     parser.parse_messages(&std::mem::take(&mut queue.messages), queue.saved_offset);

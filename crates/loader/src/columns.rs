@@ -1,6 +1,6 @@
 //! Matching of the input's column names to a table's.
 
-use tallyhouse_schema::TableSchema;
+use tallyhouse_schema::{Column, ColumnIndex, TableSchema};
 
 use crate::{InputError, ReadOptions, ReaderVersion, error::quote_text, text::ValueParser};
 
@@ -29,35 +29,67 @@ pub(crate) fn build_column_name(index: usize, name: &str) -> String {
 }
 
 /// Finds the column for field `index`, which is called `name` or is unnamed.
-pub(crate) fn find_field_column(schema: &TableSchema, index: usize, name: &str) -> Option<usize> {
-    find_column(schema, name).or_else(|| {
-        schema
-            .find_column(&build_column_name(index, name))
-            .map(usize::from)
+pub(crate) fn find_field_column(
+    schema: &TableSchema,
+    options: &ReadOptions,
+    index: usize,
+    name: &str,
+) -> Option<usize> {
+    find_column(schema, options, name).or_else(|| {
+        let name = build_column_name(index, name);
+        let earlier = || list_earlier_names(options).find(|(other, _)| *other == name);
+        (schema.find_column(&name).map(usize::from)).or_else(|| Some(earlier()?.1))
     })
 }
 
-/// Finds the column that is called `name`, or else the only one that differs from it in case,
-/// spacing and punctuation alone. An input of an earlier schema may name a dropped column.
-pub(crate) fn find_column(schema: &TableSchema, name: &str) -> Option<usize> {
-    find_column_among(schema, name, false).or_else(|| find_column_among(schema, name, true))
+/// Finds the column that is called `name`. An input of an earlier schema may have the earlier name of a
+/// column, or that of a dropped one.
+pub(crate) fn find_column(
+    schema: &TableSchema,
+    options: &ReadOptions,
+    name: &str,
+) -> Option<usize> {
+    find_current_column(schema, name)
+        .or_else(|| match_name(list_earlier_names(options), name))
+        .or_else(|| match_name(list_names(schema, true), name))
 }
 
-fn find_column_among(schema: &TableSchema, name: &str, is_dropped: bool) -> Option<usize> {
-    let columns =
-        (schema.columns().iter().enumerate()).filter(|(_, x)| x.history.is_dropped == is_dropped);
+/// Finds the column that is called `name` now.
+pub(crate) fn find_current_column(schema: &TableSchema, name: &str) -> Option<usize> {
+    match_name(list_names(schema, false), name)
+}
+
+fn list_names(
+    schema: &TableSchema,
+    is_dropped: bool,
+) -> impl Iterator<Item = (&str, usize)> + Clone {
+    (schema.columns().iter().zip(0..))
+        .filter(move |(column, _)| column.history.is_dropped == is_dropped)
+        .map(|(column, index)| (column.name.as_str(), index))
+}
+
+fn list_earlier_names(options: &ReadOptions) -> impl Iterator<Item = (&str, usize)> + Clone {
+    (options.earlier_names.iter()).map(|(name, index)| (name.as_str(), *index))
+}
+
+/// Returns the column index of the last of `columns` that is called `name`, or else of the only one that
+/// differs from it in case, spacing and punctuation alone.
+fn match_name<'a>(
+    columns: impl Iterator<Item = (&'a str, usize)> + Clone,
+    name: &str,
+) -> Option<usize> {
     let find_only_column = |is_match: &dyn Fn(&str) -> bool| {
-        let mut matches = columns.clone().filter(|(_, column)| is_match(&column.name));
-        let (index, _) = matches.next()?;
+        let mut matches = columns.clone().filter(|(other, _)| is_match(other));
+        let (_, index) = matches.next()?;
         matches.next().is_none().then_some(index)
     };
-    let exact = columns.clone().rfind(|(_, column)| column.name == name);
+    let exact = columns.clone().filter(|(other, _)| *other == name).last();
     let normalized = || {
         let name = normalize_name(name);
         find_only_column(&|other| !name.is_empty() && normalize_name(other) == name)
     };
     exact
-        .map(|(index, _)| index)
+        .map(|(_, index)| index)
         .or_else(normalized)
         .or_else(|| {
             let key = build_name_key(name);
@@ -89,12 +121,19 @@ pub(crate) fn map_columns<'a>(
     parsers: &[ValueParser],
     options: &ReadOptions,
 ) -> Result<Vec<Option<usize>>, InputError> {
-    let mut targets = Vec::new();
+    let (names, mut targets) = (Vec::from_iter(names), Vec::new());
+    let current_columns = Vec::from_iter(names.iter().map(|x| find_current_column(schema, x)));
     for (index, name) in names.into_iter().enumerate() {
         let target = match options.version {
-            ReaderVersion::Release0_1Uncorrected => find_column(schema, name),
-            _ => find_field_column(schema, index, name),
+            ReaderVersion::Release0_1Uncorrected => find_column(schema, options, name),
+            _ => find_field_column(schema, options, index, name),
         };
+        // A column's earlier name is an extra field beside its current one.
+        let target = target.filter(|target| {
+            current_columns[index].is_some()
+                || !current_columns.contains(&Some(*target))
+                || list_earlier_names(options).all(|(_, column)| column != *target)
+        });
         if target.is_none() && !name.trim().is_empty() && !options.ignores_extra_columns {
             return Err(report_extra_column(schema, name));
         }
@@ -120,4 +159,59 @@ pub(crate) fn map_columns<'a>(
         }
     }
     Ok(targets)
+}
+
+/// Returns the table's column for each field of an input without a header, whose first row has
+/// `field_count` fields. `has_partition_value` says whether a field has a column's partition value.
+pub(crate) fn map_positions(
+    field_count: usize,
+    has_partition_value: impl Fn(usize, &ValueParser) -> bool,
+    schema: &TableSchema,
+    parsers: &[ValueParser],
+    options: &ReadOptions,
+) -> Result<Vec<usize>, InputError> {
+    let fields = options.field_schema.as_ref().unwrap_or(schema);
+    let remove_added_columns = |mut columns: Vec<usize>| {
+        // An input of an earlier schema lacks the last columns. After a drop, that is ambiguous.
+        if fields.iter_visible_columns().count() == fields.columns().len() {
+            let is_added = |x: &mut usize| parsers[*x].column.history.is_added;
+            while columns.len() > field_count && columns.pop_if(is_added).is_some() {}
+        }
+        columns
+    };
+    let all = list_positional_columns(schema, options);
+    let mut unpartitioned = all.clone();
+    unpartitioned.retain(|x| parsers[*x].partition.is_none());
+    if field_count >= all.len() || unpartitioned.is_empty() {
+        return Ok(remove_added_columns(all));
+    }
+    let (all, unpartitioned) = (
+        remove_added_columns(all),
+        remove_added_columns(unpartitioned),
+    );
+    let fits_all = all.len() == field_count
+        && (all.iter().enumerate()).all(|(field, column)| {
+            parsers[*column].partition.is_none() || has_partition_value(field, &parsers[*column])
+        });
+    match (fits_all, unpartitioned.len() == field_count) {
+        (true, true) if all != unpartitioned => Err(InputError::new(format!(
+            "the {field_count} fields may be the columns from before ADD COLUMN, with those of the partition, or later ones without them; use --no-partitions for the former, or add a header"
+        ))),
+        (true, _) => Ok(all),
+        (false, _) => Ok(unpartitioned),
+    }
+}
+
+/// Returns the columns of `schema` in the order of an input without a header.
+pub(crate) fn list_positional_columns(schema: &TableSchema, options: &ReadOptions) -> Vec<usize> {
+    let fields = options.field_schema.as_ref().unwrap_or(schema);
+    let find_target = |(index, field): (ColumnIndex, &Column)| {
+        let is_dropped = schema
+            .get_column(index)
+            .is_some_and(|x| x.history.is_dropped);
+        let replacement = (schema.find_column(&field.name))
+            .filter(|x| is_dropped && fields.get_column(*x).is_none());
+        usize::from(replacement.unwrap_or(index))
+    };
+    fields.iter_visible_columns().map(find_target).collect()
 }

@@ -9,7 +9,7 @@ use self::record_kinds::RecordKind;
 use crate::{
     EmptyRows, InputError, QuotedEmpty, ReadOptions, ReaderVersion,
     blocks::{Block, BlockReader, LineCounter},
-    columns::map_columns,
+    columns::{list_positional_columns, map_columns, map_positions},
     header::{Record, count_matches, list_delimiters, peek_first_row, read_header},
     inference::is_typed_value,
     later_headers::HeaderMatcher,
@@ -68,28 +68,25 @@ impl CsvParser {
             options: options.clone(),
             pass,
         };
-        let columns = (0..parsers.len()).filter(|x| !parsers[*x].column.history.is_dropped);
-        let unpartitioned = Vec::from_iter(
-            columns
-                .clone()
-                .filter(|column| parsers[*column].partition.is_none()),
-        );
+        let mut unpartitioned = list_positional_columns(schema, options);
+        unpartitioned.retain(|column| parsers[*column].partition.is_none());
         if options.is_headerless {
             let Some(first_row) = peek_first_row(reader, unpartitioned.len(), options)? else {
                 return Ok(None);
             };
-            let mut targets: Vec<_> =
-                match first_row.fields.len() < parsers.len() && !unpartitioned.is_empty() {
-                    true => unpartitioned.into_iter().map(Some).collect(),
-                    false => columns.map(Some).collect(),
+            let has_partition_value = |field: usize, parser: &ValueParser| {
+                let text = &first_row.fields[field].text;
+                let value = match text.is_empty() {
+                    true => Ok(Value::Null),
+                    false => parser.parse_text(text, options),
                 };
-            // An input of an earlier schema lacks the last columns. After a drop, that is ambiguous.
-            if schema.iter_visible_columns().count() == parsers.len() {
-                let is_added =
-                    |x: &mut Option<usize>| x.is_some_and(|x| parsers[x].column.history.is_added);
-                while targets.len() > first_row.fields.len() && targets.pop_if(is_added).is_some() {
-                }
-            }
+                (value.ok().zip(parser.partition.as_ref()))
+                    .is_some_and(|(value, partition)| partition.check_value(&value).is_ok())
+            };
+            let field_count = first_row.fields.len();
+            let targets =
+                map_positions(field_count, has_partition_value, schema, &parsers, options)?;
+            let targets = targets.into_iter().map(Some).collect();
             return build_headerless(first_row.delimiter, targets)
                 .measure_first_rows(reader)
                 .map(Some);
@@ -170,7 +167,8 @@ impl CsvParser {
                     _ => title.fields.len() >= earlier.measure_width(),
                 });
             let continues_table = titles[..index].last().is_some_and(|previous| {
-                count_matches(previous, schema) > 0 || self.resembles_row(previous, header)
+                count_matches(previous, schema, &self.options) > 0
+                    || self.resembles_row(previous, header)
             });
             if fits_earlier_header
                 || possible_row == Some(index)
@@ -182,7 +180,7 @@ impl CsvParser {
                 "may be a row, but is above the header on line {line}; load the parts separately, or use --header-line {line} to skip it"
             )));
             }
-            if 2 * count_matches(title, schema)
+            if 2 * count_matches(title, schema, &self.options)
                 > title.count_filled_fields().min(self.parsers.len())
             {
                 earlier_header = Some(title);
@@ -248,6 +246,7 @@ impl CsvParser {
                 rows.record_name(*target, &name.text);
             }
         }
+        rows.notes.field_names = self.list_field_names();
         while offset < text.len() {
             let mut locate_error = |error: InputError| error.at_line(lines.advance_to(offset));
             let length = match self.dialect.split_record(&text[offset..], &mut fields) {
@@ -294,6 +293,22 @@ impl CsvParser {
             offset += length;
         }
         rows.finish(encoding_error)
+    }
+
+    /// An unnamed field has the name of its column.
+    fn list_field_names(&self) -> Vec<String> {
+        let get_name = |(index, target): (usize, &Option<usize>)| {
+            let field = self.header.as_ref().and_then(|x| x.fields.get(index));
+            match field.filter(|field| !field.is_blank()) {
+                Some(field) => Some(field.text.to_string()),
+                None => Some(self.parsers[(*target)?].column.name.clone()),
+            }
+        };
+        self.targets
+            .iter()
+            .enumerate()
+            .filter_map(get_name)
+            .collect()
     }
 
     /// Returns the flag that makes a row of the skipped `fields`, if a later error may advise it.
@@ -396,17 +411,17 @@ impl CsvParser {
                 && fields[..self.min_field_count]
                     .iter()
                     .all(|field| field.is_quoted);
-            let is_null = text.is_empty()
-                && !self.options.keeps_empty_text
-                && !(field.is_quoted
-                    && self.resolve_quoted_empty(fields, parser)? == QuotedEmpty::Text);
-            rows.push_value(
-                target,
+            let parse_field = || {
+                let is_null = text.is_empty()
+                    && !self.options.keeps_empty_text
+                    && !(field.is_quoted
+                        && self.resolve_quoted_empty(fields, parser)? == QuotedEmpty::Text);
                 match is_null {
-                    true => parser.validate_value(Value::Null)?,
-                    false => parser.parse_text(text, &self.options)?,
-                },
-            );
+                    true => parser.validate_value(Value::Null),
+                    false => parser.parse_text(text, &self.options),
+                }
+            };
+            rows.push_value(target, parse_field().or_else(|x| parser.handle_error(x))?);
         }
         rows.end_row(&self.parsers, self.pass)
     }

@@ -101,6 +101,8 @@ pub(crate) async fn resolve_earlier_load(
         allows_missing_columns: file.options.allows_missing_columns || file.has_added_columns,
         ignores_extra_columns: file.options.ignores_extra_columns || is_altered,
         rejects_total_row: false,
+        earlier_names: Vec::new(),
+        field_schema: None,
         ..file.options.clone()
     };
     if !tallyhouse_primitives::FormatRules::new(history.session().genesis().config().version)

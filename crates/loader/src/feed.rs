@@ -1,14 +1,14 @@
 //! Loads of pipes and growing files, which continue at a position in the signed state.
 
-use std::ops::Range;
+use std::{ops::Range, pin::pin};
 
-use futures::stream;
+use futures::{StreamExt, stream};
 use tallyhouse_client::{ClientError, Feed, LoadReport};
 
 use crate::{
     Loader, ReadOptions, SkippedLine, Source,
     load::report_interrupt,
-    stream::{RowCollector, merge_ranges},
+    stream::{Flush, RowCollector, merge_ranges},
 };
 
 /// A part of a feed's source.
@@ -53,7 +53,7 @@ impl Loader {
         skipped_rows.push(0..writer.get_position() - first_offset);
         let options = ReadOptions {
             is_feed: true,
-            ..input.options.clone()
+            ..input.options.apply_renames(&feed.table().definition)?
         };
         let (schema, skipped_rows) = (&feed.table().definition.schema, merge_ranges(&skipped_rows));
         let collector = RowCollector::new(
@@ -63,19 +63,22 @@ impl Loader {
             skipped_rows,
             &report_skipped_line,
         );
-        let records = stream::try_unfold((collector, None), |(mut collector, end)| async move {
+        let flushes = pin!(collector.read_flushes(|| feed.read_current_definition()));
+        let records = stream::try_unfold((flushes, None), |(mut flushes, end)| async move {
             if let Some(result) = end {
-                return Result::map(result, |()| None).map_err(ClientError::from);
+                return Result::map(result, |()| None);
             }
             // An interrupt may be what ended the input.
-            let read = self
-                .interrupt
-                .run_until_cancelled(collector.read_records(first_offset))
-                .await;
-            let (records, end) = read
+            let flush = self.interrupt.run_until_cancelled(flushes.next()).await;
+            let Flush { mut records, end } = (flush.flatten())
                 .filter(|_| !self.interrupt.is_cancelled())
                 .ok_or_else(report_interrupt)?;
-            Ok(Some((records, (collector, end))))
+            let offsets = records
+                .offsets
+                .iter_mut()
+                .chain(&mut records.skipped_offsets);
+            offsets.for_each(|offset| *offset += first_offset);
+            Ok(Some((records, (flushes, end))))
         });
         writer.save_records(records, report_progress).await
     }

@@ -201,12 +201,12 @@ pub(crate) fn report_display_table(
 }
 
 /// Returns the number of the table's columns that `record` names.
-pub(crate) fn count_matches(record: &Record, schema: &TableSchema) -> usize {
+pub(crate) fn count_matches(record: &Record, schema: &TableSchema, options: &ReadOptions) -> usize {
     let names = || record.fields.iter().map(|field| &*field.text);
-    if !names().any(|name| find_column(schema, name).is_some()) {
+    if !names().any(|name| find_column(schema, options, name).is_some()) {
         return 0;
     }
-    let find = |(index, name)| find_field_column(schema, index, name);
+    let find = |(index, name)| find_field_column(schema, options, index, name);
     BTreeSet::from_iter(names().enumerate().filter_map(find)).len()
 }
 
@@ -279,7 +279,7 @@ pub(crate) fn read_header(
     while position.line < end_line {
         let candidates = peek_candidates(reader, position, options)?.into_iter();
         let Some((match_count, record)) = candidates
-            .map(|record| (count_matches(&record, schema), record))
+            .map(|record| (count_matches(&record, schema, options), record))
             .max_by_key(|(match_count, record)| (*match_count, record.count_filled_fields() == 0))
         else {
             break;

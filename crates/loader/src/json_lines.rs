@@ -12,7 +12,9 @@ use tallyhouse_schema::{TableSchema, Value};
 use crate::{
     EmptyRows, InputError, ReadOptions, ReaderVersion,
     blocks::{Block, LineCounter},
-    columns::{build_name_key, find_column, list_column_names, report_extra_column},
+    columns::{
+        build_name_key, find_column, find_current_column, list_column_names, report_extra_column,
+    },
     error::quote_text,
     null_numbers::NullNumbers,
     number::{convert_json_number, format_written_number},
@@ -87,6 +89,13 @@ fn find_nested_key<'a>(
     })
 }
 
+/// The column of a key.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct KeyTarget {
+    column: usize,
+    is_current_name: bool,
+}
+
 pub(crate) struct JsonParser {
     schema: TableSchema,
     /// By [`build_name_key`].
@@ -138,7 +147,7 @@ impl JsonParser {
     pub fn parse_line<'a>(
         &self,
         line: &'a str,
-        targets: &mut HashMap<Cow<'a, str>, Option<usize>>,
+        targets: &mut HashMap<Cow<'a, str>, Option<KeyTarget>>,
         rows: &mut ParsedRows,
     ) -> Result<(), InputError> {
         let Some(members) = parse_members(line)? else {
@@ -146,17 +155,28 @@ impl JsonParser {
         };
         let (mut has_column, mut extra_key) = (false, None);
         for (Text(key), json) in &members {
-            let target = targets.entry(key.clone()).or_insert_with(|| {
-                find_column(&self.schema, key).inspect(|target| rows.record_name(*target, key))
+            let mut find_target = |key: &Cow<'a, str>| {
+                *(targets.entry(key.clone())).or_insert_with(|| self.find_target(key, rows))
+            };
+            // A column's earlier name is an extra key beside its current one.
+            let target = find_target(key).filter(|target| {
+                let current = Some(KeyTarget {
+                    is_current_name: true,
+                    ..*target
+                });
+                target.is_current_name
+                    || !members
+                        .iter()
+                        .any(|(Text(key), _)| find_target(key) == current)
             });
-            match *target {
+            match target.map(|target| target.column) {
                 Some(target) if rows.has_value(target) => {
                     return Err(InputError::new("the object has this key twice").in_column(key));
                 }
                 Some(target) => {
-                    let value =
-                        self.parse_value(json.get(), &self.parsers[target], &mut rows.notes)?;
-                    rows.push_value(target, value);
+                    let parser = &self.parsers[target];
+                    let value = self.parse_value(json.get(), parser, &mut rows.notes);
+                    rows.push_value(target, value.or_else(|error| parser.handle_error(error))?);
                     has_column = true;
                 }
                 None => {
@@ -201,11 +221,22 @@ impl JsonParser {
         rows.end_row(&self.parsers, self.pass)
     }
 
+    /// Records `key` in the notes of `rows`, and returns its column.
+    fn find_target(&self, key: &str, rows: &mut ParsedRows) -> Option<KeyTarget> {
+        rows.notes.field_names.push(key.to_owned());
+        let column = find_column(&self.schema, &self.options, key)?;
+        rows.record_name(column, key);
+        Some(KeyTarget {
+            column,
+            is_current_name: find_current_column(&self.schema, key).is_some(),
+        })
+    }
+
     /// Fails if a column would be NULL although a skipped member has a nested value of that name.
     fn check_skipped_members(
         &self,
         members: &[(Text<'_>, &RawValue)],
-        targets: &HashMap<Cow<'_, str>, Option<usize>>,
+        targets: &HashMap<Cow<'_, str>, Option<KeyTarget>>,
         rows: &ParsedRows,
     ) -> Result<(), InputError> {
         let is_missing =

@@ -1,6 +1,7 @@
 //! Reads CSV, JSON Lines and Parquet as rows of a table, and loads them.
 
 mod blocks;
+mod column_changes;
 mod columnar;
 mod columns;
 mod datetime;

@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     InputError, ReadOptions, SkippedLine, Source,
+    column_changes::check_field_columns,
     columns::{build_name_key, find_column},
     earlier_loads::resolve_earlier_load,
     earlier_schemas::find_earlier_schema_load,
@@ -90,7 +91,9 @@ impl CheckedFile {
         report_progress: impl Fn(f64),
     ) -> Result<Self, InputError> {
         let all_partition_keys = source.partition_keys.clone();
-        source.partition_keys.retain(|key| key.applies_to(schema));
+        source
+            .partition_keys
+            .retain(|key| key.applies_to(schema, options));
         let task_schema = schema.clone();
         let mut batches = source.read_batches(schema, options, move |rows| {
             let values = DimensionValues::from_rows(&task_schema, &rows);
@@ -175,9 +178,31 @@ impl CheckedFile {
                 "the table was replaced during the load",
             ));
         }
-        Ok(match self.schema == definition.schema {
-            true => Cow::Borrowed(self),
-            false => Cow::Owned(self.check_again(&definition.schema, &self.options).await?),
+        if self.schema == definition.schema {
+            return Ok(Cow::Borrowed(self));
+        }
+        // Reading again must not move a field out of a column that still exists.
+        let exists = |column: usize| !definition.schema.columns()[column].history.is_dropped;
+        let keys = (self.source.partition_keys.iter())
+            .filter(|key| find_column(&self.schema, &self.options, &key.name).is_some_and(exists));
+        let fields = self
+            .names
+            .iter_names()
+            .filter(|(column, _)| exists(**column));
+        let names = fields
+            .map(|(_, name)| name)
+            .chain(keys.map(|key| &key.name));
+        check_field_columns(names, (&self.schema, &self.options), definition)?;
+        let options = ReadOptions {
+            field_schema: self.options.is_headerless.then(|| self.schema.clone()),
+            ..self.options.apply_renames(definition)?
+        };
+        let file = self.check_again(&definition.schema, &options).await;
+        file.map(Cow::Owned).map_err(|error| {
+            let changes = self.schema.describe_changes(&definition.schema);
+            ClientError::invalid(format!(
+                "after ALTER TABLE ({changes}) during the load: {error}"
+            ))
         })
     }
 
@@ -219,13 +244,15 @@ impl CheckedFile {
     /// Adds the keys that the rows do not show: skipped ones, and NULLs. Without the latter, the
     /// partition of NULL would have the id that release 0.3 gave an equal file of any partition.
     fn add_partition_to_digests(&mut self) {
-        let is_hidden = |key: &&PartitionKey| match find_column(&self.schema, &key.name) {
-            Some(column) => {
-                let parser = &ValueParser::build_for_schema(&self.schema)[column];
-                self.has_added_columns && key.parse_value(parser, &self.options) == Ok(Value::Null)
-            }
-            None => true,
-        };
+        let is_hidden =
+            |key: &&PartitionKey| match find_column(&self.schema, &self.options, &key.name) {
+                Some(column) => {
+                    let parser = &ValueParser::build_for_schema(&self.schema)[column];
+                    self.has_added_columns
+                        && key.parse_value(parser, &self.options) == Ok(Value::Null)
+                }
+                None => true,
+            };
         let keys = self.source.partition_keys.iter().filter(is_hidden);
         let keys = BTreeSet::from_iter(keys.map(|key| (build_name_key(&key.name), &key.text)));
         if !keys.is_empty() {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use tallyhouse_client::FeedRecords;
-use tallyhouse_schema::TableSchema;
+use tallyhouse_ledger::TableDefinition;
 
 use crate::{
     InputError, ReadOptions, json_lines::JsonParser, pipeline::ParsedRows, source::Pass,
@@ -16,8 +16,9 @@ pub struct MessageParser {
 }
 
 impl MessageParser {
-    pub fn new(schema: &TableSchema, options: &ReadOptions) -> Self {
-        Self {
+    pub fn new(table: &TableDefinition, options: &ReadOptions) -> Result<Self, InputError> {
+        let (schema, options) = (&table.schema, &options.apply_renames(table)?);
+        Ok(Self {
             parser: JsonParser::new(
                 schema,
                 ValueParser::build_for_schema(schema),
@@ -25,7 +26,7 @@ impl MessageParser {
                 Pass::Load,
             ),
             column_count: schema.columns().len(),
-        }
+        })
     }
 
     /// Returns the records of `messages` up to the first invalid one, and that one's offset and error.

@@ -66,6 +66,11 @@ impl InputNames {
         })
     }
 
+    /// Returns each column's index and name.
+    pub fn iter_names(&self) -> impl Iterator<Item = (&usize, &String)> {
+        self.0.iter()
+    }
+
     pub fn merge_names(&mut self, other: &Self, schema: &TableSchema) -> Result<(), InputError> {
         (other.0.iter()).try_for_each(|(column, name)| self.record_name(*column, name, schema))
     }

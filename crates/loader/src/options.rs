@@ -3,6 +3,7 @@
 use std::{num::NonZero, str::FromStr};
 
 use encoding_rs::Encoding;
+use tallyhouse_schema::TableSchema;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Format {
@@ -141,4 +142,8 @@ pub struct ReadOptions {
     /// The input belongs to a feed, so its last CSV record may still be growing.
     pub is_feed: bool,
     pub version: ReaderVersion,
+    /// The names from before a `RENAME COLUMN`, each with its column's index. See [`Self::apply_renames`].
+    pub earlier_names: Vec<(String, usize)>,
+    /// The earlier schema whose columns an input without a header has, instead of the current ones.
+    pub field_schema: Option<TableSchema>,
 }

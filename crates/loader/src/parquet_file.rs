@@ -128,9 +128,12 @@ impl ParquetFile {
         let mut selection = Vec::new();
         for (index, target) in targets.into_iter().enumerate() {
             let column = &self.columns[index];
+            let is_dropped = target.is_some_and(|x| parsers[x].column.history.is_dropped);
             match (target, &column.unsupported_type) {
+                (_, Some(_)) if is_dropped => {}
                 (Some(target), None)
                     if column.has_converted_booleans
+                        && !is_dropped
                         && schema.columns()[target].integer_range().is_none() =>
                 {
                     let cause = "it mixes numbers and booleans, so True would become the text of 1; convert its values to texts";
@@ -247,6 +250,7 @@ impl ParquetFile {
             .build()?;
         let get_column = |(index, target): (usize, usize)| (self.columns[index].clone(), target);
         let converter = Arc::new(BatchConverter {
+            field_names: self.columns.iter().map(|x| x.name.clone()).collect(),
             columns: selection.into_iter().map(get_column).collect(),
             range_index,
             parsers,
@@ -331,6 +335,7 @@ fn partition_rows(batch: &RecordBatch) -> Vec<Range<usize>> {
 }
 
 struct BatchConverter {
+    field_names: Vec<String>,
     /// Each column of a batch, with its index in the table.
     columns: Vec<(ParquetColumn, usize)>,
     range_index: Option<(RangeIndex, usize)>,
@@ -341,6 +346,7 @@ struct BatchConverter {
 
 impl BatchConverter {
     fn fill_notes(&self, batch: &RecordBatch, notes: &mut RowNotes) {
+        notes.field_names.clone_from(&self.field_names);
         notes.differs_from_release_0_2 = self.differs_from_release_0_2(batch);
         for (column, target) in &self.columns {
             notes.differs_from_release_0_3 |=
@@ -376,6 +382,46 @@ impl BatchConverter {
         rows
     }
 
+    fn convert_column(
+        &self,
+        column: &ParquetColumn,
+        parser: &ValueParser,
+        array: &ArrayRef,
+        first_row: u64,
+    ) -> Result<Vec<Value>, InputError> {
+        // This precedes the conversion, which copies the text.
+        if let Some((row, length)) =
+            measure_texts(array).find(|(_, length)| *length > MAX_TEXT_BYTES)
+        {
+            let cause = format!("the text has {length} bytes; the limit is {MAX_TEXT_BYTES}");
+            let error = InputError::new(cause).in_column(&column.name);
+            return Err(error.at_row(first_row + row as u64 + 1));
+        }
+        let converter = ColumnConverter {
+            parser,
+            options: &self.options,
+            first_row,
+        };
+        let mut array = column.decode_array(array)?;
+        if let Some(encoding) = &column.time_encoding {
+            let is_instant = converter.parser.column.data_type == DataType::TimestampTz;
+            array = (encoding.decode_array(&array, is_instant, first_row))
+                .map_err(|error| error.in_column(&column.name))?;
+        }
+        if let Some(is_null) = mark_null_numbers(&array, &self.options) {
+            array = nullif(&array, &is_null).map_err(InputError::new)?;
+        }
+        let mut values = converter.convert_array(&array)?;
+        if self.pass == Pass::Inference && array.data_type().is_numeric() {
+            for value in &mut values {
+                if let Value::Text(text) = value {
+                    *text = format_written_number(text, &self.options);
+                }
+            }
+        }
+        Ok(values)
+    }
+
     /// `first_row` is the index of the batch's first row in its input.
     fn convert_batch(&self, batch: &RecordBatch, first_row: u64) -> Result<RowBatch, InputError> {
         let mut columns = vec![Vec::new(); self.parsers.len()];
@@ -391,32 +437,16 @@ impl BatchConverter {
             columns[*target] = build_converter(*target).convert_array(&array)?;
         }
         for ((column, target), array) in self.columns.iter().zip(batch.columns()) {
-            // This precedes the conversion, which copies the text.
-            if let Some((row, length)) =
-                measure_texts(array).find(|(_, length)| *length > MAX_TEXT_BYTES)
-            {
-                let cause = format!("the text has {length} bytes; the limit is {MAX_TEXT_BYTES}");
-                let error = InputError::new(cause).in_column(&column.name);
-                return Err(error.at_row(first_row + row as u64 + 1));
-            }
-            let converter = build_converter(*target);
-            let mut array = column.decode_array(array)?;
-            if let Some(encoding) = &column.time_encoding {
-                let is_instant = converter.parser.column.data_type == DataType::TimestampTz;
-                array = (encoding.decode_array(&array, is_instant, first_row))
-                    .map_err(|error| error.in_column(&column.name))?;
-            }
-            if let Some(is_null) = mark_null_numbers(&array, &self.options) {
-                array = nullif(&array, &is_null).map_err(InputError::new)?;
-            }
-            columns[*target] = converter.convert_array(&array)?;
-            if self.pass == Pass::Inference && array.data_type().is_numeric() {
-                for value in &mut columns[*target] {
-                    if let Value::Text(text) = value {
-                        *text = format_written_number(text, &self.options);
-                    }
+            let parser = &self.parsers[*target];
+            columns[*target] = match self.convert_column(column, parser, array, first_row) {
+                Err(_) if parser.column.history.is_dropped => {
+                    Vec::from_iter((0..array.len()).map(|row| {
+                        let values = self.convert_column(column, parser, &array.slice(row, 1), 0);
+                        values.ok().and_then(|mut x| x.pop()).unwrap_or(Value::Null)
+                    }))
                 }
-            }
+                result => result?,
+            };
         }
         for (values, parser) in columns.iter_mut().zip(&self.parsers) {
             let Some(partition) = &parser.partition else {

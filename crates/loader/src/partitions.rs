@@ -59,8 +59,8 @@ impl PartitionKey {
     }
 
     /// Returns whether the directory is a partition of a table with `schema`.
-    pub fn applies_to(&self, schema: &TableSchema) -> bool {
-        !self.is_isolated || find_column(schema, &self.name).is_some()
+    pub fn applies_to(&self, schema: &TableSchema, options: &ReadOptions) -> bool {
+        !self.is_isolated || find_column(schema, options, &self.name).is_some()
     }
 
     /// Returns whether an entry beside `directory`, which is this key's, has the same name.
@@ -78,7 +78,7 @@ impl PartitionKey {
         options: &ReadOptions,
     ) -> Result<Value, InputError> {
         match &self.text {
-            Some(text) => parser.parse_text(text, options),
+            Some(text) => (parser.parse_text(text, options)).or_else(|x| parser.handle_error(x)),
             None => parser.validate_value(Value::Null),
         }
     }
@@ -140,8 +140,8 @@ pub(crate) fn build_parsers(
     options: &ReadOptions,
 ) -> Result<Vec<ValueParser>, InputError> {
     let mut parsers = ValueParser::build_for_schema(schema);
-    for key in keys.iter().filter(|key| key.applies_to(schema)) {
-        let parser = match find_column(schema, &key.name) {
+    for key in keys.iter().filter(|key| key.applies_to(schema, options)) {
+        let parser = match find_column(schema, options, &key.name) {
             Some(column) => &mut parsers[column],
             None if options.ignores_extra_columns => continue,
             None => {

@@ -45,6 +45,8 @@ pub(crate) struct RowNotes {
     pub has_added_columns: bool,
     /// The input's names for columns, each after the indexes of its first row and of its column.
     pub names: Vec<(usize, usize, String)>,
+    /// The names of all fields of the rows, skipped ones included.
+    pub field_names: Vec<String>,
     pub skipped_lines: Vec<SkippedLine>,
     /// The indexes of the rows of NULLs that only hold the number of a skipped record in a stream.
     pub placeholder_rows: Vec<usize>,

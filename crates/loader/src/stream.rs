@@ -1,26 +1,40 @@
 //! Loads of streams, whose rows are saved as they arrive.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, pin::pin, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesOrdered};
+use futures::{
+    Stream, StreamExt,
+    stream::{self, FuturesOrdered},
+};
 use tallyhouse_client::{
     BatchReceipt, ClientError, FeedRecords, LoadReport, TableWriter, WriteError,
     find_invalid_writer, insert_range,
 };
+use tallyhouse_ledger::TableDefinition;
 use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Batches, InputError, Loader, ReadOptions, SkippedLine, Source, load::report_interrupt,
-    name_symbols::InputNames, source::Pass, totals::ColumnTotals,
+    Batches, InputError, Loader, ReadOptions, SkippedLine, Source,
+    column_changes::check_field_columns, load::report_interrupt, name_symbols::InputNames,
+    source::Pass, totals::ColumnTotals,
 };
 
 /// The longest that a row waits for others before it is sent.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PENDING_WRITES: usize = 32;
+/// The limit on the flushes that wait for a look-up of the table's columns.
+const MAX_PENDING_LOOKUPS: usize = 4;
 
 /// How the input ended, if it did.
-type InputEnd = Option<Result<(), InputError>>;
+type InputEnd = Option<Result<(), ClientError>>;
+
+/// Rows that are sent together.
+pub(crate) struct Flush {
+    /// Its offsets are the indexes of the rows in the input.
+    pub records: FeedRecords,
+    pub end: InputEnd,
+}
 
 /// The rows that are read and not sent yet.
 pub(crate) struct RowCollector<'a> {
@@ -39,13 +53,16 @@ pub(crate) struct RowCollector<'a> {
     /// The rows that the caller skips, and the placeholders so far.
     skipped_rows: Vec<Range<u64>>,
     names: InputNames,
+    /// Those of `rows`.
+    field_names: BTreeSet<String>,
+    source: &'a Source,
     report_skipped_line: &'a (dyn Fn(&SkippedLine) + Sync),
 }
 
 impl<'a> RowCollector<'a> {
     /// `skipped_rows` are sorted and merged.
     pub fn new(
-        source: &Source,
+        source: &'a Source,
         schema: &'a TableSchema,
         options: &'a ReadOptions,
         skipped_rows: Vec<Range<u64>>,
@@ -65,12 +82,59 @@ impl<'a> RowCollector<'a> {
             optional_rows: None,
             skipped_rows,
             names: InputNames::default(),
+            field_names: BTreeSet::new(),
+            source,
             report_skipped_line,
         }
     }
 
-    /// Returns the next records of a feed whose input starts at `first_offset`.
-    pub async fn read_records(&mut self, first_offset: u64) -> (FeedRecords, InputEnd) {
+    /// Returns the flushes up to the end of the input. The rows of a pipe may be newer than the schema, so
+    /// each of its flushes is compared with the result of a later call of `read_definition`.
+    pub fn read_flushes<F: Future<Output = Result<Arc<TableDefinition>, ClientError>>>(
+        self,
+        read_definition: impl Fn() -> F,
+    ) -> impl Stream<Item = Flush> {
+        let (binding, is_pipe) = ((self.schema, self.options), self.source.is_stream());
+        let flushes = stream::unfold(Some(self), |collector| async {
+            let mut collector = collector?;
+            let flush = collector.read_flush().await;
+            let mut names = collector.field_names.clone();
+            names.extend(
+                collector
+                    .source
+                    .partition_keys
+                    .iter()
+                    .map(|x| x.name.clone()),
+            );
+            if collector.rows.row_count() == 0 {
+                collector.field_names.clear();
+            }
+            let next = flush.end.is_none().then_some(collector);
+            Some(((flush, names), next))
+        });
+        let check_flush = move |(flush, names): (Flush, BTreeSet<String>)| {
+            let definition = (is_pipe && !names.is_empty()).then(&read_definition);
+            async move {
+                let Some(definition) = definition else {
+                    return flush;
+                };
+                let check = |x: Arc<_>| Ok(check_field_columns(&names, binding, &x)?);
+                match definition.await.and_then(check) {
+                    Ok(()) => flush,
+                    Err(error) => Flush {
+                        records: FeedRecords {
+                            rows: flush.records.rows.copy_rows(0..0),
+                            ..FeedRecords::default()
+                        },
+                        end: Some(Err(error)),
+                    },
+                }
+            }
+        };
+        flushes.map(check_flush).buffered(MAX_PENDING_LOOKUPS)
+    }
+
+    async fn read_flush(&mut self) -> Flush {
         let mut end = self.collect_rows().await;
         let (first_row, rows) = (self.first_row, self.take_rows(&mut end));
         let (indexes, hash_count) = (
@@ -82,14 +146,14 @@ impl<'a> RowCollector<'a> {
             .filter(|row| is_skipped_row(*row, &self.skipped_rows));
         let records = FeedRecords {
             rows,
-            skipped_offsets: skipped.map(|row| first_offset + row).collect(),
-            offsets: indexes.map(|row| first_offset + row).collect(),
+            skipped_offsets: skipped.collect(),
+            offsets: indexes.collect(),
             text_hashes: self.text_hashes.drain(..hash_count).collect(),
         };
-        (records, end)
+        Flush { records, end }
     }
 
-    /// Collects rows until the flush interval ends. Cancelling the call loses nothing.
+    /// Collects rows until the flush interval ends.
     async fn collect_rows(&mut self) -> InputEnd {
         while (self.flush_time)
             .is_none_or(|time| Instant::now() < time && self.rows.row_count() < MAX_BATCH_ROWS)
@@ -103,7 +167,7 @@ impl<'a> RowCollector<'a> {
                 end => {
                     return Some(
                         end.map(drop)
-                            .map_err(|error| self.explain_renumbering(error)),
+                            .map_err(|error| self.explain_renumbering(error).into()),
                     );
                 }
             };
@@ -146,10 +210,11 @@ impl<'a> RowCollector<'a> {
                 values.extend(new_values);
             }
             self.text_hashes.extend(batch.notes.text_hashes);
+            self.field_names.extend(batch.notes.field_names);
             self.flush_time
                 .get_or_insert_with(|| Instant::now() + FLUSH_INTERVAL);
             if let Some((_, error)) = invalid_row {
-                return Some(Err(self.explain_renumbering(error)));
+                return Some(Err(self.explain_renumbering(error).into()));
             }
         }
         None
@@ -178,7 +243,7 @@ impl<'a> RowCollector<'a> {
             )
         {
             row_count = row_count.saturating_sub(tail_count);
-            *end = end.is_some().then_some(Err(error));
+            *end = end.is_some().then_some(Err(error.into()));
         }
         self.first_row += row_count as u64;
         self.flush_time = None;
@@ -207,21 +272,18 @@ fn is_skipped_row(row: u64, skipped_rows: &[Range<u64>]) -> bool {
         .is_some_and(|range| range.start <= row)
 }
 
-/// Removes `skipped_rows` from `rows`, which start at `first_row`, and returns the others' indexes.
-fn remove_skipped_rows(
-    rows: &mut RowBatch,
-    first_row: u64,
-    skipped_rows: &[Range<u64>],
-) -> Vec<u64> {
-    let is_kept = |row: &u64| !is_skipped_row(*row, skipped_rows);
-    let indexes = Vec::from_iter((first_row..).take(rows.row_count()).filter(is_kept));
-    if indexes.len() < rows.row_count() {
+/// Returns the rows of `records` that are not skipped, and their offsets.
+fn remove_skipped_rows(records: FeedRecords) -> (RowBatch, Vec<u64>) {
+    let (mut rows, mut offsets) = (records.rows, records.offsets);
+    let is_kept = |offset: &u64| records.skipped_offsets.binary_search(offset).is_err();
+    if !records.skipped_offsets.is_empty() {
         for values in &mut rows.columns {
-            let mut all_indexes = first_row..;
-            values.retain(|_| all_indexes.next().as_ref().is_some_and(is_kept));
+            let mut all_offsets = offsets.iter();
+            values.retain(|_| all_offsets.next().is_some_and(is_kept));
         }
+        offsets.retain(is_kept);
     }
-    indexes
+    (rows, offsets)
 }
 
 /// Adds to `target` the rows of the input that are at the `ranges` of `indexes`.
@@ -260,61 +322,66 @@ impl Loader {
         if self.is_upsert {
             writer.enable_upserts()?;
         }
-        let schema = &writer.table().definition.schema;
-        let mut collector = RowCollector::new(
+        let definition = &writer.table().definition;
+        let (schema, options) = (
+            &definition.schema,
+            options
+                .apply_renames(definition)
+                .map_err(ClientError::from)?,
+        );
+        let collector = RowCollector::new(
             source,
             schema,
-            options,
+            &options,
             skipped_rows.clone(),
             &report_skipped_line,
         );
+        let mut flushes = pin!(collector.read_flushes(|| writer.read_current_definition()));
         let (mut writes, mut end, mut report) =
             (FuturesOrdered::new(), None, LoadReport::default());
+        let mut row_count = 0;
         while end.is_none() || !writes.is_empty() {
             tokio::select! {
-                            // An interrupt may be what ended the input.
-                            biased;
-                            () = self.interrupt.cancelled(), if end.is_none() => end = Some(Err(report_interrupt())),
-                            Some((indexes, outcome)) = writes.next() => {
-                                let (indexes, outcome): (Vec<u64>, Result<Vec<BatchReceipt>, WriteError>) = (indexes, outcome);
-                                match outcome {
-                                    Ok(receipts) => {
-                                        report.row_count += indexes.len() as u64;
-                                        let states = receipts.into_iter().map(|receipt| (receipt.height, receipt.head));
-                                        report.state = states.chain(report.state.take()).max_by_key(|(height, _)| *height);
-                                        record_rows(&mut saved_rows, &indexes, Some(0..indexes.len() as u64));
-                                        report_progress(report.row_count);
-                                    }
-                                    Err(error) => {
-                                        record_rows(&mut saved_rows, &indexes, error.saved_rows);
-                                        record_rows(&mut unconfirmed_rows, &indexes, error.unconfirmed_rows);
-                                        end = Some(end.and_then(Result::err).map_or(Err(error.cause), Err));
-                                    }
-                                }
-                            }
-                            mut input_end = collector.collect_rows(), if end.is_none() && writes.len() < MAX_PENDING_WRITES => {
-                                let (first_row, mut rows) = (collector.first_row, collector.take_rows(&mut input_end));
-                                end = input_end.map(|result| result.map_err(ClientError::from));
-                                let mut indexes = remove_skipped_rows(&mut rows, first_row, &collector.skipped_rows);
-                                if let Some((row, cause)) = find_invalid_writer(schema, &rows, self.session.identity()) {
-                                    end = Some(Err(InputError::new(cause).at_row(indexes[row] + 1).into()));
-                                    indexes.truncate(row);
-                                    rows.columns.iter_mut().for_each(|values| values.truncate(row));
-                                }
-                                if !indexes.is_empty() {
-            report.expired_row_count += writer.count_expired_rows(&rows);
-                                    match writer.submit_rows(rows).await {
-                                        Ok(write) => writes.push_back(async { (indexes, write.wait_for_receipts().await) }),
-                                        Err(cause) => end = Some(Err(cause)),
-                                    }
-                                }
-                            }
+                // An interrupt may be what ended the input.
+                biased;
+                () = self.interrupt.cancelled(), if end.is_none() => end = Some(Err(report_interrupt())),
+                Some((indexes, outcome)) = writes.next() => {
+                    let (indexes, outcome): (Vec<u64>, Result<Vec<BatchReceipt>, WriteError>) = (indexes, outcome);
+                    match outcome {
+                        Ok(receipts) => {
+                            report.row_count += indexes.len() as u64;
+                            let states = receipts.into_iter().map(|receipt| (receipt.height, receipt.head));
+                            report.state = states.chain(report.state.take()).max_by_key(|(height, _)| *height);
+                            record_rows(&mut saved_rows, &indexes, Some(0..indexes.len() as u64));
+                            report_progress(report.row_count);
                         }
+                        Err(error) => {
+                            record_rows(&mut saved_rows, &indexes, error.saved_rows);
+                            record_rows(&mut unconfirmed_rows, &indexes, error.unconfirmed_rows);
+                            end = Some(end.and_then(Result::err).map_or(Err(error.cause), Err));
+                        }
+                    }
+                }
+                Some(flush) = flushes.next(), if end.is_none() && writes.len() < MAX_PENDING_WRITES => {
+                    end = flush.end;
+                    row_count += flush.records.offsets.len() as u64;
+                    let (mut rows, mut indexes) = remove_skipped_rows(flush.records);
+                    if let Some((row, cause)) = find_invalid_writer(schema, &rows, self.session.identity()) {
+                        end = Some(Err(InputError::new(cause).at_row(indexes[row] + 1).into()));
+                        indexes.truncate(row);
+                        rows.columns.iter_mut().for_each(|values| values.truncate(row));
+                    }
+                    if !indexes.is_empty() {
+                        report.expired_row_count += writer.count_expired_rows(&rows);
+                        match writer.submit_rows(rows).await {
+                            Ok(write) => writes.push_back(async { (indexes, write.wait_for_receipts().await) }),
+                            Err(cause) => end = Some(Err(cause)),
+                        }
+                    }
+                }
+            }
         }
-        let (row_count, skipped_end) = (
-            collector.first_row,
-            skipped_rows.last().map_or(0, |range| range.end),
-        );
+        let skipped_end = skipped_rows.last().map_or(0, |range| range.end);
         let cause = match end {
             Some(Err(cause)) => cause,
             _ if self.interrupt.is_cancelled() => report_interrupt(),

@@ -53,6 +53,14 @@ impl ValueParser {
         InputError::new(cause).in_column(&self.column.name)
     }
 
+    /// Returns the value of an invalid field: NULL if the column is dropped, and otherwise `error`.
+    pub fn handle_error(&self, error: InputError) -> Result<Value, InputError> {
+        match self.column.history.is_dropped {
+            true => Ok(Value::Null),
+            false => Err(error),
+        }
+    }
+
     #[inline]
     pub fn validate_value(&self, value: Value) -> Result<Value, InputError> {
         match (&value, &self.range) {

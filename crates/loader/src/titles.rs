@@ -142,13 +142,13 @@ impl TitleClassifier<'_> {
         let Some(position) = fields.iter().position(|field| !field.is_blank()) else {
             return LineClass::Blank;
         };
-        let named_column = find_column(self.schema, values[0]);
+        let named_column = find_column(self.schema, self.options, values[0]);
         if values.len() == 1 && named_column.is_some_and(|column| self.parsers[column].is_text()) {
             return LineClass::TextColumnName;
         }
         let starts_with_text = !is_typed_value(values[0], self.options);
         if starts_with_text && has_title_punctuation(&values)
-            || 2 * count_matches(line, self.schema) > values.len()
+            || 2 * count_matches(line, self.schema, self.options) > values.len()
         {
             return LineClass::Title;
         }

@@ -333,7 +333,7 @@ impl Connection {
             let mut file = CheckedFile::check(
                 Source::from_path(&path)?,
                 &table.definition.schema,
-                &options,
+                &options.apply_renames(&table.definition)?,
                 |_| {},
             )
             .await?;

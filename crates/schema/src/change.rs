@@ -48,6 +48,27 @@ impl SchemaDelta {
 }
 
 impl TableSchema {
+    /// Returns this schema with the columns dropped that the `later` one has dropped.
+    pub fn apply_drops(&self, later: &Self) -> Self {
+        let mut columns = self.columns().to_vec();
+        for (column, later) in columns.iter_mut().zip(later.columns()) {
+            column.history.is_dropped |= later.history.is_dropped;
+        }
+        Self::new(columns).unwrap_or_else(|_| later.clone())
+    }
+
+    /// Returns the actions of an `ALTER TABLE` that turns this schema into the `later` one.
+    pub fn describe_changes(&self, later: &Self) -> String {
+        let describe_column = |(index, new): (ColumnIndex, &Column)| match self.get_column(index) {
+            None if new.history.is_dropped => None,
+            None => Some(format!("ADD COLUMN {:?}", new.name)),
+            Some(old) if old == new => None,
+            Some(old) if new.history.is_dropped => Some(format!("DROP COLUMN {:?}", old.name)),
+            Some(old) => Some(format!("RENAME COLUMN {:?} TO {:?}", old.name, new.name)),
+        };
+        Vec::from_iter(later.iter_columns().filter_map(describe_column)).join(", ")
+    }
+
     pub fn apply_change(&self, change: &ColumnChange) -> Result<Self, SchemaError> {
         let find_index = |name: &String| {
             validate_name(name)?;

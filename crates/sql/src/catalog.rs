@@ -33,6 +33,14 @@ pub trait Catalog: Sync {
         async { Ok(NamedRelation::Table(self.get_table(name).await?)) }
     }
 
+    /// Returns the schemas that `ALTER TABLE` has replaced in the table `name`, the oldest first.
+    fn list_earlier_schemas(
+        &self,
+        _name: &TableName,
+    ) -> impl Future<Output = Result<Vec<TableSchema>, Self::Error>> + Send {
+        async { Ok(Vec::new()) }
+    }
+
     /// Returns the same name for all spellings of one table's name.
     fn normalize_name(&self, name: &TableName) -> TableName {
         name.clone()

@@ -199,8 +199,8 @@ impl Query {
             match catalog.get_relation(&name).await? {
                 NamedRelation::Table(table) => drop(tables.insert(name, table)),
                 NamedRelation::View(definition) => {
-                    let query = view::parse_view(catalog, &name, &definition).await?;
-                    views.insert(name, query.syntax);
+                    let view = view::parse_view(catalog, &name, &definition).await?;
+                    views.insert(name, view);
                 }
             }
         }

@@ -174,7 +174,7 @@ pub(super) fn describe_report(report: &LoadReport, can_add_duplicates: bool) -> 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let early_exit = exit_on_termination("this run saved no rows")?;
-        let (client, options) = (self.profile.open_client()?, self.read.to_options());
+        let (client, mut options) = (self.profile.open_client()?, self.read.to_options());
         let name = parse_table_name(&self.table)?;
         let existing_schema = match client
             .find_table(&name, Instant::now() + self.timeout)
@@ -184,7 +184,11 @@ impl Arguments {
             Err(error) if error.sqlstate == UNKNOWN_TABLE_SQLSTATE => {
                 anyhow::bail!("{error}; use --create to create it")
             }
-            table => Some(table?.definition.schema.clone()),
+            table => {
+                let definition = table?.definition;
+                options = options.apply_renames(&definition)?;
+                Some(definition.schema.clone())
+            }
         };
         let is_new_table = existing_schema.is_none();
         let inputs = self.open_inputs(is_new_table || self.dry_run)?;

@@ -43,7 +43,7 @@ impl DimensionValues {
     #[inline]
     pub fn from_rows(schema: &TableSchema, rows: &RowBatch) -> Self {
         let columns = schema.iter_columns().zip(&rows.columns);
-        let dimensions = columns.filter(|((_, column), _)| column.has_dictionary());
+        let dimensions = columns.filter(|((_, x), _)| x.has_dictionary() && !x.history.is_dropped);
         Self(BTreeMap::from_iter(dimensions.map(
             |((index, _), values)| {
                 let distinct_values: foldhash::HashSet<_> = values.iter().collect();
@@ -100,7 +100,7 @@ impl DimensionValues {
             })?;
         }
         let snapshot = encoder.get_snapshot();
-        self.remove_registered(&snapshot.dictionaries);
+        self.retain_new_values(&snapshot);
         self.check_snapshot(session, &snapshot, Instant::now() + timeout)
             .await?;
         Ok(self)
@@ -115,6 +115,17 @@ impl DimensionValues {
         let parameters = &session.get_membership().parameters;
         let quota = DictionaryQuota::for_new_table(parameters);
         self.check_quota(quota, parameters, schema, &Dictionaries::new())
+    }
+
+    /// Keeps the values that need a registration: none of a column that `snapshot` has dropped.
+    pub(super) fn retain_new_values(&mut self, snapshot: &TableSnapshot) {
+        let schema = &snapshot.table.definition.schema;
+        (self.0).retain(|index, _| {
+            !schema
+                .get_column(*index)
+                .is_some_and(|x| x.history.is_dropped)
+        });
+        self.remove_registered(&snapshot.dictionaries);
     }
 
     pub(super) fn remove_registered(&mut self, dictionaries: &Dictionaries) {

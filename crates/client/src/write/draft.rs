@@ -1,17 +1,18 @@
 //! Packed rows whose dimension values may not be registered yet.
 //!
 //! Dictionaries are append-only, so a value is registered only when its rows are about to be sent.
-//! Until then it has a provisional code, which never leaves the client.
+//! Until then it has a provisional code, which never leaves the client. Neither does a value of
+//! a column that the client knows to be dropped.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_schema::{
     BatchError, ColumnIndex, Dictionaries, Dictionary, EncodedRows, Encoding, Layout, RowBatch,
-    TableSchema,
+    TableSchema, Value, encode_text,
 };
-use tallyhouse_storage::{pack_table_rows, unpack_rows};
+use tallyhouse_storage::{clear_dropped_columns, pack_table_rows, unpack_rows};
 
 use super::{DimensionValues, encoder::PackedBatch};
 use crate::{ClientError, TableSnapshot};
@@ -20,6 +21,8 @@ use crate::{ClientError, TableSnapshot};
 #[derive(Clone)]
 pub(super) struct DraftBatch {
     packed: PackedBatch,
+    /// That of the rows, in which the columns that `packed` omits are dropped.
+    schema: Arc<TableSchema>,
     /// Those whose codes `packed` has.
     dictionaries: Dictionaries,
     provisional_columns: Vec<ColumnIndex>,
@@ -27,6 +30,27 @@ pub(super) struct DraftBatch {
 
 fn list_distinct_codes(codes: &IntVector) -> foldhash::HashSet<u32> {
     codes.as_slice().iter().map(|code| code.as_u32()).collect()
+}
+
+fn remove_dropped_values<'a>(rows: &'a RowBatch, schema: &TableSchema) -> Cow<'a, RowBatch> {
+    let mut result = Cow::Borrowed(rows);
+    for (index, (column, values)) in schema.columns().iter().zip(&rows.columns).enumerate() {
+        if column.history.is_dropped && values.iter().any(|value| *value != Value::Null) {
+            result.to_mut().columns[index].fill(Value::Null);
+        }
+    }
+    result
+}
+
+/// Removes the long texts that no row refers to.
+fn remove_unused_texts(rows: &mut EncodedRows, schema: &TableSchema) {
+    let mut used = foldhash::HashSet::default();
+    for column in Layout::new(schema).columns() {
+        if let Encoding::Text(vector) = column.encoding {
+            used.extend(rows.vectors[usize::from(vector)].as_slice().iter());
+        }
+    }
+    (rows.long_texts).retain(|text| used.contains(&encode_text(text)));
 }
 
 impl DraftBatch {
@@ -37,6 +61,8 @@ impl DraftBatch {
         snapshot: &TableSnapshot,
         provisional: &Mutex<Dictionaries>,
     ) -> Result<Self, BatchError> {
+        let draft_schema = Arc::new(schema.apply_drops(&snapshot.table.definition.schema));
+        let (schema, rows) = (&*draft_schema, &*remove_dropped_values(rows, &draft_schema));
         let mut dictionaries = Dictionaries::clone(&snapshot.dictionaries);
         let mut provisional_columns = Vec::new();
         let encoded = rows.encode(schema, &dictionaries).or_else(|_| {
@@ -62,6 +88,7 @@ impl DraftBatch {
         };
         Ok(Self {
             packed,
+            schema: draft_schema,
             dictionaries,
             provisional_columns,
         })
@@ -80,11 +107,11 @@ impl DraftBatch {
         self.row_count() * usize::from(!self.provisional_columns.is_empty())
     }
 
-    fn unpack_rows(&self, schema: &TableSchema) -> Result<EncodedRows, ClientError> {
+    fn unpack_rows(&self) -> Result<EncodedRows, ClientError> {
         unpack_rows(
             &self.packed.rows,
             self.row_count(),
-            schema,
+            &self.schema,
             &self.dictionaries,
         )
         .map_err(ClientError::invalid)
@@ -93,11 +120,10 @@ impl DraftBatch {
     /// Returns each of `columns` with the index of its vector and its dictionary.
     fn list_dictionary_columns(
         &self,
-        schema: &TableSchema,
         columns: &[ColumnIndex],
     ) -> Vec<(ColumnIndex, usize, &Dictionary)> {
         Vec::from_iter(columns.iter().filter_map(|column| {
-            match Layout::new(schema).get_column(*column)?.encoding {
+            match Layout::new(&self.schema).get_column(*column)?.encoding {
                 Encoding::Code(vector) => {
                     Some((*column, vector.into(), &self.dictionaries[column]))
                 }
@@ -107,12 +133,8 @@ impl DraftBatch {
     }
 
     /// Returns the first `row_count` rows, and the rest.
-    pub fn split_rows(
-        &self,
-        schema: &TableSchema,
-        row_count: usize,
-    ) -> Result<[Self; 2], ClientError> {
-        let all_rows = self.unpack_rows(schema)?;
+    pub fn split_rows(&self, row_count: usize) -> Result<[Self; 2], ClientError> {
+        let all_rows = self.unpack_rows()?;
         let select_rows = |range: Range<usize>| {
             let slice_vector = |x: &IntVector| x.as_slice().slice(range.clone()).to_vector();
             let mut part = self.clone();
@@ -122,38 +144,30 @@ impl DraftBatch {
                 vectors: all_rows.vectors.iter().map(slice_vector).collect(),
                 long_texts: all_rows.long_texts.clone(),
             };
-            part.packed.rows = pack_table_rows(rows, schema);
+            part.packed.rows = pack_table_rows(rows, &self.schema);
             part
         };
         Ok([0..row_count, row_count..self.row_count()].map(select_rows))
     }
 
     /// Returns the values that the rows have in their provisional columns.
-    pub fn list_provisional_values(
-        &self,
-        schema: &TableSchema,
-    ) -> Result<DimensionValues, ClientError> {
-        self.list_values(schema, &self.provisional_columns)
+    pub fn list_provisional_values(&self) -> Result<DimensionValues, ClientError> {
+        self.list_values(&self.provisional_columns)
     }
 
     /// Returns the values other than NULL that the rows have in any dimension.
-    pub fn list_all_values(&self, schema: &TableSchema) -> Result<DimensionValues, ClientError> {
-        let mut values =
-            self.list_values(schema, &Vec::from_iter(self.dictionaries.keys().copied()))?;
+    pub fn list_all_values(&self) -> Result<DimensionValues, ClientError> {
+        let mut values = self.list_values(&Vec::from_iter(self.dictionaries.keys().copied()))?;
         // A column of NULLs may have no dictionary yet.
         values.remove_registered(&Dictionaries::new());
         Ok(values)
     }
 
-    fn list_values(
-        &self,
-        schema: &TableSchema,
-        columns: &[ColumnIndex],
-    ) -> Result<DimensionValues, ClientError> {
+    fn list_values(&self, columns: &[ColumnIndex]) -> Result<DimensionValues, ClientError> {
         let mut values = DimensionValues::default();
         if !columns.is_empty() {
-            let rows = self.unpack_rows(schema)?;
-            for (column, vector, dictionary) in self.list_dictionary_columns(schema, columns) {
+            let rows = self.unpack_rows()?;
+            for (column, vector, dictionary) in self.list_dictionary_columns(columns) {
                 let codes = list_distinct_codes(&rows.vectors[vector]).into_iter();
                 let used = codes.filter_map(|code| dictionary.get_value(code).cloned());
                 values.0.insert(column, used.collect());
@@ -162,19 +176,20 @@ impl DraftBatch {
         Ok(values)
     }
 
-    /// Replaces the provisional codes with those of `snapshot`.
-    pub fn finalize(
-        self,
-        schema: &TableSchema,
-        snapshot: &TableSnapshot,
-    ) -> Result<PackedBatch, ClientError> {
-        if self.provisional_columns.is_empty() {
+    /// Replaces the provisional codes with those of `snapshot`, and clears the columns that it has dropped.
+    pub fn finalize(self, snapshot: &TableSnapshot) -> Result<PackedBatch, ClientError> {
+        let schema = &self.schema.apply_drops(&snapshot.table.definition.schema);
+        let has_new_drops = *schema != *self.schema;
+        if self.provisional_columns.is_empty() && !has_new_drops {
             return Ok(self.packed);
         }
-        let mut rows = self.unpack_rows(schema)?;
-        for (column, vector, provisional) in
-            self.list_dictionary_columns(schema, &self.provisional_columns)
-        {
+        let (mut rows, mut columns) = (self.unpack_rows()?, self.provisional_columns.clone());
+        if has_new_drops {
+            clear_dropped_columns(&mut rows, schema);
+            remove_unused_texts(&mut rows, schema);
+            columns.retain(|index| !schema.columns()[usize::from(*index)].history.is_dropped);
+        }
+        for (column, vector, provisional) in self.list_dictionary_columns(&columns) {
             let registered = snapshot
                 .dictionaries
                 .get(&column)
@@ -200,5 +215,54 @@ impl DraftBatch {
             position: None,
             upsert: None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger::TableName;
+    use tallyhouse_schema::{Column, ColumnChange, DataType, Role};
+
+    use super::*;
+    use crate::{
+        DEFAULT_TIMEOUT,
+        lying_nodes::{BARRIER_MS, start_before_last_block},
+        write::encoder::TableEncoder,
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_has_no_value_of_a_column_that_was_dropped_before_it_is_final() {
+        let (network, client) = start_before_last_block();
+        network.set_clock(true, BARRIER_MS);
+        let name = TableName {
+            namespace: client.namespace(),
+            name: "c".into(),
+        };
+        let encoder = TableEncoder::open(client.session(), &name, DEFAULT_TIMEOUT).await;
+        let snapshot = TableSnapshot::clone(&encoder.unwrap().get_snapshot());
+        let select_schema = |schema: &TableSchema| {
+            let mut snapshot = snapshot.clone();
+            Arc::make_mut(&mut snapshot.table.definition).schema = schema.clone();
+            snapshot
+        };
+        let build_column =
+            |name| Column::new(name, DataType::Varchar { max_length: None }, Role::Plain);
+        let earlier = TableSchema::new(["kept", "email"].map(build_column).into()).unwrap();
+        let name = "email".into();
+        let later = earlier.apply_change(&ColumnChange::Drop { name }).unwrap();
+        let pack_row = |email, draft_schema| {
+            let rows = RowBatch::from_rows(2, [vec![Value::Text("k".repeat(100)), email]]);
+            let snapshot = select_schema(draft_schema);
+            let draft = DraftBatch::encode(&rows, &earlier, &snapshot, &Mutex::default());
+            draft
+                .unwrap()
+                .finalize(&select_schema(&later))
+                .unwrap()
+                .rows
+        };
+        for draft_schema in [&earlier, &later] {
+            let email = Value::Text("e".repeat(100));
+            assert_eq!(pack_row(email, draft_schema), pack_row(Value::Null, &later));
+        }
     }
 }

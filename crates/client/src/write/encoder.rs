@@ -8,7 +8,8 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{
-    FeedPosition, LaneId, Privilege, Rejection, SessionId, Table, TableName, UpsertInfo,
+    FeedPosition, LaneId, Privilege, Rejection, SessionId, Table, TableDefinition, TableName,
+    UpsertInfo,
 };
 use tallyhouse_schema::{
     BatchError, Dictionaries, Encoding, Layout, Role, RowBatch, TableSchema, Value,
@@ -51,6 +52,8 @@ pub(super) struct TableEncoder {
     pub max_batch_rows: usize,
     pub timeout: Duration,
     snapshot: Mutex<Arc<TableSnapshot>>,
+    /// When the table was last read.
+    snapshot_time: Mutex<Instant>,
     /// Shared by the drafts since the last registration.
     pub provisional_dictionaries: Mutex<Dictionaries>,
     pub registration: tokio::sync::Mutex<Registration>,
@@ -124,6 +127,7 @@ impl TableEncoder {
             max_batch_rows: get_max_batch_rows(client.genesis().geometry(), &layout),
             timeout,
             snapshot: Mutex::new(snapshot),
+            snapshot_time: Mutex::new(Instant::now()),
             provisional_dictionaries: Mutex::default(),
             registration: tokio::sync::Mutex::new(Registration::new()),
             waiting_values: Mutex::default(),
@@ -138,8 +142,13 @@ impl TableEncoder {
         self.snapshot.lock().clone()
     }
 
+    pub fn get_snapshot_age(&self) -> Duration {
+        self.snapshot_time.lock().elapsed()
+    }
+
     /// Replaces the snapshot if `snapshot`, which is of the same table, is newer.
     pub fn advance_snapshot(&self, snapshot: Arc<TableSnapshot>) {
+        *self.snapshot_time.lock() = Instant::now();
         let mut current = self.snapshot.lock();
         if snapshot.header().height > current.header().height {
             *current = snapshot;
@@ -154,6 +163,7 @@ impl TableEncoder {
             session,
             max_request_rows: self.max_batch_rows,
             window: None,
+            compares_content: true,
             timeout: self.timeout,
         }
     }
@@ -191,8 +201,8 @@ impl TableEncoder {
     ) -> Result<DimensionValues, ClientError> {
         let (encoder, draft) = (self.clone(), draft.clone());
         run_encoding(draft.count_provisional_rows(), move || {
-            let mut values = draft.list_provisional_values(encoder.schema())?;
-            values.remove_registered(&encoder.get_snapshot().dictionaries);
+            let mut values = draft.list_provisional_values()?;
+            values.retain_new_values(&encoder.get_snapshot());
             Ok(values)
         })
         .await?
@@ -204,10 +214,7 @@ impl TableEncoder {
         draft: DraftBatch,
     ) -> Result<PackedBatch, ClientError> {
         let (encoder, row_count) = (self.clone(), draft.count_provisional_rows());
-        run_encoding(row_count, move || {
-            draft.finalize(encoder.schema(), &encoder.get_snapshot())
-        })
-        .await?
+        run_encoding(row_count, move || draft.finalize(&encoder.get_snapshot())).await?
     }
 
     /// Registers the new values of `draft`, and gives it its final codes.
@@ -234,6 +241,21 @@ impl TableEncoder {
             })?;
         }
         Ok(())
+    }
+
+    /// Reads the table in a state that includes every completed statement.
+    pub async fn read_current_snapshot(
+        &self,
+        deadline: Instant,
+    ) -> Result<Arc<TableSnapshot>, ClientError> {
+        let header = self.client.choose_current_header(false, deadline).await;
+        self.refresh_snapshot(header, deadline).await
+    }
+
+    /// Returns the definition after every completed `ALTER TABLE`.
+    pub async fn read_current_definition(&self) -> Result<Arc<TableDefinition>, ClientError> {
+        let snapshot = self.read_current_snapshot(Instant::now() + self.timeout);
+        Ok(snapshot.await?.table.definition.clone())
     }
 
     pub async fn refresh_snapshot(

@@ -13,8 +13,8 @@ use futures::{
     stream::FuturesOrdered,
 };
 use tallyhouse_ledger::{
-    LaneId, PositionTag, Rejection, SessionId, StateQuery, StateReader, Table, TableName,
-    build_session_id,
+    LaneId, PositionTag, Rejection, SessionId, StateQuery, StateReader, Table, TableDefinition,
+    TableName, build_session_id,
 };
 use tallyhouse_primitives::{Digest, FormatRules};
 use tallyhouse_schema::{BatchError, Value};
@@ -110,6 +110,12 @@ impl Feed {
     /// The table as it was when the feed was opened.
     pub fn table(&self) -> &Table {
         &self.encoder.table
+    }
+
+    /// Returns the definition after every completed `ALTER TABLE`. Later writes keep the columns of
+    /// [`Self::table`], and omit the values of those that it has dropped.
+    pub async fn read_current_definition(&self) -> Result<Arc<TableDefinition>, ClientError> {
+        self.encoder.read_current_definition().await
     }
 
     /// Returns a writer that expects the records of `partition` from offset 0 on. A source without

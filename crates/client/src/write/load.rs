@@ -388,10 +388,15 @@ impl Load {
             self.record_outcome(rows, outcome);
         }
         let mut end_row = segment * self.segment_rows;
+        // An earlier run of this load has sent the values of the columns that were not dropped yet.
+        let snapshot = self.encoder.get_snapshot();
+        let columns = snapshot.table.definition.schema.columns();
+        let compares_content = !columns.iter().any(|x| x.history.is_dropped);
         for part in parts {
             end_row += u64::from(part.row_count);
             let sender = BatchSender::start(SenderConfig {
                 window: Some(self.window.clone()),
+                compares_content,
                 ..self.encoder.build_sender_config(part.lane, part.session)
             });
             self.senders.push_back((end_row, sender));
@@ -442,7 +447,7 @@ impl Load {
         let rows = first_row..(self.senders[0].0).min(first_row + draft.row_count() as u64);
         let row_count = (rows.end - rows.start) as usize;
         if row_count < draft.row_count() {
-            let [head, tail] = draft.split_rows(self.encoder.schema(), row_count)?;
+            let [head, tail] = draft.split_rows(row_count)?;
             self.held[0] = (rows.end, tail);
             self.held.push_front((first_row, head.clone()));
             draft = head;

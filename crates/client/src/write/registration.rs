@@ -11,7 +11,7 @@ use tallyhouse_ledger::{
     Rejection, ReservationOverlap, VALUE_RESERVATION_LIFETIME_MS,
 };
 use tallyhouse_primitives::{Digest, codec};
-use tallyhouse_schema::{ColumnIndex, Dictionaries, MAX_COLUMNS, Value};
+use tallyhouse_schema::{ColumnIndex, MAX_COLUMNS, Value};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -20,7 +20,7 @@ use super::{
     encoder::TableEncoder,
     fingerprints::{PublishedReservation, compute_fingerprints},
 };
-use crate::ClientError;
+use crate::{ClientError, TableSnapshot};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(VALUE_RESERVATION_LIFETIME_MS / 4);
 /// Concurrent writes with up to this many new values each share a transaction.
@@ -29,6 +29,8 @@ const MAX_COMBINED_WRITE_VALUES: usize = 1_024;
 const RECOUNT_INTERVAL: Duration = Duration::from_secs(10);
 /// The interval between a blocked write's downloads of the other writes' fingerprints.
 const OVERLAP_SEARCH_INTERVAL: Duration = Duration::from_secs(5);
+/// A registration is public even if the ledger rejects it, so it needs a recent list of dropped columns.
+const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A reservation that is not released in this time expires instead.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -75,8 +77,8 @@ impl Registration {
         self.overlapping_reservation = None;
     }
 
-    fn count_planned_values(&mut self, dictionaries: &Dictionaries) {
-        self.planned_values.remove_registered(dictionaries);
+    fn count_planned_values(&mut self, snapshot: &TableSnapshot) {
+        self.planned_values.retain_new_values(snapshot);
         self.planned_usage = DictionaryUsage::default();
         add_usage(&mut self.planned_usage, self.planned_values.iter_values());
         self.counted_at = Instant::now();
@@ -115,7 +117,7 @@ impl TableEncoder {
         registration.is_near_limit = self.is_near_limit(&values, &snapshot).await?;
         (registration.planned_values, registration.nonce) = (values, nonce);
         registration.is_load = true;
-        registration.count_planned_values(&snapshot.dictionaries);
+        registration.count_planned_values(&snapshot);
         Ok(())
     }
 
@@ -159,6 +161,9 @@ impl TableEncoder {
         let registration = &mut *self.registration.lock().await;
         let deadline = start.max(registration.progress_time) + self.timeout;
         self.provisional_dictionaries.lock().clear();
+        if !values.0.is_empty() && self.get_snapshot_age() > MAX_SNAPSHOT_AGE {
+            self.read_current_snapshot(deadline).await?;
+        }
         self.register_waiting_values(deadline).await?;
         let result = self
             .submit_values(registration, Arc::unwrap_or_clone(values), drafts, deadline)
@@ -195,7 +200,7 @@ impl TableEncoder {
             write_count += 1;
         }
         self.waiting_values.lock().drain(..write_count);
-        values.remove_registered(&self.get_snapshot().dictionaries);
+        values.retain_new_values(&self.get_snapshot());
         let (operations, _) = self.build_registration(&values, DictionaryUsage::default());
         if !operations.is_empty() {
             let (header, _) = self.client.commit_transaction(operations, deadline).await?;
@@ -223,7 +228,7 @@ impl TableEncoder {
         let (mut is_renewal, mut can_reserve) = (values.0.is_empty(), true);
         let (mut snapshot, mut is_blocked, mut missing_count) = (self.get_snapshot(), false, None);
         loop {
-            values.remove_registered(&snapshot.dictionaries);
+            values.retain_new_values(&snapshot);
             if values.0.is_empty() && !is_renewal {
                 return Ok(());
             }
@@ -237,7 +242,7 @@ impl TableEncoder {
                 || registration.counted_at.elapsed() >= RECOUNT_INTERVAL
                 || registration.planned_values.count_values() <= MAX_TRANSACTION_VALUES
             {
-                registration.count_planned_values(&snapshot.dictionaries);
+                registration.count_planned_values(&snapshot);
             }
             let (mut operations, usage) =
                 self.build_registration(&values, registration.planned_usage.clone());
@@ -250,8 +255,8 @@ impl TableEncoder {
             }
             // One transaction is atomic by itself.
             if previous_count.is_none() && value_count < values.count_values() {
-                let header = self.client.choose_current_header(false, deadline).await;
-                snapshot = self.refresh_snapshot(header, deadline).await?;
+                snapshot = self.read_current_snapshot(deadline).await?;
+                values.retain_new_values(&snapshot);
                 values
                     .check_snapshot(&self.client, &snapshot, deadline)
                     .await?;
@@ -352,7 +357,7 @@ impl TableEncoder {
     fn derive_reservation_nonce(&self, drafts: &[&DraftBatch]) -> Result<[u8; 16], ClientError> {
         let mut values = DimensionValues::default();
         for draft in drafts {
-            values.merge_values(draft.list_all_values(self.schema())?);
+            values.merge_values(draft.list_all_values()?);
         }
         let input = (self.client.key().to_seed(), values.0);
         let digest = Digest::hash_value("tallyhouse/value-reservation/v2", &input);

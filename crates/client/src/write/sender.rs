@@ -108,6 +108,8 @@ pub(super) struct SenderConfig {
     pub max_request_rows: usize,
     /// Shared by the sessions of a load.
     pub window: Option<Arc<CongestionWindow>>,
+    /// Whether saved batches must have the bytes of this process's, and not only their row counts.
+    pub compares_content: bool,
     /// The session fails if it has unsaved batches and none is saved for this long.
     pub timeout: Duration,
 }
@@ -509,6 +511,9 @@ impl SessionTask {
             self.mark.position.is_none() && self.mark.next_sequence < proven.mark.next_sequence;
         if self.unverified.is_empty() || is_catching_up {
             return Ok(());
+        }
+        if !self.config.compares_content {
+            self.mark.batches_digest = proven.mark.batches_digest;
         }
         if self.mark != proven.mark {
             self.conflict_height = Some(proven.header.height);

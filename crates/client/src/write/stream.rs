@@ -13,7 +13,7 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
-use tallyhouse_ledger::{LaneId, SessionId, Table, TableId, TableName};
+use tallyhouse_ledger::{LaneId, SessionId, Table, TableDefinition, TableId, TableName};
 use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{MICROSECONDS_PER_DAY, RowBatch, Value};
 use tokio::{
@@ -186,6 +186,12 @@ impl TableWriter {
         &self.encoder.table
     }
 
+    /// Returns the definition after every completed `ALTER TABLE`. Later writes keep the columns of
+    /// [`Self::table`], and omit the values of those that it has dropped.
+    pub async fn read_current_definition(&self) -> Result<Arc<TableDefinition>, ClientError> {
+        self.encoder.read_current_definition().await
+    }
+
     /// Saves `rows`: [`Self::submit_rows`] followed by [`PendingWrite::wait_for_receipts`].
     pub async fn write_rows(&self, rows: RowBatch) -> Result<Vec<BatchReceipt>, WriteError> {
         if let Some(keyed) = &self.keyed {
@@ -240,12 +246,7 @@ impl TableWriter {
     ) -> Result<Option<BatchReceipt>, WriteError> {
         if let Some(keyed) = &self.keyed {
             let deadline = Instant::now() + self.encoder.timeout;
-            let header = self
-                .encoder
-                .client
-                .choose_current_header(false, deadline)
-                .await;
-            self.encoder.refresh_snapshot(header, deadline).await?;
+            self.encoder.read_current_snapshot(deadline).await?;
             let write = KeyedWrite::new(
                 rows,
                 self.on_conflict.clone(),

@@ -1,5 +1,6 @@
 //! Statements and writes, against a simulated network with a simulated clock.
 
+mod column_changes;
 mod dropped_tables;
 mod feeds;
 mod fixture;

@@ -174,8 +174,8 @@ impl<'a> Binder<'a> {
         name.namespace = name
             .namespace
             .or(self.current_view.and_then(|view| view.namespace));
-        if let Some((name, definition)) = self.views.and_then(|views| views.get_key_value(&name)) {
-            return self.bind_view(name, definition);
+        if let Some((name, view)) = self.views.and_then(|views| views.get_key_value(&name)) {
+            return self.bind_view(name, &view.syntax);
         }
         let Some(table) = self.tables.get(&name).cloned() else {
             self.missing_table = Some(name.clone());
@@ -187,7 +187,10 @@ impl<'a> Binder<'a> {
                 "permission denied for table {name}; the owner would have to grant SELECT or AGGREGATE"
             );
         }
-        let (ids, mut columns) = self.define_columns(&table.schema);
+        let view = self.current_view.and_then(|name| self.views?.get(name));
+        let schema = view.and_then(|view| view.schema.as_ref());
+        let (mut ids, mut columns) = self.define_columns(schema.unwrap_or(&table.schema));
+        ids.resize_with(table.schema.columns().len(), || self.allocator.allocate());
         columns
             .iter_mut()
             .for_each(|column| column.table = Some(self.qualify_table(&name)));

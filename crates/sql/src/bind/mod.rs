@@ -49,7 +49,13 @@ const MAX_SELECT_ENTRIES: usize = 1024;
 const MAX_NAME_BYTES: usize = 63;
 
 pub type Tables = HashMap<TableName, Arc<TableInfo>>;
-pub type Views = HashMap<TableName, Box<ast::Query>>;
+pub type Views = HashMap<TableName, View>;
+
+pub struct View {
+    pub syntax: Box<ast::Query>,
+    /// The earlier schema of its table whose column names and positions `syntax` uses, if any.
+    pub schema: Option<TableSchema>,
+}
 
 pub struct Binder<'a> {
     tables: &'a Tables,

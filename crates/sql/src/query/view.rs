@@ -1,14 +1,16 @@
 //! The definitions of materialized views.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use sqlparser::tokenizer::{Token, Whitespace};
 use tallyhouse_plan::{Aggregate, Expr, QueryPlan, ViewDefinition, ViewKind};
+use tallyhouse_primitives::Identity;
+use tallyhouse_schema::{ColumnIndex, TableSchema};
 
 use super::{Binding, Execution};
 use crate::{
     Access, Catalog, Query, SqlError, SqlState, TableInfo, TableName,
-    bind::{Tables, Views},
+    bind::{Tables, View, Views},
     error::bail,
     explain,
     logical::{Node, Relation},
@@ -47,12 +49,58 @@ impl Query {
     }
 }
 
-/// Returns the query that defines the view `name`.
+/// The table of a view, as its owner sees it.
+#[derive(Clone)]
+struct ViewTable {
+    /// As in the view's text.
+    name: TableName,
+    namespace: Option<Identity>,
+    info: TableInfo,
+}
+
+impl ViewTable {
+    fn plan_query(&self, query: &Query) -> Option<QueryPlan> {
+        let tables = Tables::from_iter([(self.name.clone(), self.info.clone().into())]);
+        match query.try_bind(&tables, &Views::new(), self.namespace, &[]) {
+            Ok(Binding::Complete(execution)) => plan_view(*execution).ok().map(|(_, plan)| plan),
+            _ => None,
+        }
+    }
+
+    /// Returns the newest of `schemas` in which `query` reads the columns of the `stored` plan. The state
+    /// does not record a view's schema or format, and the rest of a plan depends on that format.
+    fn find_schema(
+        mut self,
+        query: &Query,
+        stored: &QueryPlan,
+        schemas: Vec<TableSchema>,
+    ) -> Option<TableSchema> {
+        let expected = list_plan_columns(stored);
+        for format_version in (1..=self.info.format_version).rev() {
+            for schema in schemas.iter().rev() {
+                crate::check_cancellation().ok()?;
+                (self.info.format_version, self.info.schema) = (format_version, schema.clone());
+                if (self.plan_query(query)).is_some_and(|x| list_plan_columns(&x) == expected) {
+                    return Some(self.info.schema);
+                }
+            }
+        }
+        None
+    }
+}
+
+fn list_plan_columns(plan: &QueryPlan) -> BTreeSet<ColumnIndex> {
+    plan.iter_expressions()
+        .flat_map(Expr::list_columns)
+        .collect()
+}
+
+/// Returns the query that defines the view `name`, with the meaning that it had at its creation.
 pub(super) async fn parse_view<C: Catalog>(
     catalog: &C,
     name: &TableName,
     definition: &ViewDefinition,
-) -> Result<Query, C::Error> {
+) -> Result<View, C::Error> {
     let error = SqlState::InvalidDefinition.with_message(format!(
         "the materialized view {name} cannot be read by name: a release before 0.3.0 stored its text, and may have changed its quotes or signs; its owner must drop it and create it again"
     ));
@@ -62,35 +110,61 @@ pub(super) async fn parse_view<C: Catalog>(
     ) else {
         return Err(error.into());
     };
+    let mut view = View {
+        syntax: query.syntax.clone(),
+        schema: None,
+    };
+    let namespace = catalog.normalize_name(name).namespace;
+    let Ok(Binding::Missing(table_name)) =
+        query.try_bind(&Tables::new(), &Views::new(), namespace, &[])
+    else {
+        return match alternatives.is_empty() {
+            true => Ok(view),
+            false => Err(error.into()),
+        };
+    };
+    let qualified = TableName {
+        namespace: table_name.namespace.or(name.namespace),
+        ..table_name.clone()
+    };
+    let mut table = ViewTable {
+        name: table_name,
+        namespace,
+        info: TableInfo {
+            access: Access::Select,
+            ..Arc::unwrap_or_clone(catalog.get_table(&qualified).await?)
+        },
+    };
+    let mut schemas = catalog.list_earlier_schemas(&qualified).await?;
+    if !schemas.is_empty() {
+        schemas.push(table.info.schema.clone());
+        let (owned_table, plan) = (table.clone(), definition.plan.clone());
+        let find_schema = move || owned_table.find_schema(&query, &plan, schemas);
+        // A column that was dropped while the view was being created has no values.
+        let is_readable = |schema: &TableSchema| {
+            let visible =
+                BTreeSet::from_iter(table.info.schema.iter_visible_columns().map(|x| x.0));
+            *schema == table.info.schema || list_plan_columns(&definition.plan).is_subset(&visible)
+        };
+        let Some(schema) = catalog.run_blocking(find_schema).await?.filter(is_readable) else {
+            return Err(SqlState::InvalidDefinition.with_message(format!(
+                "the text of the materialized view {name} does not read its stored columns after ALTER TABLE; its owner must drop it and create it again"
+            )).into());
+        };
+        view.schema = Some(schema.clone());
+        table.info.schema = schema;
+    }
     if alternatives.is_empty() {
-        return Ok(query);
+        return Ok(view);
     }
     // The stored plan was derived from the original text, before format 3.
-    let (mut tables, views) = (Tables::new(), Views::new());
-    let namespace = catalog.normalize_name(name).namespace;
-    if let Ok(Binding::Missing(table_name)) = query.try_bind(&tables, &views, namespace, &[]) {
-        let qualified = TableName {
-            namespace: table_name.namespace.or(name.namespace),
-            ..table_name.clone()
-        };
-        let table = Arc::unwrap_or_clone(catalog.get_table(&qualified).await?);
-        let table = TableInfo {
-            access: Access::Select,
-            format_version: table.format_version.min(2),
-            ..table
-        };
-        tables.insert(table_name, table.into());
-    }
+    table.info.format_version = table.info.format_version.min(2);
     let stored = definition.clone();
     // Returns `None` if the stored text does not give the stored plan.
     let check_unambiguous = move || {
-        let has_stored_plan = |sql: &str| match Query::parse_text(sql)
-            .and_then(|query| query.try_bind(&tables, &views, namespace, &[]))
-        {
-            Ok(Binding::Complete(execution)) => {
-                plan_view(*execution).is_ok_and(|(_, plan)| plan == stored.plan)
-            }
-            _ => false,
+        let has_stored_plan = |sql: &str| {
+            Query::parse_text(sql)
+                .is_ok_and(|x| table.plan_query(&x).as_ref() == Some(&stored.plan))
         };
         has_stored_plan(&stored.sql).then(|| {
             alternatives.into_iter().all(|(offset, quotes)| {
@@ -101,8 +175,8 @@ pub(super) async fn parse_view<C: Catalog>(
         })
     };
     match catalog.run_blocking(check_unambiguous).await? {
-        Some(true) => Ok(query),
-        Some(false) if catalog.accept_ambiguous_view(name, definition) => Ok(query),
+        Some(true) => Ok(view),
+        Some(false) if catalog.accept_ambiguous_view(name, definition) => Ok(view),
         _ => Err(error.into()),
     }
 }

@@ -52,6 +52,10 @@ impl Insert {
         })
     }
 
+    pub fn has_column_list(&self) -> bool {
+        !self.columns.is_empty()
+    }
+
     pub fn has_conflict_clause(&self) -> bool {
         self.conflict.is_some()
     }

@@ -1,0 +1,13 @@
+# New values of a dropped dimension reached the public dictionary
+
+**Found by** an independent tester of mutations and the lifecycle (a model).
+
+**How it showed.** After `DROP COLUMN email`, a file with the earlier header put its addresses into every validator's log, and was refused at the dictionary's limit.
+
+**Cause.** Writers sent and registered the values of dropped columns, and left it to the replicas to clear them.
+
+**Fix.** The encoder clears every column that it knows to be dropped, when it packs a batch and again before it signs it. A registration first reads the table if the last read is over a second old. A rule of the ledger would not help, since a rejected transaction is in its block too. A load's id still covers the valid values, so earlier loads are recognized.
+
+**Cost.** A resumed load no longer has the bytes of its saved batches. On a table with a dropped column it compares only their row counts. A write that was already running at the drop can still send values to the replicas, which clear them, unless it reads a pipe or a topic.
+
+**Test.** `test_no_node_gets_a_value_of_a_dropped_dimension` in `tests/test_column_changes.py`. Two tests in `crates/client/tests/statements/column_changes.rs`. One in `crates/client/src/write/draft.rs`.
