@@ -341,8 +341,10 @@ impl<'a> Binder<'a> {
             }
             Statistic::Correlation => {
                 let numerator = compute_comoment(0, 1)?;
-                let product = to_double(compute_comoment(0, 0)?)
-                    .combine(Multiply, to_double(compute_comoment(1, 1)?));
+                // Noise can make either one negative.
+                let [first, second] = [compute_comoment(0, 0)?, compute_comoment(1, 1)?]
+                    .map(|x| to_double(x.clone()).only_if(is_positive(x)));
+                let product = first.combine(Multiply, second);
                 divide(
                     numerator,
                     Scalar::call(Function::SquareRoot, [product], SqlType::Double),

@@ -112,7 +112,8 @@ impl Lowerer<'_> {
                 Scalar::from_boolean(true),
                 Scalar::any([
                     success_count.clone().test(Operator::IsWithheld),
-                    row_count.compare(Comparison::GREATER, success_count),
+                    // Equal rows get equal noise, and one row less can give a greater count.
+                    row_count.compare(Comparison::NOT_EQUAL, success_count),
                 ]),
                 Scalar::new(Operator::Failure(error), [], SqlType::Boolean),
                 Scalar::from_boolean(true),

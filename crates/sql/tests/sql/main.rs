@@ -11,6 +11,7 @@ mod limits;
 mod margins;
 mod nesting;
 mod noise;
+mod noise_functions;
 mod parameters;
 mod plans;
 mod prices;

@@ -1,0 +1,121 @@
+//! Aggregates that the client derives from several perturbed values.
+
+use tallyhouse_sql::{Datum, QueryOutput};
+use tallyhouse_testkit::{Failure, ReferenceDatabase, SqlSystem, User};
+
+const LANE_COUNT: usize = 10;
+const KEY_COUNT: usize = 200;
+
+/// Each lane has 40 rows in each of three currencies. Lane 0 has one more, whose `teu` is 0, and lane 1
+/// has 40 in currencies of their own.
+fn create_invoices() -> ReferenceDatabase {
+    let mut rows = Vec::from_iter((0..LANE_COUNT * 120).map(|index| {
+        let (lane, amount, minutes) = (index / 120, index * 7919 % 1009, 500 + index % 13);
+        format!("({lane}, {}, 2, {amount}, {minutes})", index % 3)
+    }));
+    rows.push("(0, 0, 0, 5, 500)".into());
+    rows.extend((0..40).map(|index| format!("(1, {}, 2, 5, 500)", 3 + index % 8)));
+    let rates = Vec::from_iter((0..11).map(|currency| format!("({currency}, {currency}.5)")));
+    let mut database = ReferenceDatabase::default();
+    for sql in [
+        "CREATE TABLE invoices (lane INTEGER, currency INTEGER, teu INTEGER, amount INTEGER NOT NULL, minutes INTEGER)
+         WITH (dimensions = 'lane, currency, teu', measures = 'amount, minutes')",
+        &format!("INSERT INTO invoices VALUES {}", rows.join(", ")),
+        "GRANT AGGREGATE ON invoices TO PUBLIC WITH (arithmetic = true, dimension_sets = 'lane, currency; lane, teu')",
+        "CREATE TABLE rates (currency INTEGER, usd_rate DECIMAL(8, 4))",
+        &format!("INSERT INTO rates VALUES {}", rates.join(", ")),
+        "GRANT SELECT ON rates TO PUBLIC",
+    ] {
+        database.run_statement(User::Owner, sql).expect(sql);
+    }
+    database
+}
+
+/// Returns the owner's cells, and the buyer's result under each noise key.
+fn query_invoices(sql: &str) -> (Option<Vec<Datum>>, Vec<Result<QueryOutput, Failure>>) {
+    let mut database = create_invoices();
+    let expected = database.run_statement(User::Owner, sql).ok();
+    let results = (0..KEY_COUNT as u64).map(|key| {
+        database.noise_key = key;
+        database.run_statement(User::Buyer, sql)
+    });
+    (expected.map(|x| x.rows.concat()), results.collect())
+}
+
+fn to_number(datum: &Datum) -> f64 {
+    datum.to_string().parse().unwrap()
+}
+
+#[test]
+fn a_correlation_is_null_if_noise_makes_a_variance_negative() {
+    let (expected, results) =
+        query_invoices("SELECT corr(amount, minutes) FROM invoices GROUP BY lane ORDER BY lane");
+    let (expected, mut null_count) = (expected.unwrap(), 0);
+    for output in results.into_iter().map(Result::unwrap) {
+        assert_eq!(output.rows.len(), LANE_COUNT);
+        for (lane, actual) in output.rows.concat().iter().enumerate() {
+            null_count += usize::from(actual.is_null());
+            if let Some(margin) = output.get_margin(lane, 0) {
+                assert!((to_number(actual) - to_number(&expected[lane])).abs() <= margin);
+            }
+        }
+    }
+    assert!(
+        (1..KEY_COUNT * LANE_COUNT).contains(&null_count),
+        "{null_count}"
+    );
+}
+
+#[test]
+fn a_sum_with_a_joined_factor_is_withheld_only_if_its_parts_lack_rows() {
+    let (expected, results) = query_invoices(
+        "SELECT sum(amount * usd_rate) FROM invoices JOIN rates USING (currency) GROUP BY lane ORDER BY lane",
+    );
+    let (expected, mut ratios) = (expected.unwrap(), Vec::new());
+    for output in results.into_iter().map(Result::unwrap) {
+        assert_eq!(
+            (output.rows.len(), output.partial_operation),
+            (LANE_COUNT, None)
+        );
+        for (lane, actual) in output.rows.concat().iter().enumerate() {
+            assert_eq!(actual.is_withheld(), lane == 1, "lane {lane}");
+            // A withheld part can be smaller than the noise of the counts.
+            assert_eq!(output.get_margin(lane, 0), None);
+            if lane != 1 {
+                ratios.push(to_number(actual) / to_number(&expected[lane]));
+            }
+        }
+    }
+    let mean_ratio = ratios.iter().sum::<f64>() / ratios.len() as f64;
+    assert!((mean_ratio - 1.0).abs() < 0.02, "{mean_ratio}");
+}
+
+/// Returns the number of noise keys for which a division by `teu` fails in `lane`.
+fn count_division_errors(lane: usize) -> usize {
+    let sql = format!("SELECT count(*) FROM invoices WHERE lane = {lane} AND 40 / teu > 1");
+    let (expected, results) = query_invoices(&sql);
+    assert_eq!(expected.is_none(), lane == 0);
+    let failures = results.into_iter().filter_map(Result::err);
+    failures
+        .inspect(|x| assert_eq!(x.sqlstate, "22012", "{x}"))
+        .count()
+}
+
+#[test]
+fn a_division_fails_if_the_counts_show_a_failing_row() {
+    assert_eq!(count_division_errors(2), 0);
+    // Two perturbed counts that differ by 1 are equal for about a fifth of the keys.
+    let error_count = count_division_errors(0);
+    assert!(error_count > KEY_COUNT * 7 / 10, "{error_count}");
+}
+
+/// See `journal/bug-failing-rows-under-noise.md`.
+#[test]
+#[should_panic(expected = "a failing row raised no error")]
+fn a_division_fails_for_every_noise_key() {
+    assert_eq!(
+        count_division_errors(0),
+        KEY_COUNT,
+        "a failing row raised no error"
+    );
+}
