@@ -91,7 +91,8 @@ impl CompiledQuery {
     ///
     /// # Soundness
     ///
-    /// `views` were bound to this query. A layout is used only after a cover has authenticated it.
+    /// `views` were bound to this query. A layout is used only after a cover has authenticated it
+    /// against `units`. Unless those come from the signed state, no layout may have a rollup.
     pub fn build_covered_statement(
         &self,
         units: &[&ManifestUnit],

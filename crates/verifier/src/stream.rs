@@ -2,7 +2,8 @@
 //!
 //! A streamed piece names its own inputs, which nothing authenticates. Its verdict only says that a
 //! proof holds for a statement. The answer is then verified as any other, and finds that verdict if it
-//! derives the same statement from the signed state.
+//! derives the same statement from the signed state. So that invented inputs cost little, only a piece
+//! with few of them, and with no expression among them, gets an early verdict.
 
 use std::{
     cell::RefCell,
@@ -28,6 +29,9 @@ use crate::{
 /// The fixed cost of a batch is that of about 800 terms. A larger one would save little more, and the
 /// last one, which waits for the answer, would delay it.
 const MIN_BATCH_TERMS: usize = 4_000;
+/// The statement of a piece takes over a hundred times the memory of its encoded units and covers. An
+/// honest piece rarely has a tenth of this.
+const MAX_UNAUTHENTICATED_BYTES: usize = 512 << 10;
 
 /// The parts of an [`Answer`] from which the statement of one piece follows.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -68,6 +72,15 @@ struct LayeredCache<'a, C> {
     cache: &'a C,
 }
 
+impl StreamedPiece {
+    /// The summands of a rollup are valid expressions only if the signed state attests its layout.
+    fn can_verify_early(&self) -> bool {
+        let PieceInputs { views, units, .. } = &self.inputs;
+        views.values().all(|layout| layout.get_rollup().is_none())
+            && codec::encode(&(units, &self.piece.covers)).len() <= MAX_UNAUTHENTICATED_BYTES
+    }
+}
+
 impl Default for PieceDecoder {
     fn default() -> Self {
         Self {
@@ -102,8 +115,8 @@ impl PieceDecoder {
 }
 
 impl EarlyVerdicts {
-    /// Checks the field equations of those `pieces` that `cache` lacks, and leaves their curve equations
-    /// pending. `query` has the answer's source plan.
+    /// Checks the field equations of those `pieces` that `cache` lacks and that need not wait for their
+    /// answer, and leaves their curve equations pending. `query` has the answer's source plan.
     pub fn reduce_pieces(
         key: &VerifierKey,
         query: &CompiledQuery,
@@ -116,7 +129,7 @@ impl EarlyVerdicts {
             inputs,
             root_hints,
             ..
-        } in pieces
+        } in pieces.into_iter().filter(StreamedPiece::can_verify_early)
         {
             let (statement, _) = query.build_covered_statement(
                 &Vec::from_iter(&inputs.units),

@@ -1,5 +1,7 @@
 //! Answers whose pieces reach the client while the rest is being proved.
 
+mod invented_inputs;
+
 use std::{
     cell::{Cell, RefCell},
     sync::{
@@ -27,6 +29,7 @@ use tallyhouse_verifier::{
 };
 use tokio::time::Instant;
 
+use self::invented_inputs::{invent_view_piece, repeat_first_unit};
 use crate::fixture::*;
 
 /// A hedge or a repetition has no stream, so a test may need several queries to observe one.
@@ -202,7 +205,8 @@ async fn streamed_answers_are_exact_and_changed_frames_are_rejected() {
     }
 
     let owner = fixture.owner.session();
-    let edits: [FrameEdit; 5] = [
+    let edits: [FrameEdit; 6] = [
+        |frame| frame[0] = invent_view_piece(&frame[0], 30_000),
         |frame| frame.clear(),
         |frame| frame.extend_from_within(..1),
         |frame| frame[0].piece.truncate(100),
@@ -281,6 +285,15 @@ async fn early_verdicts_count_only_in_an_answer_that_covers_the_table() {
     let honest = known.restore_answer(&query, &delta).unwrap();
 
     let cache = CountingCache::default();
+    // The proofs of these are false, which only building their statements would show.
+    for invented in [
+        invent_view_piece(&encoded[0], 4),
+        repeat_first_unit(&encoded[0], 20_000),
+    ] {
+        let outcome =
+            EarlyVerdicts::reduce_pieces(&key, &query, vec![decode_piece(&invented)], &cache);
+        outcome.map(drop).unwrap();
+    }
     let mut forged_pieces = decode_pieces();
     forged_pieces
         .iter_mut()

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, HashMap, HashSet},
     pin::pin,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
     channel::mpsc,
     future::{RemoteHandle, Shared, pending, try_join, try_join_all},
 };
@@ -49,6 +49,9 @@ const FIRST_AWAIT_DELAY: Duration = Duration::from_millis(2);
 const MAX_BATCH_PIECES: usize = 16;
 /// The work queue gives them threads of their own only if they are long.
 const MAX_CONCURRENT_BATCHES: usize = 3;
+/// The longest wait for early verdicts after the end of a stream, whose pieces may be useless. Those that
+/// still lack one are verified with their answer, so a slow client penalizes no node.
+const MAX_VERDICT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The pieces of a stream, once it has ended. Their verification stops when its last clone is dropped.
 pub(crate) type PendingStream = Shared<RemoteHandle<Result<Arc<ReceivedPieces>, ClientError>>>;
@@ -112,18 +115,24 @@ impl ReceivedPieces {
     }
 }
 
+/// Stops at the next piece once `received` is dropped.
 fn verify_batch(
-    received: &Mutex<ReceivedPieces>,
+    received: &Weak<Mutex<ReceivedPieces>>,
     caches: &QueryCaches,
     request: &PlanRequest,
-    batch: Vec<EncodedPiece>,
+    batch: Vec<StreamedPiece>,
 ) -> Result<(), ClientError> {
-    let start = Instant::now();
-    let pieces = batch.into_iter().map(|x| received.lock().add_piece(x));
-    let pieces = pieces.collect::<Result<_, _>>()?;
-    let key = &caches.verifier_key;
-    let reduced = EarlyVerdicts::reduce_pieces(key, &request.query, pieces, caches);
-    (received.lock().verdicts).add_verdicts(reduced.map_err(ClientError::verification)?);
+    let (start, key) = (Instant::now(), &caches.verifier_key);
+    for piece in batch {
+        let reduced = EarlyVerdicts::reduce_pieces(key, &request.query, vec![piece], caches);
+        let Some(received) = received.upgrade() else {
+            return Ok(());
+        };
+        (received.lock().verdicts).add_verdicts(reduced.map_err(ClientError::verification)?);
+    }
+    let Some(received) = received.upgrade() else {
+        return Ok(());
+    };
     let full_batch = received.lock().verdicts.take_full_batch();
     match full_batch.verify_equations(key) {
         Ok(verdicts) => received.lock().verdicts.add_verdicts(verdicts),
@@ -136,24 +145,61 @@ fn verify_batch(
     Ok(())
 }
 
+/// Runs both stages of a stream, and abandons `verification` if it outlasts `decoding` by `timeout`.
+async fn run_stages(
+    decoding: impl Future<Output = Result<(), ClientError>>,
+    verification: impl Future<Output = Result<(), ClientError>>,
+    timeout: Duration,
+) -> Result<(), ClientError> {
+    tokio::select! {
+        biased;
+        result = decoding.and_then(|()| sleep(timeout).map(Ok)) => result,
+        result = verification => result,
+    }
+}
+
 /// Each batch has the pieces that arrived during the previous ones.
 async fn verify_arrivals(
     caches: Arc<QueryCaches>,
     work_queue: WorkQueue,
     request: Arc<PlanRequest>,
     arrivals: mpsc::UnboundedReceiver<EncodedPiece>,
+    verdict_timeout: Duration,
 ) -> Result<Arc<ReceivedPieces>, ClientError> {
     let received = Arc::new(Mutex::new(ReceivedPieces::default()));
-    let run_batch = |batch: Vec<EncodedPiece>| {
-        let estimate = estimate_verify_time(batch.iter().map(EncodedPiece::count_bytes).sum());
-        let (received, caches, request) = (received.clone(), caches.clone(), request.clone());
+    let (sender, decoded) = mpsc::unbounded();
+    let decode_batch = {
+        let (received, work_queue) = (&received, &work_queue);
+        move |batch: Vec<EncodedPiece>| {
+            let (received, sender) = (received.clone(), sender.clone());
+            let job = work_queue.run_job(Duration::ZERO, move || {
+                for encoded in batch {
+                    let byte_count = encoded.count_bytes();
+                    _ = sender.unbounded_send((received.lock().add_piece(encoded)?, byte_count));
+                }
+                Ok(())
+            });
+            job.map(|outcome| outcome.map_err(report_panic)?)
+        }
+    };
+    let run_batch = |batch: Vec<(StreamedPiece, usize)>| {
+        let (batch, byte_counts): (_, Vec<_>) = batch.into_iter().unzip();
+        let estimate = estimate_verify_time(byte_counts.iter().sum());
+        let (received, caches, request) =
+            (Arc::downgrade(&received), caches.clone(), request.clone());
         let job = work_queue.run_job(estimate, move || {
             verify_batch(&received, &caches, &request, batch)
         });
         job.map(|outcome| outcome.map_err(report_panic)?)
     };
-    let batches = arrivals.ready_chunks(MAX_BATCH_PIECES).map(Ok);
-    (batches.try_for_each_concurrent(MAX_CONCURRENT_BATCHES, run_batch)).await?;
+    let decoding = async move {
+        // Verification ends when this has dropped the last sender.
+        let batches = arrivals.ready_chunks(MAX_BATCH_PIECES).map(Ok);
+        batches.try_for_each(decode_batch).await
+    };
+    let batches = decoded.ready_chunks(MAX_BATCH_PIECES).map(Ok);
+    let verification = batches.try_for_each_concurrent(MAX_CONCURRENT_BATCHES, run_batch);
+    run_stages(decoding, verification, verdict_timeout).await?;
     Ok(std::mem::take(&mut *received.lock()).into())
 }
 
@@ -247,12 +293,30 @@ impl RemoteSource<'_> {
             () = wait_for_offer(pool, coordinator, id, timeout) => {}
         }
         let ((sender, arrivals), queue) = (mpsc::unbounded(), self.session.work_queue.clone());
-        let verification = verify_arrivals(self.caches.clone(), queue, request.clone(), arrivals);
+        let (caches, verdict_timeout) = (self.caches.clone(), MAX_VERDICT_TIMEOUT.min(timeout / 4));
+        let verification =
+            verify_arrivals(caches, queue, request.clone(), arrivals, verdict_timeout);
         let (task, stream) = verification.remote_handle();
         tokio::spawn(task);
         let stream = stream.shared();
         self.streams.lock().insert(request.plan_id, stream.clone());
         let frames = fetch_frames(pool, coordinator, id, timeout, sender);
         Ok((try_join(reply, frames).await?.0, Some(stream)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_verification_that_never_ends_delays_its_reply_only_by_the_timeout() {
+        let (start, stream_duration) = (tokio::time::Instant::now(), Duration::from_secs(60));
+        let decoding = sleep(stream_duration).map(Ok);
+        assert_eq!(
+            run_stages(decoding, pending(), MAX_VERDICT_TIMEOUT).await,
+            Ok(())
+        );
+        assert_eq!(start.elapsed(), stream_duration + MAX_VERDICT_TIMEOUT);
     }
 }
