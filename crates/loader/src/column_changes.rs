@@ -32,6 +32,16 @@ impl ReadOptions {
     }
 }
 
+/// Returns the changes to the columns of `table` from its first `DROP COLUMN` on, if it had one.
+pub(crate) fn describe_position_changes(
+    table: &TableDefinition,
+) -> Result<Option<String>, InputError> {
+    let schemas = table.list_schemas().map_err(InputError::new)?;
+    let before_drop =
+        (schemas.iter().zip(&schemas[1..])).find(|(x, next)| x.apply_drops(next) != **x);
+    Ok(before_drop.map(|(schema, _)| schema.describe_changes(&table.schema)))
+}
+
 /// Fails if one of the fields `names`, which were read with `schema` and `options`, belongs to another
 /// existing column in the `current` definition.
 pub(crate) fn check_field_columns<'a>(

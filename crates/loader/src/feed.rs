@@ -3,10 +3,11 @@
 use std::{ops::Range, pin::pin};
 
 use futures::{StreamExt, stream};
-use tallyhouse_client::{ClientError, Feed, LoadReport};
+use tallyhouse_client::{ClientError, ErrorKind, Feed, LoadReport};
 
 use crate::{
     Loader, ReadOptions, SkippedLine, Source,
+    column_changes::describe_position_changes,
     load::report_interrupt,
     stream::{Flush, RowCollector, merge_ranges},
 };
@@ -80,6 +81,16 @@ impl Loader {
             offsets.for_each(|offset| *offset += first_offset);
             Ok(Some((records, (flushes, end))))
         });
-        writer.save_records(records, report_progress).await
+        let changes = describe_position_changes(&feed.table().definition)?
+            .filter(|_| options.is_headerless && writer.get_position() > 0);
+        let result = writer.save_records(records, report_progress).await;
+        result.map_err(|mut error| {
+            if let Some(changes) = changes.filter(|_| error.kind == ErrorKind::Invalid) {
+                error.message += &format!(
+                    ". If this feed began before ALTER TABLE ({changes}), which shifted the columns, give the input a header instead"
+                );
+            }
+            error
+        })
     }
 }

@@ -29,6 +29,7 @@ mod number;
 mod options;
 mod parquet_file;
 mod parquet_footer;
+mod parquet_hashes;
 mod parquet_metadata;
 mod parquet_pages;
 mod parquet_types;

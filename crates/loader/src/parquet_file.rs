@@ -24,6 +24,7 @@ use crate::{
     columns::{build_name_key, list_column_names, map_columns, report_extra_column},
     number::format_written_number,
     parquet_footer::check_schema_depth,
+    parquet_hashes::hash_rows,
     parquet_metadata::{RangeIndex, WriterMetadata},
     parquet_pages::measure_row_bytes,
     parquet_types::ParquetColumn,
@@ -245,9 +246,16 @@ impl ParquetFile {
                 .flat_map(|index| self.read_total_labels(index).unwrap_or_default()),
         );
         let max_rows = MAX_BATCH_ROWS.min(get_max_task_rows(schema));
-        let mut reader = self
-            .build_reader(selection.iter().map(|(index, _)| *index), 0, max_rows)?
-            .build()?;
+        // The hashes of a feed also cover the skipped columns, which the table may have at its next run.
+        let is_selected = |index: usize| selection.iter().any(|(x, _)| *x == index);
+        let read_indexes = Vec::from_iter((0..self.columns.len()).filter(|index| {
+            let column = &self.columns[*index];
+            is_selected(*index)
+                || options.is_feed && column.unsupported_type.is_none() && !column.is_row_index
+        }));
+        let selected_positions =
+            Vec::from_iter((0..read_indexes.len()).filter(|x| is_selected(read_indexes[*x])));
+        let mut reader = self.build_reader(read_indexes, 0, max_rows)?.build()?;
         let get_column = |(index, target): (usize, usize)| (self.columns[index].clone(), target);
         let converter = Arc::new(BatchConverter {
             field_names: self.columns.iter().map(|x| x.name.clone()).collect(),
@@ -282,8 +290,13 @@ impl ParquetFile {
                     .filter(|(row, _)| (first_row..row_count).contains(row)))
                 .map(|(row, label)| ((row - first_row) as usize, label.clone())),
             );
+            let selected = batch
+                .project(&selected_positions)
+                .map_err(InputError::new)?;
             Ok(Some(Task {
                 parse: Box::new(move || {
+                    let text_hashes = converter.options.is_feed.then(|| hash_rows(&batch));
+                    let batch = selected;
                     let mut rows = match converter.convert_batch(&batch, first_row) {
                         Err(_) if pass == Pass::Resume => {
                             converter.convert_each_row(&batch, first_row)
@@ -292,6 +305,7 @@ impl ParquetFile {
                     };
                     converter.fill_notes(&batch, &mut rows.notes);
                     rows.notes.total_labels = total_labels;
+                    rows.notes.text_hashes = text_hashes.unwrap_or_default();
                     rows
                 }),
                 progress: row_count as f64 / total_row_count as f64,

@@ -8,16 +8,17 @@ use futures::{
 };
 use tallyhouse_client::{
     BatchReceipt, ClientError, FeedRecords, LoadReport, TableWriter, WriteError,
-    find_invalid_writer, insert_range,
+    find_invalid_writer, hash_record, insert_range,
 };
 use tallyhouse_ledger::TableDefinition;
+use tallyhouse_primitives::codec;
 use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Batches, InputError, Loader, ReadOptions, SkippedLine, Source,
-    column_changes::check_field_columns, load::report_interrupt, name_symbols::InputNames,
-    source::Pass, totals::ColumnTotals,
+    column_changes::check_field_columns, columns::build_name_key, load::report_interrupt,
+    name_symbols::InputNames, source::Pass, totals::ColumnTotals,
 };
 
 /// The longest that a row waits for others before it is sent.
@@ -177,6 +178,11 @@ impl<'a> RowCollector<'a> {
                 .skipped_lines
                 .iter()
                 .for_each(self.report_skipped_line);
+            if first_row == 0
+                && let Some(hash) = batch.notes.text_hashes.first_mut()
+            {
+                *hash ^= self.hash_context(&batch.notes.field_names);
+            }
             for row in &batch.notes.placeholder_rows {
                 let row = first_row + *row as u64;
                 insert_range(&mut self.skipped_rows, row..row + 1);
@@ -218,6 +224,21 @@ impl<'a> RowCollector<'a> {
             }
         }
         None
+    }
+
+    /// Returns the hash of what gives a feed's texts their meaning: the partition, and the names of positions
+    /// that a drop has shifted. It is 0 without either, as in release 0.4.
+    fn hash_context(&self, field_names: &[String]) -> u64 {
+        let (schema, options) = (self.schema, self.options);
+        let is_shifted =
+            options.is_headerless && schema.columns().iter().any(|x| x.history.is_dropped);
+        let names = if is_shifted { field_names } else { &[] };
+        let keys = (self.source.partition_keys.iter()).filter(|x| x.applies_to(schema, options));
+        let keys = BTreeSet::from_iter(keys.map(|key| (build_name_key(&key.name), &key.text)));
+        match names.is_empty() && keys.is_empty() {
+            true => 0,
+            false => hash_record(&codec::encode(&(names, keys))),
+        }
     }
 
     /// Extends `error` if it advises a flag that changes the numbers of earlier rows.
