@@ -22,9 +22,15 @@ use tallyhouse_storage::{LocalDisk, Store};
 
 use crate::{executor::Executor, node::Node};
 
+/// Returns the number of noise secrets that need repair, for the node's report on its storage.
+pub type SecretCounter = Box<dyn Fn() -> u64 + Send + Sync>;
+
 /// Opens the node's store, registers the ingest handlers and starts repair. Returns the store,
 /// from which queries read.
-pub async fn start_service(context: ServiceContext) -> anyhow::Result<Arc<Store>> {
+pub async fn start_service(
+    context: ServiceContext,
+    count_incomplete_secrets: SecretCounter,
+) -> anyhow::Result<Arc<Store>> {
     let directory = context.data_dir.join("units");
     let message = format!("cannot open the store in {}", directory.display());
     let memory = context.memory.clone();
@@ -32,6 +38,11 @@ pub async fn start_service(context: ServiceContext) -> anyhow::Result<Arc<Store>
         move || Store::open_with_memory(Box::new(LocalDisk::open(&directory)?), &memory);
     let store = tokio::task::spawn_blocking(open_store).await?;
     let store = Arc::new(store.context(message)?);
-    Node::start(context, store.clone(), Executor::start_threads()?);
+    Node::start(
+        context,
+        store.clone(),
+        Executor::start_threads()?,
+        count_incomplete_secrets,
+    );
     Ok(store)
 }

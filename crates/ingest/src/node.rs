@@ -21,6 +21,7 @@ use tallyhouse_storage::{Durability, Object, StorageError, Store};
 use tokio::{sync::Notify, task::JoinSet, time::Instant};
 
 use crate::{
+    SecretCounter,
     executor::Executor,
     lane,
     lane::{ActiveLane, Observations, RetractionCache},
@@ -50,6 +51,7 @@ pub(crate) struct Node {
     pub retractions: RetractionCache,
     /// Notified after every new block.
     pub block_arrival: Notify,
+    count_incomplete_secrets: SecretCounter,
     progress_ms: AtomicU64,
     write_failure: Mutex<Option<(Instant, RpcError)>>,
     /// `None` once the node is stopped.
@@ -82,7 +84,12 @@ pub(crate) fn convert_storage_error(error: StorageError) -> RpcError {
 }
 
 impl Node {
-    pub fn start(context: ServiceContext, store: Arc<Store>, executor: Executor) -> Arc<Self> {
+    pub fn start(
+        context: ServiceContext,
+        store: Arc<Store>,
+        executor: Executor,
+        count_incomplete_secrets: SecretCounter,
+    ) -> Arc<Self> {
         let metrics = Metrics::register(&mut context.metrics.lock());
         let node = Arc::new(Self {
             store,
@@ -93,6 +100,7 @@ impl Node {
             observations: Observations::default(),
             retractions: RetractionCache::default(),
             block_arrival: Notify::new(),
+            count_incomplete_secrets,
             progress_ms: AtomicU64::new(0),
             write_failure: Mutex::new(None),
             tasks: Mutex::new(Some(JoinSet::new())),
@@ -107,7 +115,9 @@ impl Node {
         router.register_method(&node, repair::handle_fetch);
         router.register_method(&node, row_search::handle_row_request);
         router.register_method(&node, async |node: Arc<Self>, _, _: GetStorageHealth| {
-            node.metrics.get_health()
+            let mut health = node.metrics.get_health()?;
+            health.incomplete_segment_count += (node.count_incomplete_secrets)();
+            Ok(health)
         });
         node.spawn_task(node.clone().follow_chain());
         repair::start_tasks(&node);

@@ -1,6 +1,6 @@
 //! The services of a node that has caught up with the chain.
 
-use tallyhouse_query::JointProving;
+use tallyhouse_query::{JointProving, NoiseSecrets};
 use tallyhouse_rpc::{
     ServiceContext,
     messages::{chain::register_chain_handlers, state::register_state_handlers},
@@ -12,8 +12,13 @@ pub(crate) async fn start_services(
 ) -> anyhow::Result<()> {
     register_chain_handlers(&context.router, &context.chain);
     register_state_handlers(&context.router, &context.chain);
-    let store = tallyhouse_ingest::start_service(context.clone()).await?;
+    let secrets = NoiseSecrets::start(&context);
+    let count_incomplete_secrets = {
+        let secrets = secrets.clone();
+        Box::new(move || secrets.count_incomplete_secrets())
+    };
+    let store = tallyhouse_ingest::start_service(context.clone(), count_incomplete_secrets).await?;
     let materializer = tallyhouse_materializer::start_service(context.clone(), store.clone())?;
-    tallyhouse_query::start_service(context, store, materializer, joint_proving)?;
+    tallyhouse_query::start_service(context, store, materializer, secrets, joint_proving)?;
     Ok(())
 }

@@ -27,5 +27,6 @@ mod statements;
 mod units;
 mod worker;
 
+pub use noise::NoiseSecrets;
 pub use scheduler::JointProving;
 pub use service::start_service;

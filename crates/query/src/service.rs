@@ -75,6 +75,7 @@ pub fn start_service(
     context: ServiceContext,
     store: Arc<Store>,
     materializer: Arc<Materializer>,
+    noise_secrets: Arc<NoiseSecrets>,
     joint_proving: JointProving,
 ) -> std::io::Result<()> {
     let memory = &context.memory;
@@ -111,7 +112,7 @@ pub fn start_service(
         streams: Streams::default(),
         joint_sessions: Sessions::default(),
         joint_proving,
-        noise_secrets: NoiseSecrets::start(&context)?,
+        noise_secrets,
         node: context.node,
         chain: context.chain,
         prover_key: context.prover_key,

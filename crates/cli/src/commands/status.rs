@@ -247,7 +247,7 @@ impl Arguments {
                 .map(|storage| storage.incomplete_segment_count)
             {
                 notes.push(format!(
-                    "node {node}: {count} of its segments need repair or are not verified yet"
+                    "node {node}: {count} of its segments need repair or are not verified yet (a missing noise secret counts as one)"
                 ));
             }
         }

@@ -23,7 +23,10 @@ use tallyhouse_ledger::{
 use tallyhouse_primitives::{Geometry, NodeId};
 use tallyhouse_rpc::{
     ChainPublisher, Clock, Finalized, MisbehaviorSwitch, Pool, Router, ServiceContext,
-    messages::{chain::register_chain_handlers, ingest::Batch, state::register_state_handlers},
+    messages::{
+        chain::register_chain_handlers, ingest::Batch, membership::GetMembership,
+        state::register_state_handlers,
+    },
 };
 use tallyhouse_storage::{MemoryDisk, Store};
 
@@ -216,6 +219,12 @@ impl TestNetwork {
         };
         register_chain_handlers(&context.router, &context.chain);
         register_state_handlers(&context.router, &context.chain);
+        context.router.register_method(
+            &context.chain,
+            async |chain: tallyhouse_rpc::Chain, _, request: GetMembership| {
+                request.build_response(&chain)
+            },
+        );
         let mut links = self.links.lock();
         links
             .routers
@@ -227,7 +236,7 @@ impl TestNetwork {
             processor: node.processor.clone(),
         }));
         node.process = Some((
-            Node::start(context, node.store.clone(), executor),
+            Node::start(context, node.store.clone(), executor, Box::new(|| 0)),
             publisher,
         ));
     }

@@ -1,13 +1,15 @@
 //! The creation and replication of the secrets behind tables' noise keys.
 //!
 //! One coordinator draws a secret, and coordinators of `f + 2` clusters store it and sign its commitment.
-//! Once the ledger has that commitment, every coordinator fetches the secret if it lacks it.
+//! Once the ledger has that commitment, every coordinator fetches the secret if it lacks it. A secret cannot
+//! be replaced, so a node scrubs its files, and reports each secret that it should have on disk and has not.
 
 mod store;
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use tallyhouse_commit::Commitment;
 use tallyhouse_ledger::{
     Certificate, NodeSigned, NoiseCommitment, Record, Rejection, State, StateReader, TableId,
@@ -21,12 +23,29 @@ use self::store::{SecretId, SecretStore};
 use crate::messages::{FetchNoiseSecret, StoreNoiseSecret};
 
 const REPLICATION_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(2);
+/// Limits the scrub to 100 files a second on average.
+const SCRUB_INTERVAL_PER_FILE: Duration = Duration::from_millis(10);
 /// Bounds the calls that search former coordinators for a secret.
 const MAX_CONCURRENT_FETCHES: usize = 16;
 
-pub(crate) struct NoiseSecrets {
+pub struct NoiseSecrets {
     context: ServiceContext,
     store: SecretStore,
+    /// The noise keys of the tables that this node coordinates, as of the latest round.
+    assigned_keys: Mutex<Vec<(TableId, Commitment)>>,
+}
+
+fn get_commitment(state: &State, table: TableId) -> Option<Commitment> {
+    Some(state.get_table_head(table)?.noise_key?.commitment)
+}
+
+/// Includes the dropped tables that can be restored.
+fn list_assigned_keys(state: &State, node: NodeId) -> Vec<(TableId, Commitment)> {
+    (state.list_table_ids())
+        .filter_map(|table| Some((table, get_commitment(state, table)?)))
+        .filter(|(table, _)| state.is_coordinator(*table, node) == Ok(true))
+        .collect()
 }
 
 fn check_coordinator(state: &State, table: TableId, node: Option<NodeId>) -> Result<(), RpcError> {
@@ -39,9 +58,11 @@ fn check_coordinator(state: &State, table: TableId, node: Option<NodeId>) -> Res
 }
 
 impl NoiseSecrets {
-    pub fn start(context: &ServiceContext) -> io::Result<Arc<Self>> {
+    pub fn start(context: &ServiceContext) -> Arc<Self> {
+        let state = context.chain.get_latest().state.clone();
         let secrets = Arc::new(Self {
-            store: SecretStore::open(context.data_dir.join("noise"), context.prover_key.clone())?,
+            store: SecretStore::open(context.data_dir.join("noise"), context.prover_key.clone()),
+            assigned_keys: Mutex::new(list_assigned_keys(&state, context.node)),
             context: context.clone(),
         });
         context
@@ -52,17 +73,29 @@ impl NoiseSecrets {
             .register_method(&secrets, Self::store_proposal);
         context.router.register_method(&secrets, Self::send_secret);
         tokio::spawn(secrets.clone().replicate_secrets());
-        Ok(secrets)
+        tokio::spawn(secrets.clone().scrub_periodically());
+        secrets
+    }
+
+    /// Returns the number of secrets that this node should store, and has in no intact file.
+    pub fn count_incomplete_secrets(&self) -> u64 {
+        let keys = self.assigned_keys.lock();
+        (keys.iter())
+            .filter(|(table, commitment)| !self.store.has_durable_secret(*table, *commitment))
+            .count() as u64
     }
 
     /// Returns the secret of a perturbed `query`, if this node has it.
-    pub fn get_secret(&self, query: &CompiledQuery) -> Option<NoiseSecret> {
+    pub(crate) fn get_secret(&self, query: &CompiledQuery) -> Option<NoiseSecret> {
         let key = query.circuit().get_noise_key()?;
         self.store.get_secret(query.table().id, key.commitment)
     }
 
     /// Makes sure that this node has the secret, if `query` is perturbed.
-    pub async fn prepare_query(self: &Arc<Self>, query: &CompiledQuery) -> Result<(), RpcError> {
+    pub(crate) async fn prepare_query(
+        self: &Arc<Self>,
+        query: &CompiledQuery,
+    ) -> Result<(), RpcError> {
         match query.circuit().get_noise_key() {
             Some(key) => self.obtain_secret(query.table().id, key.commitment).await,
             None => Ok(()),
@@ -81,14 +114,29 @@ impl NoiseSecrets {
         Ok(block.map_err(report_error)?.state.clone())
     }
 
-    async fn save_secret(
+    /// Runs `access`, which may block on the disk.
+    async fn access_store<T: Send + 'static>(
         self: &Arc<Self>,
-        id: SecretId,
-        secret: NoiseSecret,
-    ) -> Result<Commitment, RpcError> {
+        access: impl FnOnce(&SecretStore) -> T + Send + 'static,
+    ) -> Result<T, RpcError> {
         let secrets = self.clone();
-        let task = tokio::task::spawn_blocking(move || secrets.store.save_secret(id, secret));
-        task.await.map_err(RpcError::internal)?
+        let task = tokio::task::spawn_blocking(move || access(&secrets.store));
+        task.await.map_err(RpcError::internal)
+    }
+
+    /// Returns the secret that this node proposes for `table`, which outlasts the loss of its disk.
+    fn derive_proposal(&self, table: TableId) -> NoiseSecret {
+        let context = &self.context;
+        let content = (context.key.to_seed(), context.genesis.network_id(), table);
+        NoiseSecret(Digest::hash_value("tallyhouse/noise-secret/v4", &content).0)
+    }
+
+    /// Returns the secret that opens `commitment`, if this node has stored or proposed it.
+    fn find_local_secret(&self, table: TableId, commitment: Commitment) -> Option<NoiseSecret> {
+        self.store.get_secret(table, commitment).or_else(|| {
+            let secret = self.derive_proposal(table);
+            (secret.compute_commitment(&self.context.prover_key) == commitment).then_some(secret)
+        })
     }
 
     async fn create_secret(
@@ -114,9 +162,7 @@ impl NoiseSecrets {
             )));
         }
         check_coordinator(&state, table, Some(context.node))?;
-        // A repeated request gives the same secret, even after the loss of this node's disk.
-        let content = (context.key.to_seed(), network, table);
-        let secret = NoiseSecret(Digest::hash_value("tallyhouse/noise-secret/v4", &content).0);
+        let secret = self.derive_proposal(table);
         let call = StoreNoiseSecret {
             table,
             height,
@@ -170,7 +216,9 @@ impl NoiseSecrets {
     ) -> Result<Signature, RpcError> {
         let (context, table) = (&self.context, call.table);
         check_coordinator(&*self.wait_for_state(call.height).await?, table, peer)?;
-        let commitment = self.save_secret(SecretId(table, peer), call.secret).await?;
+        let save =
+            move |store: &SecretStore| store.save_proposal(SecretId(table, peer), call.secret);
+        let commitment = self.access_store(save).await??;
         let message = NoiseCommitment { table, commitment };
         Ok(context
             .key
@@ -184,14 +232,13 @@ impl NoiseSecrets {
     ) -> Result<NoiseSecret, RpcError> {
         let state = &self.context.chain.get_fresh()?.state;
         check_coordinator(state, table, peer)?;
-        let key = state.get_table_head(table).and_then(|head| head.noise_key);
-        let secret = key.and_then(|key| self.store.get_secret(table, key.commitment));
+        let secret = get_commitment(state, table).and_then(|x| self.find_local_secret(table, x));
         secret.ok_or_else(|| {
             RpcError::unavailable(format!("the node lacks the noise secret of table {table}"))
         })
     }
 
-    /// Fetches a missing secret from the other coordinators, or else from any node that has been one.
+    /// Derives or fetches the secret if it is missing, and stores it.
     async fn obtain_secret(
         self: &Arc<Self>,
         table: TableId,
@@ -200,6 +247,20 @@ impl NoiseSecrets {
         if self.store.get_secret(table, commitment).is_some() {
             return Ok(());
         }
+        let secret = match self.find_local_secret(table, commitment) {
+            Some(secret) => secret,
+            None => self.fetch_secret(table, commitment).await?,
+        };
+        self.access_store(move |store| store.save_verified_secret(table, secret))
+            .await
+    }
+
+    /// Asks the other coordinators, and then any node that may have been one.
+    async fn fetch_secret(
+        &self,
+        table: TableId,
+        commitment: Commitment,
+    ) -> Result<NoiseSecret, RpcError> {
         let (context, call) = (&self.context, &FetchNoiseSecret(table));
         let state = context.chain.get_latest().state.clone();
         let coordinators = state.list_coordinators(table)?;
@@ -217,10 +278,7 @@ impl NoiseSecrets {
             if let Ok(secret) = reply
                 && secret.compute_commitment(&context.prover_key) == commitment
             {
-                return self
-                    .save_secret(SecretId(table, None), secret)
-                    .await
-                    .map(drop);
+                return Ok(secret);
             }
         }
         Err(RpcError::unavailable(format!(
@@ -228,17 +286,19 @@ impl NoiseSecrets {
         )))
     }
 
-    /// Reports that this node has the secret of `table`, if a former coordinator is waiting to retire.
-    async fn attest_secret(&self, state: &State, table: TableId) {
+    /// Reports that this node's disk has the secret of `table`, if a member is waiting to retire.
+    async fn attest_secret(
+        self: &Arc<Self>,
+        state: &State,
+        table: TableId,
+        commitment: Commitment,
+    ) {
         let context = &self.context;
-        if let Some(key) = state.get_table_head(table).and_then(|head| head.noise_key)
-            && state.is_noise_attestation_due(table, context.node)
-            && self.store.get_secret(table, key.commitment).is_some()
+        let verify = move |store: &SecretStore| store.verify_secret(table, commitment);
+        if state.is_noise_attestation_due(table, context.node)
+            && self.access_store(verify).await.unwrap_or(false)
         {
-            let message = NoiseCommitment {
-                table,
-                commitment: key.commitment,
-            };
+            let message = NoiseCommitment { table, commitment };
             let signed = NodeSigned::sign(&context.genesis, context.node, &context.key, message);
             // The next round submits it again.
             _ = context
@@ -250,28 +310,36 @@ impl NoiseSecrets {
 
     async fn replicate_secrets(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(REPLICATION_INTERVAL).await;
             let state = self.context.chain.get_latest().state.clone();
-            for table in Vec::from_iter(state.list_table_ids()) {
-                if let Some(key) = state.get_table_head(table).and_then(|head| head.noise_key)
-                    && self.store.get_secret(table, key.commitment).is_none()
-                    && state.is_coordinator(table, self.context.node) == Ok(true)
-                    && let Err(error) = self.obtain_secret(table, key.commitment).await
-                {
-                    tracing::warn!(%error, "cannot fetch a noise secret");
+            let keys = list_assigned_keys(&state, self.context.node);
+            self.assigned_keys.lock().clone_from(&keys);
+            for (table, commitment) in keys {
+                match self.obtain_secret(table, commitment).await {
+                    Ok(()) => self.attest_secret(&state, table, commitment).await,
+                    Err(error) => tracing::warn!(%error, "cannot fetch a noise secret"),
                 }
-                self.attest_secret(&state, table).await;
             }
-            let is_obsolete = |table, commitment| match state.get_table_head(table) {
-                Some(head) => head
-                    .noise_key
-                    .is_some_and(|key| key.commitment != commitment),
-                // A table that is newer than `state` may have a proposal by now.
-                None => table.0 < state.get_totals().created_table_count,
-            };
-            if let Err(error) = self.store.delete_secrets(is_obsolete) {
-                tracing::warn!(%error, "cannot delete an obsolete noise secret");
-            }
+            let delete = move |store: &SecretStore| delete_obsolete_secrets(store, &state);
+            _ = self.access_store(delete).await;
+            tokio::time::sleep(REPLICATION_INTERVAL).await;
         }
     }
+
+    async fn scrub_periodically(self: Arc<Self>) {
+        while let Ok(file_count) = self.access_store(SecretStore::scrub_files).await {
+            let interval = SCRUB_INTERVAL_PER_FILE * file_count as u32;
+            tokio::time::sleep(interval.max(MIN_SCRUB_INTERVAL)).await;
+        }
+    }
+}
+
+fn delete_obsolete_secrets(store: &SecretStore, state: &State) {
+    store.delete_secrets(
+        |table, stored| match (get_commitment(state, table), stored) {
+            (Some(commitment), Some(stored)) => stored != commitment,
+            // The unreadable file could be the last copy until another one is intact.
+            (Some(commitment), None) => store.has_durable_secret(table, commitment),
+            (None, _) => state.is_table_dropped(table),
+        },
+    );
 }

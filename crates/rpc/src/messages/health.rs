@@ -12,7 +12,8 @@ pub struct GetStorageHealth;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageHealth {
     pub stored_bytes: u64,
-    /// The node's segments that have too few holders, or a damaged or unverified local copy.
+    /// The node's segments that have too few holders, or a damaged or unverified local copy. Each
+    /// noise secret that its disk lacks counts as one, so that clients of every release report it.
     pub incomplete_segment_count: u64,
     /// The peers that failed their latest audit of some segment.
     pub failing_peers: Vec<NodeId>,
