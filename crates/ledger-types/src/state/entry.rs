@@ -162,7 +162,7 @@ define_collections! {
     /// Absent while no assignment has to move.
     Rebalancings: (), () => Arc<Rebalancing>;
     /// The departing coordinators of a table with a noise key, and those that have since attested its
-    /// secret. Deleted once `f + 2` active clusters have.
+    /// secret. Deleted once `f + 2` active clusters have, and from format 5 on no member is departing.
     NoiseHandovers: (), TableId => BTreeSet<NodeId>;
     /// Of the segments of mutable tables, keyed by lane and segment index. From format 4 on.
     RowRoots: TableId, (LaneId, u64) => RowRoot;

@@ -267,9 +267,7 @@ fn a_drain_waits_for_room_and_a_full_node_sheds_its_segments() {
     assert!(is_relieved(&fixture));
 }
 
-#[test]
-fn a_coordinator_retires_only_after_active_ones_have_attested_the_noise_secret() {
-    let mut fixture = start_network(FORMAT_VERSION, (5, 1));
+fn set_noise_key(fixture: &mut Fixture) -> NoiseCommitment {
     let (table, candidates) = (fixture.table, fixture.get_lane(STREAM).candidates);
     let message = NoiseCommitment {
         table,
@@ -282,19 +280,66 @@ fn a_coordinator_retires_only_after_active_ones_have_attested_the_noise_secret()
             nonce: [0; 32],
         })
         .unwrap();
-    apply_change(&mut fixture, MembershipChange::Leave(candidates[0].cluster));
+    message
+}
+
+/// Checks that `cluster` leaves only after three active coordinators have attested `message`.
+fn check_handover(fixture: &mut Fixture, cluster: ClusterId, message: NoiseCommitment) {
+    apply_change(fixture, MembershipChange::Leave(cluster));
     for node in fixture.get_lane(STREAM).candidates.into_iter().take(3) {
-        (0..30).for_each(|_| _ = run_block(&mut fixture, |_| true));
-        assert_eq!(
-            get_status(&fixture, candidates[0].cluster),
-            MemberStatus::Draining
-        );
+        (0..30).for_each(|_| _ = run_block(fixture, |_| true));
+        assert_eq!(get_status(fixture, cluster), MemberStatus::Draining);
         let record = Record::NoiseAttestation(fixture.chain.sign_as_node(node, message));
         fixture.chain.commit_record(record).unwrap();
     }
+    finish_rebalancing(fixture, |_| true);
+    assert_eq!(get_status(fixture, cluster), MemberStatus::Retired);
+}
+
+fn find_other_cluster(fixture: &Fixture) -> ClusterId {
+    let state = &fixture.chain.state;
+    let coordinators = state.list_coordinators(fixture.table).unwrap();
+    let mut clusters = state
+        .membership()
+        .list_nodes()
+        .map(|(node, _)| node.cluster);
+    clusters
+        .find(|cluster| coordinators.iter().all(|x| x.cluster != *cluster))
+        .unwrap()
+}
+
+#[test]
+fn a_coordinator_retires_only_after_active_ones_have_attested_the_noise_secret() {
+    for version in [4, FORMAT_VERSION] {
+        let mut fixture = start_network(version, (5, 1));
+        install_release(&mut fixture.chain, version).unwrap();
+        let message = set_noise_key(&mut fixture);
+        let cluster = fixture.get_lane(STREAM).candidates[0].cluster;
+        check_handover(&mut fixture, cluster, message);
+    }
+}
+
+#[test]
+fn each_departure_awaits_new_attestations_of_the_noise_secret_even_of_a_dropped_table() {
+    let mut fixture = start_network(FORMAT_VERSION, (6, 1));
+    let message = set_noise_key(&mut fixture);
+    let cluster = find_other_cluster(&fixture);
+    check_handover(&mut fixture, cluster, message);
+    let drop = Operation::SoftDropTable {
+        table: fixture.table,
+    };
+    fixture.execute_as_owner(drop).unwrap();
+    let cluster = find_other_cluster(&fixture);
+    check_handover(&mut fixture, cluster, message);
+}
+
+#[test]
+fn format_4_awaits_the_noise_secret_only_if_a_coordinator_departs() {
+    let mut fixture = start_network(4, (5, 1));
+    install_release(&mut fixture.chain, 4).unwrap();
+    set_noise_key(&mut fixture);
+    let cluster = find_other_cluster(&fixture);
+    apply_change(&mut fixture, MembershipChange::Leave(cluster));
     finish_rebalancing(&mut fixture, |_| true);
-    assert_eq!(
-        get_status(&fixture, candidates[0].cluster),
-        MemberStatus::Retired
-    );
+    assert_eq!(get_status(&fixture, cluster), MemberStatus::Retired);
 }

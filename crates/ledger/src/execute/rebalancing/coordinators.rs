@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use tallyhouse_primitives::NodeId;
 
+use super::has_node_with;
 use crate::{
-    LaneId, NoiseCommitment, RebalancingPass, Rejection, State, StateReader, TableId,
+    LaneId, MemberStatus, NoiseCommitment, RebalancingPass, Rejection, State, StateReader, TableId,
     execute::Executor,
     state::entry::{NoiseHandovers, TablePlacements},
 };
@@ -19,6 +20,12 @@ impl State {
 }
 
 impl Executor {
+    /// A departing node may have the last copy of any secret, since former coordinators keep theirs.
+    fn are_all_handovers_required(&self) -> bool {
+        self.get_rules().has_complete_noise_handovers
+            && has_node_with(self.state.membership(), MemberStatus::is_departing)
+    }
+
     /// Returns the number of visited lanes.
     pub(super) fn visit_coordinators(
         &mut self,
@@ -33,7 +40,7 @@ impl Executor {
         let departing = select_departing(self.state.list_coordinators(table).unwrap_or_default());
         let has_noise_key =
             (self.state.get_table_head(table)).is_some_and(|x| x.noise_key.is_some());
-        if has_noise_key && !departing.is_empty() {
+        if has_noise_key && (!departing.is_empty() || self.are_all_handovers_required()) {
             (self.state).update::<NoiseHandovers>((), table, |nodes| nodes.extend(departing));
         }
         let mut ids = BTreeSet::from_iter(self.list_writable_lanes(table));
@@ -99,16 +106,18 @@ impl Executor {
         Ok(())
     }
 
-    /// Deletes the handovers that are complete, and returns the number of the others.
+    /// Returns the number of incomplete handovers, and deletes those that no later pass needs.
     pub(super) fn finish_noise_handovers(&mut self) -> u64 {
         let (membership, mut pending_count) = (self.state.membership().clone(), 0);
+        let are_required = self.are_all_handovers_required();
         for (table, nodes) in self.state.list::<NoiseHandovers>(&()) {
             let active = nodes.iter().filter(|node| membership.is_active(**node));
             let cluster_count = BTreeSet::from_iter(active.map(|node| node.cluster)).len();
-            match cluster_count >= membership.append_quorum() || self.state.is_table_dropped(table)
-            {
-                true => self.state.remove::<NoiseHandovers>(&(), &table),
-                false => pending_count += 1,
+            let is_complete = cluster_count >= membership.append_quorum();
+            if self.state.is_table_dropped(table) || is_complete && !are_required {
+                self.state.remove::<NoiseHandovers>(&(), &table);
+            } else if !is_complete {
+                pending_count += 1;
             }
         }
         pending_count
