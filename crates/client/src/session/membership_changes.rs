@@ -8,7 +8,7 @@ use tallyhouse_ledger::{
 };
 use tokio::time::Instant;
 
-use crate::{ClientError, Session, retry_until};
+use crate::{ClientError, Session, StatementScope, retry_until};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -104,8 +104,9 @@ impl Session {
         deadline: Instant,
     ) -> Result<MembershipState, ClientError> {
         self.read_membership_state(0, deadline).await?;
+        let operations = vec![Operation::Membership(action.into())];
         let header = self
-            .execute_transaction(vec![Operation::Membership(action.into())], deadline)
+            .execute_statement(StatementScope::Membership, operations, deadline)
             .await?;
         self.advance_write_height(header.height)?;
         self.read_membership_state(header.height, deadline).await

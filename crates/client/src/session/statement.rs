@@ -20,6 +20,8 @@ pub enum StatementScope<'a> {
     Credits(TableId),
     /// The credits that the signer sends, deposits, issues or redeems.
     Balance,
+    /// An operator's changes of the members, and its approvals.
+    Membership,
 }
 
 impl StatementScope<'_> {

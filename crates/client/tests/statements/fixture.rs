@@ -13,7 +13,7 @@ use tallyhouse_ledger::{
     CompressedPoint, FORMAT_VERSION, NoiseCommitment, Operation, TableId,
     testing::{build_genesis_config, derive_user_key},
 };
-use tallyhouse_primitives::{Geometry, Identity, codec};
+use tallyhouse_primitives::{Geometry, Identity, SigningKey, codec};
 use tallyhouse_rpc::Clock;
 use tempfile::TempDir;
 
@@ -79,10 +79,14 @@ impl Fixture {
 
     /// Returns a client on its own machine, whose clock is `clock_lag_ms` behind the nodes'.
     pub fn open_client(&mut self, user: u32, clock_lag_ms: u64) -> Client {
+        self.open_client_with_key(derive_user_key(user), clock_lag_ms)
+    }
+
+    pub fn open_client_with_key(&mut self, key: SigningKey, clock_lag_ms: u64) -> Client {
         let (network, directory) = (&self.network, TempDir::new().unwrap());
         let (genesis, pool) = (network.genesis(), network.create_pool(None));
         let clock = Clock::from_tokio_time(network.clock.now_ms() - clock_lag_ms);
-        let session = Session::new(genesis, pool, derive_user_key(user), directory.path());
+        let session = Session::new(genesis, pool, key, directory.path());
         self.directories.push(directory);
         Client::new(Arc::new(session.with_clock(clock)), get_identity(0)).unwrap()
     }

@@ -6,10 +6,10 @@ use futures::future::try_join_all;
 use tallyhouse_client::{DEFAULT_TIMEOUT, StatementScope};
 use tallyhouse_ingest::testing::BLOCK_INTERVAL;
 use tallyhouse_ledger::{
-    MAX_TRANSACTION_LIFETIME_MS, Operation, Record, Rejection, StateReader, Transaction,
-    TransactionId,
+    MAX_TRANSACTION_LIFETIME_MS, MembershipAction, MembershipChange, Operation, Record, Rejection,
+    StateReader, Transaction, TransactionId,
 };
-use tallyhouse_primitives::Signed;
+use tallyhouse_primitives::{ClusterId, NodeId, Signed};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::*;
@@ -83,6 +83,38 @@ async fn an_interrupted_statement_does_not_override_a_later_one() {
         let result = reorder_statements(fixture, interrupted_sql, later_sql).await;
         assert_eq!(result, Err(Rejection::Superseded), "{interrupted_sql}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_change_of_an_address_does_not_override_a_later_one() {
+    let fixture = &mut Fixture::start().await;
+    let node = NodeId {
+        cluster: ClusterId(0),
+        index: 0,
+    };
+    let key = fixture.network.ledger.derive_operator_key(node.cluster);
+    let clients = [(); 2].map(|()| fixture.open_client_with_key(key.clone(), 0));
+    let set_address = |client_index: usize, address: &str| {
+        let action = MembershipAction::Apply(MembershipChange::SetAddress {
+            node,
+            address: address.into(),
+            consensus_address: None,
+        });
+        let deadline = Instant::now() + DEFAULT_TIMEOUT;
+        (clients[client_index].session()).execute_membership_action(action, deadline)
+    };
+    let signed = interrupt_statement(fixture, set_address(0, "localhost:1")).await;
+    (fixture
+        .network
+        .run_until(set_address(1, "localhost:2"))
+        .await)
+        .unwrap();
+    assert_eq!(
+        execute_transaction(fixture, signed),
+        Err(Rejection::Superseded)
+    );
+    let membership = fixture.network.ledger.state.membership();
+    assert_eq!(membership.get_node(node).unwrap().address, "localhost:2");
 }
 
 #[tokio::test(start_paused = true)]
