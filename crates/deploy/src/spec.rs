@@ -7,7 +7,10 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{self, DeserializeOwned},
+};
 use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{
     ClusterConfig, FORMAT_VERSION, Genesis, GenesisConfig, NodeConfig, Parameters,
@@ -41,7 +44,7 @@ pub struct GenesisSpec {
     pub(crate) max_faulty_clusters: Option<u16>,
     #[serde(default)]
     pub(crate) balances: BTreeMap<String, u64>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_parameters")]
     pub(crate) parameters: Parameters,
     pub(crate) clusters: Vec<ClusterSpec>,
 }
@@ -60,6 +63,15 @@ pub(crate) struct ClusterSpec {
 pub(crate) struct NodeSpec {
     pub public_key: PathBuf,
     pub address: String,
+}
+
+/// [`Parameters`] itself gives an omitted `run_length` its value in the genesis files of formats 1 to 3.
+fn deserialize_parameters<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Parameters, D::Error> {
+    let mut parameters = toml::Table::deserialize(deserializer)?;
+    (parameters.entry("run_length")).or_insert(Parameters::default().run_length.into());
+    parameters.try_into().map_err(de::Error::custom)
 }
 
 /// Writes a new secret key to `path`, and its public keys to `path` with `.pub` appended.
@@ -152,5 +164,31 @@ impl GenesisSpec {
             initial_balances: balances.collect::<anyhow::Result<_>>()?,
             parameters: self.parameters.clone(),
         })?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_parameters(text: &str) -> Result<Parameters, toml::de::Error> {
+        let text = format!("treasury = ''\nclusters = []\nparameters = {{ {text} }}");
+        toml::from_str(&text).map(|spec: GenesisSpec| spec.parameters)
+    }
+
+    #[test]
+    fn omitted_parameters_have_the_defaults_of_a_new_network() {
+        let expected = Parameters {
+            max_clock_skew_ms: 1_000,
+            ..Parameters::default()
+        };
+        assert_eq!(parse_parameters("max_clock_skew_ms = 1000"), Ok(expected));
+        assert_eq!(parse_parameters("run_length = 4").unwrap().run_length, 4);
+        for (text, name) in [
+            ("run_size = 4", "run_size"),
+            ("run_length = -1", "run_length"),
+        ] {
+            assert!(parse_parameters(text).unwrap_err().message().contains(name));
+        }
     }
 }
