@@ -1,6 +1,10 @@
 //! The genesis file: the only trust anchor of nodes and clients.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{ClusterId, Digest, FormatRules, Geometry, Identity};
@@ -236,6 +240,7 @@ pub struct Genesis {
     placement: Arc<Placement>,
     validators: Arc<ValidatorSet>,
     seeds: Vec<String>,
+    seeds_path: Option<PathBuf>,
 }
 
 impl GenesisConfig {
@@ -346,6 +351,7 @@ impl Genesis {
         Ok(Self {
             network_id,
             seeds: Vec::new(),
+            seeds_path: None,
             supported_version: FORMAT_VERSION,
             validators: Arc::new(ValidatorSet::new(network_id, &membership)?),
             placement: Arc::new(Placement::new(&membership, &config.parameters, rules)),
@@ -432,5 +438,17 @@ impl Genesis {
 
     pub fn seeds(&self) -> &[String] {
         &self.seeds
+    }
+
+    /// Names the file in which later seeds are published.
+    pub fn with_seeds_path(self, path: PathBuf) -> Self {
+        Self {
+            seeds_path: Some(path),
+            ..self
+        }
+    }
+
+    pub fn seeds_path(&self) -> Option<&Path> {
+        self.seeds_path.as_deref()
     }
 }

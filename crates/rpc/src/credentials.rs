@@ -84,6 +84,13 @@ fn read_seeds_file(path: &Path) -> Result<Vec<String>, FileError> {
     (seeds.collect::<Result<_, _>>()).map_err(FileError::attribute_to(path))
 }
 
+/// Returns the seeds that are published now, or the initial ones if their file is invalid.
+pub(crate) fn read_current_seeds(genesis: &Genesis) -> Vec<String> {
+    let result = genesis.seeds_path().map(read_seeds_file).transpose();
+    let seeds = result.inspect_err(|error| tracing::warn!(%error, "cannot read the seeds"));
+    (seeds.ok().flatten()).unwrap_or_else(|| genesis.seeds().to_vec())
+}
+
 /// Reads a trusted genesis file, and its seeds. The proofs of possession are checked by the command that writes
 /// it and by every validator, and are skipped here because they take 2 ms per cluster.
 pub fn read_genesis_file(path: &Path) -> Result<Genesis, FileError> {
@@ -91,7 +98,10 @@ pub fn read_genesis_file(path: &Path) -> Result<Genesis, FileError> {
     let config: GenesisConfig =
         serde_json::from_slice(&bytes).map_err(FileError::attribute_to(path))?;
     let genesis = Genesis::from_trusted(config).map_err(FileError::attribute_to(path))?;
-    let genesis = genesis.with_seeds(read_seeds_file(&get_seeds_path(path))?);
+    // The process may change its working directory.
+    let seeds_path =
+        std::path::absolute(get_seeds_path(path)).map_err(FileError::attribute_to(path))?;
+    let genesis = (genesis.with_seeds(read_seeds_file(&seeds_path)?)).with_seeds_path(seeds_path);
     // Tests of rolling upgrades imitate a later release.
     #[cfg(feature = "byzantine")]
     if let Ok(Ok(version)) = std::env::var("TALLYHOUSE_TEST_FORMAT").map(|text| text.parse()) {

@@ -1,6 +1,6 @@
 //! Fetching later epochs and the membership from other nodes.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IteratorRandom;
@@ -10,6 +10,7 @@ use tallyhouse_primitives::NodeId;
 use super::MembershipTracker;
 use crate::{
     Clock, MAX_ROUND_TRIP, Pool, RpcError,
+    credentials::read_current_seeds,
     messages::membership::{GetMembership, MAX_EPOCH_CHANGES},
 };
 
@@ -95,7 +96,8 @@ impl MembershipTracker {
     /// Asks a sample of the known members, of the genesis file's addresses and of its seeds, until
     /// `is_sufficient` accepts the header of a reply. It updates `pool`.
     ///
-    /// The keys at the last two kinds of addresses are unknown, so their membership must be fresh.
+    /// Each address is asked without a pinned key, since members rotate theirs. The membership in such a
+    /// reply must be fresh. Members are also asked with their known keys.
     pub async fn search_network(
         &self,
         pool: &Pool,
@@ -111,15 +113,16 @@ impl MembershipTracker {
             let rng = &mut rand::rng();
             let members = membership.list_nodes().sample(rng, SAMPLE_SIZE);
             let initial_nodes = genesis.initial_membership().list_nodes();
-            let mut addresses = initial_nodes
-                .map(|(_, node)| &node.address)
-                .sample(rng, SAMPLE_SIZE);
-            addresses.extend(genesis.seeds().iter().sample(rng, SAMPLE_SIZE));
+            let initial_nodes = initial_nodes.sample(rng, SAMPLE_SIZE);
+            let seeds = read_current_seeds(genesis);
+            let nodes = members.iter().chain(&initial_nodes);
+            let mut addresses = BTreeSet::from_iter(nodes.map(|(_, node)| &node.address));
+            addresses.extend(seeds.iter().sample(rng, SAMPLE_SIZE));
             let unpinned = addresses
                 .into_iter()
                 .filter_map(|x| pool.connect_unpinned(x));
             Vec::from_iter(
-                (members.into_iter().map(|(node, _)| (pool.clone(), node, 0)))
+                (members.iter().map(|(node, _)| (pool.clone(), *node, 0)))
                     .chain(unpinned.map(|(pool, node)| (pool, node, min_timestamp_ms))),
             )
         };

@@ -12,6 +12,7 @@ use tokio::net::TcpListener;
 use super::MembershipTracker;
 use crate::{
     Clock, Pool, Router,
+    credentials::{get_seeds_path, read_genesis_file, write_genesis_file},
     messages::{
         membership::{GetMembership, MembershipEvidence},
         state::StateEvidence,
@@ -111,6 +112,32 @@ async fn a_seed_with_an_old_header_supplies_epochs_but_no_addresses() {
     let tracker = MembershipTracker::new(start_seed(&chain).await);
     search_network(&tracker).await;
     assert_eq!(tracker.get_position(), (1, 0));
+}
+
+#[tokio::test]
+async fn a_search_reads_the_seeds_that_were_published_after_the_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let chain = build_chain(0, get_future_time_ms());
+    let path = directory.path().join("genesis.json");
+    write_genesis_file(&path, &chain.genesis).unwrap();
+    let tracker = MembershipTracker::new(read_genesis_file(&path).unwrap().into());
+    fs::write(get_seeds_path(&path), &start_seed(&chain).await.seeds()[0]).unwrap();
+    search_network(&tracker).await;
+    assert_eq!(tracker.get_membership(), *chain.state.membership());
+}
+
+#[tokio::test]
+async fn a_search_reaches_a_moved_member_whose_key_is_no_longer_the_known_one() {
+    let chain = build_chain(0, get_future_time_ms());
+    let (tracker, mut known) = (
+        MembershipTracker::new(chain.genesis.clone()),
+        chain.genesis.initial_membership().clone(),
+    );
+    Arc::make_mut(&mut known).clusters[1].nodes[0].address =
+        start_seed(&chain).await.seeds()[0].clone();
+    tracker.membership.send_replace(known);
+    search_network(&tracker).await;
+    assert_eq!(tracker.get_membership(), *chain.state.membership());
 }
 
 #[tokio::test]
