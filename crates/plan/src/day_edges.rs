@@ -40,6 +40,12 @@ fn is_timestamp(schema: &TableSchema, index: ColumnIndex) -> bool {
 }
 
 impl DayFilter {
+    /// Returns the predicates for the two edges of each timestamp column.
+    pub fn iter_edge_tests(schema: &TableSchema) -> impl Iterator<Item = [Expr; 2]> {
+        let columns = schema.iter_columns().map(|(index, _)| index);
+        (columns.filter(|column| is_timestamp(schema, *column))).map(list_edge_tests)
+    }
+
     /// Splits the first conjunct of `filter` that compares a timestamp with the ends of edges.
     pub fn split_filter(filter: &Expr, schema: &TableSchema) -> Option<Self> {
         let is_edge_end = |(start, _): (I256, i128)| {

@@ -184,6 +184,7 @@ impl TestView {
             unit_commitments: unit.iter().map(|x| x.0).collect(),
             challenge,
             shard_range,
+            generation: None,
         };
         let trees = tree.disclose_trees(1, commitments);
         let statement = audit.build_statement(&trees).unwrap();

@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{
     AuditProof, AuditStatement, AuditedRows, CircuitError, KeyRanks, SegmentPart,
+    piece::audit::{ExtremeWitness, RowChecks},
 };
-use tallyhouse_ledger_types::{Access, Table};
+use tallyhouse_ledger_types::{Access, Generation, Table};
 use tallyhouse_opening::{BatchVerifier, Commitment, VerifierKey};
-use tallyhouse_plan::Suppression;
+use tallyhouse_plan::{DaysByColumn, Suppression};
 use tallyhouse_primitives::{Digest, FormatRules, Geometry, I256, Level, codec};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, TableSchema, Value, VectorIndex};
 use tallyhouse_views::{
@@ -35,6 +36,26 @@ pub struct UnitAudit {
     pub challenge: Option<Digest>,
     /// Set for a shard, which has no unit: its key range in the trees of its generation.
     pub shard_range: Option<KeyRange>,
+    /// Set if the header has [`FormatRules::has_committed_audit_witnesses`], and there is a `challenge`.
+    pub generation: Option<GenerationInputs>,
+}
+
+#[derive(Clone, Default)]
+pub struct GenerationInputs {
+    /// Only the audit of a shard reads them.
+    days: DaysByColumn,
+    /// Those of the prover's extremes. They must be fixed for all units before the challenge is drawn.
+    pub witness_commitments: Vec<Commitment>,
+}
+
+impl GenerationInputs {
+    pub fn new(schema: &TableSchema, generation: &Generation) -> Self {
+        let time_days = (schema.find_time_column()).map(|(index, _)| (index, generation.days));
+        Self {
+            days: generation.column_days.iter().chain(time_days).collect(),
+            witness_commitments: Vec::new(),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -94,6 +115,29 @@ pub fn count_auditable_keys(access: &Access, table: &Table, keys: &[SortKey]) ->
 }
 
 impl UnitAudit {
+    /// Returns the most [`GenerationInputs::witness_commitments`] that a valid audit can have.
+    pub fn count_max_witness_commitments(&self) -> usize {
+        let extreme_count = (self.layout.get_rollup()).map_or(0, |x| x.computed.extremes.len());
+        let part_count = match self.shard_range {
+            Some(_) => AuditStatement::count_max_pages(self.geometry, self.unit_level, true),
+            None => 1,
+        };
+        extreme_count * ExtremeWitness::count_columns(self.shard_range.is_none()) * part_count
+    }
+
+    fn build_rows(&self, vectors: Vec<VectorIndex>) -> AuditedRows {
+        let (schema, dictionaries, rollup) =
+            (&self.schema, &self.dictionaries, self.layout.get_rollup());
+        let mut rows = AuditedRows::new(schema, dictionaries, vectors, rollup);
+        rows.row_checks = (rollup.zip(self.generation.as_ref()))
+            .map(|(rollup, x)| RowChecks::new(schema, dictionaries, rollup, &x.days));
+        rows
+    }
+
+    fn iter_witness_commitments(&self) -> impl Iterator<Item = &Commitment> {
+        (self.generation.iter()).flat_map(|inputs| &inputs.witness_commitments)
+    }
+
     /// Returns the statement about the parts in `trees`, if they have the attested root.
     pub fn build_statement(&self, trees: &TreeDisclosure) -> Result<AuditStatement, AnswerError> {
         let (table, layout) = (Layout::new(&self.schema), &self.layout);
@@ -132,12 +176,7 @@ impl UnitAudit {
                 high.wrapping_sub(I256::from(!is_exact)),
             ]
         }));
-        let mut rows = AuditedRows::new(
-            &self.schema,
-            &self.dictionaries,
-            vectors,
-            layout.get_rollup(),
-        );
+        let mut rows = self.build_rows(vectors);
         if self.shard_range.is_some() {
             rows = rows.for_shard();
         }
@@ -146,6 +185,7 @@ impl UnitAudit {
         }
         let mut commitments = self.select_commitments(rows.unit_vectors())?;
         commitments.extend(trees.commitments.iter().flatten());
+        commitments.extend(self.iter_witness_commitments());
         Ok(AuditStatement {
             geometry: self.geometry,
             unit_level: self.unit_level,
@@ -167,14 +207,9 @@ impl UnitAudit {
         if *trees != TreeDisclosure::default() || self.unit_level != Level::Segment {
             return Err(CoverError::Malformed.into());
         }
-        let rows = AuditedRows::new(
-            &self.schema,
-            &self.dictionaries,
-            vectors,
-            self.layout.get_rollup(),
-        )
-        .for_segment();
-        let commitments = self.select_commitments(rows.view_vectors())?;
+        let rows = self.build_rows(vectors).for_segment();
+        let mut commitments = self.select_commitments(rows.view_vectors())?;
+        commitments.extend(self.iter_witness_commitments());
         Ok(AuditStatement {
             geometry: self.geometry,
             unit_level: self.unit_level,

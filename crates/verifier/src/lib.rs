@@ -41,7 +41,9 @@ pub use answer::{
     ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep, ReductionProofs,
     count_result_row_bytes,
 };
-pub use audit::{AuditEvidence, UnitAudit, allows_separators, count_auditable_keys};
+pub use audit::{
+    AuditEvidence, GenerationInputs, UnitAudit, allows_separators, count_auditable_keys,
+};
 pub use deferred::DeferredEquations;
 pub use delta::{KnownPieces, MAX_KNOWN_STEPS, compute_piece_digest, encode_answer};
 pub use error::AnswerError;

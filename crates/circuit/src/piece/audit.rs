@@ -5,6 +5,7 @@ mod division;
 mod fingerprint;
 mod groups;
 mod input_sizes;
+mod row_checks;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,13 +21,13 @@ use tallyhouse_primitives::{
 use tallyhouse_proof::{Column, ProgramError, UnitShape, check_length};
 use tallyhouse_schema::{Dictionaries, Digit, Layout, TableSchema, VectorIndex};
 
-pub use self::computed::ExtremeWitness;
 use self::{
     computed::ComputedTerms,
     division::{PartialKeys, SourceRows},
     groups::GroupTerms,
     input_sizes::list_value_bytes,
 };
+pub use self::{computed::ExtremeWitness, row_checks::RowChecks};
 use super::Rollup;
 use crate::{
     CircuitError,
@@ -64,7 +65,8 @@ pub struct AuditStatement {
     pub page_bounds: Vec<[I256; 2]>,
     /// The first page of each block.
     pub blocks: Vec<usize>,
-    /// Those of the unit's vectors, and then of the view's vectors in each part.
+    /// Those of the unit's vectors, of the view's vectors in each part, and of any
+    /// [witnesses](Self::count_witness_inputs).
     pub commitments: Vec<Commitment>,
     /// If set, the proof outputs a fingerprint of the view.
     pub challenge: Option<Digest>,
@@ -83,6 +85,8 @@ pub struct AuditedRows {
     /// A shard has no unit. Only its fingerprint relates its rows to the table's.
     is_shard: bool,
     segment_part: SegmentPart,
+    /// Set for the generations of a materialized view from format 5 on, whose extremes are then inputs.
+    pub row_checks: Option<RowChecks>,
 }
 
 /// Whether the last of the audited parts has all rows, as one segment.
@@ -197,6 +201,7 @@ impl AuditedRows {
                 groups: None,
                 is_shard: false,
                 segment_part: SegmentPart::Absent,
+                row_checks: None,
             };
         };
         let get_max_code = |column| dictionaries.get(&column).map_or(0, |x| x.len());
@@ -237,6 +242,7 @@ impl AuditedRows {
             partial_keys: PartialKeys::default(),
             is_shard: false,
             segment_part: SegmentPart::Absent,
+            row_checks: None,
         }
     }
 
@@ -328,7 +334,8 @@ impl AuditStatement {
             .map(|(level, count)| (level, count * vector_count));
         let inputs = [(self.unit_level, self.rows.unit_vectors.len())]
             .into_iter()
-            .chain(parts);
+            .chain(parts)
+            .chain([(self.describe_witness_parts().0, self.count_witness_inputs())]);
         Vec::from_iter(
             inputs.flat_map(|(level, count)| vec![self.geometry.row_capacity(level); count]),
         )
@@ -348,6 +355,11 @@ impl AuditStatement {
         ]
     }
 
+    /// A shard may exceed a segment by about one page for each of its sources.
+    pub fn count_max_pages(geometry: Geometry, unit_level: Level, is_shard: bool) -> usize {
+        (geometry.row_capacity(unit_level) >> geometry.page_bits) * if is_shard { 8 } else { 1 }
+    }
+
     fn check_shape(&self) -> Result<(), CircuitError> {
         check_length(
             "commitments",
@@ -355,9 +367,8 @@ impl AuditStatement {
             self.commitments.len(),
         )?;
         let (page_count, fanout) = (self.page_bounds.len(), self.geometry.fanout());
-        let max_page_count = self.geometry.row_capacity(self.unit_level) >> self.geometry.page_bits;
-        // A shard may exceed a segment by about one page for each of its sources.
-        let max_page_count = max_page_count * if self.rows.is_shard { 8 } else { 1 };
+        let max_page_count =
+            Self::count_max_pages(self.geometry, self.unit_level, self.rows.is_shard);
         if !(1..=max_page_count).contains(&page_count)
             || (self.blocks.iter()).any(|first| first.saturating_add(fanout) > page_count)
         {
@@ -444,8 +455,9 @@ impl AuditStatement {
             self.rows.assert_counts(geometry, &view);
         }
         if let Some(challenge) = self.challenge {
-            self.rows
-                .output_fingerprint(&view, self.read_partial_key(&view), challenge);
+            let (witnesses, partial_key) =
+                (self.read_witnesses(table), self.read_partial_key(&view));
+            (self.rows).output_fingerprint(&view, witnesses.as_ref(), partial_key, challenge);
         }
         self.assert_page_bounds(&view);
         if !self.blocks.is_empty() && !view_vectors.is_empty() {

@@ -246,3 +246,20 @@ async fn views_are_chosen_and_derived_while_one_cluster_is_down_and_one_forges()
     fixture.wait_for_coverage(SEGMENT_COUNT).await;
     fixture.assert_exact_windows(ROW_COUNT).await;
 }
+
+#[cfg(feature = "byzantine")]
+#[tokio::test(flavor = "multi_thread")]
+async fn false_commitments_to_extremes_do_not_fail_the_audit_of_a_right_view() {
+    let (fixture, buyers) = Fixture::start_with_buyers(1).await;
+    fixture.set_view_budget(200).await;
+    fixture.append_rows(0..ROW_COUNT).await;
+    fixture.query_until_views_exist(&buyers).await;
+    fixture.wait_for_coverage(SEGMENT_COUNT).await;
+    let nodes = fixture.network.list_nodes();
+    fixture.set_misbehavior(&nodes[2..3], tallyhouse_rpc::Misbehavior::WrongResult);
+    let name = fixture.read_views().await.remove(0).name;
+    let report = query_lines(&fixture.owner, &format!("AUDIT VIEW {name}"))
+        .await
+        .concat();
+    assert!(report.ends_with(",32,32768,"), "{report}");
+}

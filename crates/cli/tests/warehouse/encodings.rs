@@ -51,6 +51,11 @@ fn encodings_match_their_pins() {
         .check_suite("public");
 }
 
+#[test]
+fn audit_witness_encodings_match_their_pins() {
+    tallyhouse_fuzz::pin_calls! { CommitAuditWitnesses }.check_suite("audits");
+}
+
 /// Returns the concatenated text files at or below `path`.
 fn read_texts(path: &Path) -> String {
     match fs::read_dir(path) {

@@ -3,6 +3,7 @@
 mod generations;
 mod latencies;
 mod state;
+mod witnesses;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 

@@ -147,11 +147,12 @@ impl QueryService {
 
     pub(crate) fn register_generation_audits(self: &Arc<Self>, router: &Router) {
         router.register_method(self, Self::disclose_shards);
+        router.register_method(self, Self::commit_audit_witnesses);
         router.register_method(self, Self::open_fingerprint);
         router.register_method(self, Self::compare_fingerprints);
     }
 
-    fn find_audited_generation(
+    pub(super) fn find_audited_generation(
         &self,
         state: &State,
         table: &Table,

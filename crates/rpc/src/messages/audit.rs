@@ -39,6 +39,18 @@ impl Rpc for AuditView {
     type Response = Bytes;
 }
 
+/// Returns the commitments to the extremes that an honest prover names in the fingerprint of a unit. They
+/// do not depend on the request's challenge, which must not be that of the fingerprint.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CommitAuditWitnesses(pub Signed<ViewAuditRequest>);
+
+impl Rpc for CommitAuditWitnesses {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/CommitAuditWitnesses";
+    const MAX_RESPONSE_BYTES: usize = 32 << 20;
+    const MAX_CONCURRENT_REQUESTS: usize = 64;
+    type Response = Vec<CompressedPoint>;
+}
+
 /// Returns the encoded covers of a generation's whole trees.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DiscloseShards(pub Signed<ViewAuditRequest>);

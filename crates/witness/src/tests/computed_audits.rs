@@ -1,11 +1,14 @@
 //! Audits of an automatic view against a segment, by a prover that names any extremes.
 
+use std::cell::Cell;
+
 use tallyhouse_circuit::{
-    AuditStatement, AuditedRows, ComputedVectors, Rollup, gadgets::Direction,
-    piece::audit::ExtremeWitness,
+    AuditStatement, AuditedRows, ComputedVectors, Rollup,
+    gadgets::Direction,
+    piece::audit::{ExtremeWitness, RowChecks},
 };
 use tallyhouse_field::Scalar;
-use tallyhouse_plan::{Expr, StepFunction};
+use tallyhouse_plan::{DaysByColumn, Expr, StepFunction};
 use tallyhouse_primitives::{Digest, I256, IntVector, Level};
 use tallyhouse_schema::Layout;
 
@@ -35,21 +38,27 @@ fn build_rows(table: &TestTable) -> AuditedRows {
         summands: vec![Expr::TRUE, Expr::IsValid(DWELL)],
     };
     let [sums, buckets, extremes, _] = rollup.list_own_vectors(&Layout::new(&table.schema));
-    AuditedRows::new(
-        &table.schema,
-        &table.dictionaries,
-        [buckets, extremes, sums].concat(),
-        Some(&rollup),
-    )
+    let (schema, dictionaries) = (&table.schema, &table.dictionaries);
+    let vectors = [buckets, extremes, sums].concat();
+    let mut rows = AuditedRows::new(schema, dictionaries, vectors, Some(&rollup));
+    rows.row_checks = Some(RowChecks::new(
+        schema,
+        dictionaries,
+        &rollup,
+        &DaysByColumn::new(),
+    ));
+    rows
 }
 
 /// Returns `None` if a constraint fails.
 fn prove_fingerprint(
-    mut rows: AuditedRows,
+    rows: AuditedRows,
     inputs: &[IntVector],
     witness: ExtremeWitness,
 ) -> Option<Scalar> {
-    rows.set_extreme_witnesses(vec![witness]);
+    let witnesses = [witness];
+    let columns = rows.select_witness_columns(&witnesses);
+    let inputs = &Vec::from_iter(inputs.iter().chain(columns).cloned());
     let mut statement = AuditStatement {
         geometry: GEOMETRY,
         unit_level: Level::Segment,
@@ -63,7 +72,23 @@ fn prove_fingerprint(
     fill_commitments(&mut statement);
     let mut assignment = Assignment::new(&statement, inputs, None);
     let fingerprint = *assignment.get_fingerprint();
-    assignment.holds_for(inputs).then_some(fingerprint)
+    assignment.holds_for(inputs).then_some(())?;
+    // After the challenge, no change of a column of the proof leads to another fingerprint.
+    for target in 0.. {
+        let index = Cell::new(0);
+        let tamper = |_, values: &mut Vec<I256>| {
+            if index.replace(index.get() + 1) == target {
+                values.iter_mut().for_each(|value| *value += 1);
+            }
+        };
+        let mut changed = Assignment::new(&statement, inputs, Some(&tamper));
+        if index.get() <= target {
+            break;
+        }
+        let is_equal = *changed.get_fingerprint() == fingerprint;
+        assert!(is_equal || !changed.holds_for(inputs), "column {target}");
+    }
+    Some(fingerprint)
 }
 
 /// The segment's prover names the `extremes` and the `ties` for each of [`DWELLS`].
@@ -158,5 +183,24 @@ fn a_row_that_queries_skip_cannot_hold_the_minimum_and_buckets_cannot_change() {
     let swapped = [([1, 5, 3, 2], [5, 1, 1]), ([0, 20, 1, 1], [20, 1, 1])];
     for view in [&hidden[..], &negative, &swapped] {
         assert!(!passes_audit(view, [5, 5, 5, 20], [0, 1, 0, 1]), "{view:?}");
+    }
+}
+
+#[test]
+fn a_stored_extreme_is_within_its_type_on_every_row() {
+    let leader = ([0, 5, 1, 1], [5, 1, 2]);
+    let [null_row, further_row] =
+        [0, 1].map(|count| move |stored| ([0, stored, 1, count], [5, 0, 0]));
+    for (null_value, further_value, expected) in
+        [(0, 7, true), (1 << 31, 7, false), (0, 1 << 31, false)]
+    {
+        let view = [
+            null_row(null_value),
+            further_row(further_value),
+            leader,
+            HIGH_ROW,
+        ];
+        let actual = passes_audit(&view, [5, 5, 5, 20], [0, 1, 0, 1]);
+        assert_eq!(actual, expected, "{view:?}");
     }
 }

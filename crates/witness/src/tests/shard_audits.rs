@@ -1,5 +1,7 @@
 //! Audits of the shards of a generation, by a prover whose witnesses do not follow from its rows.
 
+mod row_checks;
+
 use tallyhouse_circuit::{AuditStatement, AuditedRows, Rollup, SegmentPart};
 use tallyhouse_field::{Field, Scalar};
 use tallyhouse_plan::Expr;

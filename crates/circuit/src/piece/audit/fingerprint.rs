@@ -44,10 +44,12 @@ impl AuditedRows {
     ///
     /// # Soundness
     ///
-    /// The verifier draws `challenge` after the roots of all views that it compares are fixed.
+    /// The verifier draws `challenge` after the roots of all views that it compares, and the `witnesses` of
+    /// all their provers, are fixed.
     pub(super) fn output_fingerprint<'a>(
         &self,
         view: &InputTable<'a>,
+        witnesses: Option<&InputTable<'a>>,
         partial_key: Option<Wire<'a>>,
         challenge: Digest,
     ) {
@@ -67,8 +69,9 @@ impl AuditedRows {
         };
         let mut keys = Vec::from_iter(key_vectors.iter().map(to_term));
         if let Some(groups) = &self.groups {
-            let [computed_keys, computed_weights] =
-                groups.computed.emit_fingerprint_terms(view, is_segment);
+            let [computed_keys, computed_weights] = groups
+                .computed
+                .emit_fingerprint_terms(view, witnesses, is_segment);
             let coefficients =
                 (0..=u16::MAX).map(|index| derive_coefficient(challenge, "computed key", index));
             keys.extend(computed_keys.into_iter().zip(coefficients));
@@ -111,6 +114,9 @@ impl AuditedRows {
             let is_empty = !count.is_positive();
             sums.iter()
                 .for_each(|sum| (*sum * is_empty).assert_zero("empty group"));
+            if let Some(checks) = &self.row_checks {
+                checks.assert_rows(view, max_count);
+            }
         }
     }
 }

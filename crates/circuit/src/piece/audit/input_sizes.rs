@@ -28,9 +28,11 @@ impl AuditStatement {
             .count_parts()
             .map(|(level, count)| count * geometry.row_capacity(level));
         let view_row_count: usize = row_counts.iter().sum();
+        let witness_rows = geometry.row_capacity(self.describe_witness_parts().0);
         // The runs of a unit are read, and then joined.
         2 * count_row_bytes(&rows.unit_vectors) * geometry.row_capacity(self.unit_level)
             + view_bytes * view_row_count
+            + self.count_witness_inputs() * witness_rows * size_of::<I256>()
     }
 }
 

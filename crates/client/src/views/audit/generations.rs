@@ -16,11 +16,14 @@ use tallyhouse_rpc::{
         CompareFingerprints, DiscloseShards, FingerprintComparison, ViewAuditRequest,
     },
 };
-use tallyhouse_verifier::{UnitAudit, verify_fingerprints, verify_shard_trees};
+use tallyhouse_verifier::{GenerationInputs, UnitAudit, verify_fingerprints, verify_shard_trees};
 use tallyhouse_views::{KeyRange, ShardRoot};
 
-use super::{AuditedState, Auditor, CallKind, MAX_CONCURRENT_UNITS, ProvedUnits, convert_error};
-use crate::ClientError;
+use super::{
+    AuditedState, Auditor, CallKind, MAX_CONCURRENT_UNITS, ProvedUnits, convert_error,
+    witnesses::Witnesses,
+};
+use crate::{ClientError, ErrorKind};
 
 /// The indexes of the fingerprints that each merge node reports as unopened. No report is trusted.
 type Reports = BTreeMap<NodeId, Vec<usize>>;
@@ -28,15 +31,34 @@ type Reports = BTreeMap<NodeId, Vec<usize>>;
 pub(super) struct GenerationAudit {
     pub generation: Generation,
     pub is_proved: bool,
+    /// No node learns it before `witnesses` are complete.
     challenge: Digest,
     shards: Option<Shards>,
+    witnesses: Witnesses,
     fingerprints: Fingerprints,
 }
 
 struct Shards {
     /// That of the trees from which the ranges follow.
     key_count: usize,
+    /// The rule of the header at which they were read. Every proof of the generation must follow it.
+    has_committed_witnesses: bool,
     roots: Vec<(ShardRoot, KeyRange)>,
+}
+
+impl Shards {
+    fn is_current(&self, state: &AuditedState) -> bool {
+        self.key_count == state.key_count
+            && self.has_committed_witnesses == state.has_committed_witnesses()
+    }
+}
+
+/// One segment or shard of a generation.
+struct AuditedUnit {
+    id: UnitId,
+    /// That of its view, unless it is a segment of a run.
+    root: Option<Digest>,
+    shard_range: Option<KeyRange>,
 }
 
 struct ProvedFingerprint {
@@ -103,12 +125,45 @@ impl GenerationAudit {
             is_proved: false,
             challenge: Digest(rand::random()),
             shards: None,
+            witnesses: Witnesses::default(),
             fingerprints: Fingerprints::default(),
         }
     }
 
     fn count_segments(&self) -> usize {
         self.generation.id.segments.count_segments() as usize
+    }
+
+    pub fn has_committed_witnesses(&self) -> bool {
+        (self.shards.as_ref()).is_some_and(|shards| shards.has_committed_witnesses)
+    }
+
+    /// Discards the fingerprints and their challenge, which nodes have learned.
+    fn restart_fingerprints(&mut self) {
+        (self.challenge, self.fingerprints) = (Digest(rand::random()), Fingerprints::default());
+    }
+
+    /// Returns the audit of unit number `index`, if `state` has the generation and its `shards`.
+    fn build_unit_audit(
+        &self,
+        state: &AuditedState,
+        shards: &Shards,
+        (index, unit): (usize, &AuditedUnit),
+    ) -> Option<UnitAudit> {
+        let unit_audit = match unit.shard_range {
+            Some(_) => state.build_audit(Level::Segment, unit.root),
+            None => state.build_unit_audit(unit.id, unit.root)?,
+        };
+        let mut inputs = GenerationInputs::new(&unit_audit.schema, &self.generation);
+        inputs.witness_commitments =
+            (self.witnesses.commitments.get(&index).cloned()).unwrap_or_default();
+        let is_current = state.generations.contains(&self.generation) && shards.is_current(state);
+        is_current.then_some(UnitAudit {
+            challenge: Some(self.challenge),
+            shard_range: unit.shard_range,
+            generation: shards.has_committed_witnesses.then_some(inputs),
+            ..unit_audit
+        })
     }
 }
 
@@ -121,14 +176,45 @@ impl Auditor<'_> {
         audit: &mut GenerationAudit,
         proved_units: &mut ProvedUnits,
     ) -> Result<(), ClientError> {
-        let Some(shards) = (audit.shards.as_ref()).filter(|x| x.key_count == state.key_count)
-        else {
+        let result = self.make_next_calls(state, audit, proved_units).await;
+        let max_faulty_clusters = self.client.session().get_membership().max_faulty_clusters();
+        if result
+            .as_ref()
+            .is_err_and(|x| x.kind == ErrorKind::Verification)
+            && audit.witnesses.require_confirmation(max_faulty_clusters)
+        {
+            return Ok(());
+        }
+        result
+    }
+
+    async fn make_next_calls(
+        &self,
+        state: &Arc<AuditedState<'_>>,
+        audit: &mut GenerationAudit,
+        proved_units: &mut ProvedUnits,
+    ) -> Result<(), ClientError> {
+        let Some(shards) = (audit.shards.as_ref()).filter(|x| x.is_current(state)) else {
             audit.shards = Some(self.read_shards(state, audit).await?);
-            audit.fingerprints = Fingerprints::default();
+            audit.restart_fingerprints();
             return Ok(());
         };
-        let indexes = (0..audit.count_segments() + shards.roots.len())
-            .filter(|x| !audit.fingerprints.commitments.contains_key(x));
+        let indexes = 0..audit.count_segments() + shards.roots.len();
+        if shards.has_committed_witnesses && state.has_computed_extremes() {
+            let uncommitted =
+                (indexes.clone()).filter(|x| !audit.witnesses.commitments.contains_key(x));
+            let uncommitted = Vec::from_iter(uncommitted.take(MAX_CONCURRENT_UNITS));
+            if !uncommitted.is_empty() {
+                let requests =
+                    (uncommitted.iter()).map(|x| self.request_witnesses(state, audit, shards, *x));
+                let results = join_all(Vec::from_iter(requests)).await;
+                audit.restart_fingerprints();
+                return audit
+                    .witnesses
+                    .add_results(uncommitted.into_iter().zip(results));
+            }
+        }
+        let indexes = indexes.filter(|x| !audit.fingerprints.commitments.contains_key(x));
         let indexes = Vec::from_iter(indexes.take(MAX_CONCURRENT_UNITS));
         if indexes.is_empty() {
             return self.compare_fingerprints(state, audit).await;
@@ -156,16 +242,16 @@ impl Auditor<'_> {
         first_error.map_or(Ok(()), Err)
     }
 
-    /// `index` is a key of [`Fingerprints::commitments`]. Returns `None` as [`Self::audit_unit`] does.
-    async fn request_fingerprint(
+    /// `index` is a key of [`Fingerprints::commitments`].
+    fn find_audited_unit(
         &self,
-        state: &Arc<AuditedState<'_>>,
+        state: &AuditedState,
         audit: &GenerationAudit,
         shards: &Shards,
         index: usize,
-    ) -> Result<Option<ProvedFingerprint>, ClientError> {
+    ) -> Result<AuditedUnit, ClientError> {
         let (id, segment_count) = (audit.generation.id, audit.count_segments());
-        let (unit, root, shard_range) = match index.checked_sub(segment_count) {
+        let (id, root, shard_range) = match index.checked_sub(segment_count) {
             Some(index) => {
                 let (ShardRoot { index, root }, range) = shards.roots[index];
                 let geometry = self.client.session().genesis().geometry();
@@ -183,27 +269,44 @@ impl Auditor<'_> {
                 })?
             }
         };
-        let build_audit = |state: &AuditedState| {
-            let is_current = state.generations.contains(&audit.generation)
-                && state.key_count == shards.key_count;
-            let unit_audit = match shard_range {
-                Some(_) => state.build_audit(Level::Segment, root),
-                None => state.build_unit_audit(unit, root)?,
-            };
-            is_current.then_some(UnitAudit {
-                challenge: Some(audit.challenge),
-                shard_range,
-                ..unit_audit
-            })
-        };
+        Ok(AuditedUnit {
+            id,
+            root,
+            shard_range,
+        })
+    }
+
+    /// Returns `None` as [`Self::audit_unit`] does.
+    async fn request_witnesses(
+        &self,
+        state: &Arc<AuditedState<'_>>,
+        audit: &GenerationAudit,
+        shards: &Shards,
+        index: usize,
+    ) -> Result<Option<Vec<Commitment>>, ClientError> {
+        let unit = self.find_audited_unit(state, audit, shards, index)?;
+        let build_audit = |x: &AuditedState| audit.build_unit_audit(x, shards, (index, &unit));
+        (self.read_witness_commitments(state, unit.id, &audit.witnesses, build_audit)).await
+    }
+
+    /// Returns `None` as [`Self::audit_unit`] does.
+    async fn request_fingerprint(
+        &self,
+        state: &Arc<AuditedState<'_>>,
+        audit: &GenerationAudit,
+        shards: &Shards,
+        index: usize,
+    ) -> Result<Option<ProvedFingerprint>, ClientError> {
+        let unit = self.find_audited_unit(state, audit, shards, index)?;
+        let build_audit = |x: &AuditedState| audit.build_unit_audit(x, shards, (index, &unit));
         let last_clusters = &audit.fingerprints.suspected_clusters;
         let evidence = self
-            .audit_unit(state, unit, last_clusters, build_audit)
+            .audit_unit(state, unit.id, last_clusters, build_audit)
             .await?;
         Ok(evidence.map(|(prover, fingerprint)| ProvedFingerprint {
             prover,
             commitment: fingerprint.expect("an audit with a challenge has a fingerprint"),
-            view: root.map(|root| (unit, root)),
+            view: unit.root.map(|root| (unit.id, root)),
         }))
     }
 
@@ -232,7 +335,11 @@ impl Auditor<'_> {
             let roots =
                 verify_shard_trees(table, &state.layout, &audit.generation, key_count, &trees)
                     .map_err(ClientError::verification)?;
-            Ok(Shards { key_count, roots })
+            Ok(Shards {
+                key_count,
+                has_committed_witnesses: state.has_committed_witnesses(),
+                roots,
+            })
         };
         self.call_any_node(CallKind::Disclosure, &BTreeSet::new(), attempt)
             .await

@@ -13,6 +13,8 @@ pub(super) enum CallKind {
     Unit(Level),
     Shard,
     Disclosure,
+    /// The commitments to the extremes of a segment or a shard.
+    Witnesses,
     Comparison,
 }
 

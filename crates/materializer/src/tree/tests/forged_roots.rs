@@ -164,6 +164,7 @@ fn a_disclosure_has_exactly_the_parts_and_trees_of_its_root() {
         attested_root: Some(root),
         challenge: None,
         shard_range: Some(KeyRange::FULL),
+        generation: None,
     };
     let bounds = audit.build_statement(&honest).unwrap().page_bounds;
     assert!(bounds[6..11].iter().all(|[low, high]| low > high));
