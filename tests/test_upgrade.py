@@ -44,3 +44,18 @@ def test_operators_upgrade_one_at_a_time(tmp_path: Path, monkeypatch: pytest.Mon
         owner.run_sql("INSERT INTO t VALUES (1)")
         assert owner.query_rows("SELECT count(*) FROM t") == [[6]]
         owner.run_command("verify", tmp_path / "old.answer")
+
+
+def test_upgrade_starts_once_the_last_outdated_cluster_is_expelled(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    flags = ["--small-geometry", "--clusters=5", "--nodes-per-cluster=1"]
+    with run_network(tmp_path / "network", *flags) as network:
+        [old] = map(int, re.findall(r"runs format (\d+)$", read_status(network).stdout, re.M))
+        monkeypatch.setenv("TALLYHOUSE_TEST_FORMAT", str(old + 1))
+        network.kill_clusters(range(1, 5))
+        network.start_nodes()
+        wait_until(lambda: "the next one from height" in read_status(network).stdout)
+        network.kill_clusters([0])
+        run_command("localnet", "remove-cluster", "--dir", network.directory, 0)
+        wait_until(lambda: f"runs format {old + 1}\n" in read_status(network).stdout)

@@ -2,12 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyhouse_ledger::{BlockError, NodeSigned, Record, StateReader, VersionReport};
+use tallyhouse_ledger::{BlockError, NodeSigned, Record, State, StateReader, VersionReport};
+use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{RecordSink, messages::version::NodeVersion};
 
 use crate::Node;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Far above the delay of an upgrade that every node supports, and far below the grace period.
+const MAX_UNANIMOUS_DELAY_BLOCKS: u64 = 1_000;
+/// Nodes take turns of this length at [`should_reschedule_upgrade`], since any of them may be down.
+const RESCHEDULING_TURN_BLOCKS: u64 = 25;
 
 impl Node {
     pub(crate) fn get_version(&self) -> NodeVersion {
@@ -19,6 +24,18 @@ impl Node {
             upgrade_height: state.get_upgrade_height(state.header().version + 1),
         }
     }
+}
+
+/// The ledger schedules an upgrade only when a node's report changes, so it misses the removal of the
+/// last outdated node. Returns whether `node` should cause such a change, by reporting the current
+/// format once.
+fn should_reschedule_upgrade(state: &State, node: NodeId) -> bool {
+    let (height, next_version) = (state.header().height, state.header().version + 1);
+    let list_nodes = || state.membership().list_nodes().map(|(node, _)| node);
+    let turn = (height / RESCHEDULING_TURN_BLOCKS) as usize;
+    (state.get_upgrade_height(next_version)).is_none_or(|x| x > height + MAX_UNANIMOUS_DELAY_BLOCKS)
+        && list_nodes().all(|node| state.get_node_version(node) >= next_version)
+        && list_nodes().nth(turn % list_nodes().count()) == Some(node)
 }
 
 /// Keeps the node's version in the state current. Fails when the next block needs a newer release.
@@ -40,11 +57,15 @@ pub(crate) async fn report_version(node: Arc<Node>) -> anyhow::Result<()> {
                 tracing::warn!("{error}");
             }
         }
+        let reported_version = match should_reschedule_upgrade(&state, config.node) {
+            true => state.header().version,
+            false => version,
+        };
         if state.header().get_rules().has_version_reports
-            && state.get_node_version(config.node) != version
+            && state.get_node_version(config.node) != reported_version
         {
             let report = VersionReport {
-                version,
+                version: reported_version,
                 memory_budget_mib: None,
                 height,
             };
