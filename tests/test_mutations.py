@@ -84,6 +84,31 @@ def test_the_proxy_reports_row_counts_and_binds_parameters(network: Network) -> 
     ]
 
 
+def test_update_binds_types_and_qualified_columns_as_postgresql_does(network: Network) -> None:
+    owner = network.owner
+    owner.run_sql(f"""
+        CREATE TABLE bills (amount INTEGER, is_paid BOOLEAN, code VARCHAR, firm VARCHAR)
+          WITH (writer_column = 'firm', mutable = true);
+        GRANT INSERT, DELETE ON bills TO '{network.writer.get_identity()}';
+        INSERT INTO bills VALUES (500, false, '12')""")
+    with owner.run_proxy() as uri, psycopg.connect(uri, autocommit=True) as connection:
+        for assignment in ["amount = is_paid AND true", "amount = code", "is_paid = amount"]:
+            with pytest.raises(psycopg.errors.DatatypeMismatch):
+                connection.execute(f"UPDATE bills SET {assignment}")
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            connection.execute("DELETE FROM bills AS b WHERE public.b.amount = 500")
+        connection.execute("UPDATE bills SET amount = code::integer + 0.6, code = amount")
+        connection.execute(
+            "UPDATE public.bills SET amount = public.bills.amount + %s, is_paid = 'yes'"
+            " WHERE public.bills.code = %s",
+            [1, "500"],
+        )
+    table = f'"{owner.get_identity()}".bills'
+    network.writer.run_sql("INSERT INTO bills VALUES (7)")
+    network.writer.run_sql(f"DELETE FROM {table} WHERE {table}.amount = 7")
+    assert owner.query_rows("SELECT amount, is_paid, code FROM bills") == [[14, True, "500"]]
+
+
 def test_python_deletes_an_append_by_its_receipt(network: Network) -> None:
     create_table(network, "frames")
     with tallyhouse.connect(network.writer.profile) as connection:

@@ -16,6 +16,17 @@ use crate::{
 
 const MAX_PARAMETERS: usize = 65_535;
 
+/// Fails unless PostgreSQL has an assignment cast from `source` to a column of type `target`.
+pub(super) fn check_assignment(source: SqlType, target: SqlType) -> Result<()> {
+    if source.unify(target).is_none() && target != SqlType::Text {
+        bail!(
+            TypeMismatch,
+            "the column is of type {target} but the expression is of type {source}"
+        );
+    }
+    Ok(())
+}
+
 impl<'a> Binder<'a> {
     pub(super) fn bind_literal(&mut self, literal: &ast::Value) -> Result<Scalar> {
         use ast::Value::*;
@@ -98,12 +109,30 @@ impl<'a> Binder<'a> {
         syntax: &ast::DataType,
     ) -> Result<Scalar> {
         let target = bind_type(syntax)?;
-        let value = match find_real_operand(operand) {
-            Some(inner) if target.sql_type.is_number() || target.sql_type == SqlType::Text => {
-                cast_real(self.bind_real(inner)?, target.sql_type)
+        let value = self.bind_cast_operand(operand, target.sql_type)?;
+        self.apply_cast(value, target)
+    }
+
+    fn bind_cast_operand(&mut self, operand: &'a Expr, target: SqlType) -> Result<Scalar> {
+        match find_real_operand(operand) {
+            Some(inner) if target.is_number() || target == SqlType::Text => {
+                Ok(cast_real(self.bind_real(inner)?, target))
             }
-            _ => self.bind_expression(operand)?,
+            _ => self.bind_expression(operand),
+        }
+    }
+
+    /// Binds a select item of a mutation's query, whose outermost cast stands for an assignment.
+    pub(super) fn bind_assigned_item(&mut self, syntax: &'a Expr) -> Result<Scalar> {
+        let Expr::Cast {
+            expr, data_type, ..
+        } = syntax
+        else {
+            return self.bind_expression(syntax);
         };
+        let target = bind_type(data_type)?;
+        let value = self.bind_cast_operand(expr, target.sql_type)?;
+        check_assignment(value.sql_type, target.sql_type)?;
         self.apply_cast(value, target)
     }
 

@@ -205,13 +205,7 @@ impl<'a> Binder<'a> {
                 index + 1
             );
         }
-        if value.sql_type.unify(target).is_none() && target != SqlType::Text {
-            bail!(
-                TypeMismatch,
-                "the column is of type {target} but the expression is of type {}",
-                value.sql_type
-            );
-        }
+        literal::check_assignment(value.sql_type, target)?;
         let mut value = self.convert(value, target)?;
         erase_types(&mut value)?;
         Ok(value)

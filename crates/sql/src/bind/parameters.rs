@@ -78,7 +78,7 @@ impl<'a> Binder<'a> {
     ) -> Result<Table> {
         let scope = self.get_scope();
         (scope.allows_aggregates, scope.allows_windows) = (true, true);
-        let mut columns = self.bind_select_list(&select.projection)?;
+        let mut columns = self.bind_select_list(select)?;
         for predicate in select.selection.iter().chain(&select.having) {
             self.bind_predicate(predicate)?;
         }

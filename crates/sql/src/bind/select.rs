@@ -33,7 +33,14 @@ impl<'a> Binder<'a> {
                 "TOP, INTO, QUALIFY and other non-standard clauses are not supported"
             );
         }
-        let Table { relation, columns } = self.bind_from(&select.from)?;
+        let Table {
+            relation,
+            mut columns,
+        } = self.bind_from(&select.from)?;
+        if let Some(table) = MutationStatement::find_unaliased_table(select) {
+            let qualifier = self.qualify_table(&table);
+            (columns.iter_mut()).for_each(|column| column.table = Some(qualifier.clone()));
+        }
         self.enter_scope(columns, |binder| match binder.inference {
             Some(_) => binder.infer_clauses(select, order),
             None => binder.bind_clauses(relation, select, order),
@@ -57,7 +64,7 @@ impl<'a> Binder<'a> {
             .map(|predicate| self.bind_predicate(predicate))
             .transpose()?;
         self.get_scope().allows_windows = true;
-        let mut columns = self.bind_select_list(&select.projection)?;
+        let mut columns = self.bind_select_list(select)?;
         let scope = self.get_scope();
         if MutationStatement::selects_target(select)
             && !(scope.windows.is_empty() && scope.aggregates.is_empty())
@@ -156,9 +163,10 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    pub(super) fn bind_select_list(&mut self, items: &'a [SelectItem]) -> Result<Vec<ScopeColumn>> {
-        let mut outputs = Vec::new();
+    pub(super) fn bind_select_list(&mut self, select: &'a ast::Select) -> Result<Vec<ScopeColumn>> {
+        let (items, mut outputs) = (select.projection.as_slice(), Vec::new());
         let bind_item = match std::ptr::eq(items, self.result_items) {
+            true if MutationStatement::selects_target(select) => Self::bind_assigned_item,
             true => Self::bind_result_item,
             false => Self::bind_expression,
         };

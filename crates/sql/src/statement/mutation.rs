@@ -25,7 +25,7 @@ pub struct MutationStatement {
     pub table: TableName,
     /// Restricts the statement to the rows of one load.
     pub load_id: Option<u64>,
-    alias: String,
+    alias: Option<String>,
     /// The name of each column with the text of its value. Empty for a `DELETE`.
     assignments: Vec<(String, String)>,
     condition: String,
@@ -50,10 +50,8 @@ impl MutationStatement {
         let table = parse_name(parser)?;
         let has_alias = parser.parse_keyword(AS)
             || matches!(&parser.peek_token_ref().token, Token::Word(x) if x.keyword == NoKeyword);
-        let alias = match has_alias {
-            true => normalize_identifier(&parser.parse_identifier()?),
-            false => table.name.clone(),
-        };
+        let alias = has_alias.then(|| parser.parse_identifier()).transpose()?;
+        let alias = alias.as_ref().map(normalize_identifier);
         let mut assignments: Vec<(String, String)> = Vec::new();
         if is_update {
             parser.expect_keyword(SET)?;
@@ -128,6 +126,24 @@ impl MutationStatement {
         })
     }
 
+    /// Returns the statement's table, if `select` is as for [`Self::selects_target`] and the statement has no
+    /// alias. The query marks that by a target with a namespace.
+    pub(crate) fn find_unaliased_table(select: &ast::Select) -> Option<TableName> {
+        let ast::TableFactor::Table {
+            name,
+            alias: Some(alias),
+            ..
+        } = &select.from.first()?.relation
+        else {
+            return None;
+        };
+        let target = parse_table_name(name).ok().filter(Self::is_target)?;
+        (name.0.len() > 1).then(|| TableName {
+            name: normalize_identifier(&alias.name),
+            ..target
+        })
+    }
+
     /// Returns the relation that [`Self::is_target`] names: `table`, with each row's id as a last column.
     pub fn describe_target(table: &TableInfo) -> Result<TableInfo> {
         let id = Column {
@@ -176,11 +192,16 @@ impl MutationStatement {
                 None => quote_identifier(&column.name),
             });
         }
+        let (prefix, alias) = match (&self.alias, self.table.namespace) {
+            (Some(alias), _) => (String::new(), alias),
+            (None, Some(namespace)) => (format!("\"{namespace}\"."), &self.table.name),
+            (None, None) => ("public.".into(), &self.table.name),
+        };
         // Without a filter, the planner would apply its limit on the rows of a whole table.
         let sql = format!(
-            "SELECT {} FROM \"{TARGET_NAME}\" AS {} WHERE \"{ROW_ID_COLUMN}\" >= 0 AND ({}\n)",
+            "SELECT {} FROM {prefix}\"{TARGET_NAME}\" AS {} WHERE \"{ROW_ID_COLUMN}\" >= 0 AND ({}\n)",
             outputs.join(", "),
-            quote_identifier(&self.alias),
+            quote_identifier(alias),
             self.condition
         );
         match parse_statement(&sql)? {
