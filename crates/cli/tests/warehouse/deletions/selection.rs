@@ -1,31 +1,45 @@
 //! Which rows a statement selects while others write, and while holders lie or are silent.
 
 use futures::future::join_all;
-use tallyhouse_client::HeaderChoice;
+use tallyhouse_client::{HeaderChoice, retry_until};
 use tallyhouse_ledger::LaneId;
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{Geometry, Level};
 use tallyhouse_rpc::Misbehavior;
+use tokio::time::Instant;
 
 use super::*;
 
 impl MutableFixture {
-    /// Sets `mode` on two holders of the first segment of a lane that `is_selected` accepts, and only on them.
-    async fn set_holder_misbehavior(&self, is_selected: fn(LaneId) -> bool, mode: Misbehavior) {
+    /// Sets `mode` on two holders of a segment, and on no other node. `is_selected` accepts its lane.
+    async fn set_holder_misbehavior(
+        &self,
+        is_selected: fn(LaneId) -> bool,
+        must_be_full: bool,
+        mode: Misbehavior,
+    ) {
         let (network, session) = (&self.fixture.network, self.fixture.owner.session());
         (network.set_faults(&network.list_nodes(), &Default::default())).unwrap();
-        let table = self.fixture.read_table(&self.fixture.owner).await;
-        let (header, table) = (
-            HeaderChoice::AtHeight(table.header().height),
-            table.table.id,
-        );
-        let queries = vec![StateQuery::Mutation {
-            table,
-            requester: session.identity(),
-        }];
-        let read = session.read_state(header, queries, |x| x.list_row_roots(table));
-        let mut segments = read.await.unwrap().value.into_iter();
-        let holders: Vec<NodeId> = segments.find(|x| is_selected(x.0.lane)).unwrap().2;
-        self.fixture.set_misbehavior(&holders[..2], mode);
+        let find_holders = || async {
+            let table = self.fixture.read_table(&self.fixture.owner).await;
+            let (header, table) = (
+                HeaderChoice::AtHeight(table.header().height),
+                table.table.id,
+            );
+            let queries = vec![StateQuery::Mutation {
+                table,
+                requester: session.identity(),
+            }];
+            let read = session.read_state(header, queries, |x| x.list_row_roots(table));
+            let mut segments = read.await?.value.into_iter();
+            let segment = segments.find(|(segment, root, _)| {
+                let is_full =
+                    root.row_count as usize == Geometry::SMALLEST.row_capacity(Level::Segment);
+                is_selected(segment.lane) && (!must_be_full || is_full)
+            });
+            segment.ok_or_else(|| ClientError::unavailable("the state has no such segment"))
+        };
+        let segment = retry_until(Instant::now() + TIMEOUT, find_holders).await;
+        self.fixture.set_misbehavior(&segment.unwrap().2[..2], mode);
     }
 
     async fn load_rows(&mut self, ids: Range<i64>) -> String {
@@ -46,13 +60,15 @@ async fn two_faulty_holders_neither_hide_a_row_nor_block_the_search() {
         max_faulty_clusters: Some(2),
         ..NetworkOptions::default()
     };
-    let mut this = MutableFixture::start(options, "").await;
+    // Coordinators would otherwise answer from their copies.
+    let mut this =
+        MutableFixture::start(options, ", max_read_replicas = 0, replicated_segments = 0").await;
     this.load_rows(0..9_000).await;
     let sql = "UPDATE calls SET note = 'Cancelled' WHERE id < 24";
     assert_eq!(run_mutation(&this.writer, sql).await, Ok(24));
 
     // Only the client evaluates `lower`, so the old version of each row passes the holders' filter.
-    this.set_holder_misbehavior(LaneId::is_retraction, Misbehavior::HideRows)
+    this.set_holder_misbehavior(LaneId::is_retraction, false, Misbehavior::HideRows)
         .await;
     let delete_row = async |id: i64| {
         let sql = format!("DELETE FROM calls WHERE id = {id} AND lower(note) = 'cancelled'");
@@ -61,16 +77,15 @@ async fn two_faulty_holders_neither_hide_a_row_nor_block_the_search() {
     assert_eq!(join_all((0..24).map(delete_row)).await, vec![Ok(1); 24]);
     this.rows.retain(|x| x.id >= 24);
 
-    // A full segment has only four holders.
     this.delete_rows(WRITER, "WHERE id < 4500", |x| x.id < 4_500)
         .await;
     let load_id = this.load_rows(9_000..9_010).await;
-    this.set_holder_misbehavior(LaneId::is_retraction, Misbehavior::StallRowSearch)
+    this.set_holder_misbehavior(LaneId::is_retraction, true, Misbehavior::StallRowSearch)
         .await;
     this.delete_rows(WRITER, "WHERE id < 4510", |x| x.id < 4_510)
         .await;
     let is_bulk = |lane| matches!(lane, LaneId::Bulk(_));
-    this.set_holder_misbehavior(is_bulk, Misbehavior::StallRowSearch)
+    this.set_holder_misbehavior(is_bulk, true, Misbehavior::StallRowSearch)
         .await;
     let clause = format!("WITH (load_id = '{load_id}')");
     this.delete_rows(WRITER, &clause, |x| x.id >= 9_000).await;
