@@ -1,6 +1,7 @@
 """Primary keys and upserts, through the command, the Python package and the proxy."""
 
 import re
+from collections.abc import Iterable
 from pathlib import Path
 
 import psycopg
@@ -8,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 import tallyhouse
-from network import Network
+from network import Network, wait_until
 
 UPSERT = "INSERT INTO {} (id, amount) VALUES {} ON CONFLICT (id) DO UPDATE SET {}"
 
@@ -102,6 +103,73 @@ def test_loads_replace_rows_only_with_upsert(network: Network, tmp_path: Path) -
     network.owner.run_sql("CREATE TABLE plain (id BIGINT, port VARCHAR, amount INTEGER)")
     result = network.owner.run_command("load", "--upsert", "plain", path, expected_code=2)
     assert "needs a PRIMARY KEY" in result.stderr
+
+
+def write_rows(path: Path, ids: Iterable[int], last_line: str = "") -> Path:
+    """Write a file with a row for each of `ids`. A batch has 65,536 rows."""
+    path.parent.mkdir(exist_ok=True)
+    path.write_text("id,port,amount\n" + "".join(f"{x},A,1\n" for x in ids) + last_line)
+    return path
+
+
+def test_a_repeated_load_keeps_its_id_and_restores_no_row(network: Network, tmp_path: Path) -> None:
+    create_table(network, "repeats")
+    writer, path = network.writer, write_rows(tmp_path / "a.csv", range(70_000))
+
+    def load_file(*flags: str) -> str:
+        return writer.run_command("load", *flags, "repeats", path).stderr
+
+    # Another load has the first row, so the file's load skips it.
+    writer.run_sql("INSERT INTO repeats VALUES (0, 'A', 1)")
+    (load_id,) = re.findall(r"load_id = '\w+'", load_file())
+    writer.run_sql("DELETE FROM repeats WHERE id IN (0, 7, 69999)")
+    writer.run_sql("UPDATE repeats SET amount = 2 WHERE id = 8")
+    network.owner.run_sql("ALTER TABLE repeats ADD COLUMN note VARCHAR")
+    assert f"0 rows saved, 70000 skipped; {load_id}" in load_file()
+    assert writer.query_rows("SELECT count(*), sum(amount) FROM repeats") == [[69_997, 69_998]]
+
+    # A directory can have the file and a correction of its deleted row.
+    write_rows(tmp_path / "b.csv", [], "7,B,5\n")
+    writer.run_command("load", "repeats", tmp_path)
+    assert "DELETE 69997" in writer.run_sql(f"DELETE FROM repeats WITH ({load_id})").stderr
+    assert "0 rows saved" in load_file()
+    assert list_rows(network, "repeats") == [[7, "B", 5]]
+    writer.run_sql("DELETE FROM repeats")
+    assert "70000 rows saved" in load_file("--allow-duplicates")
+
+
+def test_an_interrupted_load_resumes_under_its_id(network: Network, tmp_path: Path) -> None:
+    create_table(network, "resumed")
+    writer, path = network.writer, write_rows(tmp_path / "a.csv", range(140_000))
+    with writer.start_command("load", "resumed", path) as process:
+        wait_until(lambda: writer.query_rows("SELECT count(*) FROM resumed") != [[0]])
+        process.kill()
+    (load_id,) = re.findall(r"load_id = '\w+'", writer.run_command("load", "resumed", path).stderr)
+    assert "DELETE 140000" in writer.run_sql(f"DELETE FROM resumed WITH ({load_id})").stderr
+
+
+def test_a_duplicate_key_in_a_later_batch_saves_no_row(network: Network, tmp_path: Path) -> None:
+    create_table(network, "checked")
+    writer, ids = network.writer, range(70_000)
+    writer.run_sql("INSERT INTO checked VALUES (-1, 'A', 1)")
+    write_rows(tmp_path / "parts" / "a.csv", ids)
+    write_rows(tmp_path / "parts" / "b.csv", [], "5,B,2\n")
+    for source, message in [
+        (write_rows(tmp_path / "repeated.csv", ids, "5,B,2\n"), "row 70001 has (id)=(5)"),
+        (write_rows(tmp_path / "saved.csv", ids, "-1,B,2\n"), "(id)=(-1) already exists"),
+        (tmp_path / "parts", "b.csv: duplicate key: row 1 has (id)=(5)"),
+    ]:
+        for flags in (["--dry-run"], []):
+            result = writer.run_command("load", *flags, "checked", source, expected_code=2)
+            assert message in result.stderr
+    with writer.run_proxy() as uri, psycopg.connect(uri, autocommit=True) as connection:
+        for last_id in (5, -1):
+            with (
+                pytest.raises(psycopg.errors.UniqueViolation),
+                connection.cursor().copy("COPY checked (id) FROM STDIN") as copy,
+            ):
+                copy.write("".join(f"{x}\n" for x in [*ids, last_id]))
+    assert list_rows(network, "checked") == [[-1, "A", 1]]
 
 
 def test_the_proxy_binds_parameters_and_reports_violations(network: Network) -> None:

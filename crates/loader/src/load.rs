@@ -63,6 +63,8 @@ pub struct CheckedFile {
     pub(crate) prefix_digests: Vec<Digest>,
     /// For each of those, the number of earlier files of its dataset that have it too.
     pub(crate) copy_indexes: HashMap<Digest, usize>,
+    /// The added columns up to the last one with a value.
+    pub(crate) used_column_count: usize,
     /// Those of `source`, and those that do not apply to `schema`.
     pub(crate) all_partition_keys: Vec<PartitionKey>,
     batch_hashes: Vec<blake3::Hash>,
@@ -114,6 +116,7 @@ impl CheckedFile {
             options: options.clone(),
             rows_digest: Digest([0; 32]),
             prefix_digests: Vec::new(),
+            used_column_count: 0,
             copy_indexes: HashMap::new(),
             all_partition_keys,
             batch_hashes: Vec::new(),
@@ -133,6 +136,7 @@ impl CheckedFile {
             totals.append_totals(batch_totals, &batch.notes);
             file.record_notes(batch.notes)?;
             hasher.add_rows(&bytes);
+            file.used_column_count = file.used_column_count.max(bytes.used_column_count);
             file.batch_hashes
                 .extend((batch.row_count > 0).then_some(hash));
             file.row_count += batch.row_count as u64;

@@ -5,7 +5,11 @@ use tallyhouse_schema::{RowBatch, TableSchema, Value};
 
 /// An injective encoding of some rows: the columns that the table was created with, and then each
 /// added column.
-pub(crate) struct SerializedRows(Vec<Vec<u8>>);
+pub(crate) struct SerializedRows {
+    parts: Vec<Vec<u8>>,
+    /// The added columns up to the last one with a value.
+    pub used_column_count: usize,
+}
 
 /// Has one hasher for each part of [`SerializedRows`].
 pub(crate) struct RowsHasher(Vec<blake3::Hasher>);
@@ -34,16 +38,18 @@ impl SerializedRows {
             .columns
             .split_at(rows.columns.len() - count_added_columns(schema));
         let parts = [initial].into_iter().chain(added.chunks(1));
-        Self(
-            parts
+        let has_value = |values: &Vec<Value>| values.iter().any(|x| *x != Value::Null);
+        Self {
+            parts: parts
                 .map(|x| serialize_columns(x, rows.row_count()))
                 .collect(),
-        )
+            used_column_count: added.iter().rposition(has_value).map_or(0, |x| x + 1),
+        }
     }
 
     pub fn compute_hash(&self) -> blake3::Hash {
         let mut hasher = blake3::Hasher::new();
-        self.0.iter().for_each(|bytes| _ = hasher.update(bytes));
+        self.parts.iter().for_each(|bytes| _ = hasher.update(bytes));
         hasher.finalize()
     }
 }
@@ -55,7 +61,7 @@ impl RowsHasher {
     }
 
     pub fn add_rows(&mut self, rows: &SerializedRows) {
-        for (hasher, bytes) in self.0.iter_mut().zip(&rows.0) {
+        for (hasher, bytes) in self.0.iter_mut().zip(&rows.parts) {
             hasher.update(bytes);
         }
     }

@@ -223,6 +223,9 @@ impl Arguments {
                 .check_dimensions(&client, &checked_files, new_schema)
                 .await;
             result.map_err(WriteError::from)?;
+            if !is_new_table && self.feed.is_none() {
+                self.check_keys(&client, &inputs, &checked_files).await?;
+            }
         }
         if self.dry_run {
             for (input, file) in inputs.iter().zip(checked_files.iter().flatten()) {
@@ -371,6 +374,37 @@ impl Arguments {
         }
     }
 
+    /// Checks that no primary key of `files` conflicts with a saved row or with another of theirs.
+    async fn check_keys(
+        &self,
+        client: &Client,
+        inputs: &[Input],
+        files: &[Option<CheckedFile>],
+    ) -> anyhow::Result<()> {
+        let (names, files): (Vec<_>, Vec<_>) = (inputs.iter().zip(files))
+            .filter_map(|(input, file)| Some((&input.name, file.as_ref()?)))
+            .unzip();
+        let loader = self.create_loader(client, CancellationToken::new())?;
+        (loader.check_keys(&files).await).map_err(|(index, error)| {
+            anyhow::Error::from(WriteError::from(error)).context(names[index].clone())
+        })
+    }
+
+    fn create_loader(
+        &self,
+        client: &Client,
+        interrupt: CancellationToken,
+    ) -> anyhow::Result<Loader> {
+        Ok(Loader {
+            session: client.session().clone(),
+            table: resolve_name(&parse_table_name(&self.table)?, client.namespace()),
+            timeout: self.timeout,
+            allows_duplicates: self.allow_duplicates,
+            is_upsert: self.upsert,
+            interrupt,
+        })
+    }
+
     async fn save_inputs(
         &self,
         client: &Client,
@@ -380,14 +414,7 @@ impl Arguments {
         options: &ReadOptions,
         interrupt: CancellationToken,
     ) -> anyhow::Result<()> {
-        let loader = Loader {
-            session: client.session().clone(),
-            table: resolve_name(&parse_table_name(&self.table)?, client.namespace()),
-            timeout: self.timeout,
-            allows_duplicates: self.allow_duplicates,
-            is_upsert: self.upsert,
-            interrupt,
-        };
+        let loader = self.create_loader(client, interrupt)?;
         for (index, (input, file)) in inputs.iter().zip(files).enumerate() {
             let details = if file.is_some() {
                 "{wide_bar} {human_pos}/{human_len} rows"

@@ -29,7 +29,7 @@ pub use checkpoint::hash_record;
 pub use dimensions::DimensionValues;
 pub use feed::{Feed, FeedWriter};
 pub use feed_cursor::FeedRecords;
-pub use keyed::{KeyedWriter, OnConflict};
+pub use keyed::{KeyCheck, KeyedWriter, OnConflict};
 pub use load::{Load, LoadOptions, LoadReport};
 pub(crate) use mutation::save_mutation;
 pub use outcome::{BatchReceipt, WriteError, insert_range};

@@ -48,6 +48,14 @@ pub(super) struct LoadPlacer {
 #[derive(Default)]
 pub(super) struct DaySample(Vec<i32>);
 
+impl crate::Session {
+    /// Returns the [id](SessionId::get_load_id) that a mutable table stores with the rows of this key's load `id`.
+    pub(super) fn derive_load_id(&self, id: Digest) -> u64 {
+        let digest = Digest::hash_value("tallyhouse/load-id/v4", &(self.key().to_seed(), id));
+        u64::from_be_bytes(std::array::from_fn(|index| digest.0[index]))
+    }
+}
+
 impl DaySample {
     pub fn add_rows(&mut self, schema: &TableSchema, rows: &RowBatch) {
         let mut columns =
@@ -231,11 +239,7 @@ impl LoadPlacer {
 
     /// Returns the [id](SessionId::get_load_id) of all sessions of the load, if the table is mutable.
     pub fn derive_load_id(&self) -> Option<u64> {
-        let digest = Digest::hash_value(
-            "tallyhouse/load-id/v4",
-            &(self.encoder.client.key().to_seed(), self.id),
-        );
-        let id = u64::from_be_bytes(std::array::from_fn(|index| digest.0[index]));
+        let id = self.encoder.client.derive_load_id(self.id);
         self.encoder.table.definition.is_mutable.then_some(id)
     }
 

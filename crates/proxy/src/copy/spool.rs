@@ -3,10 +3,12 @@
 use std::{
     fs::File,
     io::{Read, Seek, Write},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
 
+use futures::{Stream, StreamExt, stream};
 use tallyhouse_client::{
     ClientError, DimensionValues, KeyedWriter, Load, LoadOptions, OnConflict, Session, TableWriter,
     WriteError, count_expired_rows, find_invalid_writer, sql::SqlState,
@@ -159,20 +161,27 @@ impl RowSpool {
         load.finish().await.map(drop)
     }
 
+    /// Returns all rows, from the first.
+    fn read_batches(
+        &mut self,
+    ) -> Result<impl Stream<Item = Result<RowBatch, ClientError>> + use<>, ClientError> {
+        self.file.rewind().map_err(report_file_error)?;
+        let (file, lengths) = (self.file.clone(), self.batch_lengths.clone());
+        let spooled = stream::iter(lengths).then(move |length| spawn_read(file.clone(), length));
+        Ok(spooled.chain(stream::iter([Ok(self.pending.clone())])))
+    }
+
     async fn save_keyed_rows(mut self, writer: &KeyedWriter) -> Result<(), WriteError> {
         self.check_table(writer.table())?;
         self.record_pending_values();
-        writer.check_dimensions(self.dimension_values).await?;
-        self.file.rewind().map_err(report_file_error)?;
-        let mut saved_count = 0;
-        for length in self.batch_lengths.into_iter().map(Some).chain([None]) {
-            let save = async {
-                let rows = match length {
-                    Some(length) => spawn_read(self.file.clone(), length).await?,
-                    None => std::mem::take(&mut self.pending),
-                };
-                writer.save_rows(rows, OnConflict::Fail).await
-            };
+        let values = std::mem::take(&mut self.dimension_values);
+        writer.check_dimensions(values).await?;
+        let mut check = writer.start_check(OnConflict::Fail, &[]).await;
+        check.check_input(None, self.read_batches()?).await?;
+        drop(check);
+        let (mut batches, mut saved_count) = (pin!(self.read_batches()?), 0);
+        while let Some(rows) = batches.next().await {
+            let save = async { writer.save_rows(rows?, OnConflict::Fail).await };
             saved_count += (save.await.map_err(|x| x.prepend_saved_rows(saved_count))?).row_count;
         }
         Ok(())

@@ -7,6 +7,7 @@
 //! A saved batch also voids every unconfirmed one. So a write that could replace rows, but changes none,
 //! saves one of them again.
 
+mod check;
 mod index;
 mod queue;
 mod rows;
@@ -17,6 +18,7 @@ use tallyhouse_ledger::{
     FeedPosition, LaneId, PositionTag, Privilege, SessionId, StateQuery, StateReader, Table,
     TableName, UpsertInfo,
 };
+use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::ErrorCause;
 use tallyhouse_schema::RowBatch;
 use tallyhouse_storage::MAX_BATCH_BYTES;
@@ -26,7 +28,7 @@ use tokio::{
 };
 
 pub(super) use self::queue::WriteQueue;
-pub use self::rows::OnConflict;
+pub use self::{check::KeyCheck, rows::OnConflict};
 use self::{
     index::{KeyIndex, KeyState},
     rows::{Resolution, RowCounts, hash_keys},
@@ -178,16 +180,31 @@ impl KeyedWriter {
         name: &TableName,
         timeout: Duration,
     ) -> Result<Arc<Self>, ClientError> {
+        Self::open_load(session, name, timeout, None).await
+    }
+
+    /// As [`Self::open`]. New rows get the same load id in each run with the same `input_id`.
+    pub async fn open_load(
+        session: &Arc<Session>,
+        name: &TableName,
+        timeout: Duration,
+        input_id: Option<Digest>,
+    ) -> Result<Arc<Self>, ClientError> {
         let encoder = TableEncoder::open(session, name, timeout).await?;
-        Self::from_encoder(&encoder).ok_or_else(|| report_missing_key(&encoder.table))
+        let load_id = input_id.map_or_else(rand::random, |id| session.derive_load_id(id));
+        Self::with_load_id(&encoder, load_id).ok_or_else(|| report_missing_key(&encoder.table))
     }
 
     /// Returns `None` if the table has no primary key.
     pub(super) fn from_encoder(encoder: &Arc<TableEncoder>) -> Option<Arc<Self>> {
+        Self::with_load_id(encoder, rand::random())
+    }
+
+    fn with_load_id(encoder: &Arc<TableEncoder>, load_id: u64) -> Option<Arc<Self>> {
         encoder.schema().has_primary_key().then(|| {
             Arc::new(Self {
                 encoder: encoder.clone(),
-                load_id: rand::random(),
+                load_id,
                 state: Mutex::new(WriterState {
                     index: KeyIndex::default(),
                     session: None,
@@ -229,17 +246,20 @@ impl KeyedWriter {
         write
     }
 
-    async fn save_batches(&self, write: &mut KeyedWrite) -> Result<(), ClientError> {
-        let (encoder, rows) = (&self.encoder, &mut write.rows);
-        let expected = encoder.schema().columns().len();
-        if rows.columns.len() == expected {
-            encoder
-                .fill_writer_column(rows)
-                .map_err(|x| convert_batch_error(x, 0))?;
+    /// Fills in the writer, and checks each value. `first_row` is for errors.
+    fn prepare_rows(&self, rows: &mut RowBatch, first_row: u64) -> Result<(), ClientError> {
+        let (encoder, convert_error) = (&self.encoder, |x| convert_batch_error(x, first_row));
+        if rows.columns.len() == encoder.schema().columns().len() {
+            encoder.fill_writer_column(rows).map_err(convert_error)?;
         }
-        (rows.validate(encoder.schema()))
-            .and_then(|()| encoder.count_expired_rows(rows))
-            .map_err(|x| convert_batch_error(x, 0))?;
+        rows.validate(encoder.schema()).map_err(convert_error)?;
+        encoder.count_expired_rows(rows).map_err(convert_error)?;
+        Ok(())
+    }
+
+    async fn save_batches(&self, write: &mut KeyedWrite) -> Result<(), ClientError> {
+        let encoder = &self.encoder;
+        self.prepare_rows(&mut write.rows, 0)?;
         while write.report.row_count < write.rows.row_count() as u64 {
             let mut state = wait_before_sending(write.get_deadline(), self.state.lock()).await?;
             let now_ms = encoder.client.clock().now_ms();
@@ -304,7 +324,7 @@ impl KeyedWriter {
             let saved = attempts.sent.iter().find(|(mark, ..)| *mark == state.mark);
             if let Some(&(_, counts)) = saved {
                 write.record_rows(counts);
-                return self.record_state(write, &state).await;
+                return self.record_state(&mut write.report, &state).await;
             }
             (write.unconfirmed).take_if(|(version, _)| *version < state.history.version);
             if is_statement && table.definition.schema != *encoder.schema() {
@@ -332,7 +352,7 @@ impl KeyedWriter {
             let revision_count = resolution.revisions.row_count();
             if revision_count == 0 {
                 write.record_rows(counts);
-                return self.record_state(write, &state).await;
+                return self.record_state(&mut write.report, &state).await;
             }
             let report_size = |limit: String| {
                 ClientError::invalid(format!(
@@ -403,11 +423,11 @@ impl KeyedWriter {
     /// Makes later reads of this client see `state`, as a receipt does.
     async fn record_state(
         &self,
-        write: &mut KeyedWrite,
+        report: &mut LoadReport,
         state: &KeyState,
     ) -> Result<(), ClientError> {
         let (height, head) = (state.table.header().height, &state.table.table.head);
-        write.report.record_state(height, head.clone());
+        report.record_state(height, head.clone());
         self.encoder.client.advance_write_height(height)?;
         self.encoder
             .client
@@ -487,12 +507,12 @@ impl KeyedWriter {
             self.read_state(attempts).await?,
             hash_keys(encoder.schema(), &rows),
         );
-        let ids = index
+        let entries = index
             .lock()
             .await
-            .find_ids(client, &state, &rows, &keys)
+            .find_keys(client, &state, &rows, &keys)
             .await?;
-        let parts = state.fetch_rows(client, ids).await?;
+        let parts = state.fetch_rows(client, &entries).await?;
         let (table, on_conflict) = (state.table.clone(), on_conflict.clone());
         let can_update = state.update_privilege.is_ok();
         let resolution = run_encoding(keys.len(), move || {

@@ -13,7 +13,7 @@ use tallyhouse_storage::{RowProof, VerifiedRows};
 
 use crate::{ClientError, TableSnapshot, write::count_expired_rows};
 
-const UNIQUE_VIOLATION_SQLSTATE: &str = "23505";
+pub(super) const UNIQUE_VIOLATION_SQLSTATE: &str = "23505";
 
 /// Only the keys of one writer are compared, so nobody gains by searching for a collision.
 pub(super) type KeyHash = [u8; 16];
@@ -69,7 +69,9 @@ pub(super) struct RowCounts {
     pub expired_count: u64,
 }
 
-fn hash_values<V: std::borrow::Borrow<Value>>(values: impl IntoIterator<Item = V>) -> KeyHash {
+pub(super) fn hash_values<V: std::borrow::Borrow<Value>>(
+    values: impl IntoIterator<Item = V>,
+) -> KeyHash {
     let mut bytes = Vec::with_capacity(64);
     (values.into_iter()).for_each(|value| value.borrow().append_digest_input(&mut bytes));
     let hash = blake3::hash(&bytes);
@@ -135,7 +137,7 @@ impl<'a> RowDecoder<'a> {
 }
 
 /// Formats the key of `row` as PostgreSQL does.
-fn format_key(schema: &TableSchema, row: &[Value]) -> String {
+pub(super) fn format_key(schema: &TableSchema, row: &[Value]) -> String {
     let keys = schema.columns().iter().zip(row).filter(|(x, _)| x.is_key);
     let (names, values): (Vec<_>, Vec<_>) = keys
         .map(|(column, value)| {
@@ -151,7 +153,7 @@ fn format_key(schema: &TableSchema, row: &[Value]) -> String {
 }
 
 impl OnConflict {
-    fn can_replace(&self) -> bool {
+    pub(super) fn can_replace(&self) -> bool {
         match self {
             Self::Fail | Self::SkipEqual => false,
             Self::Replace | Self::ReplaceChanged => true,

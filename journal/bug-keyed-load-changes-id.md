@@ -1,0 +1,13 @@
+# With a primary key, a resumed load got a new `load_id`
+
+**Found by** several independent testers (models).
+
+**Symptom.** `DELETE` with the printed id left the rows of the first run.
+
+**Cause.** Each run drew a random id.
+
+**Fix.** The id is derived from the key and the rows, as for other tables. It omits trailing added columns without values, so `ADD COLUMN` keeps it.
+
+**Test.** `test_an_interrupted_load_resumes_under_its_id`.
+
+**Cost.** None. A load that 0.4.0 started keeps its two ids.
