@@ -10,7 +10,9 @@ use tallyhouse_plan::{Aggregate, AggregateFunction::*, Expr, QueryPlan};
 use tallyhouse_primitives::I256;
 
 use super::{
-    fixture::{Cheat, TestTable},
+    cheating::Stage,
+    fixture::{Cheat, TestTable, count_seeds},
+    generator::Generator,
     intervals::{LIMB_CLASS, MEDIAN, PRICE, REGION, SERIAL, build_windowed_table, test_positive},
 };
 
@@ -43,7 +45,7 @@ impl CellForger {
         let previous_label = std::mem::replace(&mut self.previous_label, label);
         if label == "group key" && previous_label != label {
             // The capacity of a table is a power of two.
-            let has_room = (values.len() + 2) <= values.len().next_power_of_two();
+            let has_room = values.len() + 2 <= values.len().next_power_of_two();
             self.is_active = self.skipped_count == 0 && has_room;
             self.skipped_count -= 1;
             self.first_cell = self.first_cell.or(self.is_active.then_some(values.len()));
@@ -70,15 +72,22 @@ impl CellForger {
     }
 }
 
-/// Returns whether the proof is accepted, unless the first piece has no room for the cells.
-fn run_forger(table: &TestTable, plan: &QueryPlan, seed: u64, skipped_count: u64) -> Option<bool> {
+/// Returns whether the proof is accepted, unless `stage` has no such table with room for the cells.
+fn run_forger(
+    table: &TestTable,
+    plan: &QueryPlan,
+    seed: u64,
+    (stage, skipped_count): (Stage, u64),
+) -> Option<bool> {
     let forger = CellForger::new(seed, skipped_count);
     let tamper = |label, values: &mut _| forger.borrow_mut().change_witness(label, values);
     let cheat = Cheat {
-        piece: Some(&tamper),
+        piece: (stage == Stage::Piece).then_some(&tamper),
+        merge: (stage == Stage::Merge).then_some(&tamper),
+        final_step: (stage == Stage::Final).then_some(&tamper),
         ..Cheat::default()
     };
-    let outcome = table.check_query(plan, table.units.len(), cheat);
+    let outcome = table.check_query(plan, table.units.len().max(1), cheat);
     if let Ok(result) = &outcome {
         assert_eq!(*result, table.execute_reference(plan), "seed {seed}");
     }
@@ -108,11 +117,37 @@ fn cells_with_different_intervals_change_no_other_aggregate() {
             let mut table = build_windowed_table(&plan, LIMB_CLASS);
             table.forced_classes = vec![("deferral class", 0)];
             let seeds = (0..SEED_COUNT).into_par_iter();
-            let outcomes: Vec<_> = seeds.map(|x| run_forger(&table, &plan, x, 0)).collect();
+            let outcomes: Vec<_> = seeds
+                .map(|x| run_forger(&table, &plan, x, (Stage::Piece, 0)))
+                .collect();
             assert!(
                 outcomes.contains(&Some(true)) && outcomes.contains(&Some(false)),
                 "{function:?} beside the median of column {column}: {outcomes:?}"
             );
         }
     }
+}
+
+#[test]
+fn cells_that_cancel_change_no_random_result_with_or_without_retractions() {
+    let run_seed = |seed: u64| {
+        let mut generator = Generator::new(9_500_000 + seed);
+        let plans = [generator.generate_plan(), generator.generate_nested_plan()];
+        let (mut table, mut outcomes) = (generator.table, Vec::new());
+        if seed.is_multiple_of(2) {
+            table.retract_random_rows(seed);
+        }
+        for plan in &plans {
+            for stage in [Stage::Piece, Stage::Merge, Stage::Final] {
+                outcomes
+                    .extend((0..2).filter_map(|x| run_forger(&table, plan, seed + x, (stage, x))));
+            }
+        }
+        outcomes
+    };
+    let outcomes: Vec<_> = (0..count_seeds())
+        .into_par_iter()
+        .flat_map(run_seed)
+        .collect();
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
 }
