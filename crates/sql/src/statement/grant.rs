@@ -216,7 +216,7 @@ fn create_default_terms(rules: FormatRules) -> AggregateTerms {
     }
 }
 
-/// Turns every opt-in on or off. `weight_columns` and `expressions` are never turned on.
+/// Turns every opt-in on or off. `join_columns`, `weight_columns` and `expressions` are never turned on.
 fn set_all_options(policy: &mut AggregatePolicy, is_enabled: bool, schema: &TableSchema) {
     if !is_enabled {
         // This option is on by default, so it is no opt-in. It must not be turned on either.
@@ -259,9 +259,6 @@ fn apply_options(
     if let Some(is_enabled) = options.get_value("all_options")? {
         set_all_options(policy, is_enabled, schema);
         policy.suppression.is_perturbed = rules.has_noise && !is_enabled;
-        let identifiers = (schema.iter_visible_columns())
-            .filter(|(_, column)| column.role == Role::Identifier && is_enabled && rules.has_joins);
-        (policy.extensions.join_columns).extend(identifiers.map(|(index, _)| index));
     }
     for (name, get_field, _) in FLAGS {
         options.update_value(name, get_field(policy))?;
