@@ -1,6 +1,6 @@
 # J6: rows that add nothing count toward the minimum group size
 
-**Fixed under the default grant,** by [noise](noise.md). Open for exact grants, which the rest of this entry describes.
+**Fixed for one sum under the default grant,** by [noise](noise.md), but not for [many](bug-averaged-sums-reveal-dominant-row.md). Open for exact grants, which the rest of this entry describes.
 
 **Found by** developers (models), by reading. The tests below first showed it on real nodes.
 

@@ -1,13 +1,21 @@
 """Attempts of an aggregate grant's holder to learn values of a single row, and the open bugs."""
 
+from collections.abc import Iterable
+from datetime import date, timedelta
 from typing import Any
+
+import pytest
 
 from known_issues import check_promise, mark_open_bug
 from network import Network, User
 from test_credits import run_credits
 
-# It is odd, and a perturbed sum of these rows is even.
 SECRET_WEIGHT = 27_183
+# Each day is one trial.
+DAYS = [str(date(2026, 3, 1) + timedelta(index)) for index in range(80)]
+# docs/noise.md allows 23% for a dominant row. These estimates succeed in 4% under noise, so they
+# exceed this share with a probability below 1e-9.
+MAX_SUCCESS_RATE = 0.25
 
 
 def create_shipments(network: Network, table: str, grant_options: str = "price = 0") -> None:
@@ -20,8 +28,8 @@ def create_shipments(network: Network, table: str, grant_options: str = "price =
         GRANT AGGREGATE ON {table} TO '{network.buyer.get_identity()}' WITH ({grant_options})""")
 
 
-def append_secret_row(writer: User, table: str, port: str = "B", time: str = "00:00") -> None:
-    row = f"('{port}', 'f1', '2026-03-01 {time}', {SECRET_WEIGHT})"
+def append_secret_row(writer: User, table: str, time: str = "00:00") -> None:
+    row = f"('B', 'f1', '2026-03-01 {time}', {SECRET_WEIGHT})"
     writer.run_sql(f"INSERT INTO {table} VALUES {row}")
 
 
@@ -33,39 +41,6 @@ def find_added_rows(before: list[Any], after: list[Any]) -> list[tuple[Any, ...]
         for *keys, count, total in after
         if (count, int(total)) != totals[tuple(keys)]
     ]
-
-
-def test_two_versions_do_not_disclose_an_appended_row(network: Network) -> None:
-    create_shipments(network, "leak_versions")
-    sql = "SELECT port, arrived_at::date, count(*), sum(weight) FROM leak_versions GROUP BY 1, 2"
-    before = network.buyer.query_rows(sql)
-    append_secret_row(network.owner, "leak_versions")
-    rows = find_added_rows(before, network.buyer.query_rows(sql))
-    check_promise(rows != [("B", "2026-03-01", SECRET_WEIGHT)], f"the buyer derived {rows}")
-
-
-def test_two_filters_do_not_disclose_a_withheld_row(network: Network) -> None:
-    create_shipments(network, "leak_filters")
-    append_secret_row(network.owner, "leak_filters", port="D")
-    sql, buyer = "SELECT count(*), sum(weight) FROM leak_filters", network.buyer
-    rows = find_added_rows(buyer.query_rows(f"{sql} WHERE port <> 'D'"), buyer.query_rows(sql))
-    check_promise(rows != [(SECRET_WEIGHT,)], f"the buyer derived {rows} for port D")
-
-
-def test_public_row_counts_do_not_disclose_the_writer_of_a_row(network: Network) -> None:
-    buyer, identity = network.buyer, network.writer.get_identity()
-    create_shipments(network, "leak_writers")
-    network.owner.run_sql(f"GRANT INSERT ON leak_writers TO '{identity}'")
-    sql = "SELECT port, count(*), sum(weight) FROM leak_writers GROUP BY 1"
-    before = buyer.query_rows(sql)
-    append_secret_row(network.writer, "leak_writers")
-    rows = find_added_rows(before, buyer.query_rows(sql))
-    audit = run_credits(buyer, "audit", "leak_writers")
-    writers = [x["identity"] for x in audit if (x["role"], x["answers_or_rows"]) == ("writer", 1)]
-    check_promise(
-        (rows, writers) != ([("B", SECRET_WEIGHT)], [identity]),
-        f"the buyer derived {rows} and its writer",
-    )
 
 
 @mark_open_bug("differencing")
@@ -92,20 +67,89 @@ def test_default_grant_does_not_disclose_a_time_within_a_day(network: Network) -
     check_promise(answers[0] == answers[1], "two answers put a row in the day's last second")
 
 
-def test_rows_with_a_zero_measure_do_not_disclose_another_row(network: Network) -> None:
-    create_shipments(network, "leak_zeros", "measure_thresholds = true")
-    append_secret_row(network.owner, "leak_zeros")
-    zero_rows = ", ".join(["('B', 'f1', '2026-03-01', 0)"] * 19)
-    network.owner.run_sql(f"INSERT INTO leak_zeros VALUES {zero_rows}")
-    sql = "SELECT sum(weight) FROM leak_zeros WHERE weight = 0 OR weight > 20000"
-    rows = network.buyer.query_rows(sql)
-    check_promise(int(rows[0][0]) != SECRET_WEIGHT, f"one answer is one row's weight: {rows}")
+def vary_noise(bug_name: str) -> pytest.MarkDecorator:
+    """Run a test under noise, and under an exact grant, for which the bug is open."""
+    exact = pytest.param(True, id="exact", marks=mark_open_bug(bug_name))
+    return pytest.mark.parametrize("is_exact", [pytest.param(False, id="noise"), exact])
 
 
-def test_corrections_do_not_disclose_a_group_of_one_row(network: Network) -> None:
-    create_shipments(network, "leak_corrections")
-    retracted = (f"('D', 'f1', '2026-03-01', {sign * i})" for i in range(1, 10) for sign in (1, -1))
-    network.owner.run_sql(f"INSERT INTO leak_corrections VALUES {', '.join(retracted)}")
-    append_secret_row(network.owner, "leak_corrections", port="D")
-    rows = network.buyer.query_rows("SELECT port, sum(weight) FROM leak_corrections GROUP BY 1")
-    check_promise(["D", SECRET_WEIGHT] not in rows, "the only shipment of port D is shown")
+def append_daily_rows(writer: User, table: str, port: str, weights: Iterable[int]) -> None:
+    rows = (f"('{port}', '{day}', {weight})" for weight in weights for day in DAYS)
+    writer.run_sql(f"INSERT INTO {table} VALUES {', '.join(rows)}")
+
+
+def create_daily_table(network: Network, name: str, is_exact: bool, options: str = "") -> str:
+    """Create a table with 20 rows of port A on each day, grant the buyer, and return its name."""
+    table = f"leak_{name}_{'exact' if is_exact else 'noise'}"
+    network.owner.run_sql(f"""
+        CREATE TABLE {table} (port VARCHAR, day DATE, weight INTEGER)
+            WITH (dimensions = 'port', measures = 'weight', time_column = 'day');
+        GRANT AGGREGATE ON {table} TO '{network.buyer.get_identity()}'
+            WITH (exact = {is_exact}{options})""")
+    append_daily_rows(network.owner, table, "A", range(100, 120))
+    return table
+
+
+def query_daily_sums(buyer: User, table: str, condition: str = "true") -> list[int]:
+    sql = f"SELECT day, sum(weight) FROM {table} WHERE {condition} GROUP BY 1"
+    sums = dict(buyer.query_rows(sql))
+    return [int(sums[day]) for day in DAYS]
+
+
+def subtract_sums(minuends: list[int], subtrahends: list[int]) -> list[int]:
+    return [left - right for left, right in zip(minuends, subtrahends, strict=True)]
+
+
+def check_estimates(estimates: list[int]) -> None:
+    count = sum(abs(estimate - SECRET_WEIGHT) <= SECRET_WEIGHT / 10 for estimate in estimates)
+    message = f"the buyer found the weights of {count} of {len(estimates)} rows within 10%"
+    check_promise(count <= MAX_SUCCESS_RATE * len(estimates), message)
+
+
+@vary_noise("differencing")
+def test_two_versions_do_not_disclose_an_appended_row(network: Network, is_exact: bool) -> None:
+    table = create_daily_table(network, "versions", is_exact)
+    before = query_daily_sums(network.buyer, table)
+    append_daily_rows(network.owner, table, "A", [SECRET_WEIGHT])
+    check_estimates(subtract_sums(query_daily_sums(network.buyer, table), before))
+
+
+@vary_noise("differencing")
+def test_two_filters_do_not_disclose_a_withheld_row(network: Network, is_exact: bool) -> None:
+    table, buyer = create_daily_table(network, "filters", is_exact), network.buyer
+    append_daily_rows(network.owner, table, "D", [SECRET_WEIGHT])
+    others = query_daily_sums(buyer, table, "port <> 'D'")
+    check_estimates(subtract_sums(query_daily_sums(buyer, table), others))
+
+
+@vary_noise("differencing")
+def test_public_row_counts_do_not_disclose_the_rows_of_a_writer(
+    network: Network, is_exact: bool
+) -> None:
+    buyer, identity = network.buyer, network.writer.get_identity()
+    table = create_daily_table(network, "writers", is_exact)
+    network.owner.run_sql(f"GRANT INSERT ON {table} TO '{identity}'")
+    before = query_daily_sums(buyer, table)
+    append_daily_rows(network.writer, table, "A", [SECRET_WEIGHT])
+    audit = run_credits(buyer, "audit", table)
+    row_counts = {x["identity"]: x["answers_or_rows"] for x in audit if x["role"] == "writer"}
+    assert row_counts[identity] == len(DAYS)
+    check_estimates(subtract_sums(query_daily_sums(buyer, table), before))
+
+
+@vary_noise("padded-groups")
+def test_rows_with_a_zero_measure_do_not_disclose_another_row(
+    network: Network, is_exact: bool
+) -> None:
+    table = create_daily_table(network, "zeros", is_exact, ", measure_thresholds = true")
+    # An exact grant shows a group from 10 rows on, and noise always from 18.
+    append_daily_rows(network.owner, table, "A", [SECRET_WEIGHT] + [0] * (9 if is_exact else 17))
+    check_estimates(query_daily_sums(network.buyer, table, "weight = 0 OR weight > 20000"))
+
+
+@vary_noise("padded-groups")
+def test_corrections_do_not_disclose_a_group_of_one_row(network: Network, is_exact: bool) -> None:
+    table = create_daily_table(network, "corrections", is_exact)
+    retracted = [sign * i for i in range(1, 6 if is_exact else 10) for sign in (1, -1)]
+    append_daily_rows(network.owner, table, "D", [SECRET_WEIGHT, *retracted])
+    check_estimates(query_daily_sums(network.buyer, table, "port = 'D'"))
