@@ -59,6 +59,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [DELETE and UPDATE](mutations.md)
 - [Review of the proved noise](noise-review.md)
 - [Proved noise](noise.md)
+- [Row keys as the seed of the noise](row-keys.md)
 - [The states of a payment](payment-states.md)
 - [Speeds and overloads on pinned cores](pinned-networks.md)
 - [Answering PostgreSQL's catalog queries](postgres-catalogs.md)
@@ -114,6 +115,7 @@ Each file records one decision or one bug: the problem, the options with their m
 
 - [J39: in an overload, an admitted query could wait until its timeout](bug-admitted-query-starves.md)
 - [X5: `all_options = false` widened a grant](bug-all-options-false-widens-grant.md)
+- [`all_options = true` let a buyer select rows by identifier](bug-all-options-selects-by-identifier.md)
 - [J34: `load --create` took the first row of an all-text file for its header](bug-all-text-header.md)
 - [A file was added again after `ALTER TABLE`](bug-altered-table-repeats-load.md)
 - [D12, D20, J34: Inputs with the structure of another valid input](bug-ambiguous-files.md)
@@ -130,6 +132,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N125: `AUDIT VIEW` succeeded for no units if the view was replaced meanwhile](bug-audit-of-dropped-view.md)
 - [N65: `AUDIT VIEW` of a full segment was refused at the default budget of one thread](bug-audit-refused-for-memory.md)
 - [A17: `AUDIT VIEW` reports an older version after a newer one](bug-audit-reports-old-version.md)
+- [Many sums reveal a dominant or padded row](bug-averaged-sums-reveal-dominant-row.md)
 - [J23: `bench` passed although a node had panicked](bug-bench-ignores-panics.md)
 - [D22: a binary `real` parameter gained digits](bug-binary-real-gains-digits.md)
 - [N39: The connection's zone was ignored if the field of `date_part` was a parameter](bug-bound-field-ignores-time-zone.md)
@@ -187,6 +190,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A10: A buyer's ROLLUP over no rows lost its grand total](bug-empty-rollup-total.md)
 - [J9: A change of timeouts synced the whole file system](bug-engine-restart-syncs-file-system.md)
 - [N137: Empty accounts, empty escrows and free keys skipped the limit on the chain's state](bug-entries-skip-state-limit.md)
+- [Equal totals got equal noise, which revealed exact measures](bug-equal-noise-reveals-measures.md)
 - [A14: Rows and branches that a query left out raised errors](bug-errors-from-excluded-rows.md)
 - [N89, N106: Unpaid answers locked out a buyer that had enough credits](bug-escrow-omits-unpaid-answers.md)
 - [J48: the default grant gave exact times in a day's last second](bug-exact-times-in-last-second.md)
@@ -276,6 +280,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N43: Concurrent `INSERT`s with new dimension values timed out](bug-new-values-serialize-inserts.md)
 - [N42: An older node did not exit on a snapshot in a newer format](bug-newer-format-taken-for-damage.md)
 - [J21: A node without `owner.v1` refused its own directory](bug-node-refuses-own-directory.md)
+- [The noise showed which rows have equal identifiers](bug-noise-links-equal-identifiers.md)
 - [N130: `--null 00000000` erased the zeros of a Parquet file](bug-null-code-erases-zeros.md)
 - [N141: `--null=-999` kept the JSON number `-999.0`](bug-null-flag-misses-json-floats.md)
 - [N151: A time offset with seconds was refused](bug-offset-with-seconds.md)

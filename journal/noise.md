@@ -14,7 +14,7 @@ The last two rows are from an earlier simulation with log-normal measures of σ 
 
 ## The mechanism
 
-`plan::noise` defines it. For one aggregate of one group, let `N` be the rows that pass its filter, `Z` their sum of the table's *seed column* (its first measure, `NOT NULL` if possible), `n` the contributing rows, `S` their sum and `M` their sum of fourth powers.
+`plan::noise` defines it. For one aggregate of one group, let `N` be the rows that pass its filter, `Z` the sum of their [row keys](row-keys.md) (in format 4, of one *seed column*), `n` the contributing rows, `S` their sum and `M` their sum of fourth powers.
 
 1. The **draw** is `y = 1 / (K + h(label) + Σ c_i · total_i)` in the scalar field, with public 248-bit coefficients. `t` is the sum of bytes 0 to 2 of `y`, and `v` is byte 3.
 2. A count has the totals `(N, Z, n)`, and its nullable columns as the label. It becomes `n + floor((t + 13) / 88) - 4`: σ = 1.5, at most 4.
@@ -75,9 +75,9 @@ Three shortcuts are off for perturbed plans. Omitting units for extremes of time
 
 **Assumption.** Bits of `1 / (K + x)` are pseudorandom: the modular inversion hidden number problem. A buyer sees under 12 bits of 255, at seeds that it does not know unless it wrote the group. Soundness does not depend on this.
 
-**Draws for one set of rows** are finite. No key, filter or other aggregate enters a seed, and nodes allow only [canonical arguments](../crates/plan/src/policy/noise.rs). A sum has one draw, a duration two (one for each sign) in each of its units, and a count one for each set of nullable columns that it tests. So on a table with many nullable columns, a buyer can average a count to its exact value.
+**Draws for one set of rows** are finite. No key, filter or other aggregate enters a seed, unless it reads an added column, and nodes allow only [canonical arguments](../crates/plan/src/policy/noise.rs). A sum has one draw, a duration two (one for each sign) in each of its units, and a count one for each set of nullable columns that it tests. So on a table with many nullable columns, a buyer can average a count to its exact value.
 
-**Seeds can collide.** Sets with equal totals share their draws. If the seed column is constant or NULL in a group, its count's noise is a function of the count. A random key for each row would fix that, with a new column and a backfill.
+**In format 4, seeds collide.** Sets with equal totals share their draws, which [revealed measures](bug-equal-noise-reveals-measures.md).
 
 ## Margins in the client
 
@@ -117,12 +117,12 @@ A reviewer (a model) who did not write the code found these.
 |---|---|
 | A proposer counted signatures unverified, so one faulty node could block every first grant | Fixed, without a test |
 | A read error deleted a stored secret | Fixed, without a test |
-| `n` scaled a sum's noise but was not in its seed | Fixed, without a test |
-| `ADD COLUMN` could change the seed column | Fixed, without a test |
+| `n` scaled a sum's noise but was not in its seed | Fixed |
+| `ADD COLUMN` could change the seed column | Fixed |
 | A `LIMIT` over an exact grant lost its partial flag beside a perturbed table | Fixed, without a test |
 | A count of groups that a perturbed `HAVING` selects, or of their rows, had a false margin | Fixed: it has none |
-| With a NULL seed column, six groups of 30 rows had one draw | Open, unless a measure is `NOT NULL` |
-| One sum of squares finds a padded row in 40% of trials, and 128 sums in 98% | Open. A square root halves the relative noise |
+| With a NULL seed column, six groups of 30 rows had one draw | Fixed by row keys |
+| One sum of squares finds a padded row in 40% of trials, and 128 sums in 98% | [Open](bug-averaged-sums-reveal-dominant-row.md). A square root halves the relative noise |
 
 ## Tests
 

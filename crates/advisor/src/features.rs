@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{QueryCircuit, gadgets::Direction, query::fold_validity};
-use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction, TableBounds};
+use tallyhouse_plan::{
+    Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction, TableBounds, noise::build_row_key,
+};
 use tallyhouse_primitives::{I256, codec};
 use tallyhouse_schema::{ColumnIndex, Encoding, Layout, Role, TableSchema};
 
@@ -56,12 +58,27 @@ impl Feature {
             expression.visit_nodes(&mut |node| {
                 fits &= !matches!(
                     node,
-                    Expr::Step(..) | Expr::RowSample(_) | Expr::Remainder(..)
+                    Expr::Step(..) | Expr::RowSample(_) | Expr::Remainder(..) | Expr::RowKey(_)
                 ) && (bounds.bound_expression(node)).is_ok_and(|x| x.fits_bits(max_bits));
             });
             let columns = expression.list_columns();
             fits && !columns.is_empty() && columns.into_iter().all(has_digits)
         };
+        // The schema limits the size of a row key. It also covers dimensions and dropped columns.
+        let is_row_key = |expression: &Expr| {
+            let last_column = expression.list_columns().pop_last().unwrap_or(0);
+            *expression == build_row_key(schema, last_column)
+        };
+        match self {
+            Self::Sum(summand) if is_row_key(summand) => return true,
+            Self::Sum(Expr::Multiply(condition, key)) if is_row_key(key) => {
+                return TableBounds::new(schema, |_| 0, None)
+                    .check_predicate(condition)
+                    .is_ok()
+                    && Self::Sum(Expr::clone(condition)).is_valid(schema, layout);
+            }
+            _ => {}
+        }
         codec::encode(self).len() <= MAX_FEATURE_BYTES
             && match self {
                 Self::Column(column, weight) => match get_encoding(*column) {
@@ -209,6 +226,7 @@ impl FeatureCollector<'_> {
             || matches!(sum, Expr::IsValid(column) if compared_columns.contains(column));
         match sum {
             _ if !is_key => Some(sum.clone()),
+            Expr::RowKey(_) => Some(sum.clone()),
             Expr::Multiply(..) | Expr::And(_) => (sum.list_operands().into_iter())
                 .try_fold(Expr::TRUE, |product, x| {
                     Some(product * self.extract_summand(x, compared_columns)?)

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, AggregatePolicy, Expr, PlanError, QueryPlan, StepFunction,
     TableBounds,
-    noise::{NoiseInputs, NoiseKey, SumInputs},
+    noise::{NoiseInputs, NoiseKey, NoiseSeed, SumInputs},
 };
 use tallyhouse_primitives::{CheckedSlice, Digest, FormatRules, Geometry, I256, codec};
 use tallyhouse_proof::ProgramError;
@@ -135,8 +135,25 @@ impl QueryCircuit {
         bounds: TableBounds,
     ) -> Result<Self, PlanError> {
         let noise_inputs = list_noise_inputs(plan, schema)?;
+        Ok(Self::assemble_parts(
+            geometry,
+            plan,
+            schema,
+            bounds,
+            &noise_inputs,
+        ))
+    }
+
+    /// `noise_inputs` has the order of [`list_noise_inputs`].
+    fn assemble_parts(
+        geometry: Geometry,
+        plan: &QueryPlan,
+        schema: &TableSchema,
+        bounds: TableBounds,
+        noise_inputs: &[NoiseInputs<Expr>],
+    ) -> Self {
         let mut noise_summands = Vec::new();
-        for inputs in &noise_inputs {
+        for inputs in noise_inputs {
             inputs.map_totals(|summand| noise_summands.push(summand.clone()));
         }
         let contributors = plan.suppression.and_then(|rule| rule.contributors);
@@ -189,7 +206,7 @@ impl QueryCircuit {
             group,
             aggregates: noise_inputs.collect(),
         });
-        Ok(Self {
+        Self {
             geometry,
             version: FormatVersion::LATEST,
             rules: FormatRules::LATEST,
@@ -215,7 +232,35 @@ impl QueryCircuit {
             outer: None,
             join: None,
             noise,
-        })
+        }
+    }
+
+    /// Replaces the seed of the noise. That renumbers the sums, so it precedes [`Self::coarsen_result`].
+    pub fn with_noise_seed(self, seed: NoiseSeed) -> Self {
+        let Some(noise) = &self.noise else {
+            return self;
+        };
+        let (plan, schema) = (&self.plan, &self.schema);
+        let read_summand = |index: &usize| self.sums.get(*index).cloned().unwrap_or(Expr::FALSE);
+        let replace_seed = |(aggregate, inputs): (&Aggregate, &NoiseInputs<usize>)| NoiseInputs {
+            seed_sum: Requirement::new(&seed.build_total(plan, aggregate, schema), schema).operand,
+            ..inputs.map_totals(read_summand)
+        };
+        let inputs = [(&Aggregate::COUNT_ROWS, &noise.group)].into_iter();
+        let inputs = inputs.chain(plan.aggregates.iter().zip(&noise.aggregates));
+        let inputs = Vec::from_iter(inputs.map(replace_seed));
+        let parts = Self::assemble_parts(self.geometry, plan, schema, self.bounds.clone(), &inputs);
+        let key = noise.key;
+        Self {
+            sums: parts.sums,
+            partials: parts.partials,
+            aggregates: parts.aggregates,
+            contributors: parts.contributors,
+            noise: parts.noise,
+            ..self
+        }
+        .with_noise_key(key)
+        .select_interval_histograms()
     }
 
     /// Sets the table's key, without which the final step of a perturbed plan cannot be built.
@@ -233,11 +278,15 @@ impl QueryCircuit {
     pub fn with_format_version(self, format_version: u16) -> Self {
         let rules = FormatRules::new(format_version);
         let version = FormatVersion::from_rules(rules);
+        let circuit = match rules.has_row_keys == self.rules.has_row_keys {
+            true => self,
+            false => self.with_noise_seed(NoiseSeed::from_rules(rules)),
+        };
         Self {
             version,
             rules,
-            has_fixed_classes: is_allowed_by_default(&self.plan, &self.schema, version),
-            ..self
+            has_fixed_classes: is_allowed_by_default(&circuit.plan, &circuit.schema, version),
+            ..circuit
         }
         .select_interval_histograms()
     }
@@ -246,7 +295,10 @@ impl QueryCircuit {
     /// The levels of a `ROLLUP` share their pieces in this way.
     pub fn coarsen_result(mut self, coarser: &QueryPlan) -> Result<Self, CircuitError> {
         let source = &self.plan;
-        if self.key_indexes.is_some() || !source.refines_plan(coarser) {
+        if self.key_indexes.is_some()
+            || !source.refines_plan(coarser)
+            || self.rules.has_row_keys && !source.has_row_keys_of(coarser, &self.schema)
+        {
             return Err(CircuitError::ForeignSourcePlan);
         }
         let keys = (coarser.group_keys.iter()).map(|key| find_index(&source.group_keys, key));
@@ -441,7 +493,7 @@ fn list_noise_inputs(
     }
     let to_summand = |total: &Aggregate| Requirement::new(total, schema).operand;
     ([Aggregate::COUNT_ROWS].iter().chain(&plan.aggregates))
-        .map(|aggregate| Ok(NoiseInputs::new(aggregate, schema)?.map_totals(to_summand)))
+        .map(|aggregate| Ok(NoiseInputs::new(plan, aggregate, schema)?.map_totals(to_summand)))
         .collect()
 }
 

@@ -218,8 +218,12 @@ impl<'a> RemoteSource<'a> {
         let needs_own_pieces = FormatRules::new(table.head.get_format_version()).has_reductions
             && plan.counts_unbounded_values(&table.definition.schema);
         let mut plans = self.plans.lock();
-        let source =
-            (plans.iter()).find(|(id, x)| *id == table.id && x != plan && x.refines_plan(plan));
+        let source = plans.iter().find(|(id, source)| {
+            *id == table.id
+                && source != plan
+                && source.refines_plan(plan)
+                && source.has_row_keys_of(plan, &table.definition.schema)
+        });
         let source = source.map(|(_, source)| source.clone());
         plans.extend(source.is_none().then(|| (table.id, plan.clone())));
         source.filter(|_| !needs_own_pieces)

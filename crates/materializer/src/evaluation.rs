@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 
-use tallyhouse_plan::Expr;
+use tallyhouse_plan::{Expr, noise::compute_row_key};
 use tallyhouse_primitives::{I256, IntSlice, match_int_slice};
 use tallyhouse_schema::{ColumnIndex, ColumnLayout, Encoding, VectorIndex};
 
@@ -10,7 +10,7 @@ use tallyhouse_schema::{ColumnIndex, ColumnLayout, Encoding, VectorIndex};
 pub(crate) const BATCH_ROW_COUNT: usize = 512;
 
 /// A type that holds every intermediate value of the expressions that are evaluated in it.
-pub(crate) trait Integer: Copy + Ord + From<bool> {
+pub(crate) trait Integer: Copy + Ord + From<bool> + Into<I256> {
     /// Holds the value of a number that has digits.
     type Column: Integer + Into<Self>;
 
@@ -95,7 +95,7 @@ impl<T: Integer> ColumnValues<T> {
                         let weight = T::Column::from_truncated(digit.weight);
                         match_int_slice!(read(digit.vector).slice(batch.clone()), x => add_digits(&mut sums, x, weight));
                     }
-                    values.extend(sums.into_iter().map(Into::into));
+                    values.extend(sums.into_iter().map(Into::<T>::into));
                 }
                 values
             }
@@ -149,6 +149,12 @@ pub(crate) fn evaluate_batch<'a, T: Integer>(
             evaluate(&Expr::Constant(*y)),
             T::take_remainder,
         ),
+        Expr::RowKey(operands) => {
+            let operands = Vec::from_iter(operands.iter().map(|x| evaluate(x)));
+            let read_row = |row: usize| operands.iter().map(move |x| x[row].into());
+            let keys = (0..rows.len()).map(|row| compute_row_key(read_row(row)));
+            keys.map(T::from_saturated).collect()
+        }
         Expr::Step(input, function) => {
             let starts = Vec::from_iter(function.iter_steps().map(|(x, _)| T::from_saturated(x)));
             let values = Vec::from_iter(function.iter_values().map(T::from_truncated));

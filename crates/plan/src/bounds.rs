@@ -4,7 +4,10 @@ use serde::{Serialize, Serializer};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{Column, ColumnIndex, DayRange, MAX_ENCODED_TEXT, Role, TableSchema};
 
-use crate::{AVERAGE_FACTOR, Aggregate, AggregateFunction, Expr, PlanError, QueryPlan};
+use crate::{
+    AVERAGE_FACTOR, Aggregate, AggregateFunction, Expr, PlanError, QueryPlan,
+    noise::{MAX_ROW_KEY_OPERANDS, ROW_KEY_ROOT_BITS},
+};
 
 /// Results of arithmetic stay below 2^200, so that a sum of 2^48 of them cannot wrap in the field.
 pub(crate) const MAX_ARITHMETIC_BITS: u32 = 200;
@@ -214,6 +217,25 @@ impl TableBounds {
                 bound(operand).map(|_| Interval::new(0, divisor - 1))
             }
             Expr::Remainder(..) => Err(PlanError::Malformed("a divisor is not always positive")),
+            Expr::RowKey(operands) => {
+                for operand in operands {
+                    let is_simple = match **operand {
+                        Expr::FloorDivide(ref value, ref divisor) => {
+                            matches!((&**value, &**divisor), (Expr::Value(_), Expr::Constant(_)))
+                        }
+                        _ => operand.list_operands().is_empty(),
+                    };
+                    if operands.len() > MAX_ROW_KEY_OPERANDS
+                        || !is_simple
+                        || !bound(operand)?.fits_bits(i128::BITS - 1)
+                    {
+                        return Err(PlanError::Malformed(
+                            "a row key has too many operands, or one that is no number or code",
+                        ));
+                    }
+                }
+                Ok(Interval::new(0, (I256::ONE << (4 * ROW_KEY_ROOT_BITS)) - 1))
+            }
             Expr::Not(operand) => self.check_predicate(operand).map(|()| Interval::BOOLEAN),
         }
     }

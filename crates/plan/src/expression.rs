@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tallyhouse_primitives::{I256, codec::Extension};
 use tallyhouse_schema::ColumnIndex;
 
-use crate::StepFunction;
+use crate::{StepFunction, noise::compute_row_key};
 
 pub const MAX_EXPRESSION_DEPTH: usize = 64;
 
@@ -40,6 +40,8 @@ pub enum Expr {
         #[serde(serialize_with = "Extension::<4>::serialize_variant")] Operand,
         i128,
     ),
+    /// A [hash](compute_row_key) of constants and columns. Only noise and views have one.
+    RowKey(#[serde(serialize_with = "Extension::<5>::serialize_variant")] Vec<Operand>),
 }
 
 /// A boxed [`Expr`] whose decoder limits the nesting depth.
@@ -126,7 +128,9 @@ impl Expr {
             Self::Step(operand, _) | Self::Not(operand) | Self::Remainder(operand, _) => {
                 vec![operand]
             }
-            Self::And(operands) => operands.iter().map(Deref::deref).collect(),
+            Self::And(operands) | Self::RowKey(operands) => {
+                operands.iter().map(Deref::deref).collect()
+            }
         }
     }
 
@@ -144,6 +148,9 @@ impl Expr {
             Self::And(operands) => Self::all(operands.iter().map(|operand| map(operand))),
             Self::Not(operand) => !map(operand),
             Self::Remainder(operand, divisor) => Self::Remainder(map(operand).into(), *divisor),
+            Self::RowKey(operands) => {
+                Self::RowKey(operands.iter().map(|x| map(x).into()).collect())
+            }
         }
     }
 
@@ -182,6 +189,7 @@ impl Expr {
             Self::And(operands) => operands.iter().all(|operand| evaluate(operand) == 1).into(),
             Self::Not(operand) => 1 - evaluate(operand),
             Self::Remainder(operand, divisor) => evaluate(operand).rem_euclid((*divisor).into()),
+            Self::RowKey(operands) => compute_row_key(operands.iter().map(evaluate)),
         }
     }
 }

@@ -272,6 +272,7 @@ impl Expr {
             Self::And(operands) => Self::And(operands.iter().map(|x| map(x)).collect()),
             Self::Not(operand) => Self::Not(map(operand)),
             Self::Remainder(operand, divisor) => Self::Remainder(map(operand), *divisor),
+            Self::RowKey(operands) => Self::RowKey(operands.iter().map(|x| map(x)).collect()),
         }
     }
 

@@ -103,6 +103,9 @@ pub enum ViewKind {
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ViewDefinition {
     pub kind: ViewKind,
+    /// Whether a perturbed `plan` stores the inputs of [`NoiseSeed::RowKeys`](crate::noise::NoiseSeed).
+    #[serde(with = "Extension::<5>")]
+    pub has_row_keys: bool,
     /// Whether the views of many segments are merged into generations.
     #[serde(with = "Extension::<4>")]
     pub is_merged: bool,
@@ -165,6 +168,7 @@ impl ViewDefinition {
         };
         Self {
             kind: ViewKind::Index,
+            has_row_keys: false,
             is_merged: false,
             sql,
             has_implicit_columns: false,
@@ -305,6 +309,20 @@ impl QueryPlan {
         }
         if self.is_perturbed() && !rules.has_noise {
             return Err(PlanError::Malformed("the table's format has no noise"));
+        }
+        let mut has_row_key = false;
+        let outer = self.to_outer_plan();
+        for expression in [self]
+            .into_iter()
+            .chain(&outer)
+            .flat_map(Self::iter_expressions)
+        {
+            expression.visit_nodes(&mut |node| has_row_key |= matches!(node, Expr::RowKey(_)));
+        }
+        if has_row_key {
+            return Err(PlanError::Malformed(
+                "only noise and views may use a row key",
+            ));
         }
         Ok(())
     }

@@ -59,10 +59,10 @@ pub fn execute_with_noise(
         exact.aggregates.push(total.clone());
         exact.aggregates.len() - 1
     };
-    let group = NoiseInputs::new(&Aggregate::COUNT_ROWS, schema)?.map_totals(&mut add_total);
+    let group = NoiseInputs::new(plan, &Aggregate::COUNT_ROWS, schema)?.map_totals(&mut add_total);
     let mut columns = Vec::new();
     for aggregate in &plan.aggregates {
-        let inputs = NoiseInputs::new(aggregate, schema)?.map_totals(&mut add_total);
+        let inputs = NoiseInputs::new(plan, aggregate, schema)?.map_totals(&mut add_total);
         columns.push((aggregate.function, inputs, add_total(aggregate)));
     }
     let perturb_row = |ResultRow { keys, cells }| {

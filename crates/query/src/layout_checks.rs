@@ -116,6 +116,7 @@ mod tests {
             let (genesis, schema) = (&self.chain.genesis, &self.table.definition.schema);
             let definition = ViewDefinition {
                 has_implicit_columns: false,
+                has_row_keys: false,
                 kind: ViewKind::Materialized,
                 is_merged: false,
                 sql: String::new(),

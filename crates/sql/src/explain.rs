@@ -168,6 +168,7 @@ pub fn describe_expression(expression: &Expr, schema: &TableSchema) -> String {
         Expr::FloorDivide(..) => format!("floor({})", operands.join(" / ")),
         Expr::And(_) => format!("({})", operands.join(" and ")),
         Expr::Remainder(_, divisor) => format!("({} mod {divisor})", operands[0]),
+        Expr::RowKey(_) => format!("row_key({})", operands.join(", ")),
         Expr::Not(_) => format!("not {}", operands[0]),
         Expr::Step(_, function) if function.iter_steps().len() > MAX_SHOWN_STEPS => format!(
             "step({}: {} steps)",

@@ -152,7 +152,7 @@ fn convert_to_steps(
         Expr::And(operands) => operands.iter().try_fold(convert(&Expr::TRUE)?, |all, x| {
             Some(all.zip_values(&convert(x)?, i128::min))
         }),
-        Expr::FloorDivide(..) | Expr::Remainder(..) => None,
+        Expr::FloorDivide(..) | Expr::Remainder(..) | Expr::RowKey(_) => None,
     }
 }
 

@@ -3,9 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{CircuitError, QueryCircuit, Rollup};
 use tallyhouse_ledger_types::MAX_DICTIONARY_VALUES;
-use tallyhouse_plan::{
-    Expr, QueryPlan, RowFacts, ViewDefinition, ViewKind, noise::find_seed_column,
-};
+use tallyhouse_plan::{Expr, RowFacts, ViewDefinition, ViewKind};
 use tallyhouse_primitives::{Digest, Geometry, Level, codec};
 use tallyhouse_schema::{
     Column, ColumnIndex, Encoding, Layout, MICROSECONDS_PER_DAY, Role, TableSchema, VectorIndex,
@@ -67,8 +65,11 @@ impl ViewLayout {
     ) -> Result<Self, LayoutError> {
         let (keys, rows) = if definition.kind != ViewKind::Index {
             let get_max_code = |_| MAX_DICTIONARY_VALUES;
-            let circuit =
+            let mut circuit =
                 QueryCircuit::new(geometry, &definition.plan, schema, get_max_code, None)?;
+            if let Some(seed) = definition.get_noise_seed() {
+                circuit = circuit.with_noise_seed(seed);
+            }
             let rollup = match definition.kind == ViewKind::Automatic {
                 true => circuit.derive_computed_rollup(),
                 false => circuit.derive_rollup(),
@@ -76,7 +77,7 @@ impl ViewLayout {
             (list_rollup_keys(schema, &rollup), ViewRows::Grouped(rollup))
         } else {
             let keys = list_index_keys(schema, &definition.plan.group_keys)?;
-            let vectors = list_index_vectors(schema, &keys, &definition.plan);
+            let vectors = list_index_vectors(schema, &keys, definition);
             (keys, ViewRows::Permuted(vectors))
         };
         let order = SortOrder::Keys(keys);
@@ -212,13 +213,13 @@ fn list_rollup_keys(schema: &TableSchema, rollup: &Rollup) -> Vec<SortKey> {
 }
 
 /// Vectors that queries tend to read together are adjacent, so that covers need fewer digests.
-/// If `plan` has aggregates, the index holds only their columns, its keys, and the seed of any noise.
+/// If its plan has aggregates, the index holds only their columns, its keys, and the seed of any noise.
 fn list_index_vectors(
     schema: &TableSchema,
     keys: &[SortKey],
-    plan: &QueryPlan,
+    definition: &ViewDefinition,
 ) -> Vec<VectorIndex> {
-    let layout = Layout::new(schema);
+    let (layout, plan) = (Layout::new(schema), &definition.plan);
     let mut seen = std::collections::BTreeSet::new();
     let list_key_vectors = |key: SortKey| Some(key.list_vectors(layout.get_column(key.column)?));
     if !plan.aggregates.is_empty() {
@@ -226,7 +227,7 @@ fn list_index_vectors(
             .aggregates
             .iter()
             .flat_map(|x| x.argument.list_columns()))
-        .chain(find_seed_column(schema).filter(|_| plan.is_perturbed()));
+        .chain(definition.list_seed_columns(schema));
         let others = columns.filter_map(|x| Some(layout.get_column(x)?.list_vectors()));
         let vectors = (keys.iter().copied().filter_map(list_key_vectors)).chain(others);
         return vectors.flatten().filter(|x| seen.insert(*x)).collect();

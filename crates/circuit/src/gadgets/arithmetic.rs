@@ -293,6 +293,21 @@ impl<'a> Wire<'a> {
         (quotient, remainder)
     }
 
+    /// Returns the non-negative remainder by `2^bit_count`, with degree 1. It commits only to limbs.
+    ///
+    /// # Soundness
+    ///
+    /// The span of the bounds must be below 2^240, so that the limbs cannot wrap in the field.
+    pub fn take_low_bits(self, bit_count: u32) -> Self {
+        let (table, offset) = (self.table, self.bounds.min >> bit_count << bit_count);
+        let (shifted, total_bits) = (self - offset, count_bits(self.bounds.max - offset));
+        let values = (table.builder.get_solver()).map(|solver| solver.evaluate_wire(shifted));
+        let low = table.add_bit_field(0..bit_count, values.as_ref());
+        let high = table.add_bit_field(bit_count..total_bits.max(bit_count), values.as_ref());
+        (shifted - low - high * (I256::ONE << bit_count)).assert_zero("low bits");
+        low
+    }
+
     /// Replaces the wire with a witness of degree 1.
     pub fn commit_value(self) -> Self {
         let copy =

@@ -69,12 +69,13 @@ pub fn plan_lookups<'t>(
             has_zero_tests && count_domain_bits(term.variables()) > index_bits && is_equality(term)
         };
         match term.kind() {
-            Kind::Step(..) | Kind::Divide(..)
+            Kind::Step(..) | Kind::Divide(..) | Kind::LowBits(..)
                 if fits_index(term.variables()) && !is_zero_test() =>
             {
                 inputs.insert((count_domain_bits(term.variables()), term.variables()));
             }
-            Kind::Step(..) | Kind::Divide(..) if !wide_functions.insert(term) => {}
+            Kind::Step(..) | Kind::Divide(..) | Kind::LowBits(..)
+                if !wide_functions.insert(term) => {}
             kind => pending.extend(kind.list_operands()),
         }
     }
@@ -184,6 +185,7 @@ impl<'a> Emitter<'a> {
                 let (quotient, _) = self.emit_term(dividend).divide(self.emit_term(divisor));
                 quotient
             }
+            Kind::LowBits(input, bit_count) => self.emit_term(input).take_low_bits(*bit_count),
             Kind::Step(input, function) => {
                 let index_bits = choose_index_bits(self.table.row_bits);
                 // A buyer who could shift or scale the input would locate its extremes by the class.

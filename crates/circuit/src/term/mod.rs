@@ -5,6 +5,7 @@
 
 mod digits;
 mod lowering;
+mod row_key;
 mod tabulation;
 
 use std::{
@@ -55,6 +56,8 @@ pub enum Kind {
     /// Floor division by a positive divisor.
     Divide(Term, Term),
     Step(Term, StepFunction),
+    /// The non-negative remainder by this power of two. Only a row key has one.
+    LowBits(Term, u32),
 }
 
 impl Variable {
@@ -81,7 +84,7 @@ impl Kind {
             Self::Linear(_, entries) => entries.iter().map(|(_, term)| term).collect(),
             Self::Product(factors) => factors.iter().collect(),
             Self::Divide(dividend, divisor) => vec![dividend, divisor],
-            Self::Step(input, _) => vec![input],
+            Self::Step(input, _) | Self::LowBits(input, _) => vec![input],
         }
     }
 
@@ -96,6 +99,7 @@ impl Kind {
             Self::Product(_) => vec![2],
             Self::Divide(..) => vec![3],
             Self::Step(_, function) => codec::encode(&(4u8, function)),
+            Self::LowBits(_, bit_count) => codec::encode(&(5u8, bit_count)),
         }
     }
 }
@@ -112,7 +116,7 @@ impl Term {
             Kind::Variable(variable) => BTreeSet::from([*variable]),
             _ => BTreeSet::from_iter(operands.iter().flat_map(|term| term.variables()).copied()),
         };
-        let has_function = matches!(kind, Kind::Divide(..) | Kind::Step(..))
+        let has_function = matches!(kind, Kind::Divide(..) | Kind::Step(..) | Kind::LowBits(..))
             || operands.iter().any(|operand| operand.has_function());
         let ends = (bounds.min.into_words(), bounds.max.into_words());
         let content = (kind.encode_parameters(), ends, operands);
@@ -201,6 +205,15 @@ impl Term {
         Self::from_sum(0, [(I256::ONE, self), (I256::MINUS_ONE, other)])
     }
 
+    /// Returns the non-negative remainder by `2^bit_count`.
+    fn take_low_bits(self, bit_count: u32) -> Self {
+        let mask = (I256::ONE << bit_count) - 1;
+        match self.get_constant() {
+            Some(value) => Self::from_constant(value & mask),
+            None => Self::new(Kind::LowBits(self, bit_count), Interval::new(0, mask)),
+        }
+    }
+
     /// Records that the value is known to lie in `limits`. A variable keeps its bounds.
     pub fn narrow_bounds(self, limits: Interval) -> Self {
         let bounds = self.bounds().clamp_to(limits);
@@ -224,6 +237,7 @@ impl Term {
             Kind::Product(factors) => Self::from_product(factors.iter().map(map)),
             Kind::Divide(dividend, divisor) => map(dividend).divide(map(divisor)),
             Kind::Step(input, function) => map(input).apply_step(function),
+            Kind::LowBits(input, bit_count) => map(input).take_low_bits(*bit_count),
         };
         rebuilt.narrow_bounds(self.bounds())
     }
@@ -240,7 +254,7 @@ impl Term {
         &self.0.variables
     }
 
-    /// Returns whether the term contains a division or a step function.
+    /// Returns whether the term contains a division, a remainder or a step function.
     pub fn has_function(&self) -> bool {
         self.0.has_function
     }

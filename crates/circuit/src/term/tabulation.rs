@@ -71,6 +71,11 @@ impl Term {
                 let divide = |x: W, y: W| W::from_wide(divide_floor(x.into(), y.into()));
                 combine_values(evaluate(dividend), evaluate(divisor), divide)
             }
+            Kind::LowBits(input, bit_count) => {
+                let mask = (I256::ONE << bit_count) - 1;
+                let select_bits = |x: W| W::from_wide(x.into() & mask);
+                evaluate(input).into_iter().map(select_bits).collect()
+            }
             Kind::Step(input, function) => {
                 let to_words =
                     |(start, value): (I256, i128)| [start, value.into()].map(W::from_wide);

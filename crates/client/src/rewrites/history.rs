@@ -42,6 +42,7 @@ pub(crate) fn compute_shape_digest(plan: &QueryPlan) -> Digest {
         Expr::And(operands) => ("and", operands.len()),
         Expr::Not(_) => ("not", 0),
         Expr::Remainder(_, divisor) => ("remainder", *divisor as usize),
+        Expr::RowKey(operands) => ("row_key", operands.len()),
         Expr::RowSample(row_count) => ("row_sample", *row_count as usize),
     };
     let nodes = Vec::from_iter(list_nodes(plan).into_iter().map(describe_node));

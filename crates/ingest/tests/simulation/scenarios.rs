@@ -385,6 +385,7 @@ fn a_migration_waits_for_the_views_of_new_holders_for_a_bounded_time() {
             name: "total".into(),
             definition: ViewDefinition {
                 has_implicit_columns: false,
+                has_row_keys: false,
                 is_merged: false,
                 kind: ViewKind::Materialized,
                 sql: "SELECT count(*) FROM rows".into(),

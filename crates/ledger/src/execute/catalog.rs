@@ -292,7 +292,8 @@ impl Executor {
         self.state
             .update::<TableUsages>((), table, |usage| usage.created_view_count += 1);
         let noise_key = self.state.get_content(table)?.noise_key;
-        let extended = noise_key.and_then(|_| definition.add_noise_inputs(schema));
+        let extended =
+            noise_key.and_then(|_| definition.add_noise_inputs(schema, self.get_rules()));
         let view = View {
             id: ViewId(id),
             name: name.clone(),

@@ -1,10 +1,15 @@
 //! A table's noise key, which its first grant with noise needs.
 
+use std::sync::Arc;
+
 use tallyhouse_plan::noise::NoiseKey;
 use tallyhouse_primitives::Identity;
 
-use super::Executor;
-use crate::{Certificate, NoiseCommitment, Rejection, StateReader};
+use super::{Executor, metadata_size::count_view_bytes};
+use crate::{
+    Certificate, NoiseCommitment, Rejection, StateReader, TableId, View, ViewId,
+    state::entry::{TableDefinitions, TableUsages, Views},
+};
 
 impl Executor {
     /// A table keeps its first key: under a second one, equal rows would get new draws.
@@ -23,11 +28,43 @@ impl Executor {
         self.edit_content(table)?.noise_key = Some(NoiseKey { commitment, nonce });
         // A view with further sums has another layout, so it needs a new id.
         for view in self.state.list_views(table) {
-            if let Some(definition) = view.definition.add_noise_inputs(schema) {
+            if let Some(definition) = view.definition.add_noise_inputs(schema, self.get_rules()) {
                 self.drop_view(signer, table, &view.name)?;
                 self.insert_view(signer, table, &view.name, &definition)?;
             }
         }
         Ok(())
+    }
+
+    /// Replaces the views of `table` that hold the inputs of an earlier format's noise. A dropped table
+    /// gets that too, and no quota prevents it.
+    pub(super) fn upgrade_noise_inputs(&mut self, table: TableId) {
+        let Some(definition) = self.state.get::<TableDefinitions>(&(), &table).cloned() else {
+            return;
+        };
+        let (rules, version) = (self.get_rules(), self.version);
+        for view in self.state.list_views(table) {
+            let id = (self.state.get_table_usage(table).unwrap_or_default()).created_view_count;
+            if view.definition.plan.is_perturbed()
+                && id < ViewId::FIRST_DEFAULT.0
+                && let Some(definition) =
+                    view.definition.add_noise_inputs(&definition.schema, rules)
+            {
+                let (id, name) = (ViewId(id), view.name.clone());
+                let upgraded = View {
+                    id,
+                    name,
+                    definition,
+                };
+                self.recount_metadata(table);
+                self.state.update::<TableUsages>((), table, |usage| {
+                    usage.created_view_count += 1;
+                    usage.metadata_bytes += count_view_bytes(&upgraded, version);
+                    usage.metadata_bytes -= count_view_bytes(&view, version);
+                });
+                self.state.remove_view_generations(table, view.id);
+                (self.state).put::<Views>(table, view.name.clone(), Arc::new(upgraded));
+            }
+        }
     }
 }

@@ -155,6 +155,9 @@ impl Executor {
                 self.state.put::<MetadataRecounts>((), table, ());
             }
             self.state.tables.insert(table, content);
+            if is_added(|rules| rules.has_row_keys) {
+                self.upgrade_noise_inputs(table);
+            }
             self.changed_tables.insert(table);
         }
         if is_added(|rules| rules.has_dropped_table_lists) {

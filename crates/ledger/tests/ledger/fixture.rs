@@ -34,6 +34,7 @@ pub fn build_schema() -> TableSchema {
 pub fn build_view() -> ViewDefinition {
     ViewDefinition {
         has_implicit_columns: false,
+        has_row_keys: false,
         kind: tallyhouse_plan::ViewKind::Materialized,
         is_merged: false,
         sql: "SELECT kind, count(*) FROM events GROUP BY 1".into(),

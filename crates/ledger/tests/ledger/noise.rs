@@ -1,8 +1,13 @@
 //! A table's noise key.
 
 use tallyhouse_ledger::{testing::*, *};
+use tallyhouse_plan::noise::NoiseSeed;
+use tallyhouse_primitives::{FormatRules, codec};
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    upgrades::{prepare_upgrade, reload_snapshot},
+};
 
 /// Returns an operation whose commitment and nonce consist of `byte`.
 fn build_operation(fixture: &Fixture, signer_count: usize, byte: u8) -> Operation {
@@ -76,4 +81,40 @@ fn only_a_table_with_a_noise_key_has_views_with_the_inputs_of_noise() {
         .unwrap();
     fixture.execute_as_owner(create_view("later")).unwrap();
     assert_eq!(list_views(&fixture), [(1, true), (2, true)].into());
+}
+
+#[test]
+fn the_upgrade_to_row_keys_replaces_the_views_with_the_inputs_of_noise() {
+    let version = FormatRules::find_first_version(|rules| rules.has_row_keys) - 1;
+    let mut fixture = Fixture::from_config(GenesisConfig {
+        version,
+        ..build_genesis_config(4, 1)
+    });
+    let (table, name, definition) = (fixture.table, "totals".into(), build_view());
+    let create_view = Operation::CreateView {
+        table,
+        name,
+        definition,
+    };
+    fixture.execute_as_owner(create_view).unwrap();
+    fixture
+        .execute_as_owner(build_operation(&fixture, 3, 1))
+        .unwrap();
+    let list_views = |fixture: &Fixture| {
+        let views = fixture.chain.state.list_views(table).into_iter();
+        let views = views.filter(|x| x.is_declared());
+        Vec::from_iter(views.map(|x| (x.id.0, x.definition.get_noise_seed())))
+    };
+    prepare_upgrade(&mut fixture.chain);
+    assert_eq!(list_views(&fixture), [(1, Some(NoiseSeed::Column))]);
+    let state = fixture.chain.state.to_snapshot();
+    assert_eq!(codec::find_format_version(&state), version);
+
+    fixture.chain.commit_records(&[]);
+    assert_eq!(list_views(&fixture), [(2, Some(NoiseSeed::RowKeys))]);
+    reload_snapshot(&fixture.chain.state);
+    let name = "totals".into();
+    (fixture.execute_as_owner(Operation::DropView { table, name })).unwrap();
+    let usage = fixture.chain.state.get_table_usage(table).unwrap();
+    assert_eq!(usage.metadata_bytes, 0);
 }

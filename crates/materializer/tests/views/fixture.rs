@@ -134,6 +134,7 @@ pub fn build_plan(filter: Expr, group_keys: Vec<Expr>, aggregates: Vec<Aggregate
 fn define_view(plan: QueryPlan) -> ViewDefinition {
     ViewDefinition {
         has_implicit_columns: false,
+        has_row_keys: false,
         kind: ViewKind::Materialized,
         is_merged: false,
         sql: String::new(),

@@ -1,15 +1,18 @@
 //! The hidden totals that determine the noise of an aggregate.
 //!
-//! They depend only on the schema and on that aggregate, so no other part of a plan changes a draw.
+//! They depend on the schema and on that aggregate. The rest of a plan changes a draw only if it selects
+//! rows by [an added column](QueryPlan::build_row_key).
+
+use std::collections::BTreeSet;
 
 use serde::Serialize;
-use tallyhouse_primitives::{Digest, I256, codec};
+use tallyhouse_primitives::{Digest, FormatRules, I256, codec};
 use tallyhouse_schema::{ColumnIndex, Encoding, Layout, Role, TableSchema};
 
-use super::draws::MAX_SEED_TOTALS;
+use super::{build_row_key, draws::MAX_SEED_TOTALS};
 use crate::{
-    Aggregate, AggregateFunction, Expr, PlanError, Suppression, TableBounds, ViewDefinition,
-    ViewKind,
+    Aggregate, AggregateFunction, Expr, PlanError, QueryPlan, Suppression, TableBounds,
+    ViewDefinition, ViewKind,
 };
 
 /// A view stores no summand of more than four times this many bits.
@@ -28,7 +31,7 @@ pub struct NoiseInputs<T> {
     pub count_label: Digest,
     /// The rows that pass the aggregate's filter.
     pub included_count: T,
-    /// The sum of the [seed column](find_seed_column) over those rows.
+    /// The sum of the [`NoiseSeed`] over those rows.
     pub seed_sum: T,
     /// The contributing rows.
     pub count: T,
@@ -45,10 +48,46 @@ pub struct SumInputs<T> {
     pub fourth_powers: Vec<(I256, T)>,
 }
 
-/// Returns the column whose sum tells sets of equally many rows apart: the first measure, or else the
-/// time column, or else the first other column with integer values or codes. Among those of
-/// one kind, `NOT NULL` ones come first.
-pub fn find_seed_column(schema: &TableSchema) -> Option<ColumnIndex> {
+/// What each row adds to the total that tells sets of rows apart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum NoiseSeed {
+    /// Its value in one column, as in format 4. Sets with equal values share their draws, which reveals
+    /// those values.
+    Column,
+    /// Its [key](QueryPlan::build_row_key).
+    RowKeys,
+}
+
+impl NoiseSeed {
+    pub fn from_rules(rules: FormatRules) -> Self {
+        match rules.has_row_keys {
+            true => Self::RowKeys,
+            false => Self::Column,
+        }
+    }
+
+    /// Returns the [`NoiseInputs::seed_sum`] of an `aggregate` of `plan`.
+    pub fn build_total(
+        self,
+        plan: &QueryPlan,
+        aggregate: &Aggregate,
+        schema: &TableSchema,
+    ) -> Aggregate {
+        Aggregate {
+            function: AggregateFunction::Sum,
+            argument: match self {
+                Self::Column => find_seed_column(schema).map_or(Expr::TRUE, Expr::Value),
+                Self::RowKeys => plan.build_row_key(aggregate, schema),
+            },
+            is_valid: Expr::TRUE,
+            filter: aggregate.filter.clone(),
+        }
+    }
+}
+
+/// Returns the column of [`NoiseSeed::Column`]: the first measure, or else the time column, or else the
+/// first other column with integer values or codes. Among those of one kind, `NOT NULL` ones come first.
+fn find_seed_column(schema: &TableSchema) -> Option<ColumnIndex> {
     // An added column must not change the draws, or the layouts of stored views.
     let columns = schema.iter_columns().filter(|(_, x)| !x.history.is_added);
     let ranks = columns.filter_map(|(index, column)| {
@@ -71,8 +110,12 @@ pub fn find_seed_column(schema: &TableSchema) -> Option<ColumnIndex> {
 }
 
 impl NoiseInputs<Aggregate> {
-    /// `aggregate` must be part of a validated plan.
-    pub fn new(aggregate: &Aggregate, schema: &TableSchema) -> Result<Self, PlanError> {
+    /// `aggregate` is `COUNT(*)` or a part of the validated `plan`. The seed is that of the latest format.
+    pub fn new(
+        plan: &QueryPlan,
+        aggregate: &Aggregate,
+        schema: &TableSchema,
+    ) -> Result<Self, PlanError> {
         let included_count = Aggregate {
             filter: aggregate.filter.clone(),
             ..Aggregate::COUNT_ROWS
@@ -93,11 +136,7 @@ impl NoiseInputs<Aggregate> {
         };
         Ok(Self {
             count_label: Digest::hash_value("tallyhouse/count-noise/v4", &tested_columns),
-            seed_sum: Aggregate {
-                function: AggregateFunction::Sum,
-                argument: find_seed_column(schema).map_or(Expr::TRUE, Expr::Value),
-                ..included_count.clone()
-            },
+            seed_sum: NoiseSeed::RowKeys.build_total(plan, aggregate, schema),
             count: Aggregate {
                 is_valid: aggregate.is_valid.clone(),
                 ..included_count.clone()
@@ -210,20 +249,41 @@ impl<T: Copy> SumInputs<T> {
 }
 
 impl ViewDefinition {
-    /// Returns the definition that also holds what perturbed plans read, unless it is this one.
-    pub fn add_noise_inputs(&self, schema: &TableSchema) -> Option<Self> {
-        let aggregates = &self.plan.aggregates;
+    /// Returns the definition that also holds what perturbed plans read under `rules`, unless it is this one.
+    pub fn add_noise_inputs(&self, schema: &TableSchema, rules: FormatRules) -> Option<Self> {
+        let (plan, aggregates) = (&self.plan, &self.plan.aggregates);
         // An automatic view is chosen with the summands that its queries need.
         let lacks_inputs = self.kind != ViewKind::Automatic
-            && !self.plan.is_perturbed()
+            && self.get_noise_seed() != Some(NoiseSeed::from_rules(rules))
             && !aggregates.is_empty()
-            && (aggregates.iter()).all(|x| NoiseInputs::new(x, schema).is_ok());
+            && (aggregates.iter()).all(|x| NoiseInputs::new(plan, x, schema).is_ok());
         let mut definition = lacks_inputs.then(|| self.clone())?;
+        definition.has_row_keys = rules.has_row_keys;
         definition.plan.suppression = Some(Suppression {
             min_group_size: 1,
             is_perturbed: true,
             contributors: None,
         });
         Some(definition)
+    }
+
+    /// Returns the seed of the noise whose inputs the view holds.
+    pub fn get_noise_seed(&self) -> Option<NoiseSeed> {
+        self.plan.is_perturbed().then_some(match self.has_row_keys {
+            true => NoiseSeed::RowKeys,
+            false => NoiseSeed::Column,
+        })
+    }
+
+    /// Returns the columns that an index holds for that seed.
+    pub fn list_seed_columns(&self, schema: &TableSchema) -> BTreeSet<ColumnIndex> {
+        match self.get_noise_seed() {
+            None => BTreeSet::new(),
+            Some(NoiseSeed::Column) => find_seed_column(schema).into_iter().collect(),
+            Some(NoiseSeed::RowKeys) => {
+                let columns = self.plan.iter_expressions().flat_map(Expr::list_columns);
+                build_row_key(schema, columns.max().unwrap_or(0)).list_columns()
+            }
+        }
     }
 }

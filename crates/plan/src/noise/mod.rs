@@ -5,12 +5,15 @@
 
 mod draws;
 mod inputs;
+mod row_key;
 
 use tallyhouse_primitives::I256;
 
+pub(crate) use self::row_key::MAX_ROW_KEY_OPERANDS;
 pub use self::{
     draws::{Draw, NoiseGenerator, NoiseKey, list_seed_coefficients},
-    inputs::{NoiseInputs, SumInputs, find_seed_column},
+    inputs::{NoiseInputs, NoiseSeed, SumInputs},
+    row_key::{ROW_KEY_ROOT_BITS, build_row_key, compute_row_key, list_row_key_coefficients},
 };
 use crate::{AggregateFunction, Cell, Suppression};
 
@@ -118,5 +121,36 @@ impl NoiseGenerator {
             value: (scaled + unit * (SUM_DIVISOR / 2)).div_euclid(unit * SUM_DIVISOR) * unit,
             margin_bits,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_primitives::Digest;
+
+    use super::*;
+
+    /// The count scales the noise. One draw at two scales would give an equation for the true sum.
+    #[test]
+    fn a_sum_over_fewer_contributing_rows_has_another_draw() {
+        let total = I256::new(1 << 30);
+        let is_above_total = |key: i128, count: i128| {
+            let sum = SumInputs {
+                label: Digest::default(),
+                total,
+                fourth_powers: vec![(I256::ONE, I256::ONE << 120)],
+            };
+            let inputs = NoiseInputs {
+                count_label: Digest::default(),
+                included_count: I256::new(40),
+                seed_sum: I256::new(7),
+                count: count.into(),
+                sum: None,
+            };
+            let cell = NoiseGenerator::from_key(key.into()).perturb_sum(&inputs, &sum);
+            cell.get_value() > Some(total)
+        };
+        let differing = (0..64).filter(|key| is_above_total(*key, 30) != is_above_total(*key, 40));
+        assert!(differing.count() >= 16);
     }
 }

@@ -33,6 +33,7 @@ impl Query {
         let (table, plan) = plan_view(self.bind(catalog, &[]).await?)?;
         let definition = ViewDefinition {
             has_implicit_columns: false,
+            has_row_keys: false,
             kind: ViewKind::Materialized,
             is_merged: false,
             sql: format!("{}{VERBATIM_SUFFIX}", self.sql),

@@ -12,6 +12,7 @@ mod margins;
 mod nesting;
 mod noise;
 mod noise_functions;
+mod noise_seeds;
 mod parameters;
 mod plans;
 mod prices;
