@@ -1,0 +1,104 @@
+"""The stored network and answers that use the features of format 4 still open, whole."""
+
+import json
+import time
+from pathlib import Path
+
+import pytest
+
+from format_corpus import extract_archive, extract_result, run_query
+from format_features import (
+    CALL_COUNT,
+    EVENT_COUNT,
+    MAX_GRANTS_PER_TABLE,
+    QUERIES,
+    RUN_LENGTH,
+    format_calls,
+    read_credits,
+    read_merged_segment_counts,
+    run_feed,
+)
+from format_fixture import FAKETIME_SETTINGS, PORTS
+from network import run_command, wait_until
+from test_cluster_management import read_listing, read_statuses
+from test_formats import run_stored_network
+
+
+def compute_totals(call_count: int) -> list[list[object]]:
+    groups = ((port, range(index, call_count, 3)) for index, port in enumerate(PORTS))
+    return [[port, len(ids), sum(x % 1_000 for x in ids)] for port, ids in groups]
+
+
+STORED_ROWS = {
+    "generation": compute_totals(CALL_COUNT),
+    "exact": compute_totals(CALL_COUNT),
+    "measure_index": [[80, 999]],
+    "join": [[90, sum(range(10, 90))]],
+    "mutations": [[90, sum(range(10, 90)), 89]],
+    "upserts": [[1, 10], [2, 21], [3, 30]],
+    "columns": [[1, None], [2, 40]],
+    "retention": [[3]],
+    "feed": [[EVENT_COUNT, sum(range(EVENT_COUNT))]],
+}
+
+
+@pytest.fixture
+def directory(tmp_path: Path) -> Path:
+    extract_archive("format-4-features", tmp_path)
+    return tmp_path
+
+
+def test_saved_answers_verify_from_the_genesis_file(directory: Path) -> None:
+    command = ("verify", "--format=json", "--genesis", directory / "network/genesis.json")
+    results = {
+        name: extract_result(run_command(*command, directory / f"{name}.answer").stdout)
+        for name in QUERIES
+    }
+    assert results == json.loads((directory / "expected.json").read_text())
+    assert results.pop("noise")["rows"] != STORED_ROWS["exact"]
+    assert {name: result["rows"] for name, result in results.items()} == STORED_ROWS
+
+
+def test_stored_network_keeps_its_state_and_accepts_changes(directory: Path) -> None:
+    extract_archive("format-1", directory, "./network/prover.key")
+    expected = json.loads((directory / "expected.json").read_text())
+    expected["retention"]["rows"] = [[2]]
+    expected_credits = json.loads((directory / "credits.json").read_text())
+    with run_stored_network(directory) as network:
+        owner = network.owner
+        assert read_credits(network)["buyer"] == expected_credits["buyer"]
+        assert {name: run_query(network, query) for name, query in QUERIES.items()} == expected
+        assert list(read_statuses(network).values()) == ["retired"] + ["active"] * 4
+        parameters = dict(read_listing(owner, "network", "parameters"))
+        assert parameters["max_grants_per_table"] == MAX_GRANTS_PER_TABLE
+        wait_until(lambda: RUN_LENGTH in read_merged_segment_counts(network, "calls"))
+
+        # The stored load and the stored position of the feed prevent duplicates.
+        owner.run_command("load", "calls", directory / "calls.csv")
+        run_feed(network, EVENT_COUNT + 50)
+        owner.run_command("load", "calls", "-", stdin=format_calls(range(CALL_COUNT, 8_900)))
+        owner.run_sql("""
+            DELETE FROM fees WHERE id >= 80;
+            INSERT INTO rates VALUES (2, 22) ON CONFLICT (code) DO UPDATE SET rate = excluded.rate;
+            INSERT INTO boxes (id, size) VALUES (3, 20)""")
+    changed_rows = {
+        "generation": compute_totals(8_900),
+        "mutations": [[80, sum(range(10, 80)), 79]],
+        "upserts": [[1, 10], [2, 22], [3, 30]],
+        "columns": [[1, None], [2, 40], [3, 20]],
+        "feed": [[EVENT_COUNT + 50, sum(range(EVENT_COUNT + 50))]],
+    }
+    with run_stored_network(directory):
+        assert {name: owner.query_rows(QUERIES[name].sql) for name in changed_rows} == changed_rows
+
+
+def test_dropped_table_can_be_restored(directory: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The clocks continue a day after the network stopped, within the table's `drop_delay`."""
+    extract_archive("format-1", directory, "./network/prover.key")
+    offset_seconds = int((directory / "time.txt").read_text()) + 86_400 - int(time.time())
+    for name, value in (FAKETIME_SETTINGS | {"FAKETIME": f"{offset_seconds:+}"}).items():
+        monkeypatch.setenv(name, value)
+    with run_stored_network(directory) as network:
+        assert read_credits(network) == json.loads((directory / "credits.json").read_text())
+        network.owner.run_sql("UNDROP TABLE drafts")
+        assert network.buyer.query_rows("SELECT n FROM drafts ORDER BY n") == [[4], [5]]
