@@ -6,7 +6,7 @@
 
 **Cause.** An empty directory looked like the first start, and three reports of height 0 were a quorum of epoch 0. The only record of the retirement was in `data_dir`. A quorum of current validators that lost their disks did the same.
 
-**Fix.** A validator stores the latest epoch in which it has seen a final block in `state_dir`, outside `data_dir`. It never votes in an earlier epoch, nor at height 0 once that file exists. Without the file, as on a new machine, it asks the seeds and members before it resumes a stopped chain. The file is written after the block is durable: in the other order, a power loss would leave validators that refuse to finalize it again.
+**Fix.** A validator stores the latest epoch in which it has seen a final block in `state_dir`, outside `data_dir`. It never votes in an earlier epoch, nor at height 0 once that file exists. It also asks the seeds and members before it resumes a stopped chain. The file is written after the block is durable: in the other order, a power loss would leave validators that refuse to finalize it again.
 
 | Rejected | Why |
 |---|---|
@@ -14,8 +14,10 @@
 | A marker of the retirement only | It misses restored backups, and current validators with lost disks |
 | A copy of the whole membership | More state than the rule needs |
 
-**What remains.** A quorum that has neither its `state_dir` nor any reachable seed or member cannot be told from a new network.
+**What remains.** A quorum that has neither a current `state_dir` nor any reachable seed or member cannot be told from the real network.
+
+**Faults of the first fix.** An independent tester of it (a model) restored retired validators from backups that included the file. They forked, because the seeds were asked only without a file. The file was also read only once, so its deletion needed a restart.
 
 **Tests.** `test_retired_validators_do_not_start_a_second_chain` and `test_a_quorum_of_empty_disks_waits_for_the_chain`.
 
-**Cost.** One synced write for each epoch. A validator without the file waits up to 9 s for silent peers before it resumes a stopped chain. A whole network that is restored from backups of an earlier epoch stays stopped until the files are deleted.
+**Cost.** One synced write for each epoch. A validator waits up to 3 s more for silent peers before it resumes a stopped chain. A whole network that is restored from backups of an earlier epoch stays stopped until the files are deleted.

@@ -51,12 +51,16 @@ def run_validators(
         yield log_paths
 
 
-def check_empty_validators_do_not_vote(network: Network, clusters: range, *flags: object) -> None:
-    for cluster in clusters:
-        shutil.rmtree(network.directory / f"nodes/{cluster}.0/data")
+def check_validators_do_not_vote(network: Network, clusters: range, *flags: object) -> None:
     with run_validators(network, clusters, *flags) as log_paths:
         wait_until(lambda: all(DECISION_PATTERN.search(x.read_text()) for x in log_paths))
     assert [path for path in log_paths if VOTE_MESSAGE in path.read_text()] == []
+
+
+def check_empty_validators_do_not_vote(network: Network, clusters: range, *flags: object) -> None:
+    for cluster in clusters:
+        shutil.rmtree(network.directory / f"nodes/{cluster}.0/data")
+    check_validators_do_not_vote(network, clusters, *flags)
 
 
 def test_a_quorum_of_empty_disks_waits_for_the_chain(network: Network) -> None:
@@ -71,6 +75,9 @@ def test_a_quorum_of_empty_disks_waits_for_the_chain(network: Network) -> None:
 
 def test_retired_validators_do_not_start_a_second_chain(network: Network, tmp_path: Path) -> None:
     retired_clusters = range(3)
+    network.kill_clusters(range(4))
+    shutil.copytree(network.directory / "nodes", tmp_path / "backup")
+    network.start_nodes()
     for _ in retired_clusters:
         run_command("localnet", "add-cluster", "--dir", network.directory)
     for cluster in retired_clusters:
@@ -83,6 +90,10 @@ def test_retired_validators_do_not_start_a_second_chain(network: Network, tmp_pa
     network.kill_clusters([3])
     check_empty_validators_do_not_vote(network, retired_clusters, "--genesis", genesis_path)
     check_empty_validators_do_not_vote(network, retired_clusters, "--state-dir", tmp_path / "new")
+    for cluster in retired_clusters:
+        shutil.rmtree(directory := network.directory / f"nodes/{cluster}.0")
+        shutil.copytree(tmp_path / f"backup/{cluster}.0", directory)
+    check_validators_do_not_vote(network, retired_clusters)
     assert network.owner.query_rows("SELECT v FROM t") == [[1]]
 
 

@@ -311,7 +311,7 @@ impl Validator {
     /// Follows the epochs until one includes this validator, and it is safe to vote in that one.
     async fn wait_for_own_epoch(&self, start_time: Instant) -> anyhow::Result<Recovery> {
         let epoch_file = &self.config().epoch_file;
-        let (mut known_epoch, mut is_reported) = (epoch_file.read_epoch(), false);
+        let (mut found_epoch, mut is_reported) = (None, false);
         loop {
             let validators = self.node.replica.get_validators();
             let next_epoch =
@@ -325,9 +325,11 @@ impl Validator {
                 _ = next_epoch => continue,
                 outcome = recovery::wait_until_safe_to_vote(&self.node, &validators, start_time) => outcome,
             };
-            if known_epoch.is_none() && resumption == Resumption::AfterStoppedChain {
-                known_epoch = recovery::find_latest_epoch(&self.node).await;
+            // The file may be as old as the chain, if one backup has restored both.
+            if resumption == Resumption::AfterStoppedChain {
+                found_epoch = found_epoch.max(recovery::find_latest_epoch(&self.node).await);
             }
+            let known_epoch = found_epoch.max(epoch_file.read_epoch());
             let has_block = self.node.replica.get_header().height > 0;
             if has_block.then_some(validators.epoch()) >= known_epoch {
                 return Ok((Arc::new(committee), resumption, votes));

@@ -67,7 +67,7 @@ pub(super) async fn wait_until_safe_to_vote(
 }
 
 /// Returns the latest epoch of which a member, a genesis address or a seed has a final block. The
-/// validators that report a stopped chain may all have retired since, and lost their disks.
+/// validators that report a stopped chain may all have retired since, and have old disks.
 pub(super) async fn find_latest_epoch(node: &Node) -> Option<u64> {
     let (config, latest_epoch) = (&node.config, Mutex::new(None));
     let record_epoch = |header: &Header| {
@@ -75,9 +75,9 @@ pub(super) async fn find_latest_epoch(node: &Node) -> Option<u64> {
         *latest_epoch = latest_epoch.max(Some(header.epoch));
         false
     };
-    (config.tracker)
-        .search_network(&config.pool, &config.clock, record_epoch)
-        .await;
+    let search = (config.tracker).search_network(&config.pool, &config.clock, record_epoch);
+    // A silent node is common when the chain has stopped, and delays its resumption by this time.
+    _ = timeout(MAX_ROUND_TRIP, search).await;
     latest_epoch.into_inner()
 }
 
