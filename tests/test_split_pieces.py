@@ -32,3 +32,25 @@ def test_a_query_with_too_many_groups_stops_no_node(tmp_path: Path) -> None:
         nodes = json.loads((network.directory / "nodes.json").read_text())
         assert [node for node in nodes if not is_process_running(node["pid"])] == []
         assert network.owner.query_rows("SELECT count(*) FROM shipments") == [[ROW_COUNT]]
+
+
+def test_a_query_whose_smallest_piece_exceeds_a_job_is_refused(tmp_path: Path) -> None:
+    measures = [f"m{index}" for index in range(40)]
+    generator, lines = random.Random(1), [",".join(["site", *measures])]
+    for index in range(40_000):
+        values = index % 1_500, *(generator.randrange(1_000) for _ in measures)
+        lines.append(",".join(map(str, values)))
+    (path := tmp_path / "rows.csv").write_text("\n".join(lines))
+    flags = "--nodes-per-cluster=1", "--threads-per-node=1", "--memory-budget-mib=512"
+    with run_network(tmp_path / "network", *flags) as network:
+        owner = network.owner
+        owner.run_sql(f"""
+            CREATE TABLE readings (site INTEGER, {", ".join(f"{x} INTEGER" for x in measures)})
+              WITH (dimensions = 'site', measures = '{", ".join(measures)}');
+            GRANT AGGREGATE ON readings TO '{network.buyer.get_identity()}'""")
+        for name, *_ in owner.query_rows("SHOW VIEWS ON readings"):
+            owner.run_sql(f"DROP INDEX {name}")
+        owner.run_command("load", "readings", path)
+        variances = ", ".join(f"var_pop({name})" for name in measures)
+        sql = f"SELECT site, {variances} FROM readings GROUP BY 1"
+        assert "memory" in network.buyer.run_sql(sql, expected_code=2).stderr

@@ -285,7 +285,15 @@ async fn dispatch_job<J: Job, T>(
         drop(check_lock.lock().await);
         match alternative.await {
             // The holders of a part have confirmed it.
-            Err(error) if error.kind == ErrorKind::OverCapacity => Ok(Err(error)),
+            Err(error)
+                if matches!(
+                    (error.kind, error.cause),
+                    (ErrorKind::OverCapacity, _)
+                        | (ErrorKind::Invalid, Some(ErrorCause::MemoryLimit))
+                ) =>
+            {
+                Ok(Err(error))
+            }
             result => result.map(Ok),
         }
     });
