@@ -178,6 +178,27 @@ def test_shell_ends_at_invalid_utf8(owner: User) -> None:
         assert b"7007" not in terminal.wait_for_text("not valid UTF-8")
 
 
+def test_interrupt_during_output_discards_the_next_statement(owner: User) -> None:
+    with run_on_terminal(owner, "sql", "--format", "json") as terminal:
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text(BLOCKING_QUERY.replace("\r", " SELECT 7 * 1001;\r"))
+        terminal.wait_for_text('[["ab')
+        terminal.process.send_signal(signal.SIGINT)
+        assert b"7007" not in terminal.wait_for_text(PROMPT)
+        terminal.type_text(CONTROL_D)
+
+
+def test_interrupt_abandons_a_statement_on_a_dumb_terminal(owner: User) -> None:
+    with run_on_terminal(owner, "sql", "--format", "json", terminal_type="dumb") as terminal:
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text("SELECT 6 * 1001;\rSELECT 7 * 1001\r")
+        terminal.wait_for_text("tallyhouse-> ")
+        terminal.process.send_signal(signal.SIGINT)
+        terminal.type_text("; SELECT 8 * 1001;\r")
+        assert terminal.wait_for_rows() == b"8008"
+        terminal.type_text(CONTROL_D)
+
+
 def test_interrupt_discards_the_lines_after_its_statement(network: Network, buyer: User) -> None:
     pids = [node["pid"] for node in json.loads((network.directory / "nodes.json").read_text())]
     with run_on_terminal(network.owner, "sql", "--timeout", TIMEOUT_SECONDS) as terminal:

@@ -1,11 +1,20 @@
 //! The interactive shell of `tallyhouse sql`.
 
-use std::path::Path;
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use anyhow::{anyhow, bail};
 use clap::ValueEnum;
 use tallyhouse_client::sql::{SqlState, parse_statement, split_statements};
-use tokio::task::block_in_place;
+use tokio::{
+    signal::unix::{Signal, SignalKind, signal},
+    task::block_in_place,
+};
 
 use super::{
     line_reader::{Input, LineReader},
@@ -24,7 +33,6 @@ enum Action {
 
 enum Outcome {
     Completed,
-    Interrupted,
     Quit,
 }
 
@@ -84,17 +92,33 @@ fn parse_actions(part: &str) -> anyhow::Result<Vec<Action>> {
     (split_statements(&script)?.into_iter().map(parse_action)).collect()
 }
 
-async fn run_entry(runner: &mut StatementRunner, parts: &[&str]) -> anyhow::Result<Outcome> {
+/// `interrupts` can also deliver a signal that an earlier entry has already handled.
+async fn wait_for_interrupt(interrupts: &mut Signal, is_interrupted: &AtomicBool) {
+    while !is_interrupted.load(Ordering::SeqCst) {
+        interrupts.recv().await;
+    }
+}
+
+/// Stops early once `is_interrupted` is set.
+async fn run_entry(
+    runner: &mut StatementRunner,
+    parts: &[&str],
+    is_interrupted: &AtomicBool,
+) -> anyhow::Result<Outcome> {
     // A syntax error in any statement runs none of them.
     let mut actions = Vec::new();
     for part in parts {
         actions.extend(parse_actions(part)?);
     }
+    let mut interrupts = signal(SignalKind::interrupt())?;
     for action in actions {
+        if is_interrupted.load(Ordering::SeqCst) {
+            break;
+        }
         match action {
             Action::RunStatement(statement) => tokio::select! {
                 response = runner.client.execute(&statement, &runner.options) => runner.print_response(&response?)?,
-                _ = tokio::signal::ctrl_c() => return Ok(Outcome::Interrupted),
+                () = wait_for_interrupt(&mut interrupts, is_interrupted) => break,
             },
             Action::SetFormat(format) => runner.output.format = format,
             Action::PrintHelp => print_note(HELP),
@@ -106,6 +130,13 @@ async fn run_entry(runner: &mut StatementRunner, parts: &[&str]) -> anyhow::Resu
 
 pub async fn run_shell(runner: &mut StatementRunner, history_path: &Path) -> anyhow::Result<()> {
     let mut reader = LineReader::open(history_path)?;
+    // Unlike a listener, the flag keeps a signal that arrives during output or in canonical mode.
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    signal_hook::flag::register(
+        SignalKind::interrupt().as_raw_value(),
+        is_interrupted.clone(),
+    )?;
+    let take_interrupt = || is_interrupted.swap(false, Ordering::SeqCst);
     print_note(HELP);
     let mut entry = String::new();
     loop {
@@ -114,7 +145,11 @@ pub async fn run_shell(runner: &mut StatementRunner, history_path: &Path) -> any
         } else {
             "tallyhouse-> "
         };
-        match block_in_place(|| reader.read_input(prompt))? {
+        let input = block_in_place(|| reader.read_input(prompt))?;
+        if take_interrupt() {
+            entry.clear();
+        }
+        match input {
             Input::Text(line) => entry = format!("{entry}\n{line}").trim_start().to_owned(),
             Input::Interrupt => entry.clear(),
             Input::End => return Ok(()),
@@ -126,16 +161,16 @@ pub async fn run_shell(runner: &mut StatementRunner, history_path: &Path) -> any
         if !matches!(text, "" | r"\q" | "quit" | "exit") {
             reader.append_history(text)?;
         }
-        match run_entry(runner, &parts).await {
+        match run_entry(runner, &parts, &is_interrupted).await {
             Ok(Outcome::Completed) => {}
-            Ok(Outcome::Interrupted) => {
-                print_error(&anyhow!(
-                    "interrupted; a write that was already sent may still take effect"
-                ));
-                reader.discard_buffered_input()?;
-            }
             Ok(Outcome::Quit) => return Ok(()),
             Err(error) => print_error(&error),
+        }
+        if take_interrupt() {
+            print_error(&anyhow!(
+                "interrupted; a write that was already sent may still take effect"
+            ));
+            reader.discard_buffered_input()?;
         }
         entry.clear();
     }
