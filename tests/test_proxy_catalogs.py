@@ -27,6 +27,9 @@ def connection(owner: User) -> Iterator[psycopg.Connection]:
         ("nspname::varchar(2)", "ORDER BY 1", ["pg", "pu"]),
         ("count(nullif(oid, '11'))", "", [1]),
         ("count(*)", "WHERE NOT nspname = ANY (NULL::text[])", [0]),
+        ("nspname", "WHERE oid::numeric > 100", ["public"]),
+        ("nspname", "WHERE oid::double precision = 11", ["pg_catalog"]),
+        ("nspname", "WHERE oid < 11.5", ["pg_catalog"]),
     ],
 )
 def test_catalog_query_has_standard_semantics(
@@ -34,6 +37,11 @@ def test_catalog_query_has_standard_semantics(
 ) -> None:
     rows = connection.execute(f"SELECT {output} FROM pg_namespace {clause}").fetchall()
     assert [value for (value,) in rows] == expected
+
+
+def test_invalid_literal_is_not_compared(connection: psycopg.Connection) -> None:
+    with pytest.raises(psycopg.DataError):
+        connection.execute("SELECT nspname FROM pg_namespace WHERE oid < 'many'")
 
 
 @pytest.mark.parametrize("clause", ["ORDER BY oid USING >", "WHERE oid::numeric(9, 2) IS NULL"])

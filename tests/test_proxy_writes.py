@@ -178,3 +178,21 @@ def test_portals_end_with_their_transaction(uri: str) -> None:
     transaction = [(b"Q", b"BEGIN\0"), parse, bind, fetch, SYNC, fetch, SYNC, (b"Q", b"COMMIT\0")]
     replies = exchange_messages(uri, *transaction, fetch, SYNC, parse, bind, SYNC, fetch, SYNC)
     assert [tag for tag, _ in replies if tag in b"DE"] == [b"D", b"D", b"E", b"E"]
+
+
+def test_rollback_succeeds_after_statements_that_changed_no_row(uri: str, owner: User) -> None:
+    owner.run_sql("""
+        CREATE TABLE tariffs (id BIGINT PRIMARY KEY, usd INT, firm VARCHAR)
+          WITH (writer_column = 'firm', mutable = true);
+        INSERT INTO tariffs (id, usd) VALUES (1, 1)""")
+    with psycopg.connect(uri) as connection:
+        for sql in (
+            "UPDATE tariffs SET usd = 2 WHERE id = 2",
+            "DELETE FROM tariffs WHERE id = 2",
+            "INSERT INTO tariffs (id, usd) VALUES (1, 2) ON CONFLICT DO NOTHING",
+        ):
+            assert connection.execute(sql).rowcount == 0
+            connection.rollback()
+        assert connection.execute("DELETE FROM tariffs WHERE id = 1").rowcount == 1
+        with pytest.raises(psycopg.NotSupportedError, match="cannot roll back"):
+            connection.rollback()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tallyhouse_ledger::Rejection;
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
-use tallyhouse_sql::{Statement, TableName, parse_statement};
+use tallyhouse_sql::{Description, SqlType, Statement, TableName, parse_statement};
 
 use crate::{
     Client, ClientError, StatementOptions, TableWriter, WriteError, find_invalid_writer,
@@ -38,6 +38,19 @@ impl InsertBuffer {
     pub fn has_space_for(&self, table: &TableName) -> bool {
         self.byte_count < MAX_BUFFERED_BYTES
             && self.target.as_ref().is_none_or(|(name, _)| name == table)
+    }
+
+    /// Describes `sql` in the columns of the buffered rows, if it is an `INSERT` that is valid in them.
+    pub fn describe_insert(&self, sql: &str, types: &[Option<SqlType>]) -> Option<Description> {
+        let (Statement::Insert(insert), (_, writer)) =
+            (parse_statement(sql).ok()?, self.target.as_ref()?)
+        else {
+            return None;
+        };
+        let description = insert.describe(&writer.table().definition.schema, types);
+        description
+            .ok()
+            .filter(|_| self.has_space_for(&insert.table))
     }
 
     /// Returns once a signed version has the buffered rows. The buffer is empty afterwards, also

@@ -312,6 +312,15 @@ impl Connection {
         }
         let description = match (request, prepared) {
             (Request::Copy(query, _), _) => &self.describe_request(query, Vec::new()).await?,
+            // `ALTER TABLE` may have changed the type of a column since the statement was prepared.
+            (Request::Statement(sql, _), Some(prepared)) => {
+                let types = Vec::from_iter(prepared.parameter_types.iter().copied().map(Some));
+                let buffered = self.buffer.lock().await.describe_insert(sql, &types);
+                &match buffered {
+                    Some(description) => description,
+                    None => self.describe_request(request, types).await?,
+                }
+            }
             (_, Some(description)) => description,
             (_, None) => &self.describe_request(request, Vec::new()).await?,
         };
@@ -649,7 +658,13 @@ impl Connection {
         let mut state = self.state.lock();
         state.is_writing = false;
         let may_have_written = match (effect, &result) {
-            (Effect::Nothing, _) => false,
+            (Effect::Nothing, _)
+            | (
+                _,
+                Ok(Response::Command {
+                    row_count: Some(0), ..
+                }),
+            ) => false,
             (_, Ok(_)) => true,
             (Effect::Rows { .. }, Err(error)) => error.has_unconfirmed_rows,
             (Effect::Definitions, Err(error)) => error.is_retryable() || error.has_unconfirmed_rows,

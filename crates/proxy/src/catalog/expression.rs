@@ -45,24 +45,23 @@ pub(super) fn split_column_name(syntax: &Expr) -> Option<(Option<String>, String
 }
 
 /// Literals and parameters are text until they meet a value of another type.
-pub(super) fn compare_values(left: &Datum, right: &Datum) -> Ordering {
-    let convert = |value: &Datum, other: &Datum| match value {
-        Datum::Text(_) => value
-            .cast(other.get_type())
-            .unwrap_or_else(|_| value.clone()),
-        Datum::Date(_) | Datum::Timestamp(_)
-            if matches!(
-                other,
-                Datum::Date(_) | Datum::Timestamp(_) | Datum::TimestampTz(_)
-            ) =>
-        {
-            value
-                .cast(SqlType::TimestampTz)
-                .unwrap_or_else(|_| value.clone())
-        }
-        _ => value.clone(),
+pub(super) fn compare_values(left: &Datum, right: &Datum) -> Result<Ordering> {
+    // A `regproc` is stored as its function's name, and drivers compare it with the invalid OID.
+    if let (Datum::Text(_), Datum::Integer(0)) = (left, right)
+        && left.cast(SqlType::BigInt).is_err()
+    {
+        return Ok(Ordering::Greater);
+    }
+    let types = [left, right].map(Datum::get_type);
+    let common_type = match types {
+        [SqlType::Text, other] | [other, SqlType::Text] => Some(other),
+        [left, right] => left.unify(right),
     };
-    convert(left, right).cmp(&convert(right, left))
+    let common_type = common_type.ok_or_else(|| {
+        let [left, right] = types;
+        build_error("42883", format!("cannot compare {left} with {right}"))
+    })?;
+    Ok(left.cast(common_type)?.cmp(&right.cast(common_type)?))
 }
 
 /// Calls a function or operator that other queries have too.
@@ -96,7 +95,7 @@ fn apply_operator(
                     && cast_uses_zone(value, SqlType::TimestampTz)
             })?;
         }
-        Ok::<_, ClientError>(Datum::Boolean(test(compare_values(left, right))))
+        Ok::<_, ClientError>(Datum::Boolean(test(compare_values(left, right)?)))
     };
     let call_operator =
         |symbol: &str| match (symbol.strip_prefix('!'), [left.clone(), right.clone()]) {
@@ -503,7 +502,10 @@ impl Interpreter<'_> {
         Ok(match literal {
             ast::Value::Null => Datum::Null,
             ast::Value::Boolean(boolean) => Datum::Boolean(*boolean),
-            ast::Value::Number(text, _) => Datum::from(text.as_str()).cast(SqlType::BigInt)?,
+            ast::Value::Number(text, _) => {
+                let text = Datum::from(text.as_str());
+                (text.cast(SqlType::BigInt)).or_else(|_| text.cast(SqlType::Numeric))?
+            }
             ast::Value::Placeholder(name) => {
                 let index = parse_parameter_index(name);
                 match index.and_then(|index| self.parameter_types.borrow().get(index).copied()) {

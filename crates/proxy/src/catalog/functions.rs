@@ -118,7 +118,7 @@ impl Interpreter<'_> {
                 .cloned()
                 .unwrap_or(Null),
             ("nullif", [value, other]) => {
-                if compare_values(value, other).is_eq() {
+                if !value.is_null() && !other.is_null() && compare_values(value, other)?.is_eq() {
                     Null
                 } else {
                     value.clone()

@@ -55,7 +55,7 @@ impl SqlType {
     }
 
     /// Returns the type to which both cast implicitly.
-    pub(crate) fn unify(self, other: Self) -> Option<Self> {
+    pub fn unify(self, other: Self) -> Option<Self> {
         let is_compatible = self == other
             || self.min(other) == Self::Unknown
             || self.get_datum_type() == other.get_datum_type()
