@@ -126,3 +126,13 @@ def test_appends_follow_retention_and_column_changes(owner: User) -> None:
             "aging", pd.DataFrame({"day": ["1900-01-01", "2026-01-01"], "size": [1, 2]})
         )
     assert owner.query_rows("SELECT * FROM aging") == [["2026-01-01", 2]]
+
+
+def test_state_dir_does_not_follow_the_working_directory(
+    buyer: User, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(buyer.profile.parent)
+    with tallyhouse.connect(buyer.profile.name) as connection:
+        monkeypatch.chdir(tmp_path)
+        answer = connection.query("SELECT count(*) FROM shipments", timeout=TIMEOUT_SECONDS)
+    assert (answer.rows, list(tmp_path.iterdir())) == ([(34,)], [])

@@ -61,6 +61,8 @@ impl ProfileFile {
 impl Profile {
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let file = ProfileFile::load(path)?;
+        // State files are opened on use, when the working directory may have changed.
+        let absolute_path = std::path::absolute(path).map_err(FileError::attribute_to(path))?;
         let key = read_key_file(&path.with_file_name(file.key))?;
         let namespace = file.namespace.map_or(Ok(key.identity()), |text| {
             let reason = |_| format!("namespace is \"{text}\", expected 64 hexadecimal digits");
@@ -70,7 +72,7 @@ impl Profile {
             genesis: Arc::new(read_genesis_file(&path.with_file_name(file.genesis))?),
             key,
             namespace: namespace.map_err(FileError::attribute_to(path))?,
-            state_dir: path.with_file_name(file.state_dir.unwrap_or("state".into())),
+            state_dir: absolute_path.with_file_name(file.state_dir.unwrap_or("state".into())),
             max_price: file.max_price,
         })
     }

@@ -144,7 +144,12 @@ impl Profile {
         };
         match parse_written_number(text, 3, options) {
             // Postal codes and telephone numbers would lose their leading character.
-            Ok(_) if matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [b'+', ..]) => {
+            Ok(_)
+                if matches!(
+                    text.as_bytes(),
+                    [b'0', b'0'..=b'9', ..] | [b'-', b'0', b'0'..=b'9', ..] | [b'+', ..]
+                ) =>
+            {
                 return Kind::Text;
             }
             Ok(Decimal { digits, scale }) => {

@@ -654,3 +654,12 @@ fn release_0_1_readings_are_reproduced() {
         assert_ne!(read_rows(content, &schema, &options), Ok(expected));
     }
 }
+
+#[test]
+fn codes_with_zeros_after_a_minus_sign_stay_text() {
+    let file = write_file("code,change\n-007,-0.25\n-07,-10.50\n");
+    let source = Source::from_path(file.path()).unwrap();
+    let proposal = propose_schema(&[source], &ReadOptions::default()).unwrap();
+    let types = proposal.columns.iter().map(|x| x.data_type);
+    assert_eq!(Vec::from_iter(types), [TEXT, MONEY]);
+}

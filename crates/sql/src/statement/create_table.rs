@@ -34,7 +34,7 @@ const ROLE_OPTIONS: [(&str, Role); 5] = [
 pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, Options)> {
     let start = parser.index();
     let (definitions, constraints) = parser.parse_columns()?;
-    check_no_dropped_option(parser, start)?;
+    check_no_dropped_option(parser, start, 1)?;
     let role_names = ROLE_OPTIONS.map(|(name, _)| name);
     let options = Options::parse(
         parser,
@@ -68,7 +68,9 @@ pub fn check_mutable(schema: &TableSchema, options: &Options) -> Result<bool> {
 
 /// Parses `name type [constraints] [WITH (role = 'name')]`.
 pub fn parse_added_column(parser: &mut Parser) -> Result<Column> {
+    let start = parser.index();
     let definition = parser.parse_column_def()?;
+    check_no_dropped_option(parser, start, 0)?;
     let options = Options::parse(parser, &ROLE_OPTIONS.map(|(name, _)| name))?;
     Ok(convert_columns(&[definition], &[], &options)?.remove(0))
 }
@@ -133,11 +135,14 @@ fn convert_columns(
 }
 
 /// `sqlparser` consumes these options of other dialects at the end of a column, and returns nothing.
-fn check_no_dropped_option(parser: &Parser, start: usize) -> Result<()> {
+/// The columns that begin at the token `start` are inside `column_depth` parentheses.
+fn check_no_dropped_option(parser: &Parser, start: usize, column_depth: i32) -> Result<()> {
     use Keyword::{AS, ASC, AUTO_INCREMENT, AUTOINCREMENT, DESC, IDENTITY, SRID, UPDATE};
     let (mut depth, mut previous) = (0, &Token::EOF);
-    for token in (start..parser.index()).map(|index| &parser.token_at(index).token) {
-        if let (1, Token::Word(word), Token::Comma | Token::RParen) = (depth, previous, token)
+    let tokens = (start..parser.index()).map(|index| &parser.token_at(index).token);
+    for token in tokens.chain([&Token::Comma]) {
+        if let (Token::Word(word), Token::Comma | Token::RParen) = (previous, token)
+            && depth == column_depth
             && let AS | ASC | AUTO_INCREMENT | AUTOINCREMENT | DESC | IDENTITY | SRID | UPDATE =
                 word.keyword
         {
