@@ -220,7 +220,5 @@ define_format_rules! {
         /// A member retires only after attestations of every table's noise secret, not only of those that
         /// it coordinates.
         has_complete_noise_handovers,
-        /// A change of the members moves or cancels the start of the next format.
-        has_upgrade_rescheduling,
     }
 }
