@@ -42,7 +42,7 @@ the retention refused was then covered by a saved position, so correcting it mad
 
 A digest of values changes when `ALTER TABLE` gives a field a column. A digest of texts changes with the
 delimiter, and Parquet has none. A position has both, and either may match. No row is sent before the input has
-passed both lanes' positions. Kafka resumes without a replay, so only its last saved message is compared.
+passed both lanes' positions. Kafka resumes without a replay, so its last saved message and its [source marks](source-marks.md) are compared.
 
 Python's `append` keeps no state between calls. If consecutive calls formed one stream, a daily script would have its
 shorter frame skipped without any comparison.

@@ -1,7 +1,12 @@
 //! Saves each message of a Kafka topic exactly once. Each partition is a partition of a feed, so the
 //! signed state has its offset, and no consumer group is used.
 
+mod brokers;
+mod describe;
+mod dispatcher;
+mod metadata;
 mod reader;
+mod start;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -10,13 +15,20 @@ use futures::{
     future::{try_join, try_join_all},
     stream,
 };
-use tallyhouse_client::{ClientError, Feed, FeedRecords, FeedWriter, LoadReport};
+use tallyhouse_client::{ClientError, Feed, FeedRecords, FeedWriter, LoadReport, SourceMarks};
 use tallyhouse_loader::{Loader, MessageParser, ReadOptions};
-use tokio::{sync::mpsc, task::spawn_blocking};
+use tokio::sync::mpsc;
 
-use crate::reader::{ColumnCheck, PartitionQueue, ReadEnd, TopicReader};
+use crate::{
+    brokers::Brokers,
+    dispatcher::{Dispatcher, PartitionQueue, ReadEnd},
+    metadata::MetadataClient,
+    start::find_unread_offsets,
+};
 
 const MAX_QUEUED_FLUSHES: usize = 2;
+/// So many starts in a row may lose an offset without saving a row.
+const MAX_LOST_OFFSETS: usize = 10;
 
 #[derive(Clone)]
 pub struct TopicOptions {
@@ -44,28 +56,55 @@ pub async fn consume_topic(
     options: &TopicOptions,
     read_options: &ReadOptions,
 ) -> Result<LoadReport, ClientError> {
-    let mut total = LoadReport::default();
+    let client = MetadataClient::connect(Brokers::new(options.clone(), loader.timeout)?)?;
+    let (mut total, mut previous_marks, mut lost_count) = (LoadReport::default(), None, 0);
     loop {
-        let reader = Arc::new(TopicReader::connect(options.clone(), loader.timeout)?);
-        let open =
-            loader
-                .interrupt
-                .run_until_cancelled(open_writers(loader, options, reader.clone()));
-        let (feed, writers) = open.await.ok_or_else(report_interrupt)??;
-        let (queues, saves): (Vec<_>, Vec<_>) = (writers.into_iter().enumerate())
-            .map(|(partition, writer)| {
+        let open = async {
+            let feed = loader.open_feed(&options.feed).await?;
+            let topic = client.describe_topic(previous_marks.is_some()).await?;
+            let names = Vec::from_iter(
+                (0..topic.partition_count)
+                    .map(|partition| format!("{}/{partition}", options.topic)),
+            );
+            let mut writers =
+                try_join_all(names.iter().map(|name| open_writer(&feed, name))).await?;
+            let marks = SourceMarks::open(&feed, &names, previous_marks.take()).await?;
+            let parser = MessageParser::new(&feed.table().definition, read_options)?;
+            let unread = find_unread_offsets(&client, topic, &writers, &marks, &parser).await?;
+            for (writer, offsets) in writers.iter_mut().zip(&unread) {
+                writer.skip_deleted_records(offsets.start)?;
+            }
+            Ok::<_, ClientError>((feed, topic, writers, marks, parser, unread))
+        };
+        let opened = loader.interrupt.run_until_cancelled(open).await;
+        let (feed, topic, writers, mut marks, parser, unread) =
+            opened.ok_or_else(report_interrupt)??;
+        let (queues, saves): (Vec<_>, Vec<_>) = (writers.into_iter().zip(unread).enumerate())
+            .map(|(partition, (writer, offsets))| {
                 let (sender, receiver) = mpsc::channel(MAX_QUEUED_FLUSHES);
                 (
-                    PartitionQueue::new(writer.get_position(), sender),
+                    PartitionQueue::new(offsets, sender),
                     save_partition(loader, partition, writer, receiver),
                 )
             })
             .unzip();
-        let parser = MessageParser::new(&feed.table().definition, read_options)?;
-        let (checks, requests) = mpsc::channel(1);
-        let read = spawn_blocking(move || reader.read_messages(&parser, queues, &checks));
-        let answers = answer_column_checks(loader, &feed, requests).map(Ok);
-        for report in try_join(try_join_all(saves), answers).await?.0 {
+        let dispatcher = Dispatcher {
+            client: &client,
+            topic,
+            feed: &feed,
+            parser: Arc::new(parser),
+            marks: &mut marks,
+            queues,
+        };
+        // When the dispatcher ends, also with an error, the writers save the rows that they have.
+        let dispatch = loader
+            .interrupt
+            .run_until_cancelled(dispatcher.dispatch_messages());
+        let (reports, end) = try_join(try_join_all(saves), dispatch.map(Ok)).await?;
+        if reports.iter().any(|report| report.row_count > 0) {
+            lost_count = 0;
+        }
+        for report in reports {
             total.row_count += report.row_count - report.skipped_row_count;
             total.expired_row_count += report.expired_row_count;
             total.state = total
@@ -74,52 +113,24 @@ pub async fn consume_topic(
                 .chain(report.state)
                 .max_by_key(|(height, _)| *height);
         }
-        let end = loader
-            .interrupt
-            .run_until_cancelled(read)
-            .await
-            .ok_or_else(report_interrupt)?;
-        match end.map_err(ClientError::unavailable)?? {
+        // At an interrupt, the writers omit the rows in their queues.
+        let end = end.filter(|_| !loader.interrupt.is_cancelled());
+        match end.ok_or_else(report_interrupt)?? {
             ReadEnd::Finished => return Ok(total),
-            ReadEnd::NewPartitions | ReadEnd::NewColumns => {}
+            ReadEnd::Changed => {}
+            ReadEnd::LostOffset(error) if lost_count == MAX_LOST_OFFSETS => return Err(error),
+            ReadEnd::LostOffset(_) => lost_count += 1,
         }
+        previous_marks = Some(marks);
     }
 }
 
-/// Returns when the reader has ended, or at an interrupt.
-async fn answer_column_checks(
-    loader: &Loader,
-    feed: &Feed,
-    mut requests: mpsc::Receiver<ColumnCheck>,
-) {
-    let answer_requests = async {
-        while let Some(reply) = requests.recv().await {
-            let current = feed.read_current_definition().await;
-            _ = reply.send(current.map(|x| x.schema != feed.table().definition.schema));
-        }
-    };
-    loader.interrupt.run_until_cancelled(answer_requests).await;
-}
-
-async fn open_writers(
-    loader: &Loader,
-    options: &TopicOptions,
-    reader: Arc<TopicReader>,
-) -> Result<(Feed, Vec<FeedWriter>), ClientError> {
-    let feed = loader.open_feed(&options.feed).await?;
-    let count = spawn_blocking(move || reader.count_partitions()).await;
-    let open_writer = async |partition| {
-        let mut writer = feed
-            .open_writer(Some(&format!("{}/{partition}", options.topic)))
-            .await?;
-        writer.seek_to_offset(writer.get_position())?;
-        // Another process may have read later messages. The reader checks the partition's length.
-        writer.allows_short_input = true;
-        Ok::<_, ClientError>(writer)
-    };
-    let writers =
-        try_join_all((0..count.map_err(ClientError::unavailable)??).map(open_writer)).await?;
-    Ok((feed, writers))
+async fn open_writer(feed: &Feed, partition: &str) -> Result<FeedWriter, ClientError> {
+    let mut writer = feed.open_writer(Some(partition)).await?;
+    writer.seek_to_offset(writer.get_position())?;
+    // Another process may have read later messages. The start checks the partition's length.
+    writer.allows_short_input = true;
+    Ok(writer)
 }
 
 async fn save_partition(

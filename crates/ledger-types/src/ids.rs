@@ -71,6 +71,16 @@ impl SessionId {
     /// The `expires_at_ms` of a session that lasts as long as its table. A resumable load uses it,
     /// because it derives its session from the input and not from a clock.
     pub const NEVER_EXPIRES: u64 = u64::MAX;
+
+    /// Returns the id of the session that stores a feed's source mark. Its first byte is the kind of
+    /// no lane, so it has no batches, and a change of the mark cannot invalidate a certified chunk.
+    pub fn for_source_mark(mut nonce: [u8; 16]) -> Self {
+        nonce[0] = u8::MAX;
+        Self {
+            expires_at_ms: Self::NEVER_EXPIRES,
+            nonce,
+        }
+    }
 }
 
 /// Returns the id of a session in `lane`. The first 3 bytes of the nonce name the lane, so a

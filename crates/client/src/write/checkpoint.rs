@@ -1,7 +1,7 @@
 //! A summary of a prefix of a feed's source, and the choice of each row's lane.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_ledger::{FeedPosition, LaneId};
 use tallyhouse_primitives::{Digest, codec};
 
@@ -98,7 +98,7 @@ impl PositionCipher {
         Self(LessSafeKey::new(key))
     }
 
-    pub fn encrypt_position(&self, position: &LanePosition) -> FeedPosition {
+    pub fn encrypt_position(&self, position: &impl Serialize) -> FeedPosition {
         let (mut bytes, mut encrypted) = (codec::encode(position), FeedPosition::default());
         let length = size_of_val(&encrypted.ciphertext);
         assert!(
@@ -120,7 +120,10 @@ impl PositionCipher {
         encrypted
     }
 
-    pub fn decrypt_position(&self, position: &FeedPosition) -> Result<LanePosition, ClientError> {
+    pub fn decrypt_position<T: DeserializeOwned>(
+        &self,
+        position: &FeedPosition,
+    ) -> Result<T, ClientError> {
         let mut bytes = [position.ciphertext.as_flattened(), &position.tag].concat();
         let nonce = Nonce::assume_unique_for_key([0; 12]);
         (self.0.open_in_place(nonce, Aad::empty(), &mut bytes).ok())
@@ -154,7 +157,7 @@ mod tests {
         let [cipher, other] = [1, 2].map(|byte| PositionCipher::new(Digest([byte; 32])));
         let encrypted = cipher.encrypt_position(&position);
         assert_eq!(cipher.decrypt_position(&encrypted), Ok(position));
-        assert!(other.decrypt_position(&encrypted).is_err());
+        assert!(other.decrypt_position::<LanePosition>(&encrypted).is_err());
     }
 
     #[test]

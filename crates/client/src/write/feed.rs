@@ -41,7 +41,7 @@ const MAX_WAITING_BATCHES: usize = 4;
 /// A named source of one writer's rows in one table.
 #[derive(Clone)]
 pub struct Feed {
-    encoder: Arc<TableEncoder>,
+    pub(super) encoder: Arc<TableEncoder>,
     name: String,
     buffer: Arc<Semaphore>,
     /// Saves all rows if the table has a primary key. Its lane replaces the first of [`FEED_LANES`].
@@ -118,12 +118,16 @@ impl Feed {
         self.encoder.read_current_definition().await
     }
 
+    pub(super) fn derive_secret(&self, partition: Option<&str>) -> Digest {
+        let seed = self.encoder.client.key().to_seed();
+        let input = (seed, self.table().id, &self.name, partition);
+        Digest::hash_value("tallyhouse/feed-secret/v4", &input)
+    }
+
     /// Returns a writer that expects the records of `partition` from offset 0 on. A source without
     /// partitions has `None`.
     pub async fn open_writer(&self, partition: Option<&str>) -> Result<FeedWriter, ClientError> {
-        let seed = self.encoder.client.key().to_seed();
-        let input = (seed, self.table().id, &self.name, partition);
-        let secret = Digest::hash_value("tallyhouse/feed-secret/v4", &input);
+        let secret = self.derive_secret(partition);
         let nonce = Digest::hash_value("tallyhouse/feed-session/v4", &secret);
         let mut writer = FeedWriter {
             feed: self.clone(),
@@ -152,10 +156,31 @@ impl FeedWriter {
         self.cursor.get_resume_offset()
     }
 
+    /// Returns whether `records` is only the saved record directly before [`Self::get_position`].
+    pub fn has_last_record(&self, records: &FeedRecords) -> bool {
+        match (&records.offsets[..], &records.text_hashes[..]) {
+            (&[offset], &[text_hash]) => self.cursor.has_last_record(offset, text_hash),
+            _ => false,
+        }
+    }
+
     /// Makes the input start at `offset`: 0, [`Self::get_position`], or a pinned start. It may also
     /// have the record before that offset, which is then compared with the saved one.
     pub fn seek_to_offset(&mut self, offset: u64) -> Result<(), ClientError> {
         self.confirmed = self.cursor.seek_to_offset(offset)?;
+        Ok(())
+    }
+
+    /// Returns the offset after the last saved row.
+    pub fn get_end_offset(&self) -> u64 {
+        self.cursor.get_last_checkpoint().offset
+    }
+
+    /// Declares that the source has deleted its records before `first_offset`. If that is at least
+    /// [`Self::get_end_offset`], the writer no longer expects a replay of those after its position.
+    pub fn skip_deleted_records(&mut self, first_offset: u64) -> Result<(), ClientError> {
+        let start = self.cursor.skip_deleted_records(first_offset)?;
+        self.confirmed = start.unwrap_or(self.confirmed);
         Ok(())
     }
 

@@ -94,6 +94,10 @@ impl FeedCursor {
         self.resume.offset
     }
 
+    pub fn has_last_record(&self, offset: u64, text_hash: u64) -> bool {
+        self.resume.has_last_record(offset, text_hash)
+    }
+
     /// Returns whether the source has matched all saved positions. No row is sent before that.
     pub fn is_verified(&self) -> bool {
         self.unverified.is_empty()
@@ -148,6 +152,27 @@ impl FeedCursor {
                 ))
             })?;
         self.restart_at(start, self.positions).map(|()| start)
+    }
+
+    /// Returns the checkpoint after the last saved row. The other lane may lack earlier rows.
+    pub fn get_last_checkpoint(&self) -> Checkpoint {
+        std::cmp::max_by_key(self.positions[0].end, self.positions[1].end, |x| x.offset)
+    }
+
+    /// Gives up the rows that a lagging lane lacks, if all of them are before `first_offset`.
+    /// Returns the new start in that case.
+    pub fn skip_deleted_records(
+        &mut self,
+        first_offset: u64,
+    ) -> Result<Option<Checkpoint>, ClientError> {
+        let mut start = self.get_last_checkpoint();
+        if start.offset <= self.resume.offset || start.offset > first_offset {
+            return Ok(None);
+        }
+        // With these counts, later processes find all rows before it saved.
+        start.routing.row_counts = [0, 1].map(|lane| self.count_saved_rows(lane));
+        self.resume = start;
+        self.restart_at(start, self.positions).map(|()| Some(start))
     }
 
     /// Returns whether the record at `offset` has a row that may be unsaved.
@@ -225,5 +250,86 @@ impl FeedCursor {
             lanes,
             end: self.current,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use tallyhouse_schema::{Column, DataType, Role};
+
+    use super::*;
+
+    /// Every fourth row is late.
+    fn plan_offsets(cursor: &mut FeedCursor, offsets: Range<u64>) -> PlannedRecords {
+        let schema = TableSchema::new(vec![Column::new("day", DataType::Date, Role::Time)]);
+        let days = offsets
+            .clone()
+            .map(|x| Value::Integer(if x % 4 == 3 { 10 } else { 20 }));
+        let records = FeedRecords {
+            rows: RowBatch {
+                columns: vec![days.collect()],
+            },
+            offsets: offsets.collect(),
+            ..FeedRecords::default()
+        };
+        cursor.plan_records(records, &schema.unwrap()).unwrap()
+    }
+
+    /// Resumes at `positions` with a source that has only `offsets`, and returns its unsaved rows.
+    fn resume_feed(
+        positions: [LanePosition; 2],
+        offsets: Range<u64>,
+    ) -> (Checkpoint, PlannedRecords) {
+        let mut cursor = FeedCursor::default();
+        cursor.restart_at(Checkpoint::default(), positions).unwrap();
+        let start = cursor.seek_to_offset(cursor.get_resume_offset()).unwrap();
+        let start = cursor
+            .skip_deleted_records(offsets.start)
+            .unwrap()
+            .unwrap_or(start);
+        (start, plan_offsets(&mut cursor, offsets))
+    }
+
+    fn list_unsaved_offsets(planned: &PlannedRecords) -> [Vec<u64>; 2] {
+        (planned.lanes.each_ref()).map(|rows| rows.iter().map(|x| x.end.offset - 1).collect())
+    }
+
+    /// The first lane has its rows up to offset 14, and the late one only that of offset 3.
+    fn build_interrupted_positions() -> [LanePosition; 2] {
+        let lanes = plan_offsets(&mut FeedCursor::default(), 0..16).lanes;
+        let base = Checkpoint::default();
+        [lanes[0][11].end, lanes[1][0].end].map(|end| LanePosition { base, end })
+    }
+
+    #[test]
+    fn a_feed_continues_after_the_deletion_of_all_records_between_its_lanes() {
+        let positions = build_interrupted_positions();
+        let (base, planned) = resume_feed(positions, 15..20);
+        assert_eq!(
+            list_unsaved_offsets(&planned),
+            [vec![16, 17, 18], vec![15, 19]]
+        );
+        // It is interrupted again, when either lane has saved one row.
+        for (lane, expected) in [[vec![17, 18], vec![15, 19]], [vec![16, 17, 18], vec![19]]]
+            .into_iter()
+            .enumerate()
+        {
+            let (mut positions, end) = (positions, planned.lanes[lane][0].end);
+            positions[lane] = LanePosition { base, end };
+            assert_eq!(
+                list_unsaved_offsets(&resume_feed(positions, 15 + lane as u64..20).1),
+                expected
+            );
+        }
+    }
+
+    /// An open bug: see `journal/bug-deletion-between-lanes.md`.
+    #[test]
+    #[should_panic(expected = "the input differs from what this feed has saved")]
+    fn a_feed_continues_after_the_deletion_of_some_records_between_its_lanes() {
+        let (_, planned) = resume_feed(build_interrupted_positions(), 9..17);
+        assert_eq!(list_unsaved_offsets(&planned), [vec![16], vec![11, 15]]);
     }
 }

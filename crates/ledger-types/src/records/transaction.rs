@@ -8,8 +8,8 @@ use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed, codec
 use tallyhouse_schema::{ColumnChange, DayRange, TableSchema, Value};
 
 use crate::{
-    Certificate, DictionaryUsage, FingerprintPage, MembershipAction, NoiseCommitment, Replication,
-    ReservationOverlap, SessionId, TableId, TableName,
+    Certificate, DictionaryUsage, FeedLink, FingerprintPage, MembershipAction, NoiseCommitment,
+    Replication, ReservationOverlap, SessionId, TableId, TableName,
 };
 
 pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
@@ -250,6 +250,14 @@ pub enum Operation {
         #[serde(serialize_with = "Extension::<4>::serialize_variant")]
         table: TableId,
         owner: Identity,
+    },
+    /// Replaces the position of the signer's session [`SessionId::for_source_mark`], if that has the
+    /// tag which `link` continues. Needs INSERT.
+    SaveSourceMark {
+        #[serde(serialize_with = "Extension::<5>::serialize_variant")]
+        table: TableId,
+        nonce: [u8; 16],
+        link: Box<FeedLink>,
     },
 }
 

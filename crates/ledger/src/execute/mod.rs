@@ -27,6 +27,7 @@ mod retention;
 mod runs;
 mod selection;
 mod session_cleanup;
+mod source_marks;
 pub(crate) mod state_memory;
 mod statement_order;
 mod table_recovery;

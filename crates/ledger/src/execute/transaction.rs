@@ -239,6 +239,11 @@ impl Executor {
                 page_index,
                 ref page,
             } => self.publish_fingerprints(table, (signer, nonce), page_index, page),
+            Operation::SaveSourceMark {
+                table,
+                nonce,
+                ref link,
+            } => self.save_source_mark(signer, table, nonce, link),
             Operation::ReserveRows(request) => self.reserve_rows(signer, request),
             Operation::SetReplication {
                 table,

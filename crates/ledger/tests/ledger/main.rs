@@ -26,6 +26,7 @@ mod rejections;
 mod retention;
 mod run_indexes;
 mod runs;
+mod source_marks;
 mod state_memory;
 mod transactions;
 mod upgrades;

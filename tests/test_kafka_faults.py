@@ -1,0 +1,287 @@
+"""`consume` while topics are replaced, offsets are deleted, and brokers fail."""
+
+import json
+import signal
+import socket
+import subprocess
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+from confluent_kafka import Producer
+
+from kafka_mock import FIND_COORDINATOR_API, MockCluster, run_mock_cluster
+from known_issues import check_promise, mark_open_bug
+from network import TIMEOUT_SECONDS, User, wait_until
+
+GROUP_AUTHORIZATION_FAILED = 30
+
+
+class Topic:
+    """A topic of a mock cluster, and the table of the same name."""
+
+    def __init__(self, owner: User, cluster: MockCluster, name: str, partition_count: int = 1):
+        self.owner, self.cluster, self.name = owner, cluster, name
+        self.brokers = cluster.brokers
+        self.flags: list[str] = []
+        cluster.create_topic(name, partition_count)
+        owner.run_sql(f"CREATE TABLE IF NOT EXISTS {name} (n INT)")
+
+    def send_numbers(
+        self, numbers: Iterable[int | None], partition: int = 0, *, has_marker: bool = False
+    ) -> None:
+        """`None` is a tombstone. The marker of a transaction takes the offset after `numbers`."""
+        properties = {"transactional.id": self.name} if has_marker else {}
+        producer = Producer({"bootstrap.servers": self.brokers, "log_level": 0, **properties})
+        if has_marker:
+            # The mock writes its markers without a checksum.
+            path = self.owner.profile.with_name(f"{self.name}.properties")
+            path.write_text("check.crcs=false\n")
+            self.flags = [f"--kafka-config={path}"]
+            producer.init_transactions(TIMEOUT_SECONDS)
+            producer.begin_transaction()
+        for n in numbers:
+            value = None if n is None else json.dumps({"n": n})
+            producer.produce(self.name, value, key="key", partition=partition)
+        assert producer.flush(TIMEOUT_SECONDS) == 0
+        if has_marker:
+            producer.commit_transaction(TIMEOUT_SECONDS)
+
+    def list_arguments(self) -> list[str]:
+        return ["consume", f"--brokers={self.brokers}", *self.flags, self.name, self.name]
+
+    def consume_messages(self, *flags: str, expected_code: int = 0) -> str:
+        arguments = (*self.list_arguments(), "--until-end", *flags)
+        return self.owner.run_command(*arguments, expected_code=expected_code).stderr
+
+    @contextmanager
+    def run_consumer(self, *flags: str) -> Iterator[subprocess.Popen[str]]:
+        with self.owner.start_command(*self.list_arguments(), *flags) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+    def read_numbers(self) -> list[int]:
+        return [n for [n] in self.owner.query_rows(f"SELECT n FROM {self.name} ORDER BY n")]
+
+
+@pytest.fixture
+def cluster() -> Iterator[MockCluster]:
+    with run_mock_cluster() as running_cluster:
+        yield running_cluster
+
+
+def test_topic_recreated_under_a_consumer_is_an_error(owner: User, cluster: MockCluster) -> None:
+    topic = Topic(owner, cluster, "recreated")
+    topic.send_numbers(range(5))
+    with topic.run_consumer() as process:
+        wait_until(lambda: len(topic.read_numbers()) == 5)
+        process.send_signal(signal.SIGSTOP)
+        cluster.call_function("topic_delete", topic.name)
+        cluster.create_topic(topic.name)
+        topic.send_numbers(range(100, 108))
+        process.send_signal(signal.SIGCONT)
+        wait_until(lambda: process.poll() is not None or len(topic.read_numbers()) > 5)
+        assert topic.read_numbers() == [*range(5)]
+        assert "was replaced" in process.communicate()[1]
+    topic.consume_messages("--feed=second")
+    assert topic.read_numbers() == [*range(5), *range(100, 108)]
+
+
+@pytest.mark.parametrize(
+    ("kind", "has_ids"),
+    [("equal", True), ("deleted", True), ("row", False), ("tombstone", False), ("marker", False)],
+)
+def test_replaced_topic_is_refused_before_any_row(
+    owner: User, cluster: MockCluster, kind: str, has_ids: bool
+) -> None:
+    """`kind` is what the new topic has at the last saved offset."""
+    with run_mock_cluster(broker_count=2) as other_cluster:
+        if not has_ids:
+            cluster.disable_topic_ids()
+            other_cluster.disable_topic_ids()
+        old, new = (Topic(owner, x, f"replaced_{kind}", 2) for x in (cluster, other_cluster))
+        old.send_numbers([0, 1])
+        old.consume_messages()
+        for partition in range(2):
+            other_cluster.call_function("partition_set_leader", new.name, partition, partition + 1)
+        last_numbers: dict[str, list[int | None]] = {
+            "equal": [1],
+            "tombstone": [None],
+            "marker": [],
+        }
+        new.send_numbers([100, *last_numbers.get(kind, [101])], has_marker=kind == "marker")
+        new.send_numbers([102])
+        new.send_numbers([200], partition=1)
+        if kind == "deleted":
+            other_cluster.delete_records(new.name, 0, 2)
+        other_cluster.call_function("broker_set_rtt", 1, 300)
+        assert "--feed" in new.consume_messages(expected_code=2)
+    old.send_numbers([2], partition=1)
+    old.consume_messages()
+    assert old.read_numbers() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("numbers", [[], [0]])
+def test_deletion_in_a_partition_without_rows_is_an_error(
+    owner: User, cluster: MockCluster, numbers: list[int]
+) -> None:
+    topic = Topic(owner, cluster, f"unread_{len(numbers)}", 2)
+    topic.send_numbers(numbers)
+    # A deletion before the feed's first run is no error, in that run or the next.
+    topic.send_numbers([50], partition=1)
+    cluster.delete_records(topic.name, 1, 1)
+    for _ in range(2):
+        topic.consume_messages()
+    for n in (100, 101):
+        topic.send_numbers([n], partition=1)
+    cluster.delete_records(topic.name, 1, 2)
+    message = "partition 1 starts at offset 2, but this feed has only reached 1"
+    assert message in topic.consume_messages(expected_code=2)
+    topic.consume_messages("--allow-deleted-messages")
+    assert topic.read_numbers() == [*numbers, 101]
+
+
+def test_offsets_without_rows_count_as_read(owner: User, cluster: MockCluster) -> None:
+    topic = Topic(owner, cluster, "rowless", 3)
+    topic.send_numbers([0], has_marker=True)
+    topic.send_numbers([1], partition=1)
+    topic.consume_messages()
+    for partition in (1, 2):
+        topic.send_numbers([None], partition)
+    topic.consume_messages()
+    for partition, end_offset in enumerate([2, 2, 1]):
+        cluster.delete_records(topic.name, partition, end_offset)
+        topic.send_numbers([100 + partition], partition)
+    topic.consume_messages()
+    assert topic.read_numbers() == [0, 1, 100, 101, 102]
+
+
+@pytest.mark.parametrize("is_allowed", [False, True])
+def test_deletion_under_a_consumer_needs_the_flag(
+    owner: User, cluster: MockCluster, is_allowed: bool
+) -> None:
+    topic = Topic(owner, cluster, f"lagging_{int(is_allowed)}")
+    topic.send_numbers([0])
+    with topic.run_consumer(*["--allow-deleted-messages"] * is_allowed) as process:
+        wait_until(lambda: topic.read_numbers() == [0])
+        process.send_signal(signal.SIGSTOP)
+        # The broker would answer a pending fetch with the next message.
+        cluster.call_function("broker_set_down", 1)
+        cluster.call_function("broker_set_up", 1)
+        for n in (1, 2):
+            topic.send_numbers([n])
+        cluster.delete_records(topic.name, 0, 2)
+        process.send_signal(signal.SIGCONT)
+        wait_until(lambda: process.poll() is not None or len(topic.read_numbers()) > 1)
+        assert topic.read_numbers() == ([0, 2] if is_allowed else [0])
+        assert is_allowed or "--allow-deleted-messages" in process.communicate()[1]
+
+
+def test_properties_cannot_change_the_source(
+    owner: User, cluster: MockCluster, tmp_path: Path
+) -> None:
+    topic, path = Topic(owner, cluster, "configured"), tmp_path / "kafka.properties"
+    topic.send_numbers([1])
+    path.write_text("topic.auto.offset.reset=earliest\n")
+    assert 'expected "error"' in topic.consume_messages(f"--kafka-config={path}", expected_code=2)
+    with run_mock_cluster() as other_cluster:
+        Topic(owner, other_cluster, topic.name).send_numbers([100])
+        for name in ("bootstrap.servers", "metadata.broker.list"):
+            path.write_text(f"{name}={other_cluster.brokers}\n")
+            topic.consume_messages(f"--kafka-config={path}")
+    assert topic.read_numbers() == [1]
+
+
+def test_damaged_message_is_not_saved(owner: User, cluster: MockCluster) -> None:
+    topic = Topic(owner, cluster, "damaged")
+    topic.send_numbers([1111])
+
+    def forward_bytes(source: socket.socket, destination: socket.socket) -> None:
+        with source, suppress(OSError):
+            while data := source.recv(1 << 20):
+                destination.sendall(data.replace(b'{"n": 1111}', b'{"n": 9111}'))
+
+    def relay_connections(listener: socket.socket) -> None:
+        host, port = cluster.brokers.split(":")
+        with suppress(OSError):
+            while True:
+                pair = listener.accept()[0], socket.create_connection((host, int(port)))
+                for sockets in (pair, pair[::-1]):
+                    threading.Thread(target=forward_bytes, args=sockets, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=relay_connections, args=(listener,), daemon=True).start()
+        host, port = listener.getsockname()
+        cluster.advertise_address(1, host, port)
+        topic.brokers = f"{host}:{port}"
+        assert "BadMessage" in topic.consume_messages(expected_code=4)
+    assert topic.read_numbers() == []
+
+
+def test_no_consumer_group_is_needed(owner: User, cluster: MockCluster) -> None:
+    topic = Topic(owner, cluster, "ungrouped")
+    topic.send_numbers([1])
+    cluster.fail_requests(FIND_COORDINATOR_API, GROUP_AUTHORIZATION_FAILED, 10_000)
+    topic.consume_messages()
+    assert topic.read_numbers() == [1]
+
+
+def test_until_end_exits_while_a_producer_writes(owner: User, cluster: MockCluster) -> None:
+    topic = Topic(owner, cluster, "live")
+    topic.send_numbers([0])
+    producer = Producer({"bootstrap.servers": cluster.brokers, "linger.ms": 0})
+    # The mock never holds a fetch while it has messages, and this makes each fetch find some.
+    cluster.call_function("broker_set_rtt", 1, 200)
+    with topic.run_consumer("--until-end") as process:
+
+        def has_exited() -> bool:
+            producer.produce(topic.name, None, partition=0)
+            return process.poll() is not None
+
+        wait_until(has_exited)
+        assert process.returncode == 0
+    assert topic.read_numbers() == [0]
+
+
+def test_consumer_outlasts_a_silent_broker(owner: User, tmp_path: Path) -> None:
+    path = tmp_path / "kafka.properties"
+    path.write_text("socket.timeout.ms=5000\n")
+    with run_mock_cluster(broker_count=3) as cluster:
+        topic = Topic(owner, cluster, "failover")
+        addresses = cluster.brokers.split(",")
+        cluster.call_function("partition_set_leader", topic.name, 0, 1)
+        cluster.call_function("coordinator_set", "group", "tallyhouse", 1)
+        topic.brokers = addresses[0]
+        topic.send_numbers([0])
+        with topic.run_consumer(f"--kafka-config={path}") as process:
+            wait_until(lambda: topic.read_numbers() == [0])
+            cluster.call_function("broker_set_rtt", 1, 3_600_000)
+            cluster.call_function("partition_set_leader", topic.name, 0, 2)
+            topic.brokers = addresses[1]
+            topic.send_numbers([1])
+            wait_until(lambda: process.poll() is not None or len(topic.read_numbers()) > 1)
+            assert process.poll() is None
+
+
+@mark_open_bug("upsert-across-partitions")
+def test_upsert_keeps_the_last_row_of_a_key_that_changes_its_partition(
+    owner: User, cluster: MockCluster
+) -> None:
+    owner.run_sql("""CREATE TABLE moved (id INT PRIMARY KEY, n INT, firm VARCHAR)
+        WITH (mutable = true, writer_column = 'firm')""")
+    topic, producer = (
+        Topic(owner, cluster, "moved", 2),
+        Producer({"bootstrap.servers": cluster.brokers}),
+    )
+    # Whichever partition is saved last has the older row of one key.
+    for n in (1, 2):
+        for key in range(2):
+            value = json.dumps({"id": key, "n": n})
+            producer.produce(topic.name, value, partition=(key + n) % 2, timestamp=n)
+        assert producer.flush(TIMEOUT_SECONDS) == 0
+    topic.consume_messages("--upsert")
+    check_promise(topic.read_numbers() == [2, 2], "a key has its older row")
