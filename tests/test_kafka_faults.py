@@ -267,6 +267,16 @@ def test_consumer_outlasts_a_silent_broker(owner: User, tmp_path: Path) -> None:
             assert process.poll() is None
 
 
+def test_duplicate_key_is_named_by_its_offset(owner: User, cluster: MockCluster) -> None:
+    owner.run_sql("""CREATE TABLE repeated (n INT PRIMARY KEY, firm VARCHAR)
+        WITH (mutable = true, writer_column = 'firm')""")
+    topic = Topic(owner, cluster, "repeated")
+    topic.send_numbers([10, None, 11, 12, 11, 13])
+    assert "(offset 4): duplicate key" in topic.consume_messages(expected_code=2)
+    topic.consume_messages("--skip-messages=0:4")
+    assert topic.read_numbers() == [10, 11, 12, 13]
+
+
 @mark_open_bug("upsert-across-partitions")
 def test_upsert_keeps_the_last_row_of_a_key_that_changes_its_partition(
     owner: User, cluster: MockCluster

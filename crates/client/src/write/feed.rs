@@ -71,6 +71,10 @@ pub struct FeedWriter {
     pub allows_short_input: bool,
 }
 
+fn describe_offset(offset: u64) -> String {
+    format!("row {} (offset {offset})", offset + 1)
+}
+
 impl Feed {
     /// Opens the feed `name` of `table`. A write fails if the network saves nothing for `timeout`.
     pub async fn open(
@@ -296,8 +300,16 @@ impl FeedWriter {
         while self.cursor.is_verified() && self.outcomes.len() < self.unconfirmed.len() {
             if let Some(keyed) = self.feed.keyed.clone() {
                 let write = self.build_keyed_write();
-                self.outcomes
-                    .push_back(async move { keyed.run_write(write).await.into_outcomes() }.boxed());
+                let rows = &self.unconfirmed[self.outcomes.len()].lanes[0];
+                let offsets = Vec::from_iter(rows.iter().map(|x| x.end.offset - 1));
+                let outcomes = async move {
+                    let mut write = keyed.run_write(write).await;
+                    if let Some((row, error)) = write.find_duplicate_row() {
+                        error.message = format!("{}: {error}", describe_offset(offsets[row]));
+                    }
+                    write.into_outcomes()
+                };
+                self.outcomes.push_back(outcomes.boxed());
                 continue;
             }
             // A position covers the earlier rows of both lanes, so none is sent unless all are valid.
@@ -403,8 +415,8 @@ impl FeedWriter {
         let offset = records.offsets[indexes[row]];
         records.truncate(indexes[row]);
         Err(ClientError::invalid(format!(
-            "row {} (offset {offset}): {cause}; correct or skip it",
-            offset + 1
+            "{}: {cause}; correct or skip it",
+            describe_offset(offset)
         )))
     }
 

@@ -137,6 +137,13 @@ impl KeyedWrite {
         Ok((self.report, self.receipts))
     }
 
+    /// Returns the index of the row whose key exists, and its error, if that ended the write.
+    pub fn find_duplicate_row(&mut self) -> Option<(usize, &mut ClientError)> {
+        let error =
+            (self.error.as_mut()).filter(|x| x.sqlstate == rows::UNIQUE_VIOLATION_SQLSTATE)?;
+        (self.atomicity == Atomicity::Row).then_some((self.report.row_count as usize, error))
+    }
+
     pub fn into_outcomes(self) -> Vec<BatchOutcome> {
         let failure = self.error.map(|cause| BatchFailure {
             cause,
