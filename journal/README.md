@@ -90,6 +90,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Setup H with streamed answers and indexes over runs](setup-h.md)
 - [Setup L: 2 billion rows on 1,200 cores](setup-l.md)
 - [Setup M: sixty machines with 500 million rows](setup-m.md)
+- [Source marks](source-marks.md)
 - [Windows over views without dates, and setup R](views-without-dates.md)
 - [The SQL planner](sql-planner.md)
 - [Storage and repair with many segments](storage-growth.md)
