@@ -5,14 +5,16 @@ is an expected failure.
 """
 
 import shutil
+import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from network import TIMEOUT_SECONDS, Network, User, run_command, run_network
+from network import TIMEOUT_SECONDS, Network, Result, User, run_command, run_network
 
 
 class BrokenPromiseError(Exception):
@@ -41,6 +43,23 @@ def poll_condition(condition: Callable[[], bool], timeout_seconds: float) -> boo
 
 
 @contextmanager
+def repeat_in_background(action: Callable[[], object], interval_seconds: float) -> Iterator[None]:
+    stop_event = threading.Event()
+
+    def repeat_action() -> None:
+        while not stop_event.wait(interval_seconds):
+            action()
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(repeat_action)
+        try:
+            yield
+        finally:
+            stop_event.set()
+            future.result()
+
+
+@contextmanager
 def run_small_network(parent_directory: Path, *flags: str) -> Iterator[Network]:
     directory = parent_directory / "network"
     size_flags = "--small-geometry", "--nodes-per-cluster=1", "--threads-per-node=1"
@@ -59,6 +78,20 @@ def create_user(network: Network, name: str, key_name: str | None = None) -> Use
         f'namespace = "{network.owner.get_identity()}"\nstate_dir = "{name}-state"\n'
     )
     return User(profile)
+
+
+def attempt_command(user: User, *arguments: object, timeout_seconds: int) -> Result:
+    """Run a command that may fail. Exit code 4 includes the expiry of `timeout_seconds`."""
+    with user.start_command(*arguments, "--timeout", timeout_seconds) as process:
+        output, error = process.communicate()
+    return Result(process.args, process.returncode, output, error)
+
+
+def check_completion(user: User, *arguments: object, timeout_seconds: int) -> None:
+    """Promise that a valid command succeeds. Only unavailability is an expected failure."""
+    result = attempt_command(user, *arguments, timeout_seconds=timeout_seconds)
+    assert result.returncode in (0, 4), result.stderr
+    check_promise(result.returncode == 0, result.stderr)
 
 
 def is_query_allowed(user: User, sql: str, denial: str) -> bool:

@@ -1,0 +1,114 @@
+"""Open bugs of large queries and writes, which the small geometry does not show."""
+
+import itertools
+import random
+import re
+import shutil
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from known_issues import (
+    attempt_command,
+    check_completion,
+    check_promise,
+    mark_open_bug,
+    repeat_in_background,
+)
+from network import TIMEOUT_SECONDS, Network, User, run_network, wait_until
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    directory = tmp_path_factory.mktemp("memory") / "network"
+    flags = "--nodes-per-cluster=1", "--threads-per-node=1", "--memory-budget-mib=512"
+    with run_network(directory, *flags) as running_network:
+        yield running_network
+    shutil.rmtree(directory)
+
+
+def load_lines(owner: User, path: Path, lines: list[str]) -> str:
+    """Load `lines` into the table that is named like `path`, and return the command's messages."""
+    path.write_text("\n".join(lines))
+    return owner.run_command("load", "--timeout", TIMEOUT_SECONDS, path.stem, path).stderr
+
+
+def check_query_fits_in_memory(user: User, sql: str) -> None:
+    result = attempt_command(user, "sql", sql, timeout_seconds=TIMEOUT_SECONDS)
+    check_promise("memory_budget_mib" not in result.stderr, result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+@mark_open_bug("deleted-keys-refuse-select")
+def test_rows_that_remain_after_a_large_delete_can_be_read(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("""
+        CREATE TABLE pruned (id BIGINT, amount INTEGER, firm VARCHAR)
+            WITH (writer_column = 'firm', mutable = true);
+        INSERT INTO pruned (id, amount) VALUES (0, 0)""")
+    lines = ["id,amount", *(f"{index},{index % 1000}" for index in range(1, 300_000))]
+    messages = load_lines(owner, tmp_path / "pruned.csv", lines)
+    [load_id] = re.findall(r"load_id\W+([0-9a-f]+)", messages)
+    owner.run_sql(f"DELETE FROM pruned WITH (load_id = '{load_id}')")
+    assert owner.query_rows("SELECT count(*) FROM pruned") == [[1]]
+    check_query_fits_in_memory(owner, "SELECT * FROM pruned")
+
+
+@mark_open_bug("noise-refuses-small-results")
+def test_default_grant_answers_twelve_sums_of_1500_groups(network: Network, tmp_path: Path) -> None:
+    owner, measures = network.owner, [f"m{index}" for index in range(12)]
+    owner.run_sql(f"""
+        CREATE TABLE lanes (lane INTEGER, {", ".join(f"{name} INTEGER" for name in measures)})
+            WITH (dimensions = 'lane', measures = '{", ".join(measures)}');
+        GRANT AGGREGATE ON lanes TO '{network.buyer.get_identity()}'""")
+    for name, *_ in owner.query_rows("SHOW VIEWS ON lanes"):
+        owner.run_sql(f"DROP INDEX {name}")
+    generator, lines = random.Random(1), [",".join(["lane", *measures])]
+    for index in range(20 * 1_500):
+        values = index % 1_500, *(generator.randrange(1_000) for _ in measures)
+        lines.append(",".join(map(str, values)))
+    load_lines(owner, tmp_path / "lanes.csv", lines)
+    sums = ", ".join(f"sum({name})" for name in measures)
+    check_query_fits_in_memory(network.buyer, f"SELECT lane, {sums} FROM lanes GROUP BY 1")
+
+
+@mark_open_bug("upsert-stream-starves-upsert", is_deterministic=False)
+def test_large_upsert_succeeds_beside_its_writers_stream(owner: User) -> None:
+    owner.run_sql("""
+        CREATE TABLE keyed (id BIGINT PRIMARY KEY, amount INTEGER, firm VARCHAR)
+            WITH (writer_column = 'firm', mutable = true)""")
+    lines = itertools.chain(["id,amount"], (f"0,{amount}" for amount in itertools.count()))
+    flags = "--upsert", "--timeout", TIMEOUT_SECONDS
+    with owner.start_command("load", *flags, "keyed", "-") as stream:
+        try:
+            with repeat_in_background(
+                lambda: print(next(lines), file=stream.stdin, flush=True), 0.02
+            ):
+                wait_until(lambda: owner.query_rows("SELECT count(*) FROM keyed") == [[1]])
+                for amount in range(4):
+                    rows = ",".join(f"({key},{amount})" for key in range(1, 10_000))
+                    sql = f"""INSERT INTO keyed (id, amount) VALUES {rows}
+                        ON CONFLICT (id) DO UPDATE SET amount = excluded.amount"""
+                    check_completion(owner, "sql", sql, timeout_seconds=15)
+        finally:
+            stream.kill()
+
+
+@mark_open_bug("loads-starve-mutations", is_deterministic=False)
+def test_update_succeeds_while_other_tables_are_loaded(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("""
+        CREATE TABLE rates (usd INTEGER, firm VARCHAR)
+            WITH (writer_column = 'firm', mutable = true);
+        INSERT INTO rates (usd) VALUES (1)""")
+    generator, path = random.Random(1), tmp_path / "rows.csv"
+    lines = "".join(f"{generator.getrandbits(62)}\n" for _ in range(100_000))
+    path.write_text("a\n" + lines * 40)
+    tables = [f"loaded_{index}" for index in range(6)]
+    owner.run_sql(";".join(f"CREATE TABLE {table} (a BIGINT)" for table in tables))
+    with ExitStack() as stack:
+        for table in tables:
+            load = owner.start_command("load", "--timeout", TIMEOUT_SECONDS, table, path)
+            stack.callback(stack.enter_context(load).kill)
+        wait_until(lambda: owner.query_rows(f"SELECT count(*) FROM {tables[0]}") != [[0]])
+        check_completion(owner, "sql", "UPDATE rates SET usd = 2", timeout_seconds=10)

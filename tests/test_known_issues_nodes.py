@@ -1,0 +1,185 @@
+"""Open bugs of starting, stopping, recovering and expelling nodes."""
+
+import json
+import re
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from known_issues import (
+    attempt_command,
+    check_completion,
+    check_promise,
+    mark_open_bug,
+    poll_condition,
+    run_small_network,
+)
+from network import EXECUTABLE, TIMEOUT_SECONDS, Network, run_command, wait_until
+from test_cluster_management import (
+    find_free_addresses,
+    read_statuses,
+    replace_setting,
+    run_operation,
+)
+from test_known_issues_disk_limits import is_retired
+from test_known_issues_payment import (
+    SETTLEMENT_SECONDS,
+    count_settled_answers,
+    create_table,
+    find_account_file,
+)
+from test_operations import read_status
+from validators import create_validators
+
+# Above the default max_header_age_ms.
+HEADER_EXPIRY_SECONDS = 12
+
+
+@contextmanager
+def run_node(directory: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """Run the node of `directory` without `localnet`."""
+    command = [str(EXECUTABLE), "node", "--config", str(directory / "node.toml")]
+    with (
+        (directory / "node.log").open("wb") as log_file,
+        subprocess.Popen(command, stdout=log_file, stderr=log_file) as process,
+    ):
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def rotate_validator_key(network: Network, cluster: int) -> None:
+    operator, directory = network.get_operator(cluster), network.directory / f"nodes/{cluster}.0"
+    operator_key, node_key = directory / "new-operator.key", directory / "new.key"
+    for key in (operator_key, node_key):
+        run_command("keygen", "--output", key)
+    run_operation(operator, "cluster", "rotate-operator", operator_key)
+    replace_setting(operator.profile, "key", str(operator_key))
+    run_operation(operator, "cluster", "rotate-node", f"{cluster}.0", node_key)
+    network.kill_clusters([cluster])
+    replace_setting(directory / "node.toml", "key", node_key.name)
+    network.start_nodes()
+
+
+def has_sigterm_handler(pid: int) -> bool:
+    [mask] = re.findall(r"SigCgt:\s+(\w+)", Path(f"/proc/{pid}/status").read_text())
+    return bool(int(mask, 16) >> (signal.SIGTERM - 1) & 1)
+
+
+@mark_open_bug("starting-node-ignores-sigterm")
+def test_sigterm_stops_a_node_that_searches_for_its_network(tmp_path: Path) -> None:
+    with create_validators(tmp_path) as network:
+        run_command("keygen", "--output", network.get_node_path(0, "added.key"))
+        replace_setting(network.get_node_path(0, "node.toml"), "key", "added.key")
+        network.start_nodes([0])
+        process = network.processes[0]
+        wait_until(lambda: process.poll() is not None or has_sigterm_handler(process.pid))
+        assert process.returncode is None, network.read_log(0)
+        process.terminate()
+        poll_condition(lambda: process.poll() is not None, 10)
+        check_promise(process.returncode == 0, f"the exit code is {process.returncode}")
+
+
+@mark_open_bug("localnet-omits-added-node")
+def test_localnet_down_stops_a_node_that_an_operator_added(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        directory, address = network.directory / "nodes/0.1", next(find_free_addresses(network))
+        directory.mkdir()
+        run_command("keygen", "--output", key := directory / "node.key")
+        config = (network.directory / "nodes/0.0/node.toml").read_text()
+        (directory / "node.toml").write_text(re.sub(r"\w+_listen = .*", "", config))
+        replace_setting(directory / "node.toml", "listen", address)
+        run_operation(network.get_operator(0), "cluster", "add-node", key, address)
+        with run_node(directory) as process:
+            wait_until(
+                lambda: process.poll() is not None or read_statuses(network)["0.1"] == "active"
+            )
+            assert process.poll() is None
+            run_command("localnet", "down", "--dir", network.directory)
+            check_promise(process.poll() is not None, "node 0.1 is still running")
+
+
+@mark_open_bug("damaged-directory-is-foreign")
+def test_node_accepts_its_directory_without_intact_owner_and_membership(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        directory = network.directory / "nodes/1.0"
+        rotate_validator_key(network, 0)
+        network.kill_clusters([1])
+        # Blocks are stored asynchronously, so a kill can precede the first one of the new log.
+        for index in range(3):
+            # Without these logs, the first stored block is of a later epoch than the genesis.
+            paths = list(directory.glob("data/chain/*.log-v1"))
+            network.start_nodes()
+            network.owner.run_sql(f"CREATE TABLE t{index} (id INTEGER)")
+            network.kill_clusters([1])
+            paths += [
+                *directory.glob("data/**/owner.v1"),
+                *directory.glob("data/chain/membership-*"),
+            ]
+            for path in filter(Path.exists, paths):
+                path.write_bytes(bytes(path.stat().st_size))
+            with run_node(directory) as process:
+                wait_until(
+                    lambda: process.poll() is not None or read_status(network).returncode == 0
+                )
+                log = (directory / "node.log").read_text()
+                check_promise("belongs to another network" not in log, log)
+                assert process.poll() is None, log
+
+
+@mark_open_bug("wiped-validator-cannot-rejoin-stopped-chain")
+def test_wiped_validator_restores_the_quorum_after_key_rotations(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        for cluster in (0, 1):
+            rotate_validator_key(network, cluster)
+        network.kill_clusters([2, 3])
+        directory = network.directory / "nodes/2.0"
+        shutil.rmtree(directory / "data")
+        time.sleep(HEADER_EXPIRY_SECONDS)
+        with run_node(directory):
+            check_completion(network.owner, "sql", "CREATE TABLE t (id INT)", timeout_seconds=20)
+
+
+@mark_open_bug("include-index-in-format-3")
+def test_index_with_include_is_refused_in_format_3(tmp_path: Path) -> None:
+    with create_validators(tmp_path) as network:
+        path = network.directory / "genesis.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 3}))
+        network.environments = {x: {"TALLYHOUSE_TEST_FORMAT": "3"} for x in network.clusters}
+        network.start_nodes(network.clusters)
+        owner = network.owner
+        wait_until(lambda: "runs format 3" in owner.start_command("status").communicate()[0])
+        network.owner.run_sql("""CREATE TABLE t (k VARCHAR, a INTEGER, b INTEGER)
+            WITH (dimensions = 'k', measures = 'a, b')""")
+        sql = "CREATE INDEX t_k ON t (k) INCLUDE (b)"
+        result = attempt_command(network.owner, "sql", sql, timeout_seconds=TIMEOUT_SECONDS)
+        assert result.returncode in (0, 2), result.stderr
+        check_promise(result.returncode == 2, "format 3 accepted the index")
+
+
+@mark_open_bug("expelled-coordinator-drops-vouchers", is_deterministic=False)
+def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
+    with run_small_network(tmp_path, "--clusters=5") as network:
+        create_table(network, "t", "price = 10")
+        query = "SELECT sum(weight) FROM t;"
+        network.buyer.run_sql(query)
+        cluster, _ = find_account_file(network, network.buyer)
+        first, second, third, last = (network.get_operator(x) for x in range(5) if x != cluster)
+        proposal_id = run_operation(first, "network", "propose", "expel", cluster).stdout.strip()
+        for operator in (second, third):
+            run_operation(operator, "network", "approve", proposal_id)
+        # The expulsion must follow the last answers before the next periodic settlement.
+        network.buyer.run_sql(query)
+        poll_condition(lambda: count_settled_answers(network, "t") >= 2, SETTLEMENT_SECONDS)
+        network.buyer.run_sql(query * 5)
+        run_operation(last, "network", "approve", proposal_id)
+        wait_until(lambda: is_retired(network, cluster))
+        network.buyer.run_sql(query)
+        poll_condition(lambda: count_settled_answers(network, "t") >= 8, SETTLEMENT_SECONDS)
+        settled_count = count_settled_answers(network, "t")
+        check_promise(settled_count >= 8, f"{settled_count} of 8 returned answers are settled")
