@@ -1,6 +1,10 @@
 //! `ALTER TABLE`.
 
-use tallyhouse_ledger::{Header, Operation, Rejection, Table};
+use tallyhouse_ledger::{
+    Header, Operation, Rejection, Retention, StateQuery, StateReader, Table, WriterRows,
+};
+use tallyhouse_primitives::Identity;
+use tallyhouse_schema::CohortId;
 use tallyhouse_sql::{ColumnChanges, LifetimeOptions, ReplicationOptions, TableName};
 use tokio::time::Instant;
 
@@ -37,18 +41,71 @@ pub(super) fn build_lifetime_operations(
     Ok(operations)
 }
 
-/// Returns a notice if `table` has rows that `retention_days` does not cover.
-fn describe_earlier_rows(table: &Table, retention_days: u16) -> Option<String> {
-    let is_shorter = (table.head.get_retention_days()).is_none_or(|days| retention_days < days);
-    (is_shorter && table.head.row_count > 0).then(|| {
-        format!(
-            "the retention covers only later rows; the {} earlier ones get it once each of their writers has run ALTER TABLE {} CONSENT TO (retention_days = {retention_days})",
-            table.head.row_count, table.definition.name.name
-        )
-    })
+/// Returns the numbers of live rows in cohorts with a retention above `retention_days`: those whose
+/// cohort awaits a consent, and those whose cohort has all consents.
+fn count_earlier_rows(
+    retention: &Retention,
+    writers: &[((CohortId, Identity), WriterRows)],
+    retention_days: u16,
+) -> (u64, u64) {
+    let is_longer = |days: Option<u16>| days.is_none_or(|days| days > retention_days);
+    let (mut pending_count, mut consented_count) = (0, 0);
+    for (id, _) in (retention.cohorts.iter()).filter(|(_, x)| is_longer(x.retention_days)) {
+        let mut rows = (writers.iter()).filter_map(|((x, _), rows)| (x == id).then_some(rows));
+        let row_count: u64 = rows.clone().map(WriterRows::count_rows).sum();
+        match rows.any(|x| is_longer(x.consented_days)) {
+            true => pending_count += row_count,
+            false => consented_count += row_count,
+        }
+    }
+    (pending_count, consented_count)
 }
 
 impl Client {
+    /// Returns what `retention_days` will do to the rows of `table`, if it shortens their retention.
+    async fn describe_earlier_rows(
+        &self,
+        table: &Table,
+        retention_days: u16,
+        deadline: Instant,
+    ) -> Result<Option<String>, ClientError> {
+        let (pending_count, consented_count) = match table.head.get_retention_days() {
+            None => (table.head.row_count, 0),
+            Some(days) if days <= retention_days => return Ok(None),
+            Some(_) => {
+                let queries = vec![StateQuery::Cohorts(table.id)];
+                let read = self.read_current_state(queries, deadline, |state| {
+                    let retention = state.get_table_head(table.id)?.retention.as_ref()?;
+                    let writers = state.list_cohort_writers(table.id);
+                    Some(count_earlier_rows(retention, &writers, retention_days))
+                });
+                read.await?.unwrap_or_default()
+            }
+        };
+        // The ledger shortens the retention of such a table for all of its rows or for none.
+        let (pending_count, consented_count) = match table.definition.schema.has_primary_key() {
+            true => (0, pending_count + consented_count),
+            false => (pending_count, consented_count),
+        };
+        let consent = format!(
+            "each of their writers has run ALTER TABLE {} CONSENT TO (retention_days = {retention_days})",
+            table.definition.name.name
+        );
+        let consented = format!(
+            "the retention also covers {consented_count} earlier rows, whose writers have consented to it"
+        );
+        Ok(match (pending_count, consented_count) {
+            (0, 0) => None,
+            (0, _) => Some(consented),
+            (_, 0) => Some(format!(
+                "the retention covers only later rows; the {pending_count} earlier ones get it once {consent}"
+            )),
+            _ => Some(format!(
+                "{consented}; {pending_count} others get it once {consent}"
+            )),
+        })
+    }
+
     async fn find_own_table(
         &self,
         name: &TableName,
@@ -70,6 +127,10 @@ impl Client {
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let (header, table) = self.find_own_table(name, deadline).await?;
+        let notice = match lifetime.retention_days {
+            Some(days) => self.describe_earlier_rows(&table, days, deadline).await?,
+            None => None,
+        };
         let mut operations = vec![Operation::SetReplication {
             table: table.id,
             automatic_views_percent: replication.automatic_views_percent,
@@ -91,9 +152,7 @@ impl Client {
         Ok(Response::Command {
             tag: "ALTER TABLE",
             row_count: None,
-            notice: lifetime
-                .retention_days
-                .and_then(|days| describe_earlier_rows(&table, days)),
+            notice,
         })
     }
 

@@ -145,6 +145,10 @@ impl Executor {
                 "the chunk's retracted_counts do not add up to {retracted_count}"
             )));
         }
+        // A consent covers no later row, and all rows of a table with a primary key have one retention.
+        for batch in chunk.batches.iter().filter(|x| x.count_inserted_rows() > 0) {
+            self.clear_consents(table, Some(batch.writer));
+        }
         // A writer's consent ends when it has no rows, so the revisions are counted first.
         let are_revisions_first = self.get_rules().has_persistent_consent;
         if are_revisions_first {

@@ -65,6 +65,9 @@ impl Executor {
         {
             return Ok(());
         }
+        if current.is_some_and(|(_, x)| x.retention_days < Some(retention_days)) {
+            self.clear_consents(table, None);
+        }
         let cohort = Cohort {
             retention_days: Some(retention_days),
             first_day,
@@ -203,6 +206,27 @@ impl Executor {
             }
         }
         Ok(())
+    }
+
+    /// Ends the consents of `writer`, or of all writers if it is `None`.
+    pub(super) fn clear_consents(&mut self, table: TableId, writer: Option<Identity>) {
+        let Some(retention) = self.state.get_retention(table) else {
+            return;
+        };
+        if !self.get_rules().has_persistent_consent {
+            return;
+        }
+        let keys = match writer {
+            Some(writer) => Vec::from_iter(retention.cohorts.keys().map(|id| (*id, writer))),
+            None => Vec::from_iter(self.state.iter_cohort_writers(table).map(|(key, _)| *key)),
+        };
+        for key in keys {
+            let rows = self.state.get::<CohortWriters>(&table, &key);
+            if let Some(mut rows) = rows.filter(|x| x.consented_days.is_some()).cloned() {
+                rows.consented_days = None;
+                self.put_writer_rows(table, key, rows);
+            }
+        }
     }
 
     /// Counts the rows of `chunk`. Returns their cohort, and the number of live rows of each batch.

@@ -158,6 +158,10 @@ impl Executor {
             if is_added(|rules| rules.has_row_keys) {
                 self.upgrade_noise_inputs(table);
             }
+            if is_added(|rules| rules.has_persistent_consent) {
+                // The state does not say whether a longer retention or later rows followed a consent.
+                self.clear_consents(table, None);
+            }
             self.changed_tables.insert(table);
         }
         if is_added(|rules| rules.has_dropped_table_lists) {

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use tallyhouse_ledger::{testing::*, *};
-use tallyhouse_primitives::{Digest, Identity, codec};
+use tallyhouse_primitives::{Digest, FormatRules, Identity, codec};
 use tallyhouse_schema::{DayRange, TableSchema};
 
-use crate::fixture::*;
+use crate::{fixture::*, upgrades::prepare_upgrade};
 
 fn get_identity(user: u32) -> Identity {
     derive_user_key(user).identity()
@@ -303,4 +303,34 @@ fn an_update_of_all_of_a_writers_rows_keeps_its_consent() {
     let consents = Vec::from_iter(writers.iter().map(|(_, rows)| rows.consented_days));
     assert_eq!(consents, [Some(60)]);
     assert_eq!(fixture.count_live_rows(), [10, 0]);
+}
+
+#[test]
+fn a_longer_retention_ends_earlier_consents() {
+    let mut fixture = Fixture::with_retention(90);
+    fixture.append_aged_rows(1, 4, 0);
+    fixture.set_retention(30);
+    fixture.give_consent(1, 30);
+    fixture.set_retention(3_650);
+    fixture.advance_time(100 * MILLISECONDS_PER_DAY);
+    fixture.set_retention(30);
+    assert_eq!(fixture.count_live_rows(), [4, 0]);
+    fixture.give_consent(1, 30);
+    assert_eq!(fixture.count_live_rows(), [0, 0]);
+}
+
+#[test]
+fn an_upgrade_ends_the_consents_that_outlived_a_longer_retention() {
+    let mut fixture = Fixture::with_dated_table(GenesisConfig {
+        version: FormatRules::find_first_version(|rules| rules.has_persistent_consent) - 1,
+        ..build_genesis_config(4, 1)
+    });
+    fixture.set_retention(90);
+    fixture.append_aged_rows(1, 4, 20);
+    fixture.set_retention(30);
+    fixture.give_consent(1, 10);
+    fixture.set_retention(3_650);
+    prepare_upgrade(&mut fixture.chain);
+    fixture.set_retention(10);
+    assert_eq!(fixture.count_live_rows(), [4, 0]);
 }

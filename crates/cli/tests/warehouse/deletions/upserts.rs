@@ -338,6 +338,29 @@ async fn an_upsert_that_changes_nothing_voids_an_unconfirmed_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_consent_ends_with_a_new_key_or_a_longer_retention() {
+    let this = MutableFixture::start_with_key(", retention_days = 30000").await;
+    let (owner, writer) = (&this.fixture.owner, &this.writer);
+    let consent = "ALTER TABLE calls CONSENT TO (retention_days = 20000)";
+    let shorten = "ALTER TABLE calls SET (retention_days = 20000)";
+    run_sql(writer, &format_insert(1, 1, "")).await.unwrap();
+    for (client, statement) in [
+        (writer, format_insert(2, 1, "").as_str()),
+        (owner, "ALTER TABLE calls SET (retention_days = 30001)"),
+    ] {
+        run_sql(writer, consent).await.unwrap();
+        run_sql(client, statement).await.unwrap();
+        let error = run_sql(owner, shorten).await.unwrap_err();
+        assert!(error.message.contains("must first CONSENT"), "{error}");
+    }
+    let upsert = format_insert(2, 1, "ON CONFLICT (id) DO UPDATE SET dwell = 5");
+    for statement in [consent, &upsert] {
+        run_sql(writer, statement).await.unwrap();
+    }
+    run_sql(owner, shorten).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_longer_retention_keeps_older_new_rows_and_revives_none() {
     let base_day = Clock::default().now_ms() / MILLISECONDS_PER_DAY + 1;
     let format_option =
