@@ -137,8 +137,27 @@ impl Client {
         check_output: &OutputCheck<'_>,
     ) -> Result<Response, ClientError> {
         let deadline = Instant::now() + options.timeout;
+        let statement = parse_statement(sql)?;
+        // A query raises the marks of the tables that it reads.
+        let is_query = matches!(statement, Statement::Query(_) | Statement::Explain(_));
+        let outcome =
+            (self.dispatch_statement(sql, statement, options, check_output, deadline)).await;
+        match is_query {
+            true => outcome,
+            false => self.session().record_outcome(outcome),
+        }
+    }
+
+    async fn dispatch_statement(
+        &self,
+        sql: &str,
+        statement: Statement,
+        options: &StatementOptions,
+        check_output: &OutputCheck<'_>,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
         let bindings = self.create_bindings(options);
-        let rows = match parse_statement(sql)? {
+        let rows = match statement {
             Statement::Query(query) => {
                 self.run_query(sql, &query, &bindings, check_output, deadline)
                     .await?

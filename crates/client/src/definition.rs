@@ -79,7 +79,8 @@ impl Client {
     ) -> Result<T, ClientError> {
         let header = self.session().choose_current_header(false, deadline).await;
         let attempt = || self.session().read_state(header, queries.clone(), &read);
-        Ok(retry_until(deadline, attempt).await?.value)
+        let read = retry_until(deadline, attempt).await?;
+        self.session().record_outcome(Ok(read.value))
     }
 
     /// Returns a table's definition and current head.

@@ -501,3 +501,23 @@ async fn no_answer_is_older_than_a_reported_table() {
     let error = run_query(&client, sql).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_answer_is_older_than_the_state_that_decided_a_statement() {
+    for statement in [
+        "DELETE FROM c",
+        "INSERT INTO missing VALUES (1)",
+        "ALTER TABLE missing DROP COLUMN x",
+    ] {
+        let (network, client) = start_before_last_block();
+        let sql = "SELECT count(*) FROM c";
+        run_query(&client, sql).await.unwrap();
+        network.set_clock(true, BARRIER_MS);
+        let outcome = run_query(&client, statement).await;
+        let kind = outcome.err().map(|error| error.kind);
+        assert_ne!(kind, Some(ErrorKind::Unavailable), "{statement}");
+        network.set_clock(false, 0);
+        let error = run_query(&client, sql).await.expect_err(statement);
+        assert_eq!(error.kind, ErrorKind::Unavailable, "{statement}: {error}");
+    }
+}

@@ -8,7 +8,10 @@ mod transaction;
 use std::{
     collections::{HashMap, VecDeque},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -70,6 +73,8 @@ pub struct Session {
     /// One random node of each of `2f + 2` random clusters, with the version of their membership.
     read_nodes: Mutex<(u64, Vec<NodeId>)>,
     verified_headers: Mutex<VecDeque<CertifiedHeader>>,
+    /// The height of the newest header that this session has verified.
+    verified_height: AtomicU64,
     marks: Arc<HighWaterMarks>,
     holds: Arc<Holds>,
     /// Held from a change of the marks until its answer is returned.
@@ -103,6 +108,7 @@ impl Session {
             tracker_locks: Mutex::default(),
             search_lock: Arc::default(),
             verified_headers: Mutex::default(),
+            verified_height: AtomicU64::new(0),
             holds: Arc::new(Holds::new(key_directory.join("holds"))),
             marks: Arc::new(HighWaterMarks::new(key_directory)),
             report_lock: Default::default(),
@@ -159,6 +165,7 @@ impl Session {
             return Ok(self.tracker.check_epoch_end(&certified.header)?);
         }
         self.tracker.verify_header(certified)?;
+        (self.verified_height).fetch_max(certified.header.height, Ordering::Relaxed);
         let mut headers = self.verified_headers.lock();
         headers.push_front(certified.clone());
         headers.truncate(VERIFIED_HEADER_CAPACITY);
@@ -388,7 +395,7 @@ impl Session {
         Ok(())
     }
 
-    /// Returns the height of the newest write that any key has reported in this state directory.
+    /// Returns the height of the newest write or other statement that any key has reported in this state directory.
     pub(crate) fn get_write_height(&self) -> Result<u64, ClientError> {
         let cell = StateCell::new(&self.state_directory, WRITE_HEIGHT_FILE);
         Ok(cell.read_value()?.unwrap_or(0))
@@ -401,6 +408,25 @@ impl Session {
             *stored = Some(height).max(*stored);
             Ok(())
         })
+    }
+
+    /// Returns `outcome`, after making later queries include every state that this session has
+    /// verified, and so the one that decided `outcome`. An error or a count of 0 reports a state too.
+    pub(crate) fn record_outcome<T, E: From<ClientError>>(
+        &self,
+        outcome: Result<T, E>,
+    ) -> Result<T, E> {
+        let result = match self.verified_height.load(Ordering::Relaxed) {
+            0 => Ok(()),
+            height => self.advance_write_height(height),
+        };
+        let value = outcome?;
+        result.map_err(|error| {
+            ClientError::unavailable(format!(
+                "the statement took effect, but state_dir could not record it: {error}"
+            ))
+        })?;
+        Ok(value)
     }
 
     /// Keeps later queries from reading the definitions as they were before `height`. It first waits
