@@ -10,8 +10,8 @@ use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tallyhouse_sql::{Description, SqlType, Statement, TableName, parse_statement};
 
 use crate::{
-    Client, ClientError, StatementOptions, TableWriter, WriteError, find_invalid_writer,
-    resolve_name,
+    Client, ClientError, StatementOptions, TableWriter, WriteError, describe_expired_rows,
+    find_invalid_writer, resolve_name,
 };
 
 /// The memory at which a buffer is saved.
@@ -27,6 +27,8 @@ pub struct InsertBuffer {
     byte_count: usize,
     /// Whether a statement had no column list, so that its values depend on the order of the columns.
     has_positional_rows: bool,
+    /// The saved rows that were older than their table's retention, until they are reported.
+    expired_row_count: u64,
 }
 
 impl InsertBuffer {
@@ -63,12 +65,25 @@ impl InsertBuffer {
             }
             _ => Ok(()),
         };
-        let Self { target, rows, .. } = std::mem::take(self);
+        let Self {
+            target,
+            rows,
+            expired_row_count,
+            ..
+        } = std::mem::take(self);
+        self.expired_row_count = expired_row_count;
         check?;
         if let Some((_, writer)) = target.filter(|_| rows.row_count() > 0) {
-            writer.write_rows(rows).await?;
+            let day_counts = writer.count_rows_by_day(&rows);
+            let receipts = writer.write_rows(rows).await?;
+            self.expired_row_count += writer.count_expired_rows(&day_counts, &receipts);
         }
         Ok(())
+    }
+
+    /// Returns the notice about the rows that were saved as expired since the last call.
+    pub fn take_expiry_notice(&mut self) -> Option<String> {
+        describe_expired_rows(std::mem::take(&mut self.expired_row_count))
     }
 
     /// Fails if a statement that was bound to the `earlier` schema gives a value another column in `later`.

@@ -10,7 +10,7 @@ use tallyhouse_client::{
     BatchReceipt, ClientError, FeedRecords, LoadReport, TableWriter, WriteError,
     find_invalid_writer, hash_record, insert_range,
 };
-use tallyhouse_ledger::TableDefinition;
+use tallyhouse_ledger::{DayCounts, TableDefinition};
 use tallyhouse_primitives::codec;
 use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema};
 use tokio::time::{Instant, sleep_until};
@@ -366,11 +366,12 @@ impl Loader {
                 // An interrupt may be what ended the input.
                 biased;
                 () = self.interrupt.cancelled(), if end.is_none() => end = Some(Err(report_interrupt())),
-                Some((indexes, outcome)) = writes.next() => {
-                    let (indexes, outcome): (Vec<u64>, Result<Vec<BatchReceipt>, WriteError>) = (indexes, outcome);
+                Some((indexes, day_counts, outcome)) = writes.next() => {
+                    let (indexes, day_counts, outcome): (Vec<u64>, DayCounts, Result<Vec<BatchReceipt>, WriteError>) = (indexes, day_counts, outcome);
                     match outcome {
                         Ok(receipts) => {
                             report.row_count += indexes.len() as u64;
+                            report.expired_row_count += writer.count_expired_rows(&day_counts, &receipts);
                             let states = receipts.into_iter().map(|receipt| (receipt.height, receipt.head));
                             report.state = states.chain(report.state.take()).max_by_key(|(height, _)| *height);
                             record_rows(&mut saved_rows, &indexes, Some(0..indexes.len() as u64));
@@ -393,9 +394,9 @@ impl Loader {
                         rows.columns.iter_mut().for_each(|values| values.truncate(row));
                     }
                     if !indexes.is_empty() {
-                        report.expired_row_count += writer.count_expired_rows(&rows);
+                        let day_counts = writer.count_rows_by_day(&rows);
                         match writer.submit_rows(rows).await {
-                            Ok(write) => writes.push_back(async { (indexes, write.wait_for_receipts().await) }),
+                            Ok(write) => writes.push_back(async { (indexes, day_counts, write.wait_for_receipts().await) }),
                             Err(cause) => end = Some(Err(cause)),
                         }
                     }

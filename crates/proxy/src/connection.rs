@@ -346,6 +346,11 @@ impl Connection {
         matches!(request, Request::Statement(_, Effect::Rows { table, .. }) if buffer.has_space_for(table))
     }
 
+    /// See [`InsertBuffer::take_expiry_notice`].
+    pub async fn take_expiry_notice(&self) -> Option<String> {
+        self.buffer.lock().await.take_expiry_notice()
+    }
+
     /// Returns the number of buffered rows before the first that is not saved, and that row's error,
     /// which numbers the rows from the start of the pipeline.
     pub async fn save_buffered_rows(

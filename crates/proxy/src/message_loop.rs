@@ -26,8 +26,12 @@ use tokio::{
 use tokio_util::codec::{Decoder, Framed};
 
 use crate::{
-    connection::Request, error::convert_error, prepared::PortalState, protocol::Socket,
-    reply_writer::ReplyWriter, server::Handlers,
+    connection::Request,
+    error::{build_warning, convert_error},
+    prepared::PortalState,
+    protocol::Socket,
+    reply_writer::ReplyWriter,
+    server::Handlers,
 };
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -294,6 +298,12 @@ impl MessageLoop {
             .save_buffered_rows(cancellation)
             .await;
         self.socket.get_mut().release_replies(saved_count).await?;
+        if let Some(notice) = self.handlers.queries.connection.take_expiry_notice().await {
+            let warning = build_warning("01000", &notice);
+            self.socket
+                .send(Reply::NoticeResponse(warning.into()))
+                .await?;
+        }
         Ok(result.map_err(convert_error))
     }
 

@@ -11,7 +11,8 @@ use pyo3::{
 };
 use tallyhouse_client::{
     Client, ClientError, ErrorKind, Feed, Profile, ProfileFile, QueryResponse, Response,
-    SavedAnswer, StatementOptions, parse_table_name, read_genesis_file, resolve_name,
+    SavedAnswer, StatementOptions, describe_expired_rows, parse_table_name, read_genesis_file,
+    resolve_name,
     sql::{Datum, QueryOutput, SqlType},
 };
 use tallyhouse_loader::{CheckedFile, FeedInput, Loader, ReadOptions, Source};
@@ -300,7 +301,7 @@ impl Connection {
         earlier_path: Option<PathBuf>,
         options: AppendOptions,
         timeout: f64,
-    ) -> PyResult<(u64, u64, u64, Option<String>)> {
+    ) -> PyResult<(ReceiptFields, Option<String>)> {
         let (name, timeout) = (
             parse_table_name(table).map_err(convert_error)?,
             convert_timeout(timeout)?,
@@ -387,12 +388,13 @@ impl Connection {
                 tables.pop().map_or(checked_head, |table| table.head)
             }
         };
-        Ok((
+        let fields = (
             report.row_count - report.skipped_row_count,
             report.skipped_row_count,
             head.version,
             report.load_id,
-        ))
+        );
+        Ok((fields, describe_expired_rows(report.expired_row_count)))
     }
 
     fn get_feed_position(
@@ -471,3 +473,6 @@ mod native {
     #[pymodule_export]
     use super::{Connection, verify_file};
 }
+
+/// The fields of the Python class `Receipt`, in order.
+type ReceiptFields = (u64, u64, u64, Option<String>);

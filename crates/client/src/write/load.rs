@@ -14,9 +14,10 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tallyhouse_ledger::{Table, TableHead, TableName};
+use tallyhouse_ledger::{DayCounts, StateQuery, Table, TableHead, TableName};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_schema::{DayRange, RowBatch};
+use tallyhouse_sql::Datum;
 use tokio::{sync::Semaphore, task::JoinHandle, time::Instant};
 
 use super::{
@@ -25,10 +26,11 @@ use super::{
     encoder::{BatchCutter, TableEncoder},
     outcome::{BatchOutcome, WriteError, insert_range},
     placement::{DaySample, LoadPart, LoadPlacer, SegmentPlacement},
+    retention::{add_day_counts, find_last_missing_day, get_first_day},
     sender::{BatchSender, SenderConfig},
     window::CongestionWindow,
 };
-use crate::{ClientError, Session};
+use crate::{ClientError, Session, retry_until};
 
 /// The limit on the batches that wait for a reservation. A segment of more bytes is taken to be full.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -103,6 +105,8 @@ pub struct Load {
     encodings: VecDeque<(u64, JoinHandle<Result<DraftBatch, ClientError>>)>,
     /// By the index of each segment whose placement has not started.
     day_samples: BTreeMap<u64, DaySample>,
+    /// The input's rows, if the load is resumable and the table is append-only and has a retention.
+    day_counts: Option<DayCounts>,
     /// The encoded batches that wait for their segment's placement. In input order.
     held: VecDeque<(u64, DraftBatch)>,
     /// By the index of each segment of which no row has been sent.
@@ -160,6 +164,10 @@ impl Load {
             cutter: BatchCutter::new(&encoder),
             encodings: VecDeque::new(),
             day_samples: BTreeMap::new(),
+            day_counts: (options.id.is_some()
+                && encoder.table.head.retention.is_some()
+                && !encoder.table.definition.is_mutable)
+                .then(DayCounts::new),
             held: VecDeque::new(),
             placements: BTreeMap::new(),
             placed_count: 0,
@@ -229,8 +237,47 @@ impl Load {
         }
         match result.err().or(self.first_error.clone()) {
             Some(cause) => Err(self.abort(cause).await),
-            None => Ok(self.report),
+            None => match self.check_skipped_rows().await {
+                Ok(()) => Ok(self.report),
+                // There is nothing to resume.
+                Err(cause) if self.report.skipped_row_count == self.report.row_count => {
+                    Err(cause.into())
+                }
+                Err(cause) => Err(self.abort(cause).await),
+            },
         }
+    }
+
+    /// Fails if skipped rows are within the retention, but have expired under a shorter one.
+    async fn check_skipped_rows(&mut self) -> Result<(), ClientError> {
+        let day_counts = self
+            .day_counts
+            .as_ref()
+            .filter(|_| self.report.skipped_row_count > 0);
+        let Some((day_counts, (height, head))) = day_counts.zip(self.report.state.as_ref()) else {
+            return Ok(());
+        };
+        let (session, table) = (&self.encoder.client, head.table);
+        let read = || {
+            let header = session.choose_recent_header(false, *height);
+            session.read_state(header, vec![StateQuery::Cohorts(table)], |state| {
+                find_last_missing_day(state, table, session.identity(), day_counts)
+            })
+        };
+        let deadline = Instant::now() + self.options.timeout;
+        let Some(last_day) = retry_until(deadline, read).await?.value else {
+            return Ok(());
+        };
+        let days = get_first_day(head).min(last_day)..=last_day;
+        Err(ClientError::invalid(format!(
+            "an earlier load saved this input, but its {} rows from {} to {} expired before retention_days was lengthened; to restore them, load an input that has only those rows and allow duplicates",
+            day_counts
+                .range(days.clone())
+                .map(|(_, count)| count)
+                .sum::<u64>(),
+            Datum::Date(*days.start()),
+            Datum::Date(last_day)
+        )))
     }
 
     /// Ends the load because of `cause`, such as a parse error, and returns exactly what is saved.
@@ -288,6 +335,9 @@ impl Load {
     fn start_encoding(&mut self, (first_row, rows): (u64, RowBatch)) {
         let sample = self.day_samples.entry(first_row / self.segment_rows);
         sample.or_default().add_rows(self.encoder.schema(), &rows);
+        if let Some(day_counts) = &mut self.day_counts {
+            add_day_counts(day_counts, self.encoder.schema(), &rows);
+        }
         self.report.expired_row_count += self.encoder.count_expired_rows(&rows).unwrap_or(0);
         let encoder = self.encoder.clone();
         let task = tokio::spawn(async move { encoder.draft_batch(rows, first_row).await });

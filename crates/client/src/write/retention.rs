@@ -1,6 +1,9 @@
 //! What a table's retention means for the rows of a write.
 
-use tallyhouse_ledger::{Retention, Table, get_utc_day};
+use tallyhouse_ledger::{
+    DayCounts, Retention, StateReader, Table, TableHead, TableId, get_utc_day,
+};
+use tallyhouse_primitives::Identity;
 use tallyhouse_schema::{BatchError, RowBatch, TableSchema, Value};
 
 /// By how much the chain's day can start earlier than the client's.
@@ -42,6 +45,48 @@ pub fn count_expired_rows(
         }
     }
     Ok(expired_count)
+}
+
+/// Adds `rows`, which have the columns of `schema`, to the counts of their days.
+pub(super) fn add_day_counts(day_counts: &mut DayCounts, schema: &TableSchema, rows: &RowBatch) {
+    let Some((index, column)) = schema.find_time_column() else {
+        return;
+    };
+    for value in rows.columns.get(usize::from(index)).into_iter().flatten() {
+        if let Value::Integer(ticks) = value
+            && let Some(day) = column.data_type.convert_to_day(*ticks)
+        {
+            *day_counts.entry(day).or_default() += 1;
+        }
+    }
+}
+
+/// Returns the first day of the rows that do not expire at once in a table with `head`.
+pub(super) fn get_first_day(head: &TableHead) -> i32 {
+    let cohort = (head.retention.as_ref()).and_then(Retention::get_current_cohort);
+    cohort.map_or(i32::MIN, |(_, x)| x.first_day)
+}
+
+/// Returns the last day within the retention of the append-only `table` on which `writer` has fewer
+/// live rows than the `saved_counts` of one of its loads.
+pub(super) fn find_last_missing_day(
+    state: &impl StateReader,
+    table: TableId,
+    writer: Identity,
+    saved_counts: &DayCounts,
+) -> Option<i32> {
+    let first_day = get_first_day(state.get_table_head(table)?);
+    let mut cohorts = state.list_cohort_writers(table);
+    cohorts.retain(|((_, x), _)| *x == writer);
+    // An undated row can be of any day.
+    let count_live_rows = |day: &i32| -> u64 {
+        (cohorts.iter())
+            .map(|(_, x)| x.undated_live_count + x.day_counts.get(day).unwrap_or(&0))
+            .sum()
+    };
+    (saved_counts.range(first_day..))
+        .rfind(|(day, count)| count_live_rows(day) < **count)
+        .map(|(day, _)| *day)
 }
 
 /// Returns the notice of a write with `expired_count` expired rows, unless that is 0.

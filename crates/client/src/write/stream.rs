@@ -13,7 +13,7 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
-use tallyhouse_ledger::{LaneId, SessionId, Table, TableDefinition, TableId, TableName};
+use tallyhouse_ledger::{DayCounts, LaneId, SessionId, Table, TableDefinition, TableId, TableName};
 use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{MICROSECONDS_PER_DAY, RowBatch, Value};
 use tokio::{
@@ -27,6 +27,7 @@ use super::{
     keyed::{Atomicity, KeyedWrite, KeyedWriter, OnConflict, WriteQueue, report_missing_key},
     lane_choice::LaneChoice,
     outcome::{BatchOutcome, BatchReceipt, WriteError, insert_range},
+    retention::{add_day_counts, get_first_day},
     sender::BatchSender,
 };
 use crate::{ClientError, Session};
@@ -137,9 +138,18 @@ struct LaneRows {
 }
 
 impl TableWriter {
-    /// Returns how many of the valid `rows` are older than the table's retention.
-    pub fn count_expired_rows(&self, rows: &RowBatch) -> u64 {
-        self.encoder.count_expired_rows(rows).unwrap_or(0)
+    pub fn count_rows_by_day(&self, rows: &RowBatch) -> DayCounts {
+        let mut day_counts = DayCounts::new();
+        add_day_counts(&mut day_counts, self.encoder.schema(), rows);
+        day_counts
+    }
+
+    /// Returns how many rows of a write with `day_counts` were older than the table's retention when
+    /// it got `receipts`. The retention may have changed since the writer was opened.
+    pub fn count_expired_rows(&self, day_counts: &DayCounts, receipts: &[BatchReceipt]) -> u64 {
+        let first_day = (receipts.iter().map(|x| get_first_day(&x.head)).max())
+            .unwrap_or_else(|| get_first_day(&self.encoder.get_snapshot().table.head));
+        day_counts.range(..first_day).map(|(_, count)| count).sum()
     }
 
     /// Opens the table `name`. A write fails if the network saves nothing of it for `timeout`.
@@ -268,13 +278,13 @@ impl TableWriter {
             let write = KeyedWrite::new(rows, on_conflict, Atomicity::Statement(deadline));
             return Ok(keyed.run_write(write).await.into_result()?.0);
         }
-        let report = LoadReport {
-            row_count: rows.row_count() as u64,
-            expired_row_count: self.count_expired_rows(&rows),
+        let (row_count, day_counts) = (rows.row_count() as u64, self.count_rows_by_day(&rows));
+        let receipt = self.write_atomically_until(rows, Some(deadline)).await?;
+        Ok(LoadReport {
+            row_count,
+            expired_row_count: self.count_expired_rows(&day_counts, receipt.as_slice()),
             ..LoadReport::default()
-        };
-        self.write_atomically_until(rows, Some(deadline)).await?;
-        Ok(report)
+        })
     }
 
     /// As [`Self::write_atomically`]. `deadline` bounds all steps together.

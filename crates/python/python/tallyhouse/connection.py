@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import tempfile
+import warnings
 import weakref
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -171,7 +172,10 @@ class Connection:
             path = os.path.join(directory, "rows.parquet")
             earlier_path = _write_parquet(data, path, allow_duplicates)
             native = self._get_open_native()
-            return Receipt(*native.append_file(table, path, earlier_path, options, timeout))
+            fields, notice = native.append_file(table, path, earlier_path, options, timeout)
+        if notice:
+            warnings.warn(notice, stacklevel=2)
+        return Receipt(*fields)
 
     def get_feed_position(self, table: str, feed: str, *, timeout: float = 30) -> int:
         """Return the index in `feed` before which all rows are saved."""
