@@ -6,7 +6,7 @@
 
 **Cause.** The client compares the group's count with that of its rows that do not fail. Both are perturbed, and it raised the error only if the first was greater.
 
-**Partial fix.** Equal rows get equal noise, so any difference shows a failing row. With one such row, the error is now raised for over 70% of 200 noise keys, and before for 60%. A saved answer whose counts differ gives that error too.
+**Partial fix.** From format 5 on, since equal rows get equal noise, any difference shows a failing row. With one such row, the error is now raised for over 70% of 200 noise keys, and before for 60%. Format 4 keeps its rule, because [its saved answers must verify](bug-saved-failing-rows.md). [An added column](bug-false-error-for-added-column.md) has a weaker one.
 
 **What remains.** The counts are equal by chance in the other cases. More draws would need another plan and only lower that chance, and an exact test would show single rows. Marking every such result as partial would make the proxy refuse queries without a failing row. A row of a withheld group raises no error under any grant, because the error would show it.
 

@@ -96,8 +96,11 @@ def test_proxy_lists_margins_and_serves_a_top_chart(owner: User, buyer: User) ->
         for clauses in "ORDER BY count(*)", "HAVING count(*) >= 14 ORDER BY sum(weight)":
             top = f"SELECT port FROM calls GROUP BY 1 {clauses} DESC LIMIT 2"
             assert connection.execute(top).fetchall() == [("A",), ("B",)]
-        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="plus 4 if it adds noise"):
-            connection.execute("SELECT port FROM calls GROUP BY 1 ORDER BY port DESC LIMIT 2")
+        for key in "port", "sum(weight)":
+            with pytest.raises(
+                psycopg.errors.InsufficientPrivilege, match="plus 4 if it adds noise"
+            ):
+                connection.execute(f"SELECT port FROM calls GROUP BY 1 ORDER BY {key} DESC LIMIT 2")
 
 
 @pytest.mark.parametrize(

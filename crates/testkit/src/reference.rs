@@ -13,7 +13,9 @@ use tallyhouse_plan::{
     AggregatePolicy, JoinSide, PolicyViolation, QueryPlan, ViewDefinition, noise::NoiseGenerator,
     reference,
 };
-use tallyhouse_schema::{DayRange, EncodedRows, Layout, Role, RowBatch, Value};
+use tallyhouse_schema::{
+    Column, ColumnChange, DayRange, EncodedRows, Layout, Role, RowBatch, Value,
+};
 use tallyhouse_sql::{
     Access, Bindings, Catalog, NamedRelation, PlanOutput, QueryOutput, SqlError, SqlState,
     Statement, TableInfo, TableName, parse_statement,
@@ -57,6 +59,15 @@ impl ReferenceDatabase {
             database: self,
             user,
         }
+    }
+
+    /// Adds `column` as `ALTER TABLE` does. The table must have no rows.
+    pub fn add_column(&mut self, table: &str, column: Column) {
+        let table = self.tables.get_mut(table).expect("the table exists");
+        assert!(table.batches.is_empty(), "the table has rows");
+        let info = Arc::make_mut(&mut table.info);
+        info.schema =
+            (info.schema.apply_change(&ColumnChange::Add(column))).expect("the column is valid");
     }
 
     /// Registers the dimension values of `batch`, and appends it.

@@ -23,7 +23,7 @@ pub use withheld::{MissingRows, PartialOperation, check_not_withheld, refuse_wit
 use crate::{
     Datum, WindowScope,
     error::{Result, bail},
-    logical::ColumnId,
+    logical::{ColumnId, ColumnSet},
     value::zone::ZoneRules,
 };
 
@@ -46,6 +46,8 @@ pub struct Rows {
     /// can outlast `missing`: a sorted `LIMIT` or `HAVING count(*) >= min_group_size` clears that, and
     /// makes the rows [uncertain](crate::logical::margins) instead.
     pub withheld_groups: Option<MissingRows>,
+    /// The columns that depend on the NULLs of an outer join, for a row that a withheld group may match.
+    pub padded_columns: ColumnSet,
     /// Whether the rows were sorted by a value that is withheld.
     pub has_unknown_order: bool,
     /// Whether the rows are the result of a perturbed plan.

@@ -1,10 +1,10 @@
 //! Evaluation of expressions.
 
-use super::{Context, Evaluator, Row, arithmetic, refuse_withheld_input, time};
+use super::{Context, Evaluator, Row, Rows, arithmetic, refuse_withheld_input, time};
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
-    logical::{Function, Operator, Relation, Scalar, SubqueryKind},
+    logical::{Function, Operator, Scalar, SubqueryKind},
 };
 
 impl Evaluator<'_> {
@@ -62,6 +62,17 @@ impl Evaluator<'_> {
                 bail!(Internal, "a parameter was not substituted")
             }
             Operator::Call(function) => match operands.as_slice() {
+                [only]
+                    if *function == Function::Not
+                        && let Operator::Subquery(kind, relation) = &only.operator =>
+                {
+                    let result = self.run(relation, context)?;
+                    let value = self.evaluate_subquery(*kind, &result, &only.operands, context)?;
+                    if value == Datum::Boolean(false) {
+                        self.check_anti_join(&result);
+                    }
+                    self.call_strictly(*function, &[value], scalar.sql_type)
+                }
                 [only] => self.call_strictly(*function, &[evaluate(only)?], scalar.sql_type),
                 [left, right] => self.call_strictly(
                     *function,
@@ -75,7 +86,7 @@ impl Evaluator<'_> {
                 ),
             },
             Operator::Subquery(kind, relation) => {
-                self.evaluate_subquery(*kind, relation, operands, context)
+                self.evaluate_subquery(*kind, &self.run(relation, context)?, operands, context)
             }
             Operator::InSet(set) => {
                 let value = evaluate(&operands[0])?;
@@ -158,12 +169,11 @@ impl Evaluator<'_> {
     fn evaluate_subquery(
         &self,
         kind: SubqueryKind,
-        relation: &Relation,
+        result: &Rows,
         operands: &[Scalar],
         context: &Context,
     ) -> Result<Datum> {
-        let result = self.run(relation, context)?;
-        let (mut rows, is_incomplete) = (result.rows, result.missing.is_some());
+        let (rows, is_incomplete) = (&result.rows, result.missing.is_some());
         match kind {
             _ if is_incomplete && rows.is_empty() => Ok(Datum::Withheld),
             SubqueryKind::Exists => Ok(Datum::Boolean(!rows.is_empty())),
@@ -172,8 +182,8 @@ impl Evaluator<'_> {
                 "more than one row returned by a subquery used as an expression"
             ),
             SubqueryKind::Value => Ok(rows
-                .pop()
-                .and_then(|mut row| row.pop())
+                .last()
+                .and_then(|row| row.last().cloned())
                 .unwrap_or(Datum::Null)),
             SubqueryKind::In => {
                 let value = self.evaluate(&operands[0], context)?;

@@ -8,11 +8,11 @@ use std::{borrow::Cow, fmt};
 
 use sqlparser::ast::SetOperator;
 
-use super::{Context, Evaluator, Rows};
+use super::{Context, Evaluator, Row, Rows};
 use crate::{
     Datum,
     error::{Result, bail},
-    logical::{ColumnId, Node, Operator, Relation, Scalar, SortKey},
+    logical::{ColumnId, ColumnSet, JoinKind, Node, Operator, Relation, Scalar, SortKey},
 };
 
 /// The largest `min_group_size` for which a condition is evaluated on every smaller count.
@@ -26,6 +26,8 @@ pub struct MissingRows {
     pub min_group_size: u32,
     /// An upper bound on the number of missing rows, if one is known.
     pub max_row_count: Option<usize>,
+    /// Whether the relation is sorted, and every missing row comes after all of its rows.
+    pub is_sorted_last: bool,
 }
 
 /// An operation that was evaluated over only the groups and values that a grant shows.
@@ -35,6 +37,7 @@ pub enum PartialOperation {
     Limit,
     DistinctOn,
     Condition,
+    AntiJoin,
 }
 
 impl fmt::Display for PartialOperation {
@@ -44,6 +47,7 @@ impl fmt::Display for PartialOperation {
             Self::Limit => "ORDER BY with LIMIT or OFFSET",
             Self::DistinctOn => "DISTINCT ON",
             Self::Condition => "a HAVING or WHERE condition",
+            Self::AntiJoin => "EXCEPT, NOT IN, NOT EXISTS or a condition on an outer join",
         })
     }
 }
@@ -62,6 +66,11 @@ impl MissingRows {
         self.min_group_size = self.min_group_size.max(other.min_group_size);
         self.max_row_count = (self.max_row_count.zip(other.max_row_count))
             .and_then(|(left, right)| left.checked_add(right));
+        self
+    }
+
+    fn clear_order(mut self) -> Self {
+        self.is_sorted_last = false;
         self
     }
 
@@ -88,6 +97,21 @@ impl MissingRows {
 }
 
 impl Rows {
+    /// Records whether `keys`, by which the rows are sorted, put the withheld groups last.
+    pub(super) fn record_order(&mut self, keys: &[SortKey]) {
+        self.withheld_groups = self.withheld_groups.take().map(|groups| MissingRows {
+            is_sorted_last: keys
+                .first()
+                .is_some_and(|x| groups.is_sorted_after(self, x)),
+            ..groups
+        });
+    }
+
+    /// Returns whether a withheld group can be absent although the rows count as complete.
+    fn has_only_withheld_groups(&self) -> bool {
+        self.missing.is_none() && self.withheld_groups.is_some()
+    }
+
     pub fn has_withheld_values(&self) -> bool {
         self.rows.iter().flatten().any(Datum::is_withheld)
     }
@@ -124,10 +148,77 @@ pub(super) fn check_set_operation(node: &Node, inputs: &[Cow<Rows>]) -> Result<(
     Ok(())
 }
 
+/// Describes the rows that a join lacks, if they all come from the withheld groups of one side that is never
+/// padded. They have the counts of those groups.
+pub(super) fn derive_join_groups(node: &Node, inputs: &[Cow<Rows>]) -> Option<MissingRows> {
+    let (Node::Join(kind, _), [left, right]) = (node, inputs) else {
+        return None;
+    };
+    match (kind, &left.withheld_groups, &right.withheld_groups) {
+        (JoinKind::Inner | JoinKind::Left, Some(groups), None)
+        | (JoinKind::Inner, None, Some(groups)) => Some(MissingRows {
+            max_row_count: None,
+            is_sorted_last: false,
+            ..groups.clone()
+        }),
+        _ => None,
+    }
+}
+
+/// Returns the columns of each side that `node` pads with NULLs, although a withheld group may match.
+pub(super) fn list_incomplete_sides(node: &Node, inputs: &[Cow<Rows>]) -> Vec<Vec<ColumnId>> {
+    let nullable_sides = match node {
+        Node::Join(JoinKind::Left, _) => &inputs[1..],
+        Node::Join(JoinKind::Full, _) => inputs,
+        _ => &[],
+    };
+    let sides = (nullable_sides.iter()).filter(|side| side.has_only_withheld_groups());
+    sides.map(|side| side.columns.clone()).collect()
+}
+
+/// Returns `side` if one of `rows`, which have `columns`, is NULL in all of it, and else no column.
+pub(super) fn find_padded_columns(
+    side: Vec<ColumnId>,
+    columns: &[ColumnId],
+    rows: &[Row],
+) -> Vec<ColumnId> {
+    let is_padded =
+        |row: &Row| (columns.iter().zip(row)).all(|(id, x)| x.is_null() || !side.contains(id));
+    match rows.iter().any(is_padded) {
+        true => side,
+        false => Vec::new(),
+    }
+}
+
+/// Returns the columns of `relation` that depend on the [`Rows::padded_columns`] of its `inputs`.
+pub(super) fn derive_padded_columns(relation: &Relation, inputs: &[Cow<Rows>]) -> ColumnSet {
+    let mut columns =
+        ColumnSet::from_iter(inputs.iter().flat_map(|x| x.padded_columns.iter().copied()));
+    let is_padded = |scalar: &Scalar| !scalar.list_columns().is_disjoint(&columns);
+    match &relation.node {
+        _ if columns.is_empty() => {}
+        Node::Project(outputs) => {
+            return outputs
+                .iter()
+                .filter(|x| is_padded(&x.1))
+                .map(|x| x.0)
+                .collect();
+        }
+        Node::Aggregate(_) | Node::Window(_)
+            if relation.node.list_scalars().into_iter().any(is_padded) =>
+        {
+            let outputs = relation.list_columns().into_iter();
+            columns.extend(outputs.filter(|x| !inputs[0].columns.contains(x)));
+        }
+        _ => {}
+    }
+    columns
+}
+
 pub fn refuse_withheld_input<T>(operation: &str) -> Result<T> {
     bail!(
         Denied,
-        "{operation} depends on a group or value that the aggregate grant withholds; exclude small groups with HAVING count(*) >= the grant's min_group_size, or use larger groups"
+        "{operation} depends on a group or value that the aggregate grant withholds; exclude small groups with HAVING count(*) >= the grant's min_group_size (plus 4 if it adds noise), or use larger groups"
     )
 }
 
@@ -139,6 +230,36 @@ impl Evaluator<'_> {
 
     pub(super) fn record_partial_operation(&self, operation: PartialOperation) {
         self.partial_operation.get_or_init(|| operation);
+    }
+
+    /// Accounts for a row that is selected because `rows` has no match for it.
+    pub fn check_anti_join(&self, rows: &Rows) {
+        if rows.has_only_withheld_groups() {
+            self.record_partial_operation(PartialOperation::AntiJoin);
+        }
+    }
+
+    /// Accounts for `node` if it is an `EXCEPT`, or a condition on the padding of an outer join.
+    pub(super) fn check_anti_join_inputs(&self, node: &Node, inputs: &[Cow<Rows>]) {
+        match (node, inputs) {
+            (
+                Node::SetOperation {
+                    operator: SetOperator::Except,
+                    ..
+                },
+                [first, others @ ..],
+            ) if !first.rows.is_empty() => {
+                others.iter().for_each(|other| self.check_anti_join(other));
+            }
+            (Node::Filter(conjuncts), [input])
+                if !input.padded_columns.is_empty()
+                    && (conjuncts.iter())
+                        .any(|x| !x.list_columns().is_disjoint(&input.padded_columns)) =>
+            {
+                self.record_partial_operation(PartialOperation::AntiJoin);
+            }
+            _ => {}
+        }
     }
 
     /// Returns which rows the result of `node` lacks because `inputs` lack those of `get_missing`.
@@ -154,11 +275,14 @@ impl Evaluator<'_> {
             Node::Project(outputs) => Some(all_missing.next()?.project(outputs)),
             Node::Filter(conjuncts) => all_missing
                 .find(|missing| !(conjuncts.iter()).any(|x| self.rejects_missing_rows(x, missing))),
-            Node::Sort(_) | Node::Window(_) | Node::Limit { .. } => all_missing.next(),
+            Node::Sort(_) | Node::Limit { .. } => all_missing.next(),
+            Node::Window(_) => all_missing.next().map(MissingRows::clear_order),
             Node::SetOperation {
                 operator: SetOperator::Union,
                 ..
-            } => all_missing.reduce(MissingRows::merge),
+            } => all_missing
+                .reduce(MissingRows::merge)
+                .map(MissingRows::clear_order),
             _ => all_missing.next().map(|_| MissingRows::default()),
         }
     }
@@ -201,10 +325,7 @@ impl Evaluator<'_> {
         let is_exact = rows
             .withheld_groups
             .as_ref()
-            .is_none_or(|missing| match &input.node {
-                Node::Sort(keys) => missing.is_sorted_after(rows, &keys[0]),
-                _ => !has_sort(input),
-            });
+            .is_none_or(|groups| groups.is_sorted_last || !has_sort(input));
         if !is_exact || rows.has_unknown_order {
             self.record_partial_operation(PartialOperation::Limit);
         }

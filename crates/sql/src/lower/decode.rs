@@ -286,7 +286,7 @@ impl Request {
         MissingRows {
             count_columns: counts.map(|column| column.id).collect(),
             min_group_size: rule.min_group_size,
-            max_row_count: None,
+            ..MissingRows::default()
         }
     }
 }

@@ -6,6 +6,8 @@
 //! group without a failing row, that count excludes no row, so it is shown and equals `count(*)`.
 //! A group key cannot do this: suppression would remove a part of the query's group.
 
+use tallyhouse_plan::noise::COUNT_MARGIN;
+
 use super::{Lowerer, domain::Domain, source::Source};
 use crate::{
     Datum, SqlError, SqlType,
@@ -60,6 +62,46 @@ impl Lowerer<'_> {
         (scalar.list_columns().iter()).any(|column| !self.columns.contains(column))
     }
 
+    /// Returns whether the counts prove that a row passes `test`, which `success_count` excludes.
+    /// `row_count` is not withheld.
+    fn build_failure_test(
+        &self,
+        test: &Scalar,
+        row_count: Scalar,
+        success_count: Scalar,
+    ) -> Scalar {
+        let is_withheld = success_count.clone().test(Operator::IsWithheld);
+        let has_row_keys = self.table.get_rules().has_row_keys;
+        if let Some(rule) = self.get_policy().map(|policy| policy.suppression)
+            && rule.is_perturbed
+            && has_row_keys
+            && self.may_read_added_column(test)
+        {
+            // A filter on an added column changes the row keys, so the two counts have independent noise.
+            let to_scalar =
+                |count| Scalar::from_datum(Datum::Integer(count as i64), SqlType::BigInt);
+            let max_withheld_count = to_scalar(rule.get_min_perturbed_count() - 1);
+            let operands = [is_withheld, max_withheld_count, success_count];
+            let success_count = Scalar::new(Operator::Case, operands, SqlType::BigInt);
+            return (row_count.combine(Function::Subtract, success_count))
+                .compare(Comparison::GREATER, to_scalar(2 * COUNT_MARGIN));
+        }
+        // Equal rows get equal noise, and one row less can give a greater count. Saved answers of format 4
+        // can have such a count, and must still verify.
+        let comparison = match has_row_keys {
+            true => Comparison::NOT_EQUAL,
+            false => Comparison::GREATER,
+        };
+        Scalar::any([is_withheld, row_count.compare(comparison, success_count)])
+    }
+
+    /// A column of a side stands for the join key, which can be any column of the table.
+    fn may_read_added_column(&self, scalar: &Scalar) -> bool {
+        let (ids, reads_side) = (scalar.list_columns(), self.reads_side(scalar));
+        (self.columns.iter().zip(self.table.schema.columns()))
+            .any(|(id, column)| column.history.is_added && (reads_side || ids.contains(id)))
+    }
+
     /// Guards the `conjuncts` of a source, and `grouping` above it. Returns the node that raises the
     /// errors, `join_failures` included, given the output of `grouping`.
     pub(super) fn guard_expressions(
@@ -106,15 +148,11 @@ impl Lowerer<'_> {
         };
         let add_check = |(error, test): (SqlError, Scalar)| {
             let row_count = add_count(Scalar::from_boolean(true));
-            let success_count = add_count(test.test(Operator::IsTrue).negate());
+            let success_count = add_count(test.clone().test(Operator::IsTrue).negate());
             let operands = [
                 row_count.clone().test(Operator::IsWithheld),
                 Scalar::from_boolean(true),
-                Scalar::any([
-                    success_count.clone().test(Operator::IsWithheld),
-                    // Equal rows get equal noise, and one row less can give a greater count.
-                    row_count.compare(Comparison::NOT_EQUAL, success_count),
-                ]),
+                self.build_failure_test(&test, row_count, success_count),
                 Scalar::new(Operator::Failure(error), [], SqlType::Boolean),
                 Scalar::from_boolean(true),
             ];

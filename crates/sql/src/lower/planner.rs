@@ -20,7 +20,7 @@ use crate::{
     error::{Result, bail},
     local::{Context, Evaluator, PartialOperation, Rows, refuse_withheld_input},
     logical::{
-        ColumnId, Grouping, Node, Operator, Relation, Scalar, SubqueryKind,
+        ColumnId, Function, Grouping, Node, Operator, Relation, Scalar, SubqueryKind,
         fold::fold_root,
         margins::{
             UNBOUNDED_MARGIN, add_margins, build_unbounded_margin, has_perturbed_source,
@@ -194,9 +194,15 @@ impl<'a> Planner<'a> {
 
     /// Resolves subqueries and folds constants, uncorrelated subqueries included.
     pub(super) fn resolve_scalar(&mut self, scalar: &mut Scalar) -> Result<bool> {
+        self.resolve_operand(scalar, false)
+    }
+
+    /// `is_negated` is set if `scalar` is below an odd number of `NOT`s.
+    fn resolve_operand(&mut self, scalar: &mut Scalar, is_negated: bool) -> Result<bool> {
         let mut is_ready = true;
+        let is_negation = scalar.operator == Operator::Call(Function::Not);
         for operand in &mut scalar.operands {
-            is_ready &= self.resolve_scalar(operand)?;
+            is_ready &= self.resolve_operand(operand, is_negated != is_negation)?;
         }
         if let Operator::Subquery(kind, relation) = &mut scalar.operator {
             if !self.resolve_relation(relation, RAW_SELECT)? {
@@ -204,6 +210,13 @@ impl<'a> Planner<'a> {
             }
             if relation.list_outer_columns().is_empty() {
                 let margin = self.find_subquery_margin(*kind, relation);
+                if is_negated
+                    && margin.is_some()
+                    && let Ok(result) = self.evaluator.run(relation, &Context::default())
+                    && (*kind == SubqueryKind::In || result.rows.is_empty())
+                {
+                    self.evaluator.check_anti_join(&result);
+                }
                 let folded = match kind {
                     SubqueryKind::In => {
                         self.evaluator
@@ -257,7 +270,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Replaces perturbed constants by their values, since a plan can hold no margin.
-    fn remove_margins(&self, scalar: &mut Scalar) -> Result<()> {
+    pub(super) fn remove_margins(&self, scalar: &mut Scalar) -> Result<()> {
         if scalar.operator == Operator::WithMargin {
             *scalar = scalar.operands.swap_remove(0);
         }
@@ -314,16 +327,10 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Fails if a constant in `relation` is withheld or perturbed, so that no exact plan can hold it.
-    pub(super) fn check_exact_constants(&self, relation: &Relation) -> Result<()> {
+    /// Fails if a constant in `relation` is withheld, so that no plan can hold it.
+    pub(super) fn check_no_withheld_constants(&self, relation: &Relation) -> Result<()> {
         if self.has_withheld_data && self.reads_withheld_data(relation)? {
             return refuse_withheld_input("a filter, join or aggregate over a table's rows");
-        }
-        if scans_with_perturbed_value(relation) {
-            bail!(
-                Unsupported,
-                "a join or a selection of rows cannot depend on a subquery with noise"
-            );
         }
         Ok(())
     }
@@ -347,17 +354,16 @@ impl<'a> Planner<'a> {
         } else {
             &mut relation
         };
-        if self.has_withheld_data && self.reads_withheld_data(planned)? {
-            return refuse_withheld_input("a filter, join or aggregate over a table's rows");
-        }
+        self.check_no_withheld_constants(planned)?;
         let has_perturbed_constant = scans_with_perturbed_value(planned);
         if has_perturbed_constant {
             planned.visit_scalars(&mut |scalar| self.remove_margins(scalar))?;
         }
-        let is_perturbed = has_perturbed_constant
+        let mut is_perturbed = has_perturbed_constant
             || matches!(relation.node, Node::Project(_)) && projects_perturbed_side(&relation);
         let outer = OuterQuery::split_off(&mut relation, &self.evaluator)?;
         let source = Source::flatten(relation.inputs.remove(0), &self.evaluator)?;
+        is_perturbed |= self.derivations.is_perturbed(&source.scan);
         source.inline_projections(&mut relation.node, &self.evaluator)?;
         let mut planner = SourcePlanner {
             evaluator: &self.evaluator,

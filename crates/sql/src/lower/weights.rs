@@ -2,7 +2,6 @@
 //!
 //! A second plan groups by the factor too, so that each of its values covers enough rows, and the
 //! client multiplies. A sum is withheld unless those finer groups contain all rows of its group.
-//! Under noise the counts show that only within their margins, so the sum has no known margin.
 
 use super::{
     planner::find_min_group_size, sum_terms::is_exact_number, totals::build_null_safe_equality,
@@ -14,7 +13,6 @@ use crate::{
         JoinKind, Node, Operator, Relation, Scalar,
     },
 };
-use tallyhouse_plan::noise::COUNT_MARGIN;
 use tallyhouse_schema::Role;
 
 /// An operand of a product, with `Multiply` or `Divide`.
@@ -49,13 +47,12 @@ pub fn group_by_weights(
         .clone()
         .compare(Comparison::EQUAL, Scalar::from_integer(0));
     let fine_count = fine.add_call(count_rows, allocator);
-    let mut merge_counts =
-        |kind| merged.add_call(AggregateCall::new(kind, fine_count.clone()), allocator);
-    let covered_count = merge_counts(AggregateKind::Sum);
-    let is_complete = match has_noise(source) {
-        true => test_perturbed_counts(row_count, covered_count, merge_counts(AggregateKind::Count)),
-        false => covered_count.compare(Comparison::EQUAL, row_count),
-    };
+    let is_complete = merged
+        .add_call(
+            AggregateCall::new(AggregateKind::Sum, fine_count.clone()),
+            allocator,
+        )
+        .compare(Comparison::EQUAL, row_count.clone());
     for (column, call) in &grouping.calls {
         let sql_type = call.get_type();
         let Some((argument, weights)) = split_weights(call, &measures) else {
@@ -130,22 +127,6 @@ pub fn group_by_weights(
         merged.apply(shown, allocator),
     ];
     Some(Relation::new(Node::Join(JoinKind::Left, conjuncts), inputs).apply(Node::Project(outputs)))
-}
-
-/// Returns whether `relation` scans a table under a grant with noise.
-fn has_noise(relation: &Relation) -> bool {
-    matches!(&relation.node, Node::Scan(scan)
-        if matches!(&scan.table.access, Access::Aggregate(policy) if policy.suppression.is_perturbed))
-        || relation.inputs.iter().any(has_noise)
-}
-
-/// Returns whether noise explains the rows of `row_count` that `covered_count` lacks, which is the sum of
-/// `part_count` perturbed counts.
-fn test_perturbed_counts(row_count: Scalar, covered_count: Scalar, part_count: Scalar) -> Scalar {
-    let margin = Scalar::from_datum(Datum::Integer(COUNT_MARGIN as i64), SqlType::BigInt);
-    let max_noise =
-        (part_count.combine(Function::Multiply, margin.clone())).combine(Function::Add, margin);
-    (row_count.combine(Function::Subtract, covered_count)).compare(Comparison::AT_MOST, max_noise)
 }
 
 #[derive(Default)]

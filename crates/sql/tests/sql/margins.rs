@@ -77,11 +77,16 @@ const TOTALS: &str = "SELECT port, count(*) AS n, sum(weight) AS total FROM call
 
 /// The default grant withholds the ports `a` and, for most keys, `e`, whose rows are the heaviest.
 fn create_calls(port_type: &str, row_counts: [usize; 5]) -> ReferenceDatabase {
+    let mut database = ReferenceDatabase::default();
+    insert_calls(&mut database, port_type, row_counts);
+    database
+}
+
+fn insert_calls(database: &mut ReferenceDatabase, port_type: &str, row_counts: [usize; 5]) {
     let ports = ["a", "b", "c", "d", "e"].into_iter().zip(row_counts);
     let rows = ports.flat_map(|(port, count)| {
         (0..count).map(move |index| format!("('{port}', {})", 9_000 / count + index % 7))
     });
-    let mut database = ReferenceDatabase::default();
     for sql in [
         &format!(
             "CREATE TABLE calls (port {port_type}, weight INTEGER) WITH (dimensions = 'port', measures = 'weight')"
@@ -97,7 +102,6 @@ fn create_calls(port_type: &str, row_counts: [usize; 5]) -> ReferenceDatabase {
     ] {
         database.run_statement(User::Owner, sql).expect(sql);
     }
-    database
 }
 
 fn query_small_ports(sql: &str) -> QueryOutput {
@@ -191,4 +195,129 @@ fn cells_of_a_table_that_a_perturbed_subquery_filters_have_no_margin() {
     ] {
         assert_eq!(query_small_ports(&sql).get_margin(0, 0), None, "{sql}");
     }
+}
+
+#[test]
+fn a_proved_join_or_selection_that_a_perturbed_subquery_filters_has_no_margin() {
+    for format_version in [4, 5] {
+        let mut database = ReferenceDatabase::default();
+        database.format_version = Some(format_version);
+        insert_calls(&mut database, "VARCHAR", [3, 300, 200, 100, 3]);
+        let rows = (0..300).map(|x| {
+            format!(
+                "({}, '{}', {x}, '2026-03-0{} 10:00')",
+                x % 150,
+                ["b", "z"][x % 2],
+                1 + x / 150
+            )
+        });
+        let rows = Vec::from_iter(rows).join(", ");
+        for table in ["a", "b"] {
+            for sql in [
+                format!("CREATE TABLE {table} (id BIGINT NOT NULL, port VARCHAR NOT NULL, amount INTEGER NOT NULL, at TIMESTAMP NOT NULL)
+                         WITH (dimensions = 'port', measures = 'amount', time_column = 'at')"),
+                format!("INSERT INTO {table} VALUES {rows}"),
+                format!("GRANT AGGREGATE ON {table} TO PUBLIC WITH (exact = true, join_columns = 'id', min_max = true,
+                         distinct_counts = true, identifier_counts = true, time_granularity = 'second')"),
+            ] {
+                database.run_statement(User::Owner, &sql).expect(&sql);
+            }
+        }
+        for query in [
+            "SELECT a.port, sum(b.amount) FROM a JOIN b USING (id) WHERE a.port IN (PORTS) GROUP BY 1",
+            "SELECT a.port, count(b.id) FROM a LEFT JOIN b ON a.id = b.id AND b.port IN (PORTS) GROUP BY 1 ORDER BY 1",
+            "SELECT port, count(*) FROM (SELECT DISTINCT ON (id) * FROM a ORDER BY id, at DESC) t WHERE port IN (PORTS) GROUP BY 1",
+            "SELECT port, count(*) FROM (SELECT DISTINCT ON (id) * FROM a WHERE port IN (PORTS) ORDER BY id, at DESC) t GROUP BY 1",
+        ] {
+            let mut run_query = |ports| {
+                let sql = query.replace("PORTS", ports);
+                let output = database.run_statement(User::Buyer, &sql).expect(&sql);
+                (output, database.executed_plans.lock().pop())
+            };
+            let (expected, expected_plan) = run_query("VALUES ('b'), ('c'), ('d')");
+            for subquery in [
+                "SELECT port FROM calls GROUP BY port ORDER BY port LIMIT 100",
+                "SELECT 'b' FROM ships WHERE capacity > (SELECT avg(weight) FROM calls)",
+            ] {
+                let (actual, plan) = run_query(subquery);
+                assert_eq!(
+                    (&actual.rows, &plan),
+                    (&expected.rows, &expected_plan),
+                    "{query}"
+                );
+                assert_eq!(actual.get_margin(0, 1), None, "{query}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_anti_join_is_partial_if_a_withheld_group_can_match() {
+    for (clauses, is_partial) in [
+        ("ORDER BY port LIMIT 100", true),
+        ("HAVING count(*) >= 10", true),
+        ("HAVING count(*) >= 14", false),
+        ("ORDER BY count(*) DESC LIMIT 2", false),
+    ] {
+        for query in [
+            "SELECT port FROM ports EXCEPT SELECT port FROM groups",
+            "SELECT port FROM ports WHERE port NOT IN (SELECT port FROM groups)",
+            "SELECT port FROM ports WHERE NOT (port = 'c' OR port IN (SELECT port FROM groups))",
+            "SELECT port FROM ports p WHERE NOT EXISTS (SELECT 1 FROM groups g WHERE g.port = p.port)",
+            "SELECT port FROM ports LEFT JOIN groups USING (port) WHERE n IS NULL",
+            "SELECT port FROM groups FULL JOIN ports USING (port) WHERE n IS NULL",
+            "SELECT port FROM (SELECT port, coalesce(n, 0) AS n FROM ports LEFT JOIN groups USING (port)) t WHERE n = 0",
+            "SELECT port FROM ports LEFT JOIN groups USING (port) GROUP BY 1 HAVING count(n) = 0",
+        ] {
+            let sql = format!(
+                "WITH ports (port) AS (VALUES ('b'), ('e')),
+                 groups AS (SELECT port, count(*) AS n FROM calls GROUP BY port {clauses}) {query}"
+            );
+            let expected = is_partial.then_some(PartialOperation::AntiJoin);
+            assert_eq!(query_small_ports(&sql).partial_operation, expected, "{sql}");
+        }
+    }
+}
+
+const NAMES: &str = "(VALUES ('a', 1), ('b', 2), ('c', 3), ('d', 2)) p (port, rate)";
+
+#[test]
+fn a_top_chart_by_count_is_complete_above_a_join_or_a_subquery() {
+    for (order, is_partial) in [("2 DESC", false), ("2", true), ("1", true)] {
+        for sql in [
+            format!(
+                "SELECT port, count(*), 100.0 * count(*) / sum(count(*)) OVER () FROM calls GROUP BY 1 ORDER BY {order} LIMIT 2"
+            ),
+            format!(
+                "SELECT rate, n FROM ({TOTALS}) t LEFT JOIN {NAMES} USING (port) ORDER BY {order} LIMIT 2"
+            ),
+            format!(
+                "SELECT rate, n FROM {NAMES} JOIN ({TOTALS}) t USING (port) ORDER BY {order} LIMIT 2"
+            ),
+            format!("SELECT * FROM ({TOTALS} ORDER BY {order}) t LIMIT 2"),
+            format!("SELECT port FROM ({TOTALS} ORDER BY {order}) t LIMIT 2"),
+        ] {
+            let expected = is_partial.then_some(PartialOperation::Limit);
+            assert_eq!(query_small_ports(&sql).partial_operation, expected, "{sql}");
+        }
+    }
+    // The match of a withheld group can sort first.
+    let sql = format!(
+        "SELECT t.n FROM ({TOTALS}) t JOIN ({TOTALS}) u ON t.port != u.port ORDER BY 1 DESC LIMIT 3"
+    );
+    assert!(query_small_ports(&sql).partial_operation.is_some());
+}
+
+/// See `journal/bug-complete-top-charts.md`.
+#[test]
+#[should_panic(expected = "a complete chart is partial")]
+fn a_top_chart_of_large_groups_is_complete_with_a_joined_factor() {
+    let output = query_small_ports(&format!(
+        "SELECT port, sum(weight * rate) FROM calls JOIN {NAMES} USING (port)
+         GROUP BY 1 HAVING count(*) >= 14 ORDER BY 2 DESC LIMIT 2"
+    ));
+    assert_eq!(
+        output.partial_operation, None,
+        "a complete chart is partial"
+    );
 }

@@ -1,8 +1,11 @@
 //! The rounds of planning that precede a derived table: its subqueries, and the count that justifies it.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    borrow::Cow,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use tallyhouse_primitives::Identity;
@@ -17,7 +20,10 @@ use crate::{
     error::{Result, bail},
     explain::list_children,
     local::Context,
-    logical::{AggregateCall, AggregateKind, Grouping, Node, Operator, Relation, Scalar, Scan},
+    logical::{
+        AggregateCall, AggregateKind, ColumnId, Grouping, Node, Operator, Relation, Scalar, Scan,
+        margins::scans_with_perturbed_value,
+    },
     lower::{Planner, planner::LARGE_JOIN},
 };
 
@@ -32,6 +38,8 @@ pub struct DerivationState {
     reads_rows: bool,
     /// Filtered scans, each with the relation that counts its rows.
     row_counts: Vec<(Relation, Relation)>,
+    /// The columns of each derived table whose aggregation has a perturbed constant.
+    perturbed_scans: Vec<Vec<ColumnId>>,
 }
 
 impl DerivationState {
@@ -40,6 +48,11 @@ impl DerivationState {
             default_namespace,
             ..Self::default()
         }
+    }
+
+    /// Returns whether `scan` is of a derived table whose aggregation has a perturbed constant.
+    pub(in crate::lower) fn is_perturbed(&self, scan: &Scan) -> bool {
+        scan.derivation.is_some() && self.perturbed_scans.contains(&scan.columns)
     }
 
     /// Makes the planner read rows wherever it may. Returns whether that changes any plan so far.
@@ -126,7 +139,10 @@ impl Planner<'_> {
                 self.derivations
                     .has_optional_table
                     .fetch_or(is_optional, Ordering::Relaxed);
-                self.check_exact_constants(relation)?;
+                self.check_no_withheld_constants(relation)?;
+                if scans_with_perturbed_value(relation) {
+                    self.derivations.perturbed_scans.push(scan.columns.clone());
+                }
                 *relation = aggregation.into_relation(scan);
             }
             Err(_) if is_optional => {}
@@ -140,9 +156,14 @@ impl Planner<'_> {
 
     /// An error here is left to the planning without a derived table.
     fn find_candidate(&self, relation: &Relation) -> Option<(FlatAggregation, Candidate)> {
-        let mut aggregation = FlatAggregation::new(relation, &self.evaluator).ok()?;
+        let mut relation = Cow::Borrowed(relation);
+        if scans_with_perturbed_value(&relation) {
+            let relation = relation.to_mut();
+            (relation.visit_scalars(&mut |scalar| self.remove_margins(scalar))).ok()?;
+        }
+        let mut aggregation = FlatAggregation::new(&relation, &self.evaluator).ok()?;
         let may_be_optional =
-            !self.derivations.reads_rows && !crate::lower::has_aggregate_grant(relation);
+            !self.derivations.reads_rows && !crate::lower::has_aggregate_grant(&relation);
         let candidate = aggregation
             .choose_candidate(may_be_optional, &self.evaluator)
             .ok()??;
