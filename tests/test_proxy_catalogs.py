@@ -29,7 +29,7 @@ def connection(owner: User) -> Iterator[psycopg.Connection]:
         ("count(*)", "WHERE NOT nspname = ANY (NULL::text[])", [0]),
         ("nspname", "WHERE oid::numeric > 100", ["public"]),
         ("nspname", "WHERE oid::double precision = 11", ["pg_catalog"]),
-        ("nspname", "WHERE oid < 11.5", ["pg_catalog"]),
+        ("nspname", "WHERE oid < '11.5'::numeric", ["pg_catalog"]),
     ],
 )
 def test_catalog_query_has_standard_semantics(
@@ -37,6 +37,11 @@ def test_catalog_query_has_standard_semantics(
 ) -> None:
     rows = connection.execute(f"SELECT {output} FROM pg_namespace {clause}").fetchall()
     assert [value for (value,) in rows] == expected
+
+
+def test_function_is_compared_with_the_invalid_oid(connection: psycopg.Connection) -> None:
+    sql = "SELECT count(*) FROM pg_type WHERE oid = 23 AND typreceive <> 0 AND 0 <> typsend"
+    assert connection.execute(sql).fetchall() == [(1,)]
 
 
 def test_invalid_literal_is_not_compared(connection: psycopg.Connection) -> None:

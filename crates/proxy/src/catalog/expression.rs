@@ -47,10 +47,11 @@ pub(super) fn split_column_name(syntax: &Expr) -> Option<(Option<String>, String
 /// Literals and parameters are text until they meet a value of another type.
 pub(super) fn compare_values(left: &Datum, right: &Datum) -> Result<Ordering> {
     // A `regproc` is stored as its function's name, and drivers compare it with the invalid OID.
-    if let (Datum::Text(_), Datum::Integer(0)) = (left, right)
-        && left.cast(SqlType::BigInt).is_err()
+    if let (name @ Datum::Text(_), Datum::Integer(0)) | (Datum::Integer(0), name @ Datum::Text(_)) =
+        (left, right)
+        && name.cast(SqlType::BigInt).is_err()
     {
-        return Ok(Ordering::Greater);
+        return Ok(left.cmp(right));
     }
     let types = [left, right].map(Datum::get_type);
     let common_type = match types {
@@ -502,10 +503,7 @@ impl Interpreter<'_> {
         Ok(match literal {
             ast::Value::Null => Datum::Null,
             ast::Value::Boolean(boolean) => Datum::Boolean(*boolean),
-            ast::Value::Number(text, _) => {
-                let text = Datum::from(text.as_str());
-                (text.cast(SqlType::BigInt)).or_else(|_| text.cast(SqlType::Numeric))?
-            }
+            ast::Value::Number(text, _) => Datum::from(text.as_str()).cast(SqlType::BigInt)?,
             ast::Value::Placeholder(name) => {
                 let index = parse_parameter_index(name);
                 match index.and_then(|index| self.parameter_types.borrow().get(index).copied()) {
