@@ -153,3 +153,21 @@ def test_corrections_do_not_disclose_a_group_of_one_row(network: Network, is_exa
     retracted = [sign * i for i in range(1, 6 if is_exact else 10) for sign in (1, -1)]
     append_daily_rows(network.owner, table, "D", [SECRET_WEIGHT, *retracted])
     check_estimates(query_daily_sums(network.buyer, table, "port = 'D'"))
+
+
+@mark_open_bug("deleted-rows-stay-in-noise")
+def test_rows_deleted_after_a_dropped_column_leave_the_noise(network: Network) -> None:
+    ports = [f"D{index}" for index in range(8)]
+    rows = [("A", 50_000), *(("A", x) for x in range(1, 30)), *((port, 7) for port in ports)]
+    network.owner.run_sql(f"""
+        CREATE TABLE narrowed (port VARCHAR, weight INTEGER NOT NULL, minutes INTEGER, firm VARCHAR)
+          WITH (dimensions = 'port', measures = 'weight, minutes', writer_column = 'firm',
+            mutable = true);
+        GRANT AGGREGATE ON narrowed TO '{network.buyer.get_identity()}';
+        INSERT INTO narrowed (port, weight, minutes)
+          VALUES {", ".join(f"('{port}', {weight}, 5)" for port, weight in rows)};
+        ALTER TABLE narrowed DROP COLUMN minutes;
+        DELETE FROM narrowed WHERE port <> 'A'""")
+    sums = ", ".join(f"sum(weight) FILTER (WHERE port IN ('A', '{x}'))" for x in ports)
+    [values] = network.buyer.query_rows(f"SELECT {sums} FROM narrowed")
+    check_promise(len(set(values)) == 1, f"the same live rows have the sums {values}")

@@ -1,0 +1,34 @@
+# Format 5
+
+Format 5 has only fixes. `FormatRules` names each, and a network that stays in format 4 keeps its bug.
+
+| Rule | Fixes | In format 4, this release |
+|---|---|---|
+| `has_row_keys` | [Equal noise for equal totals](row-keys.md) | Keeps the leak |
+| `has_committed_audit_witnesses` | Forged views that passed an audit | Lists them in `not_proved` |
+| `has_keyed_cohorts` | Lost rows after a keyed table's retention grew | Refuses those rows |
+| `has_expiry_epochs` | An `UPDATE` that raced with expiry | Keeps the bug |
+| `has_persistent_consent` | Consents that ended too early, or never. The upgrade ends all | Keeps both |
+| `has_minimum_recovery_period` | A `drop_delay` under a day | Keeps the bug |
+| `has_source_marks` | [Kafka positions](source-marks.md) | Knows a topic by its last message |
+| `has_complete_noise_handovers` | Retiring with a secret's last copy | Shows it in `status` |
+
+The forged sums beside a percentile needed no rule: every format refuses that proof.
+
+A build of c4e32d58 wrote the fixtures of format 4 before any of these changes. An independent tester (a model) upgraded its network one cluster at a time under writes, with rollbacks: rows, grants and credits were unchanged. That run had only the rules of retention. A second one, with the row keys, answered every query.
+
+## Cost
+
+`experiments/measure_statements.py`, with release builds of c4e32d58 and 14e0d378, alternately three times each, on an idle AMD EPYC with 32 cores. Four nodes of eight threads hold 2 million rows. Each statement is the median of seven commands, in seconds.
+
+| | c4e32d58 | 14e0d378 |
+|---|---|---|
+| File load | 2.59, 2.71, 2.71 | 2.55, 2.58, 2.60 |
+| Pipe of 500,000 rows | 3.19, 2.94, 2.95 | 3.12, 3.16, 3.26 |
+| `INSERT`, upsert, `UPDATE` | 0.40 in every run | 0.40 in every run |
+| Exact sums from a view | 0.146, 0.151, 0.138 | 0.143, 0.168, 0.153 |
+| Exact sums by a scan | 0.209, 0.213, 0.218 | 0.210, 0.211, 0.194 |
+| Perturbed sums from a view | 0.198, 0.183, 0.191 | 0.289, 0.271, 0.287 |
+| Perturbed sums by a scan | 0.288, 0.294, 0.318 | **1.61, 1.49, 1.40** |
+
+The row keys make a perturbed scan five times slower, and a query from a view 1.5 times. Pipes take about 7% longer. Later fixes of the clients were not timed.
