@@ -8,6 +8,4 @@
 
 **Fix.** An invalid value of a dropped column counts as NULL, in every format.
 
-**Cost.** Two files that differ only in such values are one load.
-
 **Test.** `test_dropped_column_rejects_no_value` in `tests/test_column_changes.py`.

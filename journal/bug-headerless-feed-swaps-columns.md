@@ -6,10 +6,8 @@
 
 **Cause.** A replay was accepted if its texts matched, and their digest covered only the lines.
 
-**Fix.** That digest also covers the partition keys, and after a drop the column names of an input without a header. The error names the change.
+**Fix.** That digest also covers the fields' names and the partition keys. Without a header, the names are those of the columns, so adding the header restores them. After a drop, such an input is not accepted by its values alone if all of them are NULL in the shifted columns, as a third tester showed with `1,,`. The error names the change.
 
-**Open.** It does not cover a header, so one in another order is still taken for a replay. Hashing it alone would refuse the positions of release 0.4 after a change of type.
+**Cost.** After a drop that shifts its fields, such a feed stops until its input has a header. A position of release 0.4 covers no names or keys until the feed saves another row.
 
-**Cost.** After a drop, such a feed stops until its input has a header. If it saved rows without one after a drop, and one of its columns is then dropped and added, no replay matches.
-
-**Test.** `test_feed_without_a_header_never_swaps_columns` and `test_feed_refuses_equal_lines_with_other_columns` in `tests/test_column_changes.py`.
+**Test.** `test_feed_without_a_header_*` and `test_feed_refuses_equal_lines_with_other_columns` in `tests/test_column_changes.py`.

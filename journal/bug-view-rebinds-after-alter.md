@@ -6,7 +6,7 @@
 
 **Cause.** The stored text was bound to the current columns, and never compared with the stored plan.
 
-**Fix.** The text is bound to the newest schema of its table in which it reads the columns of the stored plan. Storing the schema version would have left the existing views as they were. Whole plans cannot be compared, since they depend on the format, which is not stored either.
+**Fix.** The text is bound to the newest schema of its table in which it gives the stored plan, or else reads that plan's columns. Storing the schema version would have left the existing views as they were.
 
 **Cost.** A view of an altered table is planned at least once more for each read. A saved answer that read other columns no longer verifies.
 

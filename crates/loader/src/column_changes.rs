@@ -8,15 +8,28 @@
 use tallyhouse_ledger::TableDefinition;
 use tallyhouse_schema::TableSchema;
 
-use crate::{InputError, ReadOptions, columns::find_column, error::quote_text};
+use crate::{
+    InputError, ReadOptions, Source,
+    columns::{build_name_key, find_column},
+    error::quote_text,
+};
 
-/// Returns the names that renamed columns had in `schemas`, and that no column has taken since.
+/// Returns the names that renamed columns had in `schemas`, and that no column has taken since. Also
+/// returns that of a column that was dropped beside a similar one, which must not take its field.
 pub(crate) fn list_earlier_names(schemas: &[TableSchema]) -> Vec<(String, usize)> {
     let mut names = Vec::new();
     for (earlier, later) in schemas.iter().zip(schemas.iter().skip(1)) {
         let columns = earlier.columns().iter().zip(later.columns()).enumerate();
-        let renamed = columns.filter(|(_, (old, new))| old.name != new.name);
-        names.extend(renamed.map(|(index, (old, _))| (old.name.clone(), index)));
+        let has_similar_column = |name: &str| {
+            (later.iter_visible_columns()).any(|(index, other)| {
+                earlier.get_column(index) == Some(other)
+                    && build_name_key(&other.name) == build_name_key(name)
+            })
+        };
+        let changed = columns.filter(|(_, (old, new))| {
+            old.name != new.name || old != new && has_similar_column(&old.name)
+        });
+        names.extend(changed.map(|(index, (old, _))| (old.name.clone(), index)));
         names.retain(|(name, _)| later.find_column(name).is_none());
     }
     names
@@ -25,8 +38,12 @@ pub(crate) fn list_earlier_names(schemas: &[TableSchema]) -> Vec<(String, usize)
 impl ReadOptions {
     /// Returns these options for the current schema of `table`, whose columns keep their earlier names.
     pub fn apply_renames(&self, table: &TableDefinition) -> Result<Self, InputError> {
+        let schemas = table.list_schemas().map_err(InputError::new)?;
+        if (self.field_schema.as_ref()).is_some_and(|x| !schemas.contains(x)) {
+            return Err(InputError::new("the table was replaced during the load"));
+        }
         Ok(Self {
-            earlier_names: list_earlier_names(&table.list_schemas().map_err(InputError::new)?),
+            earlier_names: list_earlier_names(&schemas),
             ..self.clone()
         })
     }
@@ -40,6 +57,50 @@ pub(crate) fn describe_position_changes(
     let before_drop =
         (schemas.iter().zip(&schemas[1..])).find(|(x, next)| x.apply_drops(next) != **x);
     Ok(before_drop.map(|(schema, _)| schema.describe_changes(&table.schema)))
+}
+
+/// Returns the columns whose position the last drop before a visible column has shifted, except those
+/// of partition keys. A value in one of them shows that `source`, which has no header, has today's positions.
+pub(crate) fn list_shifted_columns(
+    source: &Source,
+    schema: &TableSchema,
+    options: &ReadOptions,
+) -> Vec<usize> {
+    let is_dropped = |index: &usize| schema.columns()[*index].history.is_dropped;
+    let is_field = |index: &usize| {
+        (source.partition_keys.iter())
+            .all(|key| find_column(schema, options, &key.name) != Some(*index))
+    };
+    let mut columns = (0..schema.columns().len())
+        .rev()
+        .skip_while(|x| is_dropped(x) || !is_field(x));
+    let last_run = Vec::from_iter(
+        columns
+            .clone()
+            .take_while(|x| !is_dropped(x))
+            .filter(is_field),
+    );
+    match columns.any(|x| is_dropped(&x)) {
+        true => last_run,
+        false => Vec::new(),
+    }
+}
+
+/// Returns the error for a pipe's invalid value in the column `name` of `schema`, if the `current`
+/// definition has dropped that column.
+pub(crate) fn report_dropped_column(
+    name: &str,
+    schema: &TableSchema,
+    current: &TableDefinition,
+) -> Option<InputError> {
+    let column = current.schema.get_column(schema.find_column(name)?)?;
+    column.history.is_dropped.then(|| {
+        InputError::new(format!(
+            "ALTER TABLE ({}) ran during the load, which still checks the column {}; a new load does not, so keep the next row as it is",
+            schema.describe_changes(&current.schema),
+            quote_text(name)
+        ))
+    })
 }
 
 /// Fails if one of the fields `names`, which were read with `schema` and `options`, belongs to another

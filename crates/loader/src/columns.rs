@@ -7,6 +7,14 @@ use crate::{InputError, ReadOptions, ReaderVersion, error::quote_text, text::Val
 /// More words than any valid column name has.
 const MAX_NAME_WORDS: usize = 256;
 
+/// How two matching names differ, from the least to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum NameDifference {
+    Identical,
+    CaseOrSeparators,
+    WordBoundaries,
+}
+
 /// Returns `name` in lower case, with underscores between its words.
 pub(crate) fn normalize_name(name: &str) -> String {
     let words = name.split(|character: char| !character.is_alphanumeric());
@@ -49,14 +57,21 @@ pub(crate) fn find_column(
     options: &ReadOptions,
     name: &str,
 ) -> Option<usize> {
-    find_current_column(schema, name)
-        .or_else(|| match_name(list_earlier_names(options), name))
-        .or_else(|| match_name(list_names(schema, true), name))
+    find_current_column(schema, options, name)
+        .or_else(|| Some(match_name(list_earlier_names(options), name)?.1))
+        .or_else(|| Some(match_name(list_names(schema, true), name)?.1))
 }
 
-/// Finds the column that is called `name` now.
-pub(crate) fn find_current_column(schema: &TableSchema, name: &str) -> Option<usize> {
-    match_name(list_names(schema, false), name)
+/// Finds the column that is called `name` now, unless the earlier name of another one is more similar.
+pub(crate) fn find_current_column(
+    schema: &TableSchema,
+    options: &ReadOptions,
+    name: &str,
+) -> Option<usize> {
+    let (difference, index) = match_name(list_names(schema, false), name)?;
+    let earlier = match_name(list_earlier_names(options), name);
+    let is_closer = |(other_difference, other)| other_difference < difference && other != index;
+    (!earlier.is_some_and(is_closer)).then_some(index)
 }
 
 fn list_names(
@@ -77,7 +92,7 @@ fn list_earlier_names(options: &ReadOptions) -> impl Iterator<Item = (&str, usiz
 fn match_name<'a>(
     columns: impl Iterator<Item = (&'a str, usize)> + Clone,
     name: &str,
-) -> Option<usize> {
+) -> Option<(NameDifference, usize)> {
     let find_only_column = |is_match: &dyn Fn(&str) -> bool| {
         let mut matches = columns.clone().filter(|(other, _)| is_match(other));
         let (_, index) = matches.next()?;
@@ -87,13 +102,15 @@ fn match_name<'a>(
     let normalized = || {
         let name = normalize_name(name);
         find_only_column(&|other| !name.is_empty() && normalize_name(other) == name)
+            .map(|index| (NameDifference::CaseOrSeparators, index))
     };
     exact
-        .map(|(_, index)| index)
+        .map(|(_, index)| (NameDifference::Identical, index))
         .or_else(normalized)
         .or_else(|| {
             let key = build_name_key(name);
             find_only_column(&|other| !key.is_empty() && build_name_key(other) == key)
+                .map(|index| (NameDifference::WordBoundaries, index))
         })
 }
 
@@ -122,7 +139,11 @@ pub(crate) fn map_columns<'a>(
     options: &ReadOptions,
 ) -> Result<Vec<Option<usize>>, InputError> {
     let (names, mut targets) = (Vec::from_iter(names), Vec::new());
-    let current_columns = Vec::from_iter(names.iter().map(|x| find_current_column(schema, x)));
+    let current_columns = Vec::from_iter(
+        names
+            .iter()
+            .map(|x| find_current_column(schema, options, x)),
+    );
     for (index, name) in names.into_iter().enumerate() {
         let target = match options.version {
             ReaderVersion::Release0_1Uncorrected => find_column(schema, options, name),

@@ -247,6 +247,7 @@ impl CsvParser {
             }
         }
         rows.notes.field_names = self.list_field_names();
+        rows.notes.has_ordered_fields = true;
         while offset < text.len() {
             let mut locate_error = |error: InputError| error.at_line(lines.advance_to(offset));
             let length = match self.dialect.split_record(&text[offset..], &mut fields) {
@@ -421,7 +422,9 @@ impl CsvParser {
                     false => parser.parse_text(text, &self.options),
                 }
             };
-            rows.push_value(target, parse_field().or_else(|x| parser.handle_error(x))?);
+            let handle_error =
+                |error| parser.handle_error(error, || text.to_owned(), &self.options);
+            rows.push_value(target, parse_field().or_else(handle_error)?);
         }
         rows.end_row(&self.parsers, self.pass)
     }

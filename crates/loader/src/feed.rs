@@ -7,7 +7,7 @@ use tallyhouse_client::{ClientError, ErrorKind, Feed, LoadReport};
 
 use crate::{
     Loader, ReadOptions, SkippedLine, Source,
-    column_changes::describe_position_changes,
+    column_changes::{describe_position_changes, list_shifted_columns},
     load::report_interrupt,
     stream::{Flush, RowCollector, merge_ranges},
 };
@@ -81,8 +81,12 @@ impl Loader {
             offsets.for_each(|offset| *offset += first_offset);
             Ok(Some((records, (flushes, end))))
         });
-        let changes = describe_position_changes(&feed.table().definition)?
-            .filter(|_| options.is_headerless && writer.get_position() > 0);
+        let changes =
+            describe_position_changes(&feed.table().definition)?.filter(|_| options.is_headerless);
+        if changes.is_some() {
+            writer.require_same_context(list_shifted_columns(input.source, schema, &options));
+        }
+        let changes = changes.filter(|_| writer.get_position() > 0);
         let result = writer.save_records(records, report_progress).await;
         result.map_err(|mut error| {
             if let Some(changes) = changes.filter(|_| error.kind == ErrorKind::Invalid) {

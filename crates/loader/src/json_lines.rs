@@ -176,7 +176,10 @@ impl JsonParser {
                 Some(target) => {
                     let parser = &self.parsers[target];
                     let value = self.parse_value(json.get(), parser, &mut rows.notes);
-                    rows.push_value(target, value.or_else(|error| parser.handle_error(error))?);
+                    let get_text = || json.get().trim_matches('"').to_owned();
+                    let value =
+                        value.or_else(|x| parser.handle_error(x, get_text, &self.options))?;
+                    rows.push_value(target, value);
                     has_column = true;
                 }
                 None => {
@@ -228,7 +231,7 @@ impl JsonParser {
         rows.record_name(column, key);
         Some(KeyTarget {
             column,
-            is_current_name: find_current_column(&self.schema, key).is_some(),
+            is_current_name: find_current_column(&self.schema, &self.options, key).is_some(),
         })
     }
 

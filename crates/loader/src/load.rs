@@ -21,7 +21,7 @@ use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    InputError, ReadOptions, SkippedLine, Source,
+    Batches, InputError, ReadOptions, SkippedLine, Source,
     column_changes::check_field_columns,
     columns::{build_name_key, find_column},
     earlier_loads::resolve_earlier_load,
@@ -84,6 +84,30 @@ pub struct CheckedFile {
     pub dimension_values: DimensionValues,
 }
 
+/// Passes each batch of `source` to `map`. Its serialization has the invalid values of dropped columns,
+/// which tell files apart, and its rows have NULL instead.
+fn read_serialized_rows<T: Send + 'static>(
+    source: &Source,
+    schema: &TableSchema,
+    options: &ReadOptions,
+    map: impl Fn(SerializedRows, RowBatch) -> T + Send + Sync + 'static,
+) -> Batches<T> {
+    let options = ReadOptions {
+        keeps_invalid_texts: true,
+        ..options.clone()
+    };
+    let task_schema = schema.clone();
+    source.read_batches(schema, &options, move |mut rows| {
+        let bytes = SerializedRows::new(&rows, &task_schema);
+        let columns = task_schema.columns().iter().zip(&mut rows.columns);
+        for (column, values) in columns.filter(|(x, _)| x.history.is_dropped) {
+            let invalid = (values.iter_mut()).filter(|x| column.validate_value(x).is_err());
+            invalid.for_each(|value| *value = Value::Null);
+        }
+        map(bytes, rows)
+    })
+}
+
 impl CheckedFile {
     /// Reads all of `source`, and reports the fraction that is read to `report_progress`.
     pub async fn check(
@@ -97,9 +121,8 @@ impl CheckedFile {
             .partition_keys
             .retain(|key| key.applies_to(schema, options));
         let task_schema = schema.clone();
-        let mut batches = source.read_batches(schema, options, move |rows| {
+        let mut batches = read_serialized_rows(&source, schema, options, move |bytes, rows| {
             let values = DimensionValues::from_rows(&task_schema, &rows);
-            let bytes = SerializedRows::new(&rows, &task_schema);
             (
                 bytes.compute_hash(),
                 bytes,
@@ -212,12 +235,8 @@ impl CheckedFile {
 
     /// Reads the rows again, and fails at the first batch that differs from the checked one.
     pub(crate) fn read_checked_rows(&self) -> impl Stream<Item = Result<RowBatch, ClientError>> {
-        let schema = self.schema.clone();
-        let batches = self
-            .source
-            .read_batches(&self.schema, &self.options, move |rows| {
-                (SerializedRows::new(&rows, &schema).compute_hash(), rows)
-            });
+        let hash_rows = |bytes: SerializedRows, rows| (bytes.compute_hash(), rows);
+        let batches = read_serialized_rows(&self.source, &self.schema, &self.options, hash_rows);
         stream::try_unfold((batches, 0usize), move |(mut batches, index)| async move {
             match (
                 batches.read_batch().await?.map(|batch| batch.content),
@@ -252,7 +271,9 @@ impl CheckedFile {
             |key: &&PartitionKey| match find_column(&self.schema, &self.options, &key.name) {
                 Some(column) => {
                     let parser = &ValueParser::build_for_schema(&self.schema)[column];
-                    self.has_added_columns
+                    let is_invalid =
+                        |text: &String| parser.parse_text(text, &self.options).is_err();
+                    (self.has_added_columns || key.text.as_ref().is_some_and(is_invalid))
                         && key.parse_value(parser, &self.options) == Ok(Value::Null)
                 }
                 None => true,

@@ -59,7 +59,7 @@ impl MessageParser {
             rows: rows.rows,
             offsets,
             text_hashes: rows.notes.text_hashes,
-            skipped_offsets: Vec::new(),
+            ..FeedRecords::default()
         };
         (records, failure)
     }

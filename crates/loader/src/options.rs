@@ -146,4 +146,6 @@ pub struct ReadOptions {
     pub earlier_names: Vec<(String, usize)>,
     /// The earlier schema whose columns an input without a header has, instead of the current ones.
     pub field_schema: Option<TableSchema>,
+    /// Reads an invalid value of a dropped column as its text instead of NULL, for a file's digest.
+    pub keeps_invalid_texts: bool,
 }

@@ -24,7 +24,7 @@ use crate::{
     columns::{build_name_key, list_column_names, map_columns, report_extra_column},
     number::format_written_number,
     parquet_footer::check_schema_depth,
-    parquet_hashes::hash_rows,
+    parquet_hashes::{format_first_value, hash_rows},
     parquet_metadata::{RangeIndex, WriterMetadata},
     parquet_pages::measure_row_bytes,
     parquet_types::ParquetColumn,
@@ -454,10 +454,21 @@ impl BatchConverter {
             let parser = &self.parsers[*target];
             columns[*target] = match self.convert_column(column, parser, array, first_row) {
                 Err(_) if parser.column.history.is_dropped => {
-                    Vec::from_iter((0..array.len()).map(|row| {
-                        let values = self.convert_column(column, parser, &array.slice(row, 1), 0);
-                        values.ok().and_then(|mut x| x.pop()).unwrap_or(Value::Null)
-                    }))
+                    let convert_row = |row| {
+                        let array = array.slice(row, 1);
+                        match self.convert_column(column, parser, &array, 0) {
+                            Ok(mut values) => Ok(values.pop().unwrap_or(Value::Null)),
+                            Err(_) if array.is_null(0) => Ok(Value::Null),
+                            Err(error) => parser.handle_error(
+                                error,
+                                || format_first_value(&array),
+                                &self.options,
+                            ),
+                        }
+                    };
+                    (0..array.len())
+                        .map(convert_row)
+                        .collect::<Result<_, _>>()?
                 }
                 result => result?,
             };

@@ -46,3 +46,9 @@ pub(crate) fn hash_rows(batch: &RecordBatch) -> Vec<u64> {
     };
     (0..batch.num_rows()).map(hash_row).collect()
 }
+
+/// Returns the text of the first value of `array`, or an empty one if its type has none.
+pub(crate) fn format_first_value(array: &ArrayRef) -> String {
+    let to_text = |texts: ArrayRef| texts.as_binary_view().value(0).escape_ascii().to_string();
+    format_values(array).map(to_text).unwrap_or_default()
+}

@@ -78,7 +78,10 @@ impl PartitionKey {
         options: &ReadOptions,
     ) -> Result<Value, InputError> {
         match &self.text {
-            Some(text) => (parser.parse_text(text, options)).or_else(|x| parser.handle_error(x)),
+            Some(text) => match parser.parse_text(text, options) {
+                Err(_) if parser.column.history.is_dropped => Ok(Value::Null),
+                result => result,
+            },
             None => parser.validate_value(Value::Null),
         }
     }

@@ -47,6 +47,8 @@ pub(crate) struct RowNotes {
     pub names: Vec<(usize, usize, String)>,
     /// The names of all fields of the rows, skipped ones included.
     pub field_names: Vec<String>,
+    /// Whether the text of a row has those fields in that order, without their names.
+    pub has_ordered_fields: bool,
     pub skipped_lines: Vec<SkippedLine>,
     /// The indexes of the rows of NULLs that only hold the number of a skipped record in a stream.
     pub placeholder_rows: Vec<usize>,

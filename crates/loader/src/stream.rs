@@ -17,8 +17,13 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Batches, InputError, Loader, ReadOptions, SkippedLine, Source,
-    column_changes::check_field_columns, columns::build_name_key, load::report_interrupt,
-    name_symbols::InputNames, source::Pass, totals::ColumnTotals,
+    column_changes::{check_field_columns, report_dropped_column},
+    columns::build_name_key,
+    load::report_interrupt,
+    name_symbols::InputNames,
+    pipeline::RowNotes,
+    source::Pass,
+    totals::ColumnTotals,
 };
 
 /// The longest that a row waits for others before it is sent.
@@ -45,6 +50,9 @@ pub(crate) struct RowCollector<'a> {
     rows: RowBatch,
     /// Of `rows`, if they are a feed's and have texts.
     text_hashes: Vec<u64>,
+    context_hash: u64,
+    /// The column of the invalid value that ended the input.
+    invalid_column: Option<String>,
     /// The index of the first of `rows` in the input.
     first_row: u64,
     flush_time: Option<Instant>,
@@ -77,6 +85,8 @@ impl<'a> RowCollector<'a> {
                 columns: vec![Vec::new(); schema.columns().len()],
             },
             text_hashes: Vec::new(),
+            context_hash: 0,
+            invalid_column: None,
             first_row: 0,
             flush_time: None,
             totals: ColumnTotals::default(),
@@ -110,28 +120,38 @@ impl<'a> RowCollector<'a> {
             if collector.rows.row_count() == 0 {
                 collector.field_names.clear();
             }
+            let invalid_column = collector.invalid_column.take();
             let next = flush.end.is_none().then_some(collector);
-            Some(((flush, names), next))
+            Some(((flush, names, invalid_column), next))
         });
-        let check_flush = move |(flush, names): (Flush, BTreeSet<String>)| {
-            let definition = (is_pipe && !names.is_empty()).then(&read_definition);
-            async move {
-                let Some(definition) = definition else {
-                    return flush;
-                };
-                let check = |x: Arc<_>| Ok(check_field_columns(&names, binding, &x)?);
-                match definition.await.and_then(check) {
-                    Ok(()) => flush,
-                    Err(error) => Flush {
-                        records: FeedRecords {
-                            rows: flush.records.rows.copy_rows(0..0),
-                            ..FeedRecords::default()
+        let check_flush =
+            move |(flush, names, invalid_column): (Flush, BTreeSet<String>, Option<String>)| {
+                let definition = (is_pipe && !names.is_empty()).then(&read_definition);
+                async move {
+                    let Some(definition) = definition else {
+                        return flush;
+                    };
+                    let check = |current: Arc<TableDefinition>| {
+                        check_field_columns(&names, binding, &current)?;
+                        Ok(invalid_column
+                            .and_then(|name| report_dropped_column(&name, binding.0, &current)))
+                    };
+                    match definition.await.and_then(check) {
+                        Ok(None) => flush,
+                        Ok(Some(error)) => Flush {
+                            end: Some(Err(error.into())),
+                            ..flush
                         },
-                        end: Some(Err(error)),
-                    },
+                        Err(error) => Flush {
+                            records: FeedRecords {
+                                rows: flush.records.rows.copy_rows(0..0),
+                                ..FeedRecords::default()
+                            },
+                            end: Some(Err(error)),
+                        },
+                    }
                 }
-            }
-        };
+            };
         flushes.map(check_flush).buffered(MAX_PENDING_LOOKUPS)
     }
 
@@ -150,6 +170,7 @@ impl<'a> RowCollector<'a> {
             skipped_offsets: skipped.collect(),
             offsets: indexes.collect(),
             text_hashes: self.text_hashes.drain(..hash_count).collect(),
+            context_hash: self.context_hash,
         };
         Flush { records, end }
     }
@@ -178,10 +199,8 @@ impl<'a> RowCollector<'a> {
                 .skipped_lines
                 .iter()
                 .for_each(self.report_skipped_line);
-            if first_row == 0
-                && let Some(hash) = batch.notes.text_hashes.first_mut()
-            {
-                *hash ^= self.hash_context(&batch.notes.field_names);
+            if first_row == 0 {
+                self.context_hash = self.hash_context(&batch.notes);
             }
             for row in &batch.notes.placeholder_rows {
                 let row = first_row + *row as u64;
@@ -220,20 +239,18 @@ impl<'a> RowCollector<'a> {
             self.flush_time
                 .get_or_insert_with(|| Instant::now() + FLUSH_INTERVAL);
             if let Some((_, error)) = invalid_row {
+                self.invalid_column.clone_from(&error.column);
                 return Some(Err(self.explain_renumbering(error).into()));
             }
         }
         None
     }
 
-    /// Returns the hash of what gives a feed's texts their meaning: the partition, and the names of positions
-    /// that a drop has shifted. It is 0 without either, as in release 0.4.
-    fn hash_context(&self, field_names: &[String]) -> u64 {
-        let (schema, options) = (self.schema, self.options);
-        let is_shifted =
-            options.is_headerless && schema.columns().iter().any(|x| x.history.is_dropped);
-        let names = if is_shifted { field_names } else { &[] };
-        let keys = (self.source.partition_keys.iter()).filter(|x| x.applies_to(schema, options));
+    /// Returns the [`FeedRecords::context_hash`] of the input, whose first row has `notes`.
+    fn hash_context(&self, notes: &RowNotes) -> u64 {
+        let fields = (notes.field_names.iter()).filter(|_| notes.has_ordered_fields);
+        let names = Vec::from_iter(fields.map(|name| build_name_key(name)));
+        let keys = self.source.partition_keys.iter();
         let keys = BTreeSet::from_iter(keys.map(|key| (build_name_key(&key.name), &key.text)));
         match names.is_empty() && keys.is_empty() {
             true => 0,

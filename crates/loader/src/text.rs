@@ -53,11 +53,19 @@ impl ValueParser {
         InputError::new(cause).in_column(&self.column.name)
     }
 
-    /// Returns the value of an invalid field: NULL if the column is dropped, and otherwise `error`.
-    pub fn handle_error(&self, error: InputError) -> Result<Value, InputError> {
-        match self.column.history.is_dropped {
-            true => Ok(Value::Null),
-            false => Err(error),
+    /// Returns the value of an invalid field: `error`, unless the column is dropped. Then it is NULL, or
+    /// the result of `get_text` with [`ReadOptions::keeps_invalid_texts`].
+    pub fn handle_error(
+        &self,
+        error: InputError,
+        get_text: impl FnOnce() -> String,
+        options: &ReadOptions,
+    ) -> Result<Value, InputError> {
+        let keeps_text = options.keeps_invalid_texts && self.partition.is_none();
+        match (self.column.history.is_dropped, keeps_text) {
+            (true, true) => Ok(Value::Text(get_text())),
+            (true, false) => Ok(Value::Null),
+            (false, _) => Err(error),
         }
     }
 

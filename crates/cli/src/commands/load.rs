@@ -447,9 +447,14 @@ impl Arguments {
                     .await
                     .map_err(explain_failure),
                 (None, None) => {
+                    // An earlier input may have lasted beyond an `ALTER TABLE`.
+                    let options = ReadOptions {
+                        field_schema: options.is_headerless.then(|| schema.clone()),
+                        ..options.clone()
+                    };
                     let load = loader.load_stream(
                         source,
-                        options,
+                        &options,
                         skipped_rows,
                         report_progress,
                         report_line,

@@ -64,9 +64,31 @@ impl Checkpoint {
         self.last_text_hash = text_hash as u32;
     }
 
-    pub fn has_same_records(&self, other: &Self) -> bool {
-        self.offset == other.offset
-            && (self.text_digest == other.text_digest || self.value_digest == other.value_digest)
+    /// Makes the text digest of the later records depend on `context_hash`. No record may precede it.
+    pub fn add_context(&mut self, context_hash: u64) {
+        self.text_digest = (u128::from(context_hash) % DIGEST_MODULUS) as u64;
+    }
+
+    /// Returns the checkpoint of the same consecutive records without [`Self::add_context`].
+    pub fn remove_context(mut self, context_hash: u64) -> Self {
+        let (mut term, mut power) = (u128::from(context_hash) % DIGEST_MODULUS, DIGEST_BASE);
+        for bit in 0..u64::BITS {
+            if self.offset >> bit & 1 == 1 {
+                term = term * power % DIGEST_MODULUS;
+            }
+            power = power * power % DIGEST_MODULUS;
+        }
+        self.text_digest =
+            ((u128::from(self.text_digest) + DIGEST_MODULUS - term) % DIGEST_MODULUS) as u64;
+        self
+    }
+
+    pub fn has_same_texts(&self, other: &Self) -> bool {
+        self.offset == other.offset && self.text_digest == other.text_digest
+    }
+
+    pub fn has_same_values(&self, other: &Self) -> bool {
+        self.offset == other.offset && self.value_digest == other.value_digest
     }
 
     pub fn has_last_record(&self, offset: u64, text_hash: u64) -> bool {
@@ -158,6 +180,18 @@ mod tests {
         let encrypted = cipher.encrypt_position(&position);
         assert_eq!(cipher.decrypt_position(&encrypted), Ok(position));
         assert!(other.decrypt_position::<LanePosition>(&encrypted).is_err());
+    }
+
+    #[test]
+    fn removing_a_context_gives_the_checkpoint_of_release_0_4() {
+        let (mut earlier, mut current) = (Checkpoint::default(), Checkpoint::default());
+        current.add_context(u64::MAX);
+        for offset in 0..100 {
+            earlier.add_record(offset, hash_record(&[offset as u8]), 1);
+            current.add_record(offset, hash_record(&[offset as u8]), 1);
+            assert_ne!(current, earlier);
+            assert_eq!(current.remove_context(u64::MAX), earlier);
+        }
     }
 
     #[test]

@@ -188,6 +188,13 @@ impl FeedWriter {
         Ok(())
     }
 
+    /// Declares an input whose fields may have been in other columns when they were saved. Equal texts
+    /// then need the saved [`FeedRecords::context_hash`], and equal values need one that is not NULL in
+    /// `shifted_columns`, unless that list is empty.
+    pub fn require_same_context(&mut self, shifted_columns: Vec<usize>) {
+        self.cursor.shifted_columns = Some(shifted_columns);
+    }
+
     /// Lets a later writer seek to this one's start, until a writer with another start saves rows.
     pub fn pin_start(&mut self) {
         self.pinned_base = Some(self.confirmed);

@@ -18,6 +18,9 @@ pub struct FeedRecords {
     pub text_hashes: Vec<u64>,
     /// Those of `offsets` whose rows are never saved.
     pub skipped_offsets: Vec<u64>,
+    /// The hash of what else gives the texts their meaning, such as a header, or 0. Only that of the
+    /// record at offset 0 counts, and the offsets after it must be consecutive.
+    pub context_hash: u64,
 }
 
 pub(super) struct UnsavedRow {
@@ -41,6 +44,9 @@ pub(super) struct FeedCursor {
     positions: [LanePosition; 2],
     /// The saved checkpoints that `current` has yet to reach, the earliest last.
     unverified: Vec<Checkpoint>,
+    context_hash: u64,
+    /// See [`super::FeedWriter::require_same_context`]. It is emptied at the first value in one of them.
+    pub shifted_columns: Option<Vec<usize>>,
 }
 
 fn report_difference(offset: u64) -> ClientError {
@@ -52,6 +58,9 @@ fn report_difference(offset: u64) -> ClientError {
 impl FeedRecords {
     pub(super) fn concatenate(parts: impl Iterator<Item = Self>) -> Self {
         let append_part = |mut all: Self, part: Self| {
+            if all.offsets.is_empty() {
+                all.context_hash = part.context_hash;
+            }
             all.rows.append_rows(part.rows);
             all.offsets.extend(part.offsets);
             all.text_hashes.extend(part.text_hashes);
@@ -184,12 +193,27 @@ impl FeedCursor {
         self.positions[lane].end.routing.row_counts[lane]
     }
 
+    /// `saved` has just been removed from `unverified`.
+    fn has_same_records(&self, saved: &Checkpoint) -> bool {
+        let has_same_values = self.current.has_same_values(saved);
+        self.current.has_same_texts(saved)
+            || match &self.shifted_columns {
+                // A value before a later checkpoint suffices, since no row is sent until that one.
+                Some(columns) => has_same_values && (columns.is_empty() || !self.is_verified()),
+                // The positions of release 0.4 have no context.
+                None => {
+                    has_same_values
+                        || (self.current.remove_context(self.context_hash)).has_same_texts(saved)
+                }
+            }
+    }
+
     fn verify_reached_checkpoints(&mut self) -> Result<(), ClientError> {
         while let Some(saved) = self.unverified.pop_if(|x| x.offset <= self.current.offset) {
             if saved.offset <= self.resume.offset {
                 self.current.routing = saved.routing;
             }
-            if !self.current.has_same_records(&saved) || self.current.routing != saved.routing {
+            if !self.has_same_records(&saved) || self.current.routing != saved.routing {
                 return Err(report_difference(saved.offset));
             }
         }
@@ -226,6 +250,15 @@ impl FeedCursor {
                     true => continue,
                     false => return Err(report_difference(self.current.offset)),
                 }
+            }
+            if offset == 0 {
+                self.context_hash = records.context_hash;
+                self.current.add_context(self.context_hash);
+            }
+            if let Some(shifted) = &mut self.shifted_columns
+                && shifted.iter().any(|x| columns[*x][index] != Value::Null)
+            {
+                shifted.clear();
             }
             self.current.add_record(offset, text_hash, value_hash);
             if self.is_routed(&records, offset) {
@@ -322,6 +355,31 @@ mod tests {
                 list_unsaved_offsets(&resume_feed(positions, 15 + lane as u64..20).1),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn equal_texts_match_a_position_with_their_context_or_none() {
+        let column = Column::new("day", DataType::Date, Role::Time);
+        let schema = TableSchema::new(vec![column]).unwrap();
+        let build_records = |context_hash, value| FeedRecords {
+            rows: RowBatch {
+                columns: vec![vec![Value::Integer(value)]],
+            },
+            offsets: vec![0],
+            text_hashes: vec![99],
+            context_hash,
+            ..FeedRecords::default()
+        };
+        for (saved_context, is_accepted) in [(0, true), (7, true), (8, false)] {
+            let saved =
+                FeedCursor::default().plan_records(build_records(saved_context, 1), &schema);
+            let (base, end) = (Checkpoint::default(), saved.unwrap().end);
+            let mut cursor = FeedCursor::default();
+            let positions = [LanePosition { base, end }, LanePosition::default()];
+            cursor.restart_at(base, positions).unwrap();
+            let replay = cursor.plan_records(build_records(7, 2), &schema);
+            assert_eq!(replay.is_ok(), is_accepted, "context {saved_context}");
         }
     }
 

@@ -68,25 +68,29 @@ impl ViewTable {
         }
     }
 
-    /// Returns the newest of `schemas` in which `query` reads the columns of the `stored` plan. The state
-    /// does not record a view's schema or format, and the rest of a plan depends on that format.
+    /// Returns the newest of `schemas` in which `query` has the `stored` plan, or else reads its columns.
+    /// The state does not record a view's schema, nor the format or release that planned it.
     fn find_schema(
         mut self,
         query: &Query,
         stored: &QueryPlan,
         schemas: Vec<TableSchema>,
     ) -> Option<TableSchema> {
-        let expected = list_plan_columns(stored);
+        let (expected, mut fallback) = (list_plan_columns(stored), None);
         for format_version in (1..=self.info.format_version).rev() {
             for schema in schemas.iter().rev() {
                 crate::check_cancellation().ok()?;
                 (self.info.format_version, self.info.schema) = (format_version, schema.clone());
-                if (self.plan_query(query)).is_some_and(|x| list_plan_columns(&x) == expected) {
-                    return Some(self.info.schema);
+                match self.plan_query(query) {
+                    Some(plan) if plan == *stored => return Some(self.info.schema),
+                    Some(plan) if list_plan_columns(&plan) == expected => {
+                        fallback.get_or_insert(schema);
+                    }
+                    _ => {}
                 }
             }
         }
-        None
+        fallback.cloned()
     }
 }
 

@@ -20,8 +20,8 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::ErrorCause;
-use tallyhouse_schema::RowBatch;
-use tallyhouse_storage::MAX_BATCH_BYTES;
+use tallyhouse_schema::{Layout, RowBatch};
+use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows};
 use tokio::{
     sync::{Mutex, Semaphore},
     time::Instant,
@@ -339,6 +339,13 @@ impl KeyedWriter {
                     "ALTER TABLE changed the columns during the statement; run it again",
                 ));
             }
+            // A batch has the vectors of the current schema, so `ADD COLUMN` can lower its limit.
+            let layout = Layout::new(&table.definition.schema);
+            let max_rows = get_max_batch_rows(encoder.client.genesis().geometry(), &layout);
+            if !is_statement && rows.row_count() > max_rows {
+                writer.row_limit = max_rows;
+                continue;
+            }
             // Replicas check the rows that a batch replaces, but none that it only reads.
             writer.expects_skipped_rows = resolution.counts.skipped_count > 0;
             if (writer.expects_skipped_rows || resolution.error.is_some())
@@ -366,15 +373,15 @@ impl KeyedWriter {
                     "the INSERT exceeds the {limit} of an atomic batch; use load"
                 ))
             };
-            if revision_count > encoder.max_batch_rows {
-                return Err(report_size(format!("{} rows", encoder.max_batch_rows)));
+            if revision_count > max_rows {
+                return Err(report_size(format!("{max_rows} rows")));
             }
             let mut batch =
                 wait_before_sending(write.get_deadline(), self.pack_batch(&state, resolution))
                     .await??;
             let fitting_count = row_count * (MAX_BATCH_BYTES / 4 * 3) / batch.rows.len();
             if row_count == row_limit && !is_statement || fitting_count < row_count {
-                writer.row_limit = fitting_count.clamp(1, encoder.max_batch_rows);
+                writer.row_limit = fitting_count.clamp(1, max_rows);
             }
             match batch.rows.len() > MAX_BATCH_BYTES {
                 true if is_statement || row_count == 1 => {

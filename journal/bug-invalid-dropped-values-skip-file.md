@@ -1,0 +1,13 @@
+# A new file was skipped if only its invalid dropped values differed
+
+**Found by** an independent tester of the fixes of column changes (a model).
+
+**How it showed.** After `DROP COLUMN order_id`, an `INT`, the second of `3000000001,NLRTM,2` and `3000000002,NLRTM,2` was skipped as loaded.
+
+**Cause.** Each invalid value of a dropped column became NULL before the load's id was computed.
+
+**Fix.** The id covers the text of such a value. The rows that are sent still have NULL.
+
+**Limits.** A dropped Parquet column of a type that no column can hold is not read, like a skipped one. A feed's comparison with its saved rows ignores invalid dropped values.
+
+**Test.** `test_invalid_dropped_values_identify_a_file` in `tests/test_column_changes.py`.
