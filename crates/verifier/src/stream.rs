@@ -17,7 +17,7 @@ use tallyhouse_ledger_types::{Header, ManifestUnit, ViewId};
 use tallyhouse_opening::{BatchVerifier, RootHint, VerifierKey};
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_schema::VectorIndex;
-use tallyhouse_views::ViewLayout;
+use tallyhouse_views::{Cover, ViewLayout};
 
 use crate::{
     Answer, AnswerError, CompiledQuery, DeferredEquations, Piece, PieceCache,
@@ -32,6 +32,8 @@ const MIN_BATCH_TERMS: usize = 4_000;
 /// The statement of a piece takes over a hundred times the memory of its encoded units and covers. An
 /// honest piece rarely has a tenth of this.
 const MAX_UNAUTHENTICATED_BYTES: usize = 512 << 10;
+/// A part can take one byte of a frame, yet copies its unit's day ranges and has an input for each vector.
+const MAX_UNAUTHENTICATED_PARTS: usize = 1 << 12;
 
 /// The parts of an [`Answer`] from which the statement of one piece follows.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -74,9 +76,25 @@ struct LayeredCache<'a, C> {
 
 impl StreamedPiece {
     /// The summands of a rollup are valid expressions only if the signed state attests its layout.
-    fn can_verify_early(&self) -> bool {
+    /// The schema bounds the cost of one part, so no two sizes that the frame chooses multiply.
+    fn can_verify_early(&self, query: &CompiledQuery) -> bool {
         let PieceInputs { views, units, .. } = &self.inputs;
+        let (schema, geometry) = (&query.table().definition.schema, query.circuit().geometry());
+        let has_known_columns = |unit: &ManifestUnit| {
+            (unit.column_days.iter()).all(|(column, _)| schema.get_column(column).is_some())
+        };
+        let has_valid_row_count = |(unit, cover): (&ManifestUnit, &Option<Cover>)| {
+            cover.is_some()
+                || unit.info.row_count as usize <= geometry.row_capacity(unit.info.level)
+        };
+        let count_parts = |cover: &Option<Cover>| cover.as_ref().map_or(1, Cover::count_max_parts);
         views.values().all(|layout| layout.get_rollup().is_none())
+            && units.iter().all(has_known_columns)
+            && units
+                .iter()
+                .zip(&self.piece.covers)
+                .all(has_valid_row_count)
+            && self.piece.covers.iter().map(count_parts).sum::<usize>() <= MAX_UNAUTHENTICATED_PARTS
             && codec::encode(&(units, &self.piece.covers)).len() <= MAX_UNAUTHENTICATED_BYTES
     }
 }
@@ -129,7 +147,7 @@ impl EarlyVerdicts {
             inputs,
             root_hints,
             ..
-        } in pieces.into_iter().filter(StreamedPiece::can_verify_early)
+        } in pieces.into_iter().filter(|x| x.can_verify_early(query))
         {
             let (statement, _) = query.build_covered_statement(
                 &Vec::from_iter(&inputs.units),

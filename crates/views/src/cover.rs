@@ -206,6 +206,19 @@ impl Cover {
         }
     }
 
+    /// Returns an upper bound on the number of parts, and verifies nothing.
+    pub fn count_max_parts(&self) -> usize {
+        let is_part = |x: &&Node| matches!(x, Node::Page(_) | Node::Block(..) | Node::Segment(..));
+        let count_parts = |tree: &TreeProof| tree.nodes.iter().filter(is_part).count();
+        match &self.body {
+            Body::Format1 => self.format1_tree.0.len(),
+            Body::Inherited(proof) => {
+                proof.other_blocks.len() + proof.trees.iter().map(count_parts).sum::<usize>()
+            }
+            Body::Tree(proof) => count_parts(proof),
+        }
+    }
+
     /// Returns parts that hold, exactly once, every row of the unit that can pass `filter`.
     ///
     /// # Soundness

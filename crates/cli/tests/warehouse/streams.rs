@@ -29,7 +29,9 @@ use tallyhouse_verifier::{
 };
 use tokio::time::Instant;
 
-use self::invented_inputs::{invent_view_piece, repeat_first_unit};
+use self::invented_inputs::{
+    invent_blocks, invent_day_ranges, invent_row_count, invent_view_piece, repeat_first_unit,
+};
 use crate::fixture::*;
 
 /// A hedge or a repetition has no stream, so a test may need several queries to observe one.
@@ -289,6 +291,9 @@ async fn early_verdicts_count_only_in_an_answer_that_covers_the_table() {
     for invented in [
         invent_view_piece(&encoded[0], 4),
         repeat_first_unit(&encoded[0], 20_000),
+        invent_day_ranges(&encoded[0], 16_384),
+        invent_blocks(&encoded[0], 4_096),
+        invent_row_count(&encoded[0], u32::MAX),
     ] {
         let outcome =
             EarlyVerdicts::reduce_pieces(&key, &query, vec![decode_piece(&invented)], &cache);

@@ -8,7 +8,7 @@ use tallyhouse_rpc::messages::stream::EncodedPiece;
 use tallyhouse_verifier::{Piece, PieceInputs};
 use tallyhouse_views::{
     Cover, OpenedVectors, SortOrder, TreeProof, ViewLayout, ViewRows,
-    cover::{Node, extend_chain, hash_page, hash_root},
+    cover::{InheritedProof, Node, extend_chain, hash_page, hash_root},
 };
 
 fn edit_piece(
@@ -29,6 +29,36 @@ pub fn repeat_first_unit(honest: &EncodedPiece, unit_count: usize) -> EncodedPie
     edit_piece(honest, |inputs, piece| {
         inputs.units = vec![inputs.units[0].clone(); unit_count];
         piece.covers = vec![piece.covers[0].clone(); unit_count];
+    })
+}
+
+/// Gives the first unit day ranges of `column_count` columns. Its surplus cover makes the piece invalid.
+pub fn invent_day_ranges(honest: &EncodedPiece, column_count: u16) -> EncodedPiece {
+    edit_piece(honest, |inputs, piece| {
+        let days = inputs.units[0].info.days;
+        inputs.units[0].column_days = (0..column_count).map(|column| (column, days)).collect();
+        piece.covers.push(None);
+    })
+}
+
+/// Leaves the first unit uncovered, with `row_count` rows. Its surplus cover makes the piece invalid.
+pub fn invent_row_count(honest: &EncodedPiece, row_count: u32) -> EncodedPiece {
+    edit_piece(honest, |inputs, piece| {
+        inputs.units[0].info.row_count = row_count;
+        piece.covers.insert(0, None);
+    })
+}
+
+/// Returns a piece of two units, each with an unattested cover of `block_count` empty blocks.
+pub fn invent_blocks(honest: &EncodedPiece, block_count: usize) -> EncodedPiece {
+    let proof = InheritedProof {
+        trees: Vec::new(),
+        chain: Digest::default(),
+        other_blocks: vec![Vec::new(); block_count],
+    };
+    edit_piece(honest, |inputs, piece| {
+        inputs.units = vec![inputs.units[0].clone(); 2];
+        piece.covers = vec![Some(Cover::from_blocks(ViewId(1), proof)); 2];
     })
 }
 
