@@ -11,8 +11,8 @@ Range checks would not help: a million bounded choices still reach any field ele
 **Fix.** From format 5, the client first collects commitments to these columns for every segment and shard (`CommitAuditWitnesses`),
 and then draws the challenge. The proofs read them as inputs. Their blinders derive from a secret of the generation, so honest holders
 return equal commitments, keep no state, and can replace each other. A segment's own seed would not do, since its writer could test
-guesses of a group's extreme. If the audit then fails, the client repeats it with commitments on which one more cluster agrees, up to
-`f + 1`. So one liar cannot make a right view look wrong, and a healthy audit needs only one holder of each unit.
+guesses of a group's extreme. If the comparison then fails, the client repeats it with commitments on which one more cluster agrees, up to
+`f + 1`. A failed proof [replaces them](bug-withheld-proof-blocks-audit.md). So liars cannot make a right view look wrong, and a healthy audit needs only one holder of each unit.
 
 In format 4 nodes prove the released program. The client counts none of those rows, and lists the generations in `not_proved`.
 

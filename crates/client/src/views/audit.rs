@@ -1,5 +1,6 @@
 //! `AUDIT VIEW`: has holders prove each attested unit of a view against the unit's own commitments.
 
+mod conflicts;
 mod generations;
 mod latencies;
 mod state;
@@ -21,6 +22,7 @@ use tallyhouse_verifier::{UnitAudit, check_freshness};
 use tokio::time::Instant;
 
 use self::{
+    conflicts::Conflicts,
     generations::GenerationAudit,
     latencies::{CallKind, Latencies},
     state::{AuditedState, ProvedUnits, report_unknown_view},
@@ -149,7 +151,7 @@ impl Auditor<'_> {
         let audit_unit = async |(id, root): (UnitId, Digest)| {
             let build_audit = |state: &AuditedState| state.build_unit_audit(id, Some(root));
             let result = self
-                .audit_unit(state, id, &BTreeSet::new(), build_audit)
+                .audit_unit(state, id, &BTreeSet::new(), None, build_audit)
                 .await;
             let UnitId {
                 level,
@@ -177,11 +179,13 @@ impl Auditor<'_> {
 
     /// Returns the evidence of any node for the audit of `unit` that `build_audit` returns for a
     /// header. Returns `None` if `state` has expired, and a later header has no such audit.
+    /// With `conflicts`, an invalid proof is a forgery only if its node has the expected commitments.
     async fn audit_unit(
         &self,
         state: &Arc<AuditedState<'_>>,
         unit: UnitId,
         last_clusters: &BTreeSet<ClusterId>,
+        conflicts: Option<&Conflicts>,
         build_audit: impl Fn(&AuditedState) -> Option<UnitAudit> + Sync,
     ) -> Result<Option<Evidence>, ClientError> {
         let capacity = (self.client.session().genesis().geometry()).row_capacity(unit.level);
@@ -201,16 +205,27 @@ impl Auditor<'_> {
                 self.call_node(node, &request).await?,
                 self.client.caches.clone(),
             );
+            let max_commitment_count = audit.count_max_witness_commitments();
             let verify = move || audit.verify_evidence(&caches.verifier_key, &evidence);
             let verdict =
                 (tokio::task::spawn_blocking(verify).await).map_err(ClientError::unavailable)?;
+            if let Some(conflicts) = conflicts.filter(|_| verdict.is_err()) {
+                let state = self.refresh_state(&latest_state).await?;
+                let request = self.fetch_commitments(&state, node, unit, max_commitment_count);
+                conflicts.check_commitments(node, request.await?)?;
+            }
             Ok(Some((node, verdict.map_err(ClientError::verification)?)))
         };
         let kind = match unit.is_shard() {
             true => CallKind::Shard,
             false => CallKind::Unit(unit.level),
         };
-        self.call_any_node(kind, last_clusters, attempt).await
+        let call = self.call_any_node(kind, last_clusters, attempt);
+        let Some(conflicts) = conflicts else {
+            return call.await;
+        };
+        let hedge_delay = self.latencies.lock().compute_hedge_delay(kind);
+        conflicts.run_call(call, hedge_delay).await
     }
 
     /// Returns the first success of `attempt`. A client does not know the holders of a unit or shard,

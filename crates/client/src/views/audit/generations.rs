@@ -20,8 +20,8 @@ use tallyhouse_verifier::{GenerationInputs, UnitAudit, verify_fingerprints, veri
 use tallyhouse_views::{KeyRange, ShardRoot};
 
 use super::{
-    AuditedState, Auditor, CallKind, MAX_CONCURRENT_UNITS, ProvedUnits, convert_error,
-    witnesses::Witnesses,
+    AuditedState, Auditor, CallKind, MAX_CONCURRENT_UNITS, ProvedUnits, conflicts::Conflicts,
+    convert_error, witnesses::Witnesses,
 };
 use crate::{ClientError, ErrorKind};
 
@@ -176,24 +176,7 @@ impl Auditor<'_> {
         audit: &mut GenerationAudit,
         proved_units: &mut ProvedUnits,
     ) -> Result<(), ClientError> {
-        let result = self.make_next_calls(state, audit, proved_units).await;
         let max_faulty_clusters = self.client.session().get_membership().max_faulty_clusters();
-        if result
-            .as_ref()
-            .is_err_and(|x| x.kind == ErrorKind::Verification)
-            && audit.witnesses.require_confirmation(max_faulty_clusters)
-        {
-            return Ok(());
-        }
-        result
-    }
-
-    async fn make_next_calls(
-        &self,
-        state: &Arc<AuditedState<'_>>,
-        audit: &mut GenerationAudit,
-        proved_units: &mut ProvedUnits,
-    ) -> Result<(), ClientError> {
         let Some(shards) = (audit.shards.as_ref()).filter(|x| x.is_current(state)) else {
             audit.shards = Some(self.read_shards(state, audit).await?);
             audit.restart_fingerprints();
@@ -214,18 +197,33 @@ impl Auditor<'_> {
                     .add_results(uncommitted.into_iter().zip(results));
             }
         }
-        let indexes = indexes.filter(|x| !audit.fingerprints.commitments.contains_key(x));
+        let indexes = indexes.filter(|x| {
+            !audit.fingerprints.commitments.contains_key(x)
+                && !audit.witnesses.disputed_indexes.contains(x)
+        });
         let indexes = Vec::from_iter(indexes.take(MAX_CONCURRENT_UNITS));
-        if indexes.is_empty() {
-            return self.compare_fingerprints(state, audit).await;
+        if indexes.is_empty() && !audit.witnesses.disputed_indexes.is_empty() {
+            audit.witnesses.replace_disputed();
+            audit.restart_fingerprints();
+            return Ok(());
         }
-        let requests = Vec::from_iter(
-            indexes
-                .iter()
-                .map(|x| self.request_fingerprint(state, audit, shards, *x)),
+        if indexes.is_empty() {
+            let result = self.compare_fingerprints(state, audit).await;
+            let is_unequal = (result.as_ref()).is_err_and(|x| x.kind == ErrorKind::Verification);
+            return match is_unequal && audit.witnesses.require_confirmation(max_faulty_clusters) {
+                true => Ok(()),
+                false => result,
+            };
+        }
+        let conflicts = Vec::from_iter(
+            (indexes.iter()).map(|x| audit.witnesses.track_conflicts(*x, max_faulty_clusters)),
         );
+        let requests = Vec::from_iter(indexes.iter().zip(&conflicts).map(|(index, conflicts)| {
+            self.request_fingerprint(state, audit, shards, *index, conflicts.as_ref())
+        }));
         let (results, mut first_error) = (join_all(requests).await, None);
-        for (index, result) in indexes.into_iter().zip(results) {
+        for ((index, result), conflicts) in indexes.into_iter().zip(results).zip(conflicts) {
+            let candidates = conflicts.map(|x| x.list_candidates()).unwrap_or_default();
             match result {
                 Ok(Some(ProvedFingerprint {
                     prover,
@@ -236,6 +234,9 @@ impl Auditor<'_> {
                     proved_units.extend(view);
                 }
                 Ok(None) => {}
+                Err(error) if error.kind == ErrorKind::Unavailable && !candidates.is_empty() => {
+                    audit.witnesses.add_dispute(index, candidates);
+                }
                 Err(error) => _ = first_error.get_or_insert(error),
             }
         }
@@ -296,12 +297,13 @@ impl Auditor<'_> {
         audit: &GenerationAudit,
         shards: &Shards,
         index: usize,
+        conflicts: Option<&Conflicts>,
     ) -> Result<Option<ProvedFingerprint>, ClientError> {
         let unit = self.find_audited_unit(state, audit, shards, index)?;
         let build_audit = |x: &AuditedState| audit.build_unit_audit(x, shards, (index, &unit));
         let last_clusters = &audit.fingerprints.suspected_clusters;
         let evidence = self
-            .audit_unit(state, unit.id, last_clusters, build_audit)
+            .audit_unit(state, unit.id, last_clusters, conflicts, build_audit)
             .await?;
         Ok(evidence.map(|(prover, fingerprint)| ProvedFingerprint {
             prover,

@@ -1,6 +1,8 @@
 //! The commitments to the extremes that the provers of a generation name, which precede its challenge.
 //!
 //! Honest holders compute equal commitments, so any of them can prove the audit of a unit afterwards.
+//! The first commitments of a unit come from one node, and are replaced if [conflicts](super::conflicts)
+//! prevent its proof.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +16,11 @@ use tallyhouse_primitives::{ClusterId, Digest, NodeId};
 use tallyhouse_rpc::{RpcError, messages::audit::CommitAuditWitnesses};
 use tallyhouse_verifier::UnitAudit;
 
-use super::{AuditedState, Auditor, CallKind, convert_error};
+use super::{
+    AuditedState, Auditor, CallKind,
+    conflicts::{Candidates, Conflicts, add_candidate},
+    convert_error,
+};
 use crate::ClientError;
 
 #[derive(Default)]
@@ -23,11 +29,45 @@ pub(super) struct Witnesses {
     pub commitments: BTreeMap<usize, Vec<Commitment>>,
     /// The number of further clusters that must return equal commitments.
     confirmation_count: usize,
+    /// The indexes of the units whose conflicts have prevented their proofs. One new challenge serves all.
+    pub disputed_indexes: BTreeSet<usize>,
+    candidates: BTreeMap<usize, Candidates>,
+    /// The number of calls of [`Self::replace_disputed`].
+    replacement_count: u32,
 }
 
 impl Witnesses {
-    /// False commitments make the audit of a right view fail. If they may all come from faulty clusters,
-    /// discards them, requires one more cluster to agree on the next ones, and returns `true`.
+    /// Returns `None` if unit `index` has no commitments, or an honest cluster has confirmed them.
+    pub fn track_conflicts(&self, index: usize, max_faulty_clusters: usize) -> Option<Conflicts> {
+        let expected = self.commitments.get(&index)?.clone();
+        (self.confirmation_count < max_faulty_clusters)
+            .then(|| Conflicts::new(expected, max_faulty_clusters, self.replacement_count))
+    }
+
+    /// Records that unit `index` has no proof, and that its provers have returned `candidates`.
+    pub fn add_dispute(&mut self, index: usize, candidates: Candidates) {
+        self.disputed_indexes.insert(index);
+        for (cluster, commitments) in candidates {
+            add_candidate(
+                self.candidates.entry(index).or_default(),
+                cluster,
+                commitments,
+            );
+        }
+    }
+
+    /// Gives each disputed unit its oldest candidate. The caller must then draw a new challenge.
+    pub fn replace_disputed(&mut self) {
+        self.replacement_count += 1;
+        for index in std::mem::take(&mut self.disputed_indexes) {
+            let candidate = self.candidates.entry(index).or_default().pop_front();
+            (self.commitments).extend(candidate.map(|(_, commitments)| (index, commitments)));
+        }
+    }
+
+    /// False commitments with valid proofs make the comparison of a right view fail. If
+    /// they may all come from faulty clusters, discards them, requires one more cluster to agree on the
+    /// next ones, and returns `true`.
     pub fn require_confirmation(&mut self, max_faulty_clusters: usize) -> bool {
         let is_unconfirmed =
             !self.commitments.is_empty() && self.confirmation_count < max_faulty_clusters;
@@ -55,6 +95,25 @@ impl Witnesses {
 }
 
 impl Auditor<'_> {
+    /// Returns the commitments of `node` to the extremes of `unit`. The request has no challenge of a proof.
+    pub(super) async fn fetch_commitments(
+        &self,
+        state: &AuditedState<'_>,
+        node: NodeId,
+        unit: UnitId,
+        max_count: usize,
+    ) -> Result<Vec<Commitment>, ClientError> {
+        let request = self.sign_request(state, node, unit, Some(Digest::default()));
+        let commitments = self.call_node(node, &CommitAuditWitnesses(request)).await?;
+        let count = commitments.len();
+        if count > max_count {
+            return Err(ClientError::verification(format!(
+                "node {node} returned {count} commitments to extremes, expected at most {max_count}"
+            )));
+        }
+        Ok(commitments)
+    }
+
     /// Returns the commitments of `unit` on which enough clusters agree, or `None` as
     /// [`Self::audit_unit`] does.
     pub(super) async fn read_witness_commitments(
@@ -71,14 +130,10 @@ impl Auditor<'_> {
             let Some(audit) = build_audit(&state) else {
                 return Ok(None);
             };
-            let request = self.sign_request(&state, node, unit, Some(Digest::default()));
-            let commitments = self.call_node(node, &CommitAuditWitnesses(request)).await?;
-            let (count, limit) = (commitments.len(), audit.count_max_witness_commitments());
-            if count > limit {
-                return Err(ClientError::verification(format!(
-                    "node {node} returned {count} commitments to extremes, expected at most {limit}"
-                )));
-            }
+            let max_count = audit.count_max_witness_commitments();
+            let commitments = self
+                .fetch_commitments(&state, node, unit, max_count)
+                .await?;
             let digest = Digest::hash_value("tallyhouse/audit-witnesses/v5", &commitments);
             let mut sources = sources.lock();
             let clusters = sources.entry(digest).or_default();
@@ -92,5 +147,41 @@ impl Auditor<'_> {
             }
         };
         (self.call_any_node(CallKind::Witnesses, &BTreeSet::new(), attempt)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faulty_clusters_cannot_displace_the_candidate_of_one_honest_holder() {
+        // The lists differ in length.
+        let build_list = |length| vec![Commitment::IDENTITY; length];
+        let (honest_list, mut witnesses) = (build_list(1), Witnesses::default());
+        witnesses.commitments.insert(0, build_list(2));
+        // In every round two faulty clusters answer first, with new commitments.
+        for round in 0..3 {
+            assert_ne!(witnesses.commitments[&0], honest_list);
+            let candidates = [
+                (ClusterId(0), build_list(10 + round)),
+                (ClusterId(1), build_list(20 + round)),
+                (ClusterId(2), honest_list.clone()),
+            ];
+            witnesses.add_dispute(0, candidates.into());
+            witnesses.replace_disputed();
+        }
+        assert_eq!(witnesses.commitments[&0], honest_list);
+        assert!(witnesses.disputed_indexes.is_empty());
+    }
+
+    #[test]
+    fn commitments_that_an_honest_cluster_has_confirmed_have_no_conflicts() {
+        let mut witnesses = Witnesses::default();
+        witnesses.commitments.insert(0, Vec::new());
+        assert!(witnesses.track_conflicts(0, 1).is_some());
+        assert!(witnesses.require_confirmation(1));
+        witnesses.commitments.insert(0, Vec::new());
+        assert!(witnesses.track_conflicts(0, 1).is_none());
     }
 }
