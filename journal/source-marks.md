@@ -28,5 +28,10 @@ in flight, and needs no order with batches. Processes replace a mark by compare-
 Offsets without rows come from librdkafka's position, which passes markers, and never from the broker's end offset, which
 may lie beyond an open transaction.
 
-In format 4, marks last only as long as the process. A later run compares only the last saved message, and expects a
-partition without rows to start at 0. The first run in format 5 does the same, and then records the topic.
+A run that ends with SIGINT or an error [does not save its last marks](bug-stopped-consumer-loses-marks.md).
+
+In format 4, marks last only as long as the process. A later run compares only the last saved message, and
+[with `--allow-deleted-messages` accepts its absence](bug-deletion-flag-accepts-replaced-topic.md). It
+[expects a partition without rows to start at 0](bug-old-deletion-stops-format-4-feed.md), but
+[only if the feed has a row](bug-format-4-feed-without-rows-misses-deletion.md). The first run that starts in format 5 does
+the same, and then records the topic. One that started in format 4 [does not](bug-consumer-across-upgrade-saves-no-marks.md).
