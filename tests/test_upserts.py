@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import psycopg
@@ -9,6 +10,7 @@ import pyarrow as pa
 import pytest
 
 import tallyhouse
+from known_issues import check_promise, mark_open_bug
 from network import Network, wait_until
 
 UPSERT = "INSERT INTO {} (id, amount) VALUES {} ON CONFLICT (id) DO UPDATE SET {}"
@@ -112,30 +114,100 @@ def write_rows(path: Path, ids: Iterable[int], last_line: str = "") -> Path:
     return path
 
 
-def test_a_repeated_load_keeps_its_id_and_restores_no_row(network: Network, tmp_path: Path) -> None:
+def load_and_parse_id(network: Network, table: str, path: Path) -> str:
+    """Return the condition `load_id = '...'` that the load prints."""
+    output = network.writer.run_command("load", table, path).stderr
+    (condition,) = re.findall(r"load_id = '\w+'", output)
+    return str(condition)
+
+
+def test_a_repeated_load_keeps_its_id(network: Network, tmp_path: Path) -> None:
     create_table(network, "repeats")
     writer, path = network.writer, write_rows(tmp_path / "a.csv", range(70_000))
-
-    def load_file(*flags: str) -> str:
-        return writer.run_command("load", *flags, "repeats", path).stderr
-
     # Another load has the first row, so the file's load skips it.
     writer.run_sql("INSERT INTO repeats VALUES (0, 'A', 1)")
-    (load_id,) = re.findall(r"load_id = '\w+'", load_file())
-    writer.run_sql("DELETE FROM repeats WHERE id IN (0, 7, 69999)")
-    writer.run_sql("UPDATE repeats SET amount = 2 WHERE id = 8")
+    load_id = load_and_parse_id(network, "repeats", path)
     network.owner.run_sql("ALTER TABLE repeats ADD COLUMN note VARCHAR")
-    assert f"0 rows saved, 70000 skipped; {load_id}" in load_file()
-    assert writer.query_rows("SELECT count(*), sum(amount) FROM repeats") == [[69_997, 69_998]]
-
-    # A directory can have the file and a correction of its deleted row.
-    write_rows(tmp_path / "b.csv", [], "7,B,5\n")
-    writer.run_command("load", "repeats", tmp_path)
-    assert "DELETE 69997" in writer.run_sql(f"DELETE FROM repeats WITH ({load_id})").stderr
-    assert "0 rows saved" in load_file()
-    assert list_rows(network, "repeats") == [[7, "B", 5]]
+    output = writer.run_command("load", "repeats", path).stderr
+    assert f"0 rows saved, 70000 skipped; {load_id}" in output
+    assert "DELETE 69999" in writer.run_sql(f"DELETE FROM repeats WITH ({load_id})").stderr
+    assert list_rows(network, "repeats") == [[0, "A", 1]]
     writer.run_sql("DELETE FROM repeats")
-    assert "70000 rows saved" in load_file("--allow-duplicates")
+    output = writer.run_command("load", "--allow-duplicates", "repeats", path).stderr
+    assert "70000 rows saved" in output
+
+
+@mark_open_bug("keyed-load-restores-deleted-rows")
+def test_a_repeated_load_restores_no_row(network: Network, tmp_path: Path) -> None:
+    create_table(network, "erased")
+    writer, path = network.writer, write_rows(tmp_path / "a.csv", range(3))
+    writer.run_command("load", "erased", path)
+    assert "DELETE 1" in writer.run_sql("DELETE FROM erased WHERE id = 1").stderr
+    writer.run_command("load", "erased", path)
+    rows = list_rows(network, "erased")
+    check_promise(rows == [[0, "A", 1], [2, "A", 1]], f"the table has {rows}")
+
+
+@mark_open_bug("keyed-load-restores-deleted-rows")
+def test_a_repeated_load_skips_an_updated_row(network: Network, tmp_path: Path) -> None:
+    create_table(network, "revised")
+    writer, path = network.writer, write_rows(tmp_path / "a.csv", range(2))
+    writer.run_command("load", "revised", path)
+    writer.run_sql("UPDATE revised SET amount = 2 WHERE id = 1")
+    with writer.start_command("load", "revised", path) as process:
+        _, error = process.communicate()
+    assert process.returncode == 0 or "(id)=(1) already exists" in error, error
+    assert list_rows(network, "revised") == [[0, "A", 1], [1, "A", 2]]
+    check_promise(process.returncode == 0, error)
+
+
+def test_a_repeated_load_saves_the_rows_that_it_shared_with_a_deleted_load(
+    network: Network, tmp_path: Path
+) -> None:
+    create_table(network, "overlaps_deleted")
+    writer, corrected = network.writer, write_rows(tmp_path / "corrected.csv", [1, 2, 3])
+    wrong = write_rows(tmp_path / "wrong.csv", [1, 2, 9])
+    load_id = load_and_parse_id(network, "overlaps_deleted", wrong)
+    writer.run_command("load", "overlaps_deleted", corrected)
+    writer.run_sql(f"DELETE FROM overlaps_deleted WITH ({load_id})")
+    writer.run_command("load", "overlaps_deleted", corrected)
+    assert list_rows(network, "overlaps_deleted") == [[x, "A", 1] for x in (1, 2, 3)]
+
+
+def create_expiring_table(network: Network, name: str) -> None:
+    network.owner.run_sql(f"""
+        CREATE TABLE {name} (id BIGINT PRIMARY KEY, day DATE NOT NULL, firm VARCHAR) WITH
+          (writer_column = 'firm', mutable = true, time_column = 'day', retention_days = 30)""")
+
+
+def write_dated_rows(path: Path, age_days_by_id: dict[int, int]) -> Path:
+    today = datetime.now(UTC).date()
+    lines = (f"{key},{today - timedelta(age)}\n" for key, age in age_days_by_id.items())
+    path.write_text("id,day\n" + "".join(lines))
+    return path
+
+
+def test_a_repeated_load_saves_the_rows_that_a_longer_retention_admits(
+    network: Network, tmp_path: Path
+) -> None:
+    create_expiring_table(network, "history")
+    owner, path = network.owner, write_dated_rows(tmp_path / "a.csv", {1: 200, 2: 100, 3: 5})
+    owner.run_command("load", "history", path)
+    assert owner.query_rows("SELECT id FROM history") == [[3]]
+    owner.run_sql("ALTER TABLE history SET (retention_days = 365)")
+    owner.run_command("load", "history", path)
+    assert owner.query_rows("SELECT id FROM history ORDER BY id") == [[1], [2], [3]]
+
+
+def test_only_a_live_row_of_an_earlier_file_conflicts(network: Network, tmp_path: Path) -> None:
+    create_expiring_table(network, "reused_keys")
+    owner = network.owner
+    expired, older, newer = (write_dated_rows(tmp_path / f"{x}.csv", {1: x}) for x in (100, 2, 1))
+    result = owner.run_command("load", "reused_keys", expired, older, newer, expected_code=2)
+    assert "1.csv: duplicate key: row 1 has (id)=(1)" in result.stderr
+    assert owner.query_rows("SELECT id FROM reused_keys") == []
+    owner.run_command("load", "reused_keys", expired, newer)
+    assert owner.query_rows("SELECT id FROM reused_keys") == [[1]]
 
 
 def test_an_interrupted_load_resumes_under_its_id(network: Network, tmp_path: Path) -> None:

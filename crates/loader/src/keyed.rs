@@ -1,5 +1,5 @@
-//! Loads of files into a table with a primary key. The load id of the stored rows shows how far an earlier
-//! run has come, so these loads have no entry in the state.
+//! Loads of files into a table with a primary key. A repeated run skips the rows that equal live ones, so
+//! these loads have no entry in the state.
 
 use std::pin::pin;
 
@@ -10,41 +10,28 @@ use tallyhouse_schema::RowBatch;
 
 use crate::{CheckedFile, Loader, load::report_interrupt};
 
-/// Returns the rows of `file` from `first_row` on, in batches of `batch_rows`.
+/// Returns the rows of `file` in batches of `batch_rows`.
 fn read_full_batches(
     file: &CheckedFile,
-    first_row: u64,
     batch_rows: usize,
 ) -> impl Stream<Item = Result<RowBatch, ClientError>> {
     let start = (Box::pin(file.read_checked_rows()), RowBatch::default(), 0);
-    stream::try_unfold(
-        start,
-        move |(mut batches, mut pending, mut row)| async move {
-            while row < file.row_count && first_row < file.row_count {
-                let is_skipped = row < first_row;
-                let end_row = if is_skipped {
-                    first_row
-                } else {
-                    file.row_count
-                };
-                let row_count = (end_row - row).min(batch_rows as u64) as usize;
-                while pending.row_count() < row_count
-                    && let Some(rows) = batches.try_next().await?
-                {
-                    pending.append_rows(rows);
-                }
-                let columns = (pending.columns.iter_mut()).map(|x| x.drain(..row_count).collect());
-                let rows = RowBatch {
-                    columns: columns.collect(),
-                };
-                row += row_count as u64;
-                if !is_skipped {
-                    return Ok(Some((rows, (batches, pending, row))));
-                }
-            }
-            Ok(None)
-        },
-    )
+    stream::try_unfold(start, move |(mut batches, mut pending, row)| async move {
+        if row >= file.row_count {
+            return Ok(None);
+        }
+        let row_count = (file.row_count - row).min(batch_rows as u64) as usize;
+        while pending.row_count() < row_count
+            && let Some(rows) = batches.try_next().await?
+        {
+            pending.append_rows(rows);
+        }
+        let columns = (pending.columns.iter_mut()).map(|x| x.drain(..row_count).collect());
+        let rows = RowBatch {
+            columns: columns.collect(),
+        };
+        Ok(Some((rows, (batches, pending, row + row_count as u64))))
+    })
 }
 
 impl Loader {
@@ -72,13 +59,12 @@ impl Loader {
         }
         let writer = KeyedWriter::open(&self.session, &self.table, self.timeout).await;
         let writer = writer.map_err(|error| (0, error))?;
-        let ids = Vec::from_iter(files.iter().filter_map(|file| self.get_input_id(file)));
-        let mut check = writer.start_check(self.get_conflict_action(), &ids).await;
+        let mut check = writer.start_check(self.get_conflict_action()).await;
         for (index, file) in files.iter().enumerate() {
             let check_file = async {
                 let current = file.convert_to_current(&writer.table().definition).await?;
-                let batches = read_full_batches(&current, 0, writer.get_batch_rows());
-                check.check_input(self.get_input_id(file), batches).await
+                let batches = read_full_batches(&current, writer.get_batch_rows());
+                check.check_input(batches).await
             };
             check_file.await.map_err(|error| (index, error))?;
         }
@@ -115,18 +101,14 @@ impl Loader {
             writer
                 .check_dimensions(file.dimension_values.clone())
                 .await?;
-            let mut check = writer.start_check(on_conflict.clone(), id.as_slice()).await;
-            let batches = read_full_batches(&file, 0, writer.get_batch_rows());
-            *report = check.check_input(id, batches).await?;
+            let mut check = writer.start_check(on_conflict.clone()).await;
+            let batches = read_full_batches(&file, writer.get_batch_rows());
+            check.check_input(batches).await?;
             drop(check);
             Ok::<_, WriteError>((writer, file))
         });
         let (writer, file) = open.await.ok_or_else(report_interrupt)??;
-        let mut batches = pin!(read_full_batches(
-            &file,
-            report.row_count,
-            writer.get_batch_rows()
-        ));
+        let mut batches = pin!(read_full_batches(&file, writer.get_batch_rows()));
         while let Some(rows) = batches.try_next().await? {
             if self.interrupt.is_cancelled() {
                 return Err(report_interrupt().into());

@@ -47,6 +47,15 @@ pub fn count_expired_rows(
     Ok(expired_count)
 }
 
+/// Returns the day of the time column at index `row` of `rows`, which have the columns of `schema`.
+pub(super) fn get_row_day(schema: &TableSchema, rows: &RowBatch, row: usize) -> Option<i32> {
+    let (index, column) = schema.find_time_column()?;
+    match rows.columns.get(usize::from(index))?.get(row)? {
+        Value::Integer(ticks) => column.data_type.convert_to_day(*ticks),
+        _ => None,
+    }
+}
+
 /// Adds `rows`, which have the columns of `schema`, to the counts of their days.
 pub(super) fn add_day_counts(day_counts: &mut DayCounts, schema: &TableSchema, rows: &RowBatch) {
     let Some((index, column)) = schema.find_time_column() else {

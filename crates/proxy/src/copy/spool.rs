@@ -176,8 +176,8 @@ impl RowSpool {
         self.record_pending_values();
         let values = std::mem::take(&mut self.dimension_values);
         writer.check_dimensions(values).await?;
-        let mut check = writer.start_check(OnConflict::Fail, &[]).await;
-        check.check_input(None, self.read_batches()?).await?;
+        let mut check = writer.start_check(OnConflict::Fail).await;
+        check.check_input(self.read_batches()?).await?;
         drop(check);
         let (mut batches, mut saved_count) = (pin!(self.read_batches()?), 0);
         while let Some(rows) = batches.next().await {

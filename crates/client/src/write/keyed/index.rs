@@ -3,10 +3,7 @@
 //! A key counts as absent only if the signed state shows that all of the writer's rows have been read, or
 //! if `f + 1` holders of each segment have searched for it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyhouse_ledger::{KeyHistory, Rejection, RowId, SegmentId};
@@ -45,18 +42,9 @@ pub(super) struct KeyState {
 struct KeyChange {
     key: KeyHash,
     id: RowId,
-    load_id: u64,
     cohort: CohortId,
     day: i32,
     is_retraction: bool,
-}
-
-/// What an index has for one key.
-pub(super) struct KeyEntry {
-    /// Of its live row.
-    pub id: Option<RowId>,
-    /// Those of [`KeyIndex::track_loads`] that have saved it, even if it was deleted since.
-    pub load_ids: Vec<u64>,
 }
 
 /// The id, cohort and day of each live row of one writer. It follows the table's lanes, and is never stored.
@@ -71,9 +59,6 @@ pub(super) struct KeyIndex {
     first_days: Vec<(CohortId, i32)>,
     /// The work of the searches so far. Once it equals that of reading all rows, the index is built.
     searched_row_count: u64,
-    tracked_load_ids: BTreeSet<u64>,
-    /// The keys of the unexpired rows of those loads, whether they are live or not.
-    loaded_keys: foldhash::HashMap<KeyHash, Vec<u64>>,
 }
 
 impl KeyState {
@@ -130,13 +115,13 @@ impl KeyState {
         }))
     }
 
-    /// Returns the live rows of `entries`.
+    /// Returns the rows with `ids`.
     pub async fn fetch_rows(
         &self,
         session: &Session,
-        entries: &[KeyEntry],
+        ids: &[RowId],
     ) -> Result<Vec<VerifiedRows>, ClientError> {
-        let mut ids = Vec::from_iter(entries.iter().filter_map(|entry| entry.id));
+        let mut ids = ids.to_vec();
         ids.sort_unstable();
         ids.dedup();
         let bits = session.genesis().geometry().row_bits(Level::Segment);
@@ -178,7 +163,6 @@ fn list_changes(
             changes.push(KeyChange {
                 key: decoder.hash_key(row)?,
                 id: label.source.unwrap_or(*id),
-                load_id: label.load_id,
                 cohort,
                 day: decoder.read_day(row),
                 is_retraction: label.source.is_some(),
@@ -189,32 +173,20 @@ fn list_changes(
 }
 
 impl KeyIndex {
-    /// Returns an empty index that also records which keys the loads with `load_ids` have saved.
-    pub fn track_loads(load_ids: BTreeSet<u64>) -> Self {
-        Self {
-            tracked_load_ids: load_ids,
-            ..Self::default()
-        }
-    }
-
-    pub fn stop_tracking(&mut self) {
-        (self.tracked_load_ids, self.loaded_keys) = Default::default();
-    }
-
-    /// Returns an entry for each of `keys`, which are those of `rows`. `state` is no older than in earlier
-    /// calls.
+    /// Returns the ids of the live rows with `keys`, which are those of `rows`. `state` is no older than in
+    /// earlier calls.
     pub async fn find_keys(
         &mut self,
         session: &Session,
         state: &KeyState,
         rows: &RowBatch,
         keys: &[KeyHash],
-    ) -> Result<Vec<KeyEntry>, ClientError> {
+    ) -> Result<Vec<RowId>, ClientError> {
         let (table, dictionaries) = (&state.table.table, &state.table.dictionaries);
         let Some(own) =
             Expr::match_writer(&table.definition.schema, dictionaries, session.identity())
         else {
-            return Ok(self.list_entries(keys));
+            return Ok(Vec::new());
         };
         let quorum = session.get_membership().max_faulty_clusters() + 1;
         let expected = state.history.saved_row_count - self.saved_row_count;
@@ -223,13 +195,13 @@ impl KeyIndex {
             && expected > MIN_SEARCH_ROWS + self.searched_row_count / SEARCHED_ROWS_PER_READ
         {
             self.searched_row_count += table.head.count_stored_rows() * quorum as u64;
-            let predicate = Expr::all([own, state.match_keys(rows)]);
-            let mut partial = Self::track_loads(self.tracked_load_ids.clone());
+            let (predicate, mut partial) =
+                (Expr::all([own, state.match_keys(rows)]), Self::default());
             let changes = state
                 .fetch_changes(session, &predicate, &partial.row_counts, quorum)
                 .await?;
             partial.apply_changes(state, changes);
-            return Ok(partial.list_entries(keys));
+            return Ok(partial.list_ids(keys));
         }
         let mut changes = Vec::new();
         // The count differs if a holder has omitted a row, or if the ledger has removed expired ones.
@@ -241,14 +213,11 @@ impl KeyIndex {
             }
         }
         self.apply_changes(state, changes);
-        Ok(self.list_entries(keys))
+        Ok(self.list_ids(keys))
     }
 
-    fn list_entries(&self, keys: &[KeyHash]) -> Vec<KeyEntry> {
-        Vec::from_iter(keys.iter().map(|key| KeyEntry {
-            id: self.entries.get(key).map(|entry| entry.0),
-            load_ids: self.loaded_keys.get(key).cloned().unwrap_or_default(),
-        }))
+    fn list_ids(&self, keys: &[KeyHash]) -> Vec<RowId> {
+        Vec::from_iter(keys.iter().filter_map(|key| Some(self.entries.get(key)?.0)))
     }
 
     /// `changes` are all that follow `row_counts` in `state`, in any order.
@@ -265,16 +234,11 @@ impl KeyIndex {
         for KeyChange {
             key,
             id,
-            load_id,
             cohort,
             day,
             is_retraction,
         } in changes
         {
-            if !is_retraction && self.tracked_load_ids.contains(&load_id) {
-                let load_ids = self.loaded_keys.entry(key).or_default();
-                load_ids.extend(Some(load_id).filter(|id| !load_ids.contains(id)));
-            }
             if !is_retraction {
                 self.entries.insert(key, (id, cohort, day));
             } else if self.entries.get(&key).is_some_and(|entry| entry.0 == id) {
