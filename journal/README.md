@@ -31,11 +31,13 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Fault testing of streamed answers, runs, noise and the lifecycle](fault-testing-streams-and-lifecycle.md)
 - [Fault testing](fault-testing.md)
 - [Exactly-once feeds](feeds.md)
+- [Binding an input's fields to columns](field-binding.md)
 - [Files that were misread without an error](file-formats.md)
 - [The fixed cost of a query](fixed-costs.md)
 - [Format 2: evolving types, migration and upgrades](format-2.md)
 - [Format 3: what it contains](format-3.md)
 - [Format 4](format-4.md)
+- [Format 5](format-5.md)
 - [Review of generations and time extremes for format 4](generations-review.md)
 - [Merged generations](generations.md)
 - [Answering buyers' SQL under an aggregate grant](grant-coverage.md)
@@ -59,7 +61,6 @@ Each file records one decision or one bug: the problem, the options with their m
 - [DELETE and UPDATE](mutations.md)
 - [Review of the proved noise](noise-review.md)
 - [Proved noise](noise.md)
-- [Row keys as the seed of the noise](row-keys.md)
 - [The states of a payment](payment-states.md)
 - [Speeds and overloads on pinned cores](pinned-networks.md)
 - [Answering PostgreSQL's catalog queries](postgres-catalogs.md)
@@ -78,6 +79,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Indexes and materialized views](rollups.md)
 - [Root hints](root-hints.md)
 - [The round trips of a query](round-trips.md)
+- [Row keys as the seed of the noise](row-keys.md)
 - [Indexes over runs, and merges on all nodes](run-indexes.md)
 - [Releases 0.1.0 and 0.2.0 on 60 machines](scaling-of-early-releases.md)
 - [Scaling to 60 machines](scaling.md)
@@ -91,7 +93,6 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Setup L: 2 billion rows on 1,200 cores](setup-l.md)
 - [Setup M: sixty machines with 500 million rows](setup-m.md)
 - [Source marks](source-marks.md)
-- [Windows over views without dates, and setup R](views-without-dates.md)
 - [The SQL planner](sql-planner.md)
 - [Storage and repair with many segments](storage-growth.md)
 - [Streams beyond the capacity of one lane](stream-overload.md)
@@ -106,6 +107,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [The verifier's boundary](verifier-boundary.md)
 - [The audit of views](view-audit.md)
 - [The cost of deriving views](view-derivation.md)
+- [Windows over views without dates, and setup R](views-without-dates.md)
 - [Relaying votes](vote-relays.md)
 - [SQL over withheld groups and values](withheld-data.md)
 - [The slowest writes of a stream](write-latency.md)
@@ -114,13 +116,20 @@ Each file records one decision or one bug: the problem, the options with their m
 
 ## Bugs
 
+- [`ADD COLUMN` ended a running load into a table with a primary key](bug-add-column-stops-keyed-writer.md)
+- [ADD COLUMN ignored AUTO_INCREMENT](bug-added-column-ignores-option.md)
+- [After many added columns, a stream's chunk exceeds the block size](bug-added-columns-block-lane.md)
+- [Six new validators put the others into a restart loop](bug-admissions-halt-chain.md)
 - [J39: in an overload, an admitted query could wait until its timeout](bug-admitted-query-starves.md)
+- [The manual's advice for a grown file added its rows again](bug-advice-repeats-grown-file.md)
 - [X5: `all_options = false` widened a grant](bug-all-options-false-widens-grant.md)
 - [`all_options = true` let a buyer select rows by identifier](bug-all-options-selects-by-identifier.md)
 - [J34: `load --create` took the first row of an all-text file for its header](bug-all-text-header.md)
+- [`ALTER TABLE` during a load of several files stored NULL or shifted fields](bug-alter-changes-running-load.md)
 - [A file was added again after `ALTER TABLE`](bug-altered-table-repeats-load.md)
 - [D12, D20, J34: Inputs with the structure of another valid input](bug-ambiguous-files.md)
 - [Amounts from 2^63 on were shown as 2^63 - 1](bug-amounts-are-clamped.md)
+- [Anti-joins returned withheld groups as exact rows](bug-anti-joins-under-noise.md)
 - [D23: `append` changed values](bug-append-changes-values.md)
 - [H21: `append` hung in a forked worker](bug-append-hangs-after-fork.md)
 - [N34: `append` saved dates that were not in its input](bug-append-invents-dates.md)
@@ -129,8 +138,10 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N160: `append` truncated the nanoseconds of pandas objects](bug-append-truncates-nanoseconds.md)
 - [N77: Finalized appends circulated among the mempools](bug-appends-circulate-among-mempools.md)
 - [N47: Appends could take the whole capacity of every block](bug-appends-fill-blocks.md)
+- [`AUDIT VIEW` accepted an automatic view with wrong sums](bug-audit-accepts-forged-automatic-view.md)
 - [`AUDIT VIEW` failed while a cluster was faulty](bug-audit-gives-up-during-faults.md)
 - [N125: `AUDIT VIEW` succeeded for no units if the view was replaced meanwhile](bug-audit-of-dropped-view.md)
+- [The audit of a shard bounded too few columns](bug-audit-of-shards-bounds-too-few-columns.md)
 - [N65: `AUDIT VIEW` of a full segment was refused at the default budget of one thread](bug-audit-refused-for-memory.md)
 - [A17: `AUDIT VIEW` reports an older version after a newer one](bug-audit-reports-old-version.md)
 - [Many sums reveal a dominant or padded row](bug-averaged-sums-reveal-dominant-row.md)
@@ -139,54 +150,82 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N39: The connection's zone was ignored if the field of `date_part` was a parameter](bug-bound-field-ignores-time-zone.md)
 - [N109: A buyer was denied while budget and credits remained](bug-budget-denied-at-funded-coordinators.md)
 - [N57: A buyer was denied while half of its `query_budget` remained](bug-budget-is-denied-early.md)
+- [A large scan was refused after a burst, and its simulation was flaky](bug-burst-counts-as-saturation.md)
 - [N114, N126: A cached query failed for good, and was paid for, after its table changed type](bug-cached-statement-never-recovers.md)
 - [N24: Lagging nodes denied an `INSERT` after a completed `GRANT`](bug-cached-writer-is-denied.md)
 - [Lead: A cancel request did not end an `INSERT` during an outage](bug-cancel-does-not-end-insert.md)
 - [N8: Cancelled queries lock a buyer out](bug-cancelled-queries-fill-window.md)
 - [Lead: A catalog query returned a `timestamptz` branch as text](bug-catalog-branch-keeps-text.md)
+- [Catalog queries compared numbers by their type](bug-catalog-compares-numbers-by-type.md)
+- [Some catalog expressions differ from PostgreSQL's](bug-catalog-expressions-differ.md)
 - [N113: Joins of catalogs returned booleans and integers as text](bug-catalog-join-loses-types.md)
 - [A15: a table joined with an empty catalog gave an unproved result](bug-catalog-join-returns-unproved-result.md)
 - [H20: Grants and first writes on other tables starve a slow query](bug-catalog-mark-starves-query.md)
+- [The catalogs omit primary keys](bug-catalog-omits-primary-key.md)
 - [N61: Six kinds of catalog query returned wrong rows](bug-catalog-query-differences.md)
 - [H11, H12, J10, J14: The chain's state took every node past its memory budget](bug-chain-state-exceeds-budget.md)
 - [N93: A long query never finished while a stream changed its plan](bug-changing-plan-starves-query.md)
 - [J47: under the default grant, the shape of a proof depended on withheld rows](bug-classes-show-withheld-rows.md)
+- [An idle client lost the network after key rotations](bug-client-loses-network-after-rotations.md)
+- [`credits close` times out while the key buys answers](bug-close-starves-under-queries.md)
 - [A closed segment never got a new holder](bug-closed-segment-never-repaired.md)
 - [Pieces of a closed segment went to nodes without its rows](bug-closed-segment-wrong-workers.md)
 - [N29: `credits close` left answers unpaid](bug-closing-escrows-leaves-debts.md)
 - [N35: The namespace of `namespace.table.column` was ignored](bug-column-namespace-is-ignored.md)
 - [N53: `CREATE TABLE` ignored `AUTO_INCREMENT`](bug-column-options-are-ignored.md)
 - [N30: A command exited before its voucher reached the validators](bug-command-exits-before-paying.md)
+- [Top-N charts that no withheld group can enter were partial](bug-complete-top-charts.md)
 - [N116, N127: Concurrent `load --create` and `DROP ... IF EXISTS` failed](bug-concurrent-definitions-fail.md)
 - [N88: Concurrent first queries escrowed the whole balance](bug-concurrent-funding-empties-balance.md)
+- [Concurrent conditional column changes fail](bug-conditional-column-change-fails.md)
 - [J32: a connection's time zone was ignored](bug-connection-time-zone-is-ignored.md)
+- [`consume` ignores `--timeout` if a partition cannot be fetched](bug-consume-ignores-timeout-of-fetch.md)
+- [A consumer that runs across the upgrade to format 5 saves no marks](bug-consumer-across-upgrade-saves-no-marks.md)
+- [`consume` needed access to a consumer group](bug-consumer-needs-group.md)
 - [N59: `control.sh stop` left a node running if its `node.pid` was lost](bug-control-script-lost-pid-file.md)
 - [H18: `control.sh stop` and `start` leave every node stopped](bug-control-script-restart.md)
 - [H19: `control.sh stop` through a symbolic link stops nothing](bug-control-script-symbolic-link.md)
 - [N48: `control.sh start` waited 600 s behind a wrapper that does not `exec`](bug-control-script-wrapper.md)
 - [J4: a coordinator with an aggregate grant gets unsuppressed, unpaid results](bug-coordinator-reads-partial-results.md)
 - [N124, N134: A `state_dir` that was copied during a payment paid it twice](bug-copied-state-pays-twice.md)
+- [`COPY` drops a last CSV value `\.` and a leading U+FEFF](bug-copy-changes-values.md)
 - [A20: `COPY` took escape strings literally](bug-copy-takes-escape-strings-literally.md)
+- [`corr` failed under noise](bug-correlation-under-noise.md)
 - [A11: a buyer's `count(w / rate)` counted the rows with a rate of 0](bug-count-ignores-zero-divisor.md)
 - [X3, X4: counts disclosed values of single rows](bug-counts-disclose-rows.md)
 - [D16, N9: repeating `load --create` from a pipe duplicated rows](bug-create-from-pipe-duplicates-rows.md)
 - [X8: Statements with many plans deadlock on the credit window, and pay for each retry](bug-credit-window-deadlock.md)
 - [J22: A node proved rows that were damaged after their first read](bug-damage-after-first-read.md)
+- [A damaged directory is refused as another network's](bug-damaged-directory-is-foreign.md)
 - [N120: JDBC's `setDate` failed west of UTC](bug-date-with-negative-offset.md)
+- [A `DELETE` removed rows that it never selected](bug-delete-reads-own-deletions.md)
+- [After a large `DELETE`, the remaining rows are refused for memory](bug-deleted-keys-refuse-select.md)
+- [After DROP COLUMN, deleted rows stay in the noise](bug-deleted-rows-stay-in-noise.md)
 - [H17: A node without `units/` stores no row, and `status` reports no fault](bug-deleted-units-directory.md)
+- [After a kill and a deletion, a Kafka feed could not continue](bug-deletion-between-lanes.md)
+- [`--allow-deleted-messages` accepts a replaced topic whose id was not recorded](bug-deletion-flag-accepts-replaced-topic.md)
+- [Deleted messages were skipped in a partition without a saved row](bug-deletion-in-partition-without-rows.md)
+- [`--allow-deleted-messages` applied only at the start](bug-deletion-under-running-consumer.md)
 - [N129: a query that is denied for a rounded time bound can cost credits, and keeps its claim](bug-denied-time-bound-is-paid.md)
 - [X7, J1, J2, J3: the difference of two aggregate answers is a row](bug-differencing.md)
 - [N122: a breakdown could take the unlimited dimension without the notice](bug-dimension-choice-without-notice.md)
 - [J27: a buyer pays for statements that fail after delivery](bug-discarded-answers-are-paid.md)
+- [`set-disk-limit` moves nothing in two common cases](bug-disk-limit-moves-nothing.md)
 - [A13: one distant date denied "by port and day" under the default grant](bug-distant-date-denies-buyers.md)
 - [N41: A distant validator did not rejoin after a restart or a partition](bug-distant-validator-never-rejoins.md)
 - [N66: With one validator down and one distant, gaps of over 5 s recur](bug-distant-validator-recurring-gaps.md)
+- [`DISTINCT` reported perturbed values as exact](bug-distinct-margins.md)
 - [H28: `COUNT(DISTINCT text)` was refused at a sixth of the documented limit](bug-distinct-texts-refused.md)
 - [N153: Distinct counts of timestamps were denied under grants that allow them](bug-distinct-timestamps-denied.md)
 - [N162, N163: Two free queries with very many groups are still refused](bug-divided-query-is-refused.md)
+- [A short or removed `drop_delay` shortened the recovery period](bug-drop-delay-shortens-recovery.md)
 - [N54: `DROP INDEX` dropped a materialized view](bug-drop-ignores-kind.md)
 - [D8: `DROP TABLE` made escrows and revenue unrecoverable](bug-drop-table-strands-credits.md)
 - [N46: `DROP TABLE` deleted all of a table's sessions in one block](bug-drop-table-work.md)
+- [A dropped column's type and `CHECK` still rejected files](bug-dropped-column-rejects-file.md)
+- [New values of a dropped dimension reached the public dictionary](bug-dropped-dimension-is-published.md)
+- [A duplicate key stopped a feed without its position](bug-duplicate-key-lacks-offset.md)
+- [A duplicate key left part of a `COPY` or a file saved](bug-duplicate-key-saves-prefix.md)
 - [Lead: an empty line of a one-column CSV file was skipped](bug-empty-line-is-skipped.md)
 - [A10: A buyer's ROLLUP over no rows lost its grand total](bug-empty-rollup-total.md)
 - [J9: A change of timeouts synced the whole file system](bug-engine-restart-syncs-file-system.md)
@@ -198,35 +237,56 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N21: a buyer got "division by zero" although the query excluded that divisor](bug-excluded-divisor-fails-buyer.md)
 - [X10, H26: a refusal by the mempool was reported as the result of a transaction](bug-executed-transaction-reported-as-refused.md)
 - [D19: a failed `executemany` misreported and dropped rows](bug-executemany-misreports-rows.md)
+- [An expelled coordinator never settles its last vouchers](bug-expelled-coordinator-drops-vouchers.md)
+- [A row that expires at once made a later file's key a duplicate](bug-expired-key-refuses-later-file.md)
+- [A file whose rows had expired was skipped after a longer retention (partly open)](bug-expired-load-is-skipped.md)
+- [Some writes did not report rows that expired at once](bug-expired-rows-are-not-reported.md)
 - [X26: EXPLAIN omitted the priced proofs of totals](bug-explain-omits-totals.md)
 - [N25: An answer was older than the version that `EXPLAIN` had named](bug-explain-version-goes-back.md)
 - [N158: `1.5e2` was saved as 1500 under a decimal comma](bug-exponent-is-digit-group.md)
 - [N33: One coordinator's full disk locked a buyer's credits](bug-failed-deliveries-lock-credits.md)
 - [X21, J30: a failed breakdown used up its claim, and its retry was denied](bug-failed-query-uses-claim.md)
 - [D18: a failed stream did not list all of its saved rows](bug-failed-stream-omits-saved-rows.md)
+- [Under noise, a failing row may raise no error](bug-failing-rows-under-noise.md)
+- [A division by an added column failed without a failing row](bug-false-error-for-added-column.md)
 - [Unnumbered: a fast lane never replaced a dead candidate](bug-fast-lane-keeps-dead-candidate.md)
+- [A feed refused its own input after a change of type](bug-feed-context-refuses-replay.md)
+- [A running feed kept its first columns, and lost values](bug-feed-keeps-old-columns.md)
 - [`load` ignored what surrounds a file's values](bug-file-context-is-ignored.md)
 - [D20, J34: files were misread with exit code 0](bug-files-are-misread.md)
 - [Lead: An advised flag renumbered a stream's saved rows](bug-flag-renumbers-stream.md)
 - [N1: A node without rows accepted another node's directory, and deleted its rows](bug-foreign-directory-without-owner.md)
+- [A coordinator could move sums between groups in a query with a percentile](bug-forged-sums-beside-percentiles.md)
 - [N56: Right answers of release 0.1.0 failed verification](bug-format-1-answers-are-rejected.md)
 - [N58: a log of 0.1.0 with a rejected claim did not replay](bug-format-1-claim-does-not-replay.md)
+- [In format 4, a feed without any row does not report deleted messages](bug-format-4-feed-without-rows-misses-deletion.md)
+- [In format 4, a refused row leaves part of an `--upsert` file saved](bug-format-4-upsert-saves-prefix.md)
+- [A former coordinator could retire with the last copy of a noise secret](bug-former-coordinator-retires-with-noise-secret.md)
+- [After an outage, a disk limit on another node blocks a departure](bug-former-outage-blocks-drain.md)
 - [A19: `to_pandas` and `to_polars` failed or changed types](bug-frames-change-types.md)
 - [N145: A free voucher was submitted without end after its grant had ended](bug-free-voucher-outlives-grant.md)
 - [N103: `status` showed a full node as ready if the object was over 32 MiB](bug-full-disk-hidden-for-large-objects.md)
 - [N148: A node that restarted on a full disk mapped the original prover key](bug-full-disk-maps-original-key.md)
 - [N98: With every disk full, sequencers rotated until the chain had no space](bug-full-disks-rotate-sequencers.md)
 - [H2: A full disk ends the node if its log is on that disk](bug-full-log-disk.md)
+- [A streamed row after tomorrow discards the valid rows before it](bug-future-row-drops-earlier-rows.md)
+- [A row after tomorrow passes the check of a file](bug-future-row-passes-check.md)
 - [H32: `genesis` accepted parameters with which the network was unusable](bug-genesis-accepts-unusable-parameters.md)
+- [`GRANT AGGREGATE` by another key times out](bug-grant-by-other-key-times-out.md)
 - [N138: A grant's expressions were limited to 2,048 nodes](bug-grant-expressions-limit.md)
 - [D1 (trigger): the memory of a grant was not bounded](bug-grant-memory-not-counted.md)
 - [X1, X2: `GRANT` merged its options into terms that were no longer current](bug-grant-merges-stale-terms.md)
 - [N156: Five rare differences from PostgreSQL](bug-grouping-members-and-ntile.md)
+- [A feed without a header swapped columns after `ALTER TABLE`](bug-headerless-feed-swaps-columns.md)
+- [A partition's file without a header shifted its fields after `ADD COLUMN`](bug-headerless-partition-shifts-fields.md)
 - [N3: A client hedged while its answer was arriving](bug-hedges-saturate-downlink.md)
 - [N146: A buyer without credits timed out instead of being denied](bug-held-escrows-time-out.md)
 - [N26: A latency of 0.6 s between validators halted the chain](bug-high-latency-halts-chain.md)
+- [One lying holder made `DELETE` and `UPDATE` skip a row](bug-holder-hides-row-from-delete.md)
 - [N140: `load` read the digits after a date and a hyphen as an offset](bug-hyphen-after-date-is-offset.md)
 - [J12: Free keys filled a coordinator's table of buyers](bug-idle-buyers-accumulate.md)
+- [An index with `INCLUDE` is accepted in format 3](bug-include-index-in-format-3.md)
+- [A feed misreads the incomplete last line of a growing file](bug-incomplete-last-line-of-feed.md)
 - [Lead: Unnamed indexes shared a name, and three statements ignored a namespace](bug-index-names-and-namespaces.md)
 - [Leads: `--create` and the flags for text changed values](bug-inference-changes-numbers.md)
 - [N23: A forked worker hung when it dropped an inherited connection](bug-inherited-connection-hangs.md)
@@ -237,13 +297,26 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N123: A statement was paid twice if connection resets interrupted its delivery](bug-interrupted-delivery-is-paid-twice.md)
 - [An interrupted `GRANT` executed after a later `REVOKE`](bug-interrupted-grant-follows-revoke.md)
 - [J37: an interrupted load left dictionary values without rows](bug-interrupted-load-keeps-values.md)
+- [An interrupted `cluster set-address` overrode a later one](bug-interrupted-membership-command.md)
 - [A12: An average duration overflowed at a few million rows](bug-interval-average-overflow.md)
 - [N55: An average of intervals was off by a microsecond](bug-interval-average-rounds-twice.md)
 - [J33: extract from a sum of intervals differed from PostgreSQL](bug-interval-sum-fields.md)
+- [A new file was skipped if only its invalid dropped values differed](bug-invalid-dropped-values-skip-file.md)
+- [Invalid values share one SQLSTATE, and excess spaces are refused](bug-invalid-values-share-sqlstate.md)
+- [A queued batch that a statement invalidates blocks its lane](bug-invalidated-batch-blocks-lane.md)
 - [N37: JDBC's `getObject` failed on an interval](bug-jdbc-cannot-read-interval.md)
 - [N112: JDBC reported saved `INSERT`s as failed](bug-jdbc-misreports-saved-insert.md)
+- [An owner's join never finishes if its refusal takes over 9 s](bug-join-fallback-never-runs.md)
 - [N92: a first breakdown was denied when it joined a table that the buyer writes to](bug-join-uses-up-breakdown.md)
+- [A measure times a joined value is withheld at random](bug-joined-factor-under-noise.md)
 - [A5: A joined 1 month became another row's 30 days](bug-joined-intervals-merged.md)
+- [A message that failed its checksum was saved](bug-kafka-checksum-ignored.md)
+- [`topic.auto.offset.reset` made the consumer skip messages](bug-kafka-config-alias-skips-messages.md)
+- [`--kafka-config` overrode `--brokers`](bug-kafka-config-overrides-brokers.md)
+- [With a primary key, a resumed load got a new `load_id`](bug-keyed-load-changes-id.md)
+- [With a primary key, a repeated load restores deleted rows](bug-keyed-load-restores-deleted-rows.md)
+- [With a primary key, a repeated load skipped rows that the table lacked](bug-keyed-load-skips-unsaved-rows.md)
+- [With a primary key, a longer retention did not apply to new rows](bug-keyed-table-ignores-longer-retention.md)
 - [X19: A buyer that is killed after it prints its rows never pays](bug-killed-buyer-forgets-debt.md)
 - [N164: A killed shell leaves the terminal in non-canonical mode](bug-killed-shell-keeps-terminal-mode.md)
 - [N19: Coordinators that lag by a block deny a buyer's first query](bug-lagging-coordinator-denies-escrow.md)
@@ -253,19 +326,25 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N45: large transactions stalled the chain over slow links](bug-large-records-delay-votes.md)
 - [N133: The last coordinator with a budget was never refilled](bug-last-coordinator-not-refilled.md)
 - [X23: A buyer's last credits fund a dead coordinator](bug-last-credits-dead-coordinator.md)
+- [The later pipe of one `load --no-header` swapped its fields](bug-later-pipe-swaps-fields.md)
 - [N51: the scan for inactive candidates halted a network of 300 nodes](bug-liveness-scan-halts-chain.md)
 - [H24: A load times out behind its own dictionary registrations](bug-load-waits-for-own-registrations.md)
 - [H14: With a small memory budget, concurrent loads deadlocked](bug-loads-deadlock-on-memory.md)
+- [Loads into other tables starve `UPDATE`, `DELETE` and upserts](bug-loads-starve-mutations.md)
 - [N161: An inclusive bound on a local time was refused under an aggregate grant](bug-local-time-bound-refused.md)
 - [H31: After concurrent `localnet up` commands, `down` stops nothing](bug-localnet-concurrent-up.md)
 - [N159: `localnet down` exited with 0 and left nodes running](bug-localnet-down-leaves-nodes.md)
+- [`localnet` omits a node that an operator has added](bug-localnet-omits-added-node.md)
 - [J8: Gaps of 10 s and more between headers with six faulty clusters of 60](bug-long-gaps-under-pressure.md)
+- [An owner's long join never finishes under a stream](bug-long-join-starves-under-stream.md)
 - [N94: A sum of 70 columns was refused](bug-long-sum-exceeds-plan-depth.md)
 - [H10: `SELECT * ... LIMIT 1` over long texts exceeded the budget, and failed](bug-long-texts-exceed-budget.md)
 - [New: a cluster's healthy node never replaced its lost one](bug-lost-node-not-replaced-in-cluster.md)
+- [Three ways to lose a partition's key](bug-lost-partition-keys.md)
 - [X15: Packet loss fills a buyer's credit windows](bug-lost-replies-fill-window.md)
 - [X12: A running proxy ignores a lowered price limit](bug-lowered-price-limit.md)
 - [N60: Files with damaged headers were never deleted](bug-malformed-files-remain.md)
+- [A query that was too large for a job timed out instead of being refused](bug-memory-refusal-times-out.md)
 - [A8: a query got another query's cached merge](bug-merge-cache-collision.md)
 - [N139: Small nodes refuse part of a table's 125 MiB of metadata](bug-metadata-quota-exceeds-small-nodes.md)
 - [N104: The first block of format 3 stopped the chain for 16 to 69 s](bug-migration-stops-chain.md)
@@ -274,6 +353,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Lead: Mixed line breaks added NULL rows](bug-mixed-line-breaks-add-nulls.md)
 - [D3: Validators with different timeouts finalized nothing](bug-mixed-timeouts.md)
 - [N6: A validator exited if `chain/votes` was a mount point](bug-mounted-vote-journal.md)
+- [`UPDATE` and `DELETE` refused `public.t.column`](bug-mutation-rejects-qualified-column.md)
+- [load --create stored -007 as -7](bug-negative-codes-lose-zeros.md)
 - [H23: a nested Parquet column overflowed the stack](bug-nested-parquet-overflows-stack.md)
 - [H29: The documented 48 levels of parentheses were 22](bug-nesting-limit.md)
 - [J11: a new key renews the budget and credit window of a `PUBLIC` grant](bug-new-keys-renew-public-limits.md)
@@ -282,25 +363,38 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N42: An older node did not exit on a snapshot in a newer format](bug-newer-format-taken-for-damage.md)
 - [J21: A node without `owner.v1` refused its own directory](bug-node-refuses-own-directory.md)
 - [The noise showed which rows have equal identifiers](bug-noise-links-equal-identifiers.md)
+- [The default grant refuses 12 sums of 1,500 groups for memory](bug-noise-refuses-small-results.md)
+- [A running node never repaired its noise secret](bug-noise-secret-is-not-repaired.md)
 - [N130: `--null 00000000` erased the zeros of a Parquet file](bug-null-code-erases-zeros.md)
 - [N141: `--null=-999` kept the JSON number `-999.0`](bug-null-flag-misses-json-floats.md)
 - [N151: A time offset with seconds was refused](bug-offset-with-seconds.md)
+- [An old consent let the owner alone expire a writer's rows](bug-old-consent-expires-rows.md)
+- [A deletion before a feed's first run stops the feed in format 4](bug-old-deletion-stops-format-4-feed.md)
 - [D24: a load of release 0.1.0 that outlived the upgrade duplicated rows](bug-old-load-duplicates-rows.md)
 - [N108: A restarted validator did not sync its previous log](bug-old-log-not-synced.md)
+- [A key read an older version after a statement that changed nothing](bug-older-state-after-statement.md)
 - [N132: A write to another column made two accepted loads block each other](bug-other-column-blocks-loads.md)
 - [N150: An outer aggregate in a subquery's `WHERE` was reported as misplaced](bug-outer-aggregate-error.md)
+- [An outer join reported a withheld group as an exact 0](bug-outer-join-margins.md)
 - [N105: Concurrent loads of common values blocked each other halfway](bug-overlapping-loads-deadlock.md)
 - [N44: One load that exceeded the free disk space stopped the chain](bug-oversized-load-stops-chain.md)
 - [H30: an oversized view made honest nodes reject each other](bug-oversized-view-rejected.md)
 - [N31: A load that a repeated load overtook never ended](bug-overtaken-load-hangs.md)
 - [J6: rows that add nothing count toward the minimum group size](bug-padded-groups.md)
 - [A3: An untyped parameter took its type from WHERE](bug-parameter-type-order.md)
+- [A Python or Parquet feed refused its own input after `ALTER TABLE`](bug-parquet-feed-refuses-replay.md)
 - [H8: Nested position( hung the parser](bug-parser-backtracking.md)
 - [H7: One paused client blocks all statements of its key](bug-paused-client-blocks-key.md)
 - [A1: Beside a paused process, a client returns an answer that is 20 s old](bug-paused-client-stale-answer.md)
+- [A histogram of perturbed values had exact, wrong counts](bug-perturbed-group-keys.md)
+- [Texts and counts that depend on a perturbed subquery were exact](bug-perturbed-subquery-margins.md)
 - [A7: one buyer's query made another's fail verification](bug-piece-cache-collision.md)
+- [An open pipe still checks a dropped column](bug-pipe-checks-dropped-column.md)
 - [D7: a pipeline reported unsaved rows as inserted](bug-pipeline-completes-unsaved-inserts.md)
+- [A failed executemany of UPDATEs lists the wrong rows as saved](bug-pipeline-counts-affected-rows.md)
+- [Pipelined `INSERT`s stored NULL in a column that was dropped and added](bug-pipeline-keeps-old-columns.md)
 - [H22: unfinished cursors outlived their transaction](bug-portals-outlive-transactions.md)
+- [A prepared statement skipped the time zone check after a change of type](bug-prepared-statement-skips-zone-check.md)
 - [X6: a change of price reset the buyer's claims](bug-price-change-resets-claims.md)
 - [N22: A price cut forfeited part of an advance](bug-price-cut-forfeits-advance.md)
 - [X18: A price increase leaves paid answers in the credit window](bug-price-increase-leaks-window.md)
@@ -311,23 +405,30 @@ Each file records one decision or one bug: the problem, the options with their m
 - [D21: the proxy saved U+FFFD for bytes that are not UTF-8](bug-proxy-replaces-invalid-utf8.md)
 - [Lead: `statement_timeout=1.5s` was fatal, and `pg_settings` lacked settings](bug-proxy-settings-differ.md)
 - [X25: a new `PUBLIC` grant left a key without any unlimited dimension](bug-public-grant-blocks-own-grant.md)
+- [`PURGE TABLE` deleted every dropped table of its name](bug-purge-deletes-other-tables.md)
 - [N38: Python paid for an answer that it could not convert](bug-python-pays-for-unconvertible-answer.md)
 - [The Python package raised errors of other libraries](bug-python-raises-foreign-errors.md)
+- [Python gives a withheld cell the margin 0](bug-python-withheld-cell-has-zero-margin.md)
 - [X14: Two spellings of a table's name paid twice](bug-qualified-name-pays-twice.md)
 - [N36, N72, N73: Rare wrong values](bug-rare-differences-from-postgresql.md)
 - [A11: Eight rarer differences from PostgreSQL](bug-rare-postgresql-differences.md)
 - [N27: Transient read errors on a quorum forked the chain](bug-read-errors-fork-chain.md)
+- [Offsets that had been read were reported as deleted](bug-read-offsets-reported-as-deleted.md)
 - [N15: A distant node made a writer's receipts fall a minute behind](bug-receipts-fall-behind-chain.md)
 - [X11: The proxy charges for partial results that it refuses](bug-refused-partial-result-paid.md)
 - [A piece that every worker refused for memory was never split](bug-refused-piece-is-not-split.md)
 - [D9: A row that a write reports as not saved is saved later](bug-refused-rows-saved-later.md)
+- [A run that refused a replaced topic saved its other partitions](bug-refused-topic-saves-rows.md)
+- [A short `regexp_replace` takes the client past 2 GiB](bug-regexp-replace-exhausts-client.md)
 - [H1: concurrent registrations of dimension values stalled the chain](bug-registrations-stall-chain.md)
 - [N64: The `GRANT` that a denial printed allowed only the statement's first plan](bug-remedy-covers-first-plan.md)
+- [After `RENAME COLUMN`, a loaded file with the new name was added again](bug-rename-duplicates-load.md)
 - [N111: a repeated narrowing reset the buyer's claims](bug-repeated-narrowing-resets-claims.md)
 - [N84: An untyped parameter that was used twice lost its time of day](bug-repeated-parameter-truncated.md)
 - [N91: An expression with a subquery did not match its own text](bug-repeated-subquery-not-matched.md)
 - [N18: each replaced coordinator gives every buyer another `query_budget`](bug-replaced-coordinator-adds-budget.md)
 - [N154: A query of a table that had just been replaced failed](bug-replaced-table-fails-query.md)
+- [A replaced topic was accepted](bug-replaced-topic-accepted.md)
 - [H5: A writer's own resends stop a stream on a slow uplink](bug-resends-saturate-uplink.md)
 - [N70: A paused load blocked writes of the same values](bug-reservation-blocks-same-values.md)
 - [J10: freed memory took nodes past their budget](bug-resident-size-exceeds-budget.md)
@@ -338,12 +439,17 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A18: results had no precision or scale](bug-results-lack-numeric-modifier.md)
 - [D17: a resumed stream advised a smaller `--skip-rows`](bug-resumed-stream-advises-smaller-skip.md)
 - [A stream lane of a table with retention stopped at its first segment end](bug-retention-stops-stream.md)
+- [Retired validators with empty disks started a second chain](bug-retired-validators-restart-genesis.md)
 - [A reused answer failed `verify`](bug-reused-answer-fails-verify.md)
 - [Right answers of 0.1.0 failed verification](bug-right-answers-of-format-1.md)
 - [Lead: The error of `ROLLBACK` hid the original error](bug-rollback-hides-error.md)
+- [ROLLBACK failed after a statement that changed no row](bug-rollback-without-write.md)
 - [D12: rows above a later, wider header were skipped](bug-rows-above-header-are-skipped.md)
 - [D12, N78: Rows that resemble comments, labels or headings were skipped](bug-rows-resemble-titles.md)
 - [A run's index held NULL for an added column](bug-run-index-null-after-add-column.md)
+- [A running client never read published seeds](bug-running-client-ignores-seeds.md)
+- [Saved answers with a failing row failed `verify`](bug-saved-failing-rows.md)
+- [Saved joins with a perturbed subquery failed `verify`](bug-saved-joins-with-perturbed-subqueries.md)
 - [Unnumbered: An answer saved with the window scope shown verified to other rows](bug-saved-window-scope.md)
 - [D13: `sql` dropped the end of a long script](bug-script-with-byte-order-mark-is-truncated.md)
 - [N147: A second latency spike stalled the chain for 14 to 28 s](bug-second-latency-spike.md)
@@ -354,12 +460,17 @@ Each file records one decision or one bug: the problem, the options with their m
 - [J25: two machines with one key underpaid a coordinator that lost a voucher](bug-shared-key-underpays.md)
 - [N10: the shell dropped lines that arrived together](bug-shell-drops-lines.md)
 - [Lead: The shell dropped tabs](bug-shell-drops-tabs.md)
+- [The shell lost a Ctrl-C, and ran the next statement](bug-shell-loses-interrupt.md)
 - [N142: The shell ran a line that the terminal had truncated](bug-shell-runs-truncated-line.md)
 - [D20, N78: An unquoted delimiter in every row still shifted fields](bug-shift-check-has-exemptions.md)
+- [A sibling directory changes a load's identity](bug-sibling-directory-repeats-load.md)
 - [N131: the default grant withheld every sum of a table whose debit or credit measure is named `sign`](bug-sign-column-withholds-large-groups.md)
 - [Unnumbered: x>-18 was refused](bug-signed-operand.md)
+- [One silent broker of three ended the consumer](bug-silent-broker-ends-consumer.md)
+- [With `f` = 2, two unreachable holders blocked a `DELETE`](bug-silent-holders-block-delete.md)
 - [Regression of H5: A silent sequencer delayed a large batch for longer](bug-silent-sequencer-delays-resend.md)
 - [N76: one silent holder stalled a long query or an audit until its timeout](bug-silent-worker-stalls-job.md)
+- [The field of a dropped or renamed column went to one with a similar name](bug-similar-name-takes-field.md)
 - [N40: With round trips of 260 ms, a partition or restart halted the chain](bug-simultaneous-dials.md)
 - [N63: One failed read of a snapshot let an older one replace it](bug-single-snapshot-read-error.md)
 - [N79, N80: Skipping a stream's invalid row lost a row or saved a total](bug-skipped-rows-change-stream.md)
@@ -371,17 +482,28 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N102: A statement that took over 10 s on the client never finished if it named a view](bug-slow-view-query-never-finishes.md)
 - [X22: A small balance is denied a statement that it covers, and then every query](bug-small-balance-lockout.md)
 - [D5: A node never caught up once the state exceeded 12.75% of its peers' memory budget](bug-snapshot-over-message-budget.md)
+- [A top-N under noise omitted withheld groups without a flag](bug-sorted-limit-under-noise.md)
+- [A `parameters` table in the spec changed `run_length`](bug-spec-changes-run-length.md)
+- [One query overflowed the stack of every coordinator](bug-split-pieces-overflow-stack.md)
+- [Cached answers failed verification after a table's first DELETE](bug-stale-answer-after-delete.md)
 - [A16: A denial or "does not exist" from one stale node](bug-stale-denial.md)
+- [A MAX was refused for 17592186044415 MiB after a table's first DELETE](bug-stale-history-after-delete.md)
 - [N157: An answer that went stale during its payment was paid for twice](bug-stalled-payment-is-repeated.md)
 - [N86: One node with a hung disk made loads time out](bug-stalled-replica-blocks-loads.md)
 - [J13: A caller that stopped sending held its request's memory for 60 s](bug-stalled-upload-holds-memory.md)
+- [A starting node ignores SIGTERM for up to 30 s](bug-starting-node-ignores-sigterm.md)
+- [After os.chdir, a connection forgot its state](bug-state-follows-working-directory.md)
 - [N136: At the limit on the chain's state, an owner could not narrow a grant](bug-state-limit-refuses-narrowing.md)
 - [N96: The limit on the chain's state refused what the manual promises](bug-state-limit-refuses-valid-use.md)
 - [N135: A load just above the limit on the chain's state left its values behind](bug-state-limit-stops-load-halfway.md)
 - [D14: the proxy dropped the statement after a missing semicolon](bug-statement-after-begin-is-dropped.md)
 - [D6: `status` reports a node as repaired while its files are corrupt](bug-status-hides-corrupt-files.md)
+- [`status` showed a node as repaired while it lacked a noise secret](bug-status-omits-noise-secret.md)
 - [H3: A validator whose clock was stepped and corrected did not vote](bug-stepped-clock.md)
+- [A run that ends with SIGINT or an invalid message does not save its marks](bug-stopped-consumer-loses-marks.md)
 - [Lead: a stream could not be resumed past an invalid row](bug-stream-cannot-skip-invalid-row.md)
+- [One streamed piece of 487 KB took the client to 4.4 GiB](bug-streamed-day-ranges-exhaust-client.md)
+- [One streamed piece hung the client or exhausted its memory](bug-streamed-layout-exhausts-client.md)
 - [N74, N75: Two kinds of subquery raise needless errors](bug-subqueries-raise-needless-errors.md)
 - [N81: Superset's time grains of several minutes or seconds were refused under every aggregate grant](bug-superset-grains-refused.md)
 - [H33: a short outage left a surplus copy for good](bug-surplus-copies-after-outage.md)
@@ -391,9 +513,12 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H27: `text IN ('a', 'b')` was refused once a table had a full segment](bug-text-list-refused.md)
 - [N144: A `real` parameter in text format gained digits](bug-text-real-gains-digits.md)
 - [J36: A tzdata update broke saved answers in the changed zones](bug-time-zone-rules.md)
+- [An upsert that timed out overwrote a later confirmed one](bug-timed-out-upsert-overwrites-later-one.md)
 - [N97: After a latency spike, one faulty leader caused gaps of 8 to 16 s](bug-timeouts-outlast-spike.md)
 - [N85: `to_char` of a `timestamp` was refused on a connection with a local time zone](bug-to-char-refused-in-local-zone.md)
+- [A topic that was recreated under a running consumer lost its first messages](bug-topic-recreated-under-consumer.md)
 - [X20: The default grant denies a total over filtered groups](bug-total-of-filtered-groups-denied.md)
+- [With `f = 2`, two clusters in `wrong-result` mode blocked the audit of a right automatic view](bug-two-liars-block-audit.md)
 - [N143: Two inputs that release 0.2 had read correctly were refused](bug-unambiguous-inputs-refused.md)
 - [N13, N14: Coordinators that never answered made queries time out](bug-unanswered-attempts-block-call.md)
 - [Leads: an answer could name another source plan, or circuit version 1](bug-unchecked-answer-fields.md)
@@ -404,22 +529,39 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N2: A writer that could not reach the sequencer saved under one batch a second](bug-unreachable-sequencer-throttles-writer.md)
 - [A4: A top-N over withheld groups was not flagged](bug-unreached-limit-not-partial.md)
 - [H16: One unreadable file in `chain/` ended the node at every start](bug-unreadable-chain-file.md)
+- [One unreadable noise file prevented a node's start](bug-unreadable-noise-file-stops-node.md)
 - [J16, J53 and J17: checks that no test needed](bug-untested-verifier-checks.md)
+- [`--until-end` did not exit while a producer was writing](bug-until-end-follows-producer.md)
+- [`UPDATE` stored values that PostgreSQL refuses](bug-update-casts-explicitly.md)
+- [An `UPDATE` of all of a writer's rows erased its consent](bug-update-erases-consent.md)
+- [An `UPDATE` that raced with expiry duplicated a primary key](bug-update-races-with-expiry.md)
+- [`UPDATE` types a parameter by `SET` before `WHERE`](bug-update-types-parameter-by-set.md)
+- [An upgrade waited for a node that had been removed](bug-upgrade-ignores-removed-nodes.md)
 - [N28: `append` added a frame again that release 0.2 had saved](bug-upgrade-repeats-append.md)
 - [D25: a file that release 0.1 loaded was added again](bug-upgrade-repeats-load.md)
+- [`consume --upsert` can keep the older row of a key that changes its partition](bug-upsert-across-partitions.md)
+- [`DO UPDATE` into an expired day gave no notice](bug-upsert-expires-row-without-notice.md)
+- [A writer's upsert stream starves its larger upserts](bug-upsert-stream-starves-upsert.md)
 - [N52: The fixes of D12 and D20 refused valid files](bug-valid-files-refused.md)
 - [A9: stddev(x / c) was wrong from the first digit](bug-variance-of-quotient.md)
 - [N49: `verifier.json` had no checksum](bug-verifier-key-file-checksum.md)
 - [N110: `verify` printed other rows than a query with a rounded time bound had returned](bug-verify-changes-window-scope.md)
 - [N90: A coordinator on slow links never copied an index](bug-view-copy-times-out.md)
 - [H9: deriving one view took its holders past twice their budget](bug-view-derivation-memory.md)
+- [A view with positional aliases swaps two counts after `DROP COLUMN`](bug-view-has-two-readings.md)
+- [A view is created on a concurrently dropped column](bug-view-of-dropped-column.md)
+- [After `ALTER TABLE`, a materialized view summed other columns or could not be read](bug-view-rebinds-after-alter.md)
 - [A6: A view that was read by name ran other SQL than its definition](bug-view-text-changed.md)
 - [H4: A validator whose clock was 3 s ahead was reported as voting](bug-voting-status.md)
 - [J2: the default grant gave whole rows of a new, slowly written table](bug-whole-rows-of-slow-tables.md)
 - [N99: An idle network with a wide table sent megabytes a second](bug-wide-audits-fetch-objects.md)
 - [H13: Completing a wide block exceeded the memory budget](bug-wide-block-exceeds-budget.md)
 - [H15: On a slow processor, a wide table never completed a block](bug-wide-block-rotates-sequencer.md)
+- [Wide inserts take a node past its memory budget](bug-wide-inserts-exceed-budget.md)
 - [N152: A buyer cannot get the variance of a `DECIMAL` of over 30 digits](bug-wide-variance-is-refused.md)
+- [After key rotations, a wiped validator cannot rejoin a stopped chain](bug-wiped-validator-cannot-rejoin-stopped-chain.md)
 - [A2: Two references to one WITH query saw different rows](bug-with-query-evaluated-twice.md)
 - [J35: Withheld cells looked like NULL in JSON and CSV](bug-withheld-cells-in-json.md)
+- [A damaged block that its holder cannot replace is not repaired elsewhere](bug-withheld-object-is-not-repaired.md)
+- [One cluster blocked every audit of a right automatic view](bug-withheld-proof-blocks-audit.md)
 - [J19: A holder that withheld its copies cancelled their repair](bug-withholder-cancels-repair.md)

@@ -12,6 +12,34 @@ Reading the journal and the manual of 0940dcd gave 62 suspected bugs, J1 to J62,
 
 `pytest -rx` lists the expected failures. `pytest --runxfail tests/test_known_issues_*.py` prints what those of this file show.
 
+## Bugs of 0.4.0
+
+Independent testers (models) showed 91 bugs at c4e32d58, and more while those were being fixed. Each has a `bug-*.md` file, except where one file names several. The README lists the open ones, and [format 5](format-5.md) what an older network keeps.
+
+Of the 78 that the project had recorded by then, these have changed. The others have not been tried again.
+
+| Recorded bug | Outcome |
+|---|---|
+| A replaced topic with an equal last message resumes | [Fixed](bug-replaced-topic-accepted.md) from format 5 on; [open](bug-consumer-across-upgrade-saves-no-marks.md) across the upgrade |
+| A top-N under noise omits withheld groups | [Fixed](bug-sorted-limit-under-noise.md) |
+| A failing row under noise gives NULL | [Open](bug-failing-rows-under-noise.md), less often |
+| Many sums reveal a dominant row | [Open](bug-averaged-sums-reveal-dominant-row.md). A simulated fix failed |
+| Equal counts get equal noise | [Fixed](row-keys.md) from format 5 on |
+| `all_options` selects rows by identifier | [Fixed](bug-all-options-selects-by-identifier.md) |
+| A large scan gets no answer in a flaky simulation | [Fixed](bug-burst-counts-as-saturation.md) |
+| Format 4 has no fixture | Fixed |
+| Five privacy tests were eased | Restored, with their exact variants |
+| Wide inserts, a withheld object, a starved upsert, a damaged directory | Shown on real processes, and open: [1](bug-wide-inserts-exceed-budget.md), [2](bug-withheld-object-is-not-repaired.md), [3](bug-upsert-stream-starves-upsert.md), [4](bug-damaged-directory-is-foreign.md) |
+
+Leads from reading those fixes, without a test:
+
+- A `23505` from a pipe, `append` or a pipeline does not keep the key's next query from reading an older version.
+- Under noise, a negation without `NOT`, such as `(x IN (...)) = false`, is not flagged as an anti-join.
+- A file that differs only in a dropped Parquet list or struct is taken for a loaded one.
+- No scrub bypasses the page cache, and a coordinator deletes a voucher file after any read error.
+- A quorum that is restored within its own epoch can resume before a peer's large snapshot arrives. That is more than `f` faults.
+- No cheating prover is tested against joint pieces or retention, and format 4's audit of extremes has no unit test.
+
 ## Suspected bugs
 
 | Id | Suspicion | Outcome | Why |

@@ -45,7 +45,10 @@ def run_node(namespace_pid: int, arguments: list[object], log_path: Path) -> Ite
 
 @contextmanager
 def restart_on_small_disks(network: Network, options: str) -> Iterator[list[Path]]:
-    """Give each of the four nodes an empty tmpfs as its `data_dir`, and yield their paths."""
+    """Give each of the four nodes an empty tmpfs as its `data_dir`, and yield their paths.
+
+    They start a new chain, which they do only with an empty `state_dir` too.
+    """
     network.kill_clusters(range(4))
     with ExitStack() as stack:
         mount_paths = []
@@ -54,6 +57,7 @@ def restart_on_small_disks(network: Network, options: str) -> Iterator[list[Path
             namespace_pid = stack.enter_context(mount_small_file_system(directory, options))
             mount_paths.append(Path(f"/proc/{namespace_pid}/root{directory}"))
             arguments: list[object] = ["--config", config_path, "--data-dir", directory]
+            arguments += ["--state-dir", config_path.with_name("new-state")]
             stack.enter_context(run_node(namespace_pid, arguments, directory.with_suffix(".log")))
         yield mount_paths
 

@@ -210,7 +210,7 @@ define_format_rules! {
         has_keyed_cohorts,
         /// A `drop_delay` never shortens the default period for which a dropped table is kept.
         has_minimum_recovery_period,
-        /// An update of all of a writer's rows keeps its consent to a shorter retention.
+        /// A consent to a shorter retention outlasts updates, and ends with a longer retention or a new key.
         has_persistent_consent,
         /// The noise of a perturbed plan is seeded by a sum of keys that are hashes of its rows.
         has_row_keys,
