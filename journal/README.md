@@ -238,6 +238,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [X10, H26: a refusal by the mempool was reported as the result of a transaction](bug-executed-transaction-reported-as-refused.md)
 - [D19: a failed `executemany` misreported and dropped rows](bug-executemany-misreports-rows.md)
 - [An expelled coordinator never settles its last vouchers](bug-expelled-coordinator-drops-vouchers.md)
+- [A keyed load cannot be repeated if a later file reuses an expired key](bug-expired-key-blocks-repeated-load.md)
 - [A row that expires at once made a later file's key a duplicate](bug-expired-key-refuses-later-file.md)
 - [A file whose rows had expired was skipped after a longer retention (partly open)](bug-expired-load-is-skipped.md)
 - [Some writes did not report rows that expired at once](bug-expired-rows-are-not-reported.md)
@@ -254,6 +255,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A running feed kept its first columns, and lost values](bug-feed-keeps-old-columns.md)
 - [`load` ignored what surrounds a file's values](bug-file-context-is-ignored.md)
 - [D20, J34: files were misread with exit code 0](bug-files-are-misread.md)
+- [load skips rows that a table's first retention expired](bug-first-retention-hides-skipped-rows.md)
 - [Lead: An advised flag renumbered a stream's saved rows](bug-flag-renumbers-stream.md)
 - [N1: A node without rows accepted another node's directory, and deleted its rows](bug-foreign-directory-without-owner.md)
 - [A coordinator could move sums between groups in a query with a percentile](bug-forged-sums-beside-percentiles.md)
@@ -372,6 +374,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A deletion before a feed's first run stops the feed in format 4](bug-old-deletion-stops-format-4-feed.md)
 - [D24: a load of release 0.1.0 that outlived the upgrade duplicated rows](bug-old-load-duplicates-rows.md)
 - [N108: A restarted validator did not sync its previous log](bug-old-log-not-synced.md)
+- [A key reads an older version after a load has failed at a duplicate key](bug-older-state-after-failed-load.md)
 - [A key read an older version after a statement that changed nothing](bug-older-state-after-statement.md)
 - [N132: A write to another column made two accepted loads block each other](bug-other-column-blocks-loads.md)
 - [N150: An outer aggregate in a subquery's `WHERE` was reported as misplaced](bug-outer-aggregate-error.md)
@@ -526,6 +529,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [D1: Legal grants made every node write a snapshot that it could not read](bug-undecodable-snapshot.md)
 - [J10: unfetched answers were outside the memory pool](bug-unfetched-answers-outside-pool.md)
 - [D2: After 1,024 notarized blocks without a finalization the chain halted for good](bug-unfinalized-blocks.md)
+- [A count over UNION ALL returns withheld groups as exact rows](bug-union-count-returns-withheld-groups.md)
 - [N2: A writer that could not reach the sequencer saved under one batch a second](bug-unreachable-sequencer-throttles-writer.md)
 - [A4: A top-N over withheld groups was not flagged](bug-unreached-limit-not-partial.md)
 - [H16: One unreadable file in `chain/` ended the node at every start](bug-unreadable-chain-file.md)

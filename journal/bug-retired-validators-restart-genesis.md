@@ -16,8 +16,8 @@
 
 **What remains.** A quorum that has neither a current `state_dir` nor any reachable seed or member cannot be told from the real network.
 
-**Faults of the first fix.** An independent tester of it (a model) restored retired validators from backups that included the file. They forked, because the seeds were asked only without a file. The file was also read only once, so its deletion needed a restart.
+**Faults of the first fix.** An independent tester of it (a model) restored retired validators from backups that included the file. They forked, because the seeds were asked only without a file. The file was also read only once, so its deletion needed a restart. The second fix gave the search 3 s. Another tester forked it with round trips of 1.2 s to the seeds, since a first reply needs three. The search now has its full 9 s; only that tester's script checks this.
 
 **Tests.** `test_retired_validators_do_not_start_a_second_chain` and `test_a_quorum_of_empty_disks_waits_for_the_chain`.
 
-**Cost.** One synced write for each epoch. A validator waits up to 3 s more for silent peers before it resumes a stopped chain. A whole network that is restored from backups of an earlier epoch stays stopped until the files are deleted.
+**Cost.** One synced write for each epoch. A validator waits up to 9 s more for silent peers before it resumes a stopped chain. A whole network that is restored from backups of an earlier epoch stays stopped until the files are deleted.

@@ -33,7 +33,6 @@ Of the 78 that the project had recorded by then, these have changed. The others 
 
 Leads from reading those fixes, without a test:
 
-- A `23505` from a pipe, `append` or a pipeline does not keep the key's next query from reading an older version.
 - Under noise, a negation without `NOT`, such as `(x IN (...)) = false`, is not flagged as an anti-join.
 - A file that differs only in a dropped Parquet list or struct is taken for a loaded one.
 - No scrub bypasses the page cache, and a coordinator deletes a voucher file after any read error.

@@ -171,3 +171,22 @@ def test_rows_deleted_after_a_dropped_column_leave_the_noise(network: Network) -
     sums = ", ".join(f"sum(weight) FILTER (WHERE port IN ('A', '{x}'))" for x in ports)
     [values] = network.buyer.query_rows(f"SELECT {sums} FROM narrowed")
     check_promise(len(set(values)) == 1, f"the same live rows have the sums {values}")
+
+
+@mark_open_bug("union-count-returns-withheld-groups", is_deterministic=False)
+def test_count_over_a_union_is_partial_if_groups_are_withheld(network: Network) -> None:
+    """Each port has 13 rows. The noise, whose key is random, withholds most such groups."""
+    ports, buyer = [f"('p{index}')" for index in range(12)], network.buyer.get_identity()
+    network.owner.run_sql(f"""
+        CREATE TABLE port_names (port VARCHAR);
+        CREATE TABLE port_calls (port VARCHAR) WITH (dimensions = 'port');
+        INSERT INTO port_names VALUES {", ".join(ports)};
+        INSERT INTO port_calls VALUES {", ".join(ports * 13)};
+        GRANT SELECT ON port_names TO '{buyer}';
+        GRANT AGGREGATE ON port_calls TO '{buyer}'""")
+    answer = network.buyer.query_json("""
+        SELECT port FROM (
+            SELECT port FROM port_names
+            UNION ALL SELECT port FROM port_calls GROUP BY port HAVING count(*) >= 10
+        ) t GROUP BY port HAVING count(*) = 1""")
+    check_promise(answer["is_partial"] or not answer["rows"], f"false rows: {answer['rows']}")

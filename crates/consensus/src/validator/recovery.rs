@@ -75,9 +75,9 @@ pub(super) async fn find_latest_epoch(node: &Node) -> Option<u64> {
         *latest_epoch = latest_epoch.max(Some(header.epoch));
         false
     };
-    let search = (config.tracker).search_network(&config.pool, &config.clock, record_epoch);
-    // A silent node is common when the chain has stopped, and delays its resumption by this time.
-    _ = timeout(MAX_ROUND_TRIP, search).await;
+    (config.tracker)
+        .search_network(&config.pool, &config.clock, record_epoch)
+        .await;
     latest_epoch.into_inner()
 }
 
