@@ -516,6 +516,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H27: `text IN ('a', 'b')` was refused once a table had a full segment](bug-text-list-refused.md)
 - [N144: A `real` parameter in text format gained digits](bug-text-real-gains-digits.md)
 - [J36: A tzdata update broke saved answers in the changed zones](bug-time-zone-rules.md)
+- [A timed-out DELETE or UPDATE undoes a later confirmed upsert](bug-timed-out-delete-undoes-upsert.md)
 - [An upsert that timed out overwrote a later confirmed one](bug-timed-out-upsert-overwrites-later-one.md)
 - [N97: After a latency spike, one faulty leader caused gaps of 8 to 16 s](bug-timeouts-outlast-spike.md)
 - [N85: `to_char` of a `timestamp` was refused on a connection with a local time zone](bug-to-char-refused-in-local-zone.md)
