@@ -1,6 +1,6 @@
 //! The translation of a plan's expressions to terms over the vectors of a set of units.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tallyhouse_plan::{
@@ -63,8 +63,6 @@ pub(crate) struct Lowering<'a> {
     buckets: Vec<(Expr, VectorIndex)>,
     /// The predicate that selects the live rows, if some are expired.
     live_filter: Option<Expr>,
-    /// The dropped columns with a `CHECK` constraint, which does not hold for their zeros in later rows.
-    unchecked_columns: BTreeSet<ColumnIndex>,
 }
 
 fn build_live_filter(schema: &TableSchema, days: &DaysByColumn) -> Option<Expr> {
@@ -89,10 +87,6 @@ impl<'a> Lowering<'a> {
             code_limits: CodeLimits::new(),
             live_filter: build_live_filter(schema, days),
             buckets: Vec::new(),
-            unchecked_columns: (schema.iter_columns())
-                .filter(|(_, x)| x.history.is_dropped && x.check_range.is_some())
-                .map(|(index, _)| index)
-                .collect(),
         };
         for (index, column) in schema.iter_columns().filter(|(_, x)| !x.has_dictionary()) {
             let Some((days, ticks)) = days.get(&index).zip(column.data_type.ticks_per_day()) else {
@@ -203,9 +197,7 @@ impl<'a> Lowering<'a> {
                 Term::from_sum(0, [(I256::ONE, dividend), (-divisor, quotient)])
                     .narrow_bounds(Interval::new(0, divisor - 1))
             }
-            Expr::RowKey(operands) => {
-                Term::from_row_key(operands.iter().map(|x| self.lower_key_operand(x)))
-            }
+            Expr::RowKey(operands) => Term::from_row_key(operands.iter().map(|x| lower(x))),
             Expr::Step(input, function) => {
                 let restricted = expression.restrict_lookup(&self.code_limits);
                 lower(input).apply_step(restricted.as_ref().unwrap_or(function))
@@ -213,21 +205,6 @@ impl<'a> Lowering<'a> {
             Expr::And(operands) => Term::from_product(operands.iter().map(|x| lower(x))),
             Expr::Not(operand) => Term::from_constant(1).subtract(lower(operand)),
         }
-    }
-
-    fn lower_key_operand(&self, operand: &Expr) -> Term {
-        if let Expr::Value(column) = operand
-            && self.unchecked_columns.contains(column)
-            && let Some(Encoding::Digits(digits)) =
-                self.layout.get_column(*column).map(|x| &x.encoding)
-        {
-            let read_digit = |digit: &Digit| {
-                let bounds = Interval::new(digit.min, digit.max);
-                (digit.weight.into(), Term::from_vector(digit.vector, bounds))
-            };
-            return Term::from_sum(0, digits.iter().map(read_digit));
-        }
-        self.lower_expression(operand)
     }
 
     /// Returns the non-zero fills of all vectors.

@@ -71,6 +71,7 @@ impl Executor {
         }
         self.check_grant_columns(table, &schema)?;
         self.release_view_columns(signer, table, old, &schema)?;
+        self.replace_row_key_views(signer, table, old, &schema)?;
         self.keep_unlimited_dimension(table, old, &schema);
         // All blocks of a segment have the same vectors, and all signers of a chunk clear the same ones.
         let list_histories =

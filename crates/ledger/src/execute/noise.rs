@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tallyhouse_plan::noise::NoiseKey;
 use tallyhouse_primitives::Identity;
+use tallyhouse_schema::TableSchema;
 
 use super::{Executor, metadata_size::count_view_bytes};
 use crate::{
@@ -31,6 +32,23 @@ impl Executor {
             if let Some(definition) = view.definition.add_noise_inputs(schema, self.get_rules()) {
                 self.drop_view(signer, table, &view.name)?;
                 self.insert_view(signer, table, &view.name, &definition)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a new id, for its new layout, to each view whose row keys cover a column that `new` has dropped.
+    pub(super) fn replace_row_key_views(
+        &mut self,
+        owner: Identity,
+        table: TableId,
+        old: &TableSchema,
+        new: &TableSchema,
+    ) -> Result<(), Rejection> {
+        for view in self.state.list_views(table) {
+            if view.definition.list_seed_columns(old) != view.definition.list_seed_columns(new) {
+                self.drop_view(owner, table, &view.name)?;
+                self.insert_view(owner, table, &view.name, &view.definition)?;
             }
         }
         Ok(())

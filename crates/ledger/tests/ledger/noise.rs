@@ -3,6 +3,7 @@
 use tallyhouse_ledger::{testing::*, *};
 use tallyhouse_plan::noise::NoiseSeed;
 use tallyhouse_primitives::{FormatRules, codec};
+use tallyhouse_schema::ColumnChange;
 
 use crate::{
     fixture::*,
@@ -117,4 +118,33 @@ fn the_upgrade_to_row_keys_replaces_the_views_with_the_inputs_of_noise() {
     (fixture.execute_as_owner(Operation::DropView { table, name })).unwrap();
     let usage = fixture.chain.state.get_table_usage(table).unwrap();
     assert_eq!(usage.metadata_bytes, 0);
+}
+
+#[test]
+fn a_view_is_replaced_if_its_row_keys_cover_a_dropped_column() {
+    let latest_version = FormatRules::find_first_version(|rules| rules.has_row_keys);
+    for (version, expected_id) in [(latest_version - 1, 0), (latest_version, 1)] {
+        let mut fixture = Fixture::from_config(GenesisConfig {
+            version,
+            ..build_genesis_config(4, 1)
+        });
+        let (table, name, definition) = (fixture.table, "totals".into(), build_view());
+        let changes = vec![ColumnChange::Drop {
+            name: "size".into(),
+        }];
+        for operation in [
+            build_operation(&fixture, 3, 1),
+            Operation::CreateView {
+                table,
+                name,
+                definition,
+            },
+            Operation::ChangeColumns { table, changes },
+        ] {
+            fixture.execute_as_owner(operation).unwrap();
+        }
+        let views = fixture.chain.state.list_views(table).into_iter();
+        let ids = Vec::from_iter(views.filter(|x| x.is_declared()).map(|x| x.id.0));
+        assert_eq!(ids, [expected_id], "format {version}");
+    }
 }

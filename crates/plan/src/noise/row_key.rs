@@ -39,12 +39,12 @@ pub fn compute_row_key(operands: impl IntoIterator<Item = I256>) -> I256 {
 }
 
 /// Returns the key over the dimensions, measures and times among the table's initial columns, and among
-/// the added ones up to `last_used`. No later change of the schema alters it.
+/// the added ones up to `last_used`. It omits dropped columns, in which a retraction differs from its row.
 pub fn build_row_key(schema: &TableSchema, last_used: ColumnIndex) -> Expr {
     let schema = schema.select_stable_prefix(last_used);
     // Without this constant, the keys of two prefixes would be equal where the added columns are NULL.
     let mut operands = vec![Expr::Constant(schema.columns().len() as i128)];
-    for (index, column) in schema.iter_columns() {
+    for (index, column) in schema.iter_visible_columns() {
         let is_selectable = match column.role {
             Role::Dimension | Role::Measure | Role::Time => true,
             Role::Plain => column.data_type.ticks_per_day().is_some(),

@@ -6,7 +6,10 @@
 
 use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 
-use super::{AggregatePolicy, PolicyViolation, checker::PlanChecker, time::TimeBounds};
+use super::{
+    AggregatePolicy, PolicyViolation, check_no_dropped_columns, checker::PlanChecker,
+    time::TimeBounds,
+};
 use crate::{AggregateFunction, DimensionUse, Expr, JoinSide, QueryPlan, Suppression};
 
 impl Suppression {
@@ -52,6 +55,8 @@ impl AggregatePolicy {
         checker.time_bounds = TimeBounds::Inclusive;
         let side_keys = [&plan.group_keys, &join.group_keys];
         for (&side, joined_schema) in sides.iter().zip(&joined_schemas) {
+            (plan.to_side_plan(side).iter())
+                .try_for_each(|x| check_no_dropped_columns(x, schema))?;
             checker.schema = schema;
             checker.first_foreign_column = side.select_item(side_columns).len() as ColumnIndex;
             (side

@@ -259,6 +259,7 @@ impl AggregatePolicy {
         plan: &QueryPlan,
         schema: &TableSchema,
     ) -> Result<BTreeSet<ColumnIndex>, PolicyViolation> {
+        check_no_dropped_columns(plan, schema)?;
         let schema = outer::extend_schema(plan, schema)?;
         let mut checker =
             self.run_checker(plan, &schema, TimeBounds::Inclusive, FormatRules::LATEST)?;
@@ -320,6 +321,19 @@ impl AggregatePolicy {
             return Err(PolicyViolation::new(usage, PolicyViolation::SIZE_REMEDY));
         }
         Ok(())
+    }
+}
+
+/// Earlier rows keep their values in a dropped column, which neither retractions nor row keys cover.
+fn check_no_dropped_columns(plan: &QueryPlan, schema: &TableSchema) -> Result<(), PolicyViolation> {
+    let indexes = plan.iter_expressions().flat_map(Expr::list_columns);
+    let mut columns = indexes.filter_map(|index| schema.get_column(index));
+    match columns.find(|column| column.history.is_dropped) {
+        Some(column) => Err(PolicyViolation::new(
+            format!("reading the column {:?}", column.name),
+            "the column was dropped",
+        )),
+        None => Ok(()),
     }
 }
 

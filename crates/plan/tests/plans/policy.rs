@@ -519,3 +519,23 @@ fn the_size_of_an_answer_is_limited() {
         policy.check_result_size(&plan, 5).is_ok() && policy.check_result_size(&plan, 6).is_err()
     );
 }
+
+#[test]
+fn a_node_allows_no_plan_that_reads_a_dropped_column() {
+    let policy = create_widest_policy();
+    let count_by = |filter, keys| create_plan(&policy, filter, keys, Aggregate::COUNT_ROWS);
+    for (name, plan) in [
+        ("firm", count_by(Expr::TRUE, vec![Value(FIRM)])),
+        ("hold", count_by(Value(HOLD), Vec::new())),
+        (
+            "weight",
+            create_plan(&policy, Expr::TRUE, Vec::new(), aggregate_weight(Sum)),
+        ),
+    ] {
+        let check_plan = |schema| policy.find_dimension_use(&plan, &schema, 1_000, |_| 40);
+        let change = schema::ColumnChange::Drop { name: name.into() };
+        check_plan(create_schema()).expect(name);
+        let violation = check_plan(create_schema().apply_change(&change).unwrap()).unwrap_err();
+        assert!(violation.to_string().contains("dropped"), "{violation}");
+    }
+}
