@@ -10,6 +10,6 @@ A tester of the margin fixes (a model) found it.
 
 **Cost.** The proxy refuses these queries until they have `HAVING count(*) >= 14`, or `partial_results` is on. That includes a condition that rejects the padded rows, as under an exact grant.
 
-**Limit.** A negation without `NOT`, such as `(port IN (...)) = false`, is not recognized.
+**Limit.** This recognized only the listed forms, and [was replaced](bug-union-count-returns-withheld-groups.md).
 
 **Test.** `an_anti_join_is_partial_if_a_withheld_group_can_match` in `crates/sql/tests/sql/margins.rs`.

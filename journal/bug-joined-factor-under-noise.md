@@ -1,11 +1,25 @@
-# A measure times a joined value is withheld at random
+# A measure times a joined value was withheld at random
 
-**Open.** An independent tester of grants and noise (a model) found it.
+**Found by** an independent tester of grants and noise (a model).
 
-**Symptom.** Under the default grant, `sum(amount * usd_rate)` is withheld for 7 or 8 of 10 groups, although each rate applies to 100 rows. The buyer pays for two answers. Conversely, a sum that lacks a withheld part of a few rows is sometimes shown, with an unknown margin.
+**Symptom.** Under the default grant, `sum(amount * usd_rate)` was withheld for 7 or 8 of 10 groups, although each rate applied to 100 rows. Conversely, a sum that lacked a withheld part of a few rows was sometimes shown without a flag.
 
-**Cause.** The client sums one part for each rate, and requires the parts' perturbed counts to add up exactly to that of the group. Noise decides whether they do.
+**Cause.** The client sums one part for each rate, and required the parts' perturbed counts to add up exactly to that of the group. Noise decided whether they did.
 
-**A fix that was undone.** It accepted any shortfall within the margins of the counts, 4 rows for each part. A tester of that fix (a model) got 645,277 in place of 59,499,116, because ten withheld parts with high rates fitted into those margins. No tolerance is sound: the counts cannot tell noise from a withheld part, whose factor can be arbitrarily large. A fix needs a plan that sums the product, or that proves that no part is withheld.
+**A fix that was undone.** It accepted any shortfall within the margins of the counts. A tester (a model) got 645,277 in place of 59,499,116, because ten withheld parts with high rates fitted into those margins. No tolerance is sound: an answer under noise does not tell a small group from none.
 
-**Tests.** In `crates/sql/tests/sql/noise_functions.rs`, `a_sum_with_a_joined_factor_is_withheld_if_many_parts_are` fails with that tolerance. `a_sum_with_a_joined_factor_is_withheld_only_if_its_parts_lack_rows` and `a_sum_with_a_joined_factor_is_withheld_if_one_small_part_is` are expected to fail.
+**Fix.** Only public data proves that a sum is complete. The client lists the factors that the dictionary, the join, the conditions and the group's own keys allow.
+
+| The group | Its sum |
+|---|---|
+| Shows a part for each of them | Is shown |
+| Otherwise, if its counts fall short by over four standard deviations | Is withheld |
+| Otherwise | Is shown, and the result is partial |
+
+The plans are unchanged, so this also applies in format 4.
+
+**Rejected.** A plan that sums the product lets a buyer weight one row a million times. Comparing the draws of the group and of its shown parts errs by chance, and needs a filter for each combination of parts.
+
+**Cost.** If a group lacks a currency that the table has, the proxy refuses the result until a `WHERE` condition excludes that currency, or `partial_results` is on. A factor that depends on a day is always partial.
+
+**Tests.** The four `a_sum_with_a_joined_factor_...` in `crates/sql/tests/sql/noise_functions.rs`.

@@ -226,6 +226,7 @@ impl Evaluator<'_> {
                 Ok(Bounds::Unknown)
             }
             Operator::IsFailure | Operator::IsWithheld => Ok(Bounds::Exact),
+            Operator::PartialSum => Ok(Bounds::Unknown),
             Operator::UsedIf => bound(&operands[0]),
             Operator::Case => {
                 let (branches, default) = operands.as_chunks::<2>();

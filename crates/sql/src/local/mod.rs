@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod arithmetic;
+mod incomplete;
 mod interpolation;
 mod join;
 mod margins;
@@ -46,9 +47,9 @@ pub struct Rows {
     /// can outlast `missing`: a sorted `LIMIT` or `HAVING count(*) >= min_group_size` clears that, and
     /// makes the rows [uncertain](crate::logical::margins) instead.
     pub withheld_groups: Option<MissingRows>,
-    /// The columns that depend on the NULLs of an outer join, for a row that a withheld group may match.
-    pub padded_columns: ColumnSet,
-    /// Whether the rows were sorted by a value that is withheld.
+    /// The columns whose values are [incomplete].
+    pub incomplete_columns: ColumnSet,
+    /// Whether the rows were sorted by a value that is withheld or incomplete.
     pub has_unknown_order: bool,
     /// Whether the rows are the result of a perturbed plan.
     pub is_perturbed: bool,

@@ -1,6 +1,8 @@
 //! Evaluation of expressions.
 
-use super::{Context, Evaluator, Row, Rows, arithmetic, refuse_withheld_input, time};
+use super::{
+    Context, Evaluator, PartialOperation, Row, Rows, arithmetic, refuse_withheld_input, time,
+};
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
@@ -62,17 +64,6 @@ impl Evaluator<'_> {
                 bail!(Internal, "a parameter was not substituted")
             }
             Operator::Call(function) => match operands.as_slice() {
-                [only]
-                    if *function == Function::Not
-                        && let Operator::Subquery(kind, relation) = &only.operator =>
-                {
-                    let result = self.run(relation, context)?;
-                    let value = self.evaluate_subquery(*kind, &result, &only.operands, context)?;
-                    if value == Datum::Boolean(false) {
-                        self.check_anti_join(&result);
-                    }
-                    self.call_strictly(*function, &[value], scalar.sql_type)
-                }
                 [only] => self.call_strictly(*function, &[evaluate(only)?], scalar.sql_type),
                 [left, right] => self.call_strictly(
                     *function,
@@ -119,6 +110,10 @@ impl Evaluator<'_> {
                 result => Ok(Datum::Boolean(result.is_err())),
             },
             Operator::UsedIf | Operator::WithMargin => evaluate(&operands[0]),
+            Operator::PartialSum => {
+                self.record_partial_operation(PartialOperation::JoinedFactor);
+                evaluate(&operands[0])
+            }
             Operator::Margin => self.evaluate_margin(operands, context),
             Operator::IsWithheld => Ok(Datum::Boolean(evaluate(&operands[0])?.is_withheld())),
             Operator::Case => self.evaluate_case(operands, context),

@@ -8,11 +8,11 @@ use std::{borrow::Cow, fmt};
 
 use sqlparser::ast::SetOperator;
 
-use super::{Context, Evaluator, Row, Rows};
+use super::{Context, Evaluator, Rows};
 use crate::{
     Datum,
     error::{Result, bail},
-    logical::{ColumnId, ColumnSet, JoinKind, Node, Operator, Relation, Scalar, SortKey},
+    logical::{ColumnId, JoinKind, Node, Operator, Relation, Scalar, SortKey},
 };
 
 /// The largest `min_group_size` for which a condition is evaluated on every smaller count.
@@ -38,6 +38,7 @@ pub enum PartialOperation {
     DistinctOn,
     Condition,
     AntiJoin,
+    JoinedFactor,
 }
 
 impl fmt::Display for PartialOperation {
@@ -47,7 +48,12 @@ impl fmt::Display for PartialOperation {
             Self::Limit => "ORDER BY with LIMIT or OFFSET",
             Self::DistinctOn => "DISTINCT ON",
             Self::Condition => "a HAVING or WHERE condition",
-            Self::AntiJoin => "EXCEPT, NOT IN, NOT EXISTS or a condition on an outer join",
+            Self::AntiJoin => {
+                "EXCEPT, NOT IN or another condition that a withheld group can change"
+            }
+            Self::JoinedFactor => {
+                "a sum with a joined factor, whose rare values only WHERE can exclude,"
+            }
         })
     }
 }
@@ -75,7 +81,7 @@ impl MissingRows {
     }
 
     /// Returns whether `key` sorts every missing row after all of `rows`.
-    fn is_sorted_after(&self, rows: &Rows, key: &SortKey) -> bool {
+    pub(super) fn is_sorted_after(&self, rows: &Rows, key: &SortKey) -> bool {
         let minimum = Datum::Integer(self.min_group_size.into());
         let index = (rows.columns.iter()).position(|column| key.value.as_column() == Some(*column));
         key.is_descending
@@ -105,11 +111,6 @@ impl Rows {
                 .is_some_and(|x| groups.is_sorted_after(self, x)),
             ..groups
         });
-    }
-
-    /// Returns whether a withheld group can be absent although the rows count as complete.
-    fn has_only_withheld_groups(&self) -> bool {
-        self.missing.is_none() && self.withheld_groups.is_some()
     }
 
     pub fn has_withheld_values(&self) -> bool {
@@ -148,73 +149,6 @@ pub(super) fn check_set_operation(node: &Node, inputs: &[Cow<Rows>]) -> Result<(
     Ok(())
 }
 
-/// Describes the rows that a join lacks, if they all come from the withheld groups of one side that is never
-/// padded. They have the counts of those groups.
-pub(super) fn derive_join_groups(node: &Node, inputs: &[Cow<Rows>]) -> Option<MissingRows> {
-    let (Node::Join(kind, _), [left, right]) = (node, inputs) else {
-        return None;
-    };
-    match (kind, &left.withheld_groups, &right.withheld_groups) {
-        (JoinKind::Inner | JoinKind::Left, Some(groups), None)
-        | (JoinKind::Inner, None, Some(groups)) => Some(MissingRows {
-            max_row_count: None,
-            is_sorted_last: false,
-            ..groups.clone()
-        }),
-        _ => None,
-    }
-}
-
-/// Returns the columns of each side that `node` pads with NULLs, although a withheld group may match.
-pub(super) fn list_incomplete_sides(node: &Node, inputs: &[Cow<Rows>]) -> Vec<Vec<ColumnId>> {
-    let nullable_sides = match node {
-        Node::Join(JoinKind::Left, _) => &inputs[1..],
-        Node::Join(JoinKind::Full, _) => inputs,
-        _ => &[],
-    };
-    let sides = (nullable_sides.iter()).filter(|side| side.has_only_withheld_groups());
-    sides.map(|side| side.columns.clone()).collect()
-}
-
-/// Returns `side` if one of `rows`, which have `columns`, is NULL in all of it, and else no column.
-pub(super) fn find_padded_columns(
-    side: Vec<ColumnId>,
-    columns: &[ColumnId],
-    rows: &[Row],
-) -> Vec<ColumnId> {
-    let is_padded =
-        |row: &Row| (columns.iter().zip(row)).all(|(id, x)| x.is_null() || !side.contains(id));
-    match rows.iter().any(is_padded) {
-        true => side,
-        false => Vec::new(),
-    }
-}
-
-/// Returns the columns of `relation` that depend on the [`Rows::padded_columns`] of its `inputs`.
-pub(super) fn derive_padded_columns(relation: &Relation, inputs: &[Cow<Rows>]) -> ColumnSet {
-    let mut columns =
-        ColumnSet::from_iter(inputs.iter().flat_map(|x| x.padded_columns.iter().copied()));
-    let is_padded = |scalar: &Scalar| !scalar.list_columns().is_disjoint(&columns);
-    match &relation.node {
-        _ if columns.is_empty() => {}
-        Node::Project(outputs) => {
-            return outputs
-                .iter()
-                .filter(|x| is_padded(&x.1))
-                .map(|x| x.0)
-                .collect();
-        }
-        Node::Aggregate(_) | Node::Window(_)
-            if relation.node.list_scalars().into_iter().any(is_padded) =>
-        {
-            let outputs = relation.list_columns().into_iter();
-            columns.extend(outputs.filter(|x| !inputs[0].columns.contains(x)));
-        }
-        _ => {}
-    }
-    columns
-}
-
 pub fn refuse_withheld_input<T>(operation: &str) -> Result<T> {
     bail!(
         Denied,
@@ -228,38 +162,8 @@ impl Evaluator<'_> {
         self.partial_operation.get().copied()
     }
 
-    pub(super) fn record_partial_operation(&self, operation: PartialOperation) {
+    pub fn record_partial_operation(&self, operation: PartialOperation) {
         self.partial_operation.get_or_init(|| operation);
-    }
-
-    /// Accounts for a row that is selected because `rows` has no match for it.
-    pub fn check_anti_join(&self, rows: &Rows) {
-        if rows.has_only_withheld_groups() {
-            self.record_partial_operation(PartialOperation::AntiJoin);
-        }
-    }
-
-    /// Accounts for `node` if it is an `EXCEPT`, or a condition on the padding of an outer join.
-    pub(super) fn check_anti_join_inputs(&self, node: &Node, inputs: &[Cow<Rows>]) {
-        match (node, inputs) {
-            (
-                Node::SetOperation {
-                    operator: SetOperator::Except,
-                    ..
-                },
-                [first, others @ ..],
-            ) if !first.rows.is_empty() => {
-                others.iter().for_each(|other| self.check_anti_join(other));
-            }
-            (Node::Filter(conjuncts), [input])
-                if !input.padded_columns.is_empty()
-                    && (conjuncts.iter())
-                        .any(|x| !x.list_columns().is_disjoint(&input.padded_columns)) =>
-            {
-                self.record_partial_operation(PartialOperation::AntiJoin);
-            }
-            _ => {}
-        }
     }
 
     /// Returns which rows the result of `node` lacks because `inputs` lack those of `get_missing`.
@@ -283,6 +187,17 @@ impl Evaluator<'_> {
             } => all_missing
                 .reduce(MissingRows::merge)
                 .map(MissingRows::clear_order),
+            // If one side lacks groups and is never padded, the missing rows have their counts.
+            Node::Join(kind, _)
+                if let (JoinKind::Inner | JoinKind::Left, Some(groups), None)
+                | (JoinKind::Inner, None, Some(groups)) =
+                    (kind, get_missing(&inputs[0]), get_missing(&inputs[1])) =>
+            {
+                Some(MissingRows {
+                    max_row_count: None,
+                    ..groups.clone().clear_order()
+                })
+            }
             _ => all_missing.next().map(|_| MissingRows::default()),
         }
     }

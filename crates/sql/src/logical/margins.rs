@@ -27,6 +27,15 @@ enum RowSet {
     Uncertain,
 }
 
+/// How the groups that noise withholds can change a value.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Dependence {
+    None,
+    /// The value is a condition that they can only make true.
+    Monotone,
+    Any,
+}
+
 /// Returns whether noise can change the result of `relation`.
 pub fn has_perturbed_source(relation: &Relation) -> bool {
     matches!(&relation.node, Node::Proved { columns, .. } if columns.iter().any(|x| x.is_margin()))
@@ -56,27 +65,55 @@ pub fn projects_perturbed_side(projection: &Relation) -> bool {
 
 /// Returns `value` with an unknown margin.
 pub fn mark_unbounded(value: Scalar) -> Scalar {
-    let sql_type = value.sql_type;
-    Scalar::new(
-        Operator::WithMargin,
-        [value, build_unbounded_margin()],
-        sql_type,
-    )
+    mark_dependent(value, Dependence::None)
 }
 
-/// Returns the rows of `relation` as uncertain ones, whose values all have unknown margins.
-pub fn mark_perturbed(relation: Relation) -> Relation {
-    let columns = relation
-        .list_columns()
-        .into_iter()
-        .filter(|x| !x.is_margin());
-    let outputs = columns
-        .map(|x| (x, mark_unbounded(read_column(x))))
+/// Returns `value` with an unknown margin, and with a `dependence` that its operands do not show.
+pub fn mark_dependent(value: Scalar, dependence: Dependence) -> Scalar {
+    let sql_type = value.sql_type;
+    let mut operands = vec![value, build_unbounded_margin()];
+    if dependence != Dependence::None {
+        operands.push(Scalar::from_boolean(dependence == Dependence::Monotone));
+    }
+    Scalar::new(Operator::WithMargin, operands, sql_type)
+}
+
+/// Returns the dependence that [`mark_dependent`] has added at the root of `scalar`.
+pub fn find_marked_dependence(scalar: &Scalar) -> Dependence {
+    match (&scalar.operator, scalar.operands.get(2)) {
+        (Operator::WithMargin, Some(x)) if x.as_literal().is_some_and(Datum::is_true) => {
+            Dependence::Monotone
+        }
+        (Operator::WithMargin, Some(_)) => Dependence::Any,
+        _ => Dependence::None,
+    }
+}
+
+/// Returns the rows of `relation` as uncertain ones, whose values all have unknown margins. Withheld groups
+/// can add rows if `lacks_rows` is set, and can change `incomplete_columns`.
+pub fn mark_perturbed(
+    relation: Relation,
+    lacks_rows: bool,
+    incomplete_columns: &ColumnSet,
+) -> Relation {
+    let mark_if = |value, is_dependent, dependence| match is_dependent {
+        true => mark_dependent(value, dependence),
+        false => mark_unbounded(value),
+    };
+    let mark_column = |x| {
+        mark_if(
+            read_column(x),
+            incomplete_columns.contains(&x),
+            Dependence::Any,
+        )
+    };
+    let columns = relation.list_columns().into_iter();
+    let outputs = (columns.filter(|x| !x.is_margin()))
+        .map(|x| (x, mark_column(x)))
         .collect();
+    let condition = mark_if(Scalar::from_boolean(true), lacks_rows, Dependence::Monotone);
     relation
-        .apply(Node::Filter(vec![mark_unbounded(Scalar::from_boolean(
-            true,
-        ))]))
+        .apply(Node::Filter(vec![condition]))
         .apply(Node::Project(outputs))
 }
 

@@ -80,8 +80,10 @@ pub enum Operator {
     /// The sum of the non-NULL operands. It is withheld if any of them is.
     AddParts,
     /// The first operand: the result of a perturbed subquery, or a value that depends on one.
-    /// The second is its margin.
+    /// The second is its margin. A third holds a [`Dependence`](super::margins::Dependence).
     WithMargin,
+    /// The operand: a sum that may lack withheld parts. Evaluating it makes the result partial.
+    PartialSum,
     /// A bound on the noise in the product of the operands.
     Margin,
     /// A function that is NULL if any operand is.

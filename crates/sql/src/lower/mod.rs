@@ -35,6 +35,7 @@ mod sum_terms;
 mod text_key;
 mod totals;
 mod truth_codes;
+mod weight_parts;
 mod weights;
 mod zoned_bound;
 

@@ -20,11 +20,12 @@ use crate::{
     error::{Result, bail},
     local::{Context, Evaluator, PartialOperation, Rows, refuse_withheld_input},
     logical::{
-        ColumnId, Function, Grouping, Node, Operator, Relation, Scalar, SubqueryKind,
+        ColumnId, Grouping, Node, Operator, Relation, Scalar, SubqueryKind,
         fold::fold_root,
         margins::{
-            UNBOUNDED_MARGIN, add_margins, build_unbounded_margin, has_perturbed_source,
-            mark_perturbed, mark_unbounded, projects_perturbed_side, scans_with_perturbed_value,
+            Dependence, UNBOUNDED_MARGIN, add_margins, build_unbounded_margin,
+            find_marked_dependence, has_perturbed_source, mark_dependent, mark_perturbed,
+            mark_unbounded, projects_perturbed_side, scans_with_perturbed_value,
         },
     },
 };
@@ -194,29 +195,24 @@ impl<'a> Planner<'a> {
 
     /// Resolves subqueries and folds constants, uncorrelated subqueries included.
     pub(super) fn resolve_scalar(&mut self, scalar: &mut Scalar) -> Result<bool> {
-        self.resolve_operand(scalar, false)
-    }
-
-    /// `is_negated` is set if `scalar` is below an odd number of `NOT`s.
-    fn resolve_operand(&mut self, scalar: &mut Scalar, is_negated: bool) -> Result<bool> {
         let mut is_ready = true;
-        let is_negation = scalar.operator == Operator::Call(Function::Not);
-        for operand in &mut scalar.operands {
-            is_ready &= self.resolve_operand(operand, is_negated != is_negation)?;
+        // An earlier round has resolved the subquery that it marked.
+        let is_marked = find_marked_dependence(scalar) != Dependence::None;
+        let operands = match is_marked {
+            true => &mut scalar.operands[0].operands,
+            false => &mut scalar.operands,
+        };
+        for operand in operands {
+            is_ready &= self.resolve_scalar(operand)?;
         }
         if let Operator::Subquery(kind, relation) = &mut scalar.operator {
             if !self.resolve_relation(relation, RAW_SELECT)? {
                 return Ok(false);
             }
+            let dependence = self.describe_rows(relation).find_subquery_dependence(*kind);
+            let mut margin = None;
             if relation.list_outer_columns().is_empty() {
-                let margin = self.find_subquery_margin(*kind, relation);
-                if is_negated
-                    && margin.is_some()
-                    && let Ok(result) = self.evaluator.run(relation, &Context::default())
-                    && (*kind == SubqueryKind::In || result.rows.is_empty())
-                {
-                    self.evaluator.check_anti_join(&result);
-                }
+                margin = self.find_subquery_margin(*kind, relation);
                 let folded = match kind {
                     SubqueryKind::In => {
                         self.evaluator
@@ -240,17 +236,25 @@ impl<'a> Planner<'a> {
                     }
                     folded => scalar.operator = folded?,
                 }
-                if let Some(margin) = margin {
-                    *scalar = Scalar::new(
-                        Operator::WithMargin,
-                        [scalar.clone(), margin],
-                        scalar.sql_type,
-                    );
-                }
+            }
+            if dependence != Dependence::None {
+                *scalar = mark_dependent(scalar.clone(), dependence);
+            } else if let Some(margin) = margin {
+                *scalar = Scalar::new(
+                    Operator::WithMargin,
+                    [scalar.clone(), margin],
+                    scalar.sql_type,
+                );
             }
         }
         fold_root(scalar, &self.evaluator)?;
         Ok(is_ready)
+    }
+
+    /// As [`Evaluator::describe_rows`], if `relation` is perturbed. Its errors are left to its evaluation.
+    fn describe_rows(&self, relation: &Relation) -> Rows {
+        let rows = has_perturbed_source(relation).then(|| self.evaluator.describe_rows(relation));
+        rows.and_then(Result::ok).unwrap_or_default()
     }
 
     /// Returns the margin of the value of an uncorrelated subquery, if that is perturbed.
@@ -288,8 +292,12 @@ impl<'a> Planner<'a> {
             .or_else(|error| {
                 if let (Node::Aggregate(grouping), SqlState::Denied | SqlState::Unsupported) =
                     (&relation.node, error.state)
-                    && let Some(mut rewritten) =
-                        group_by_weights(grouping, &relation.inputs[0], self.allocator)
+                    && let Some(mut rewritten) = group_by_weights(
+                        grouping,
+                        &relation.inputs[0],
+                        &self.evaluator,
+                        self.allocator,
+                    )
                 {
                     return match self.resolve_relation(&mut rewritten, consumer) {
                         Ok(_) => Ok(rewritten),
@@ -302,12 +310,17 @@ impl<'a> Planner<'a> {
             })
     }
 
-    fn reads_withheld_data(&self, relation: &Relation) -> Result<bool> {
+    /// Returns whether `relation` has an input without scans whose rows match, or an expression that does.
+    fn reads_data(
+        &self,
+        relation: &Relation,
+        matches_rows: fn(&Rows) -> bool,
+        matches_scalar: fn(&Scalar) -> bool,
+    ) -> Result<bool> {
         if !crate::explain::has_scans(relation) && relation.list_outer_columns().is_empty() {
-            return Ok(self
-                .evaluator
-                .run(relation, &Context::default())?
-                .has_withheld_data());
+            return Ok(matches_rows(
+                &self.evaluator.run(relation, &Context::default())?,
+            ));
         }
         let (mut scalars, mut relations) = (
             relation.node.list_scalars(),
@@ -315,22 +328,39 @@ impl<'a> Planner<'a> {
         );
         while let Some(scalar) = scalars.pop() {
             match &scalar.operator {
-                Operator::Literal(Datum::Withheld) => return Ok(true),
-                Operator::InSet(set) if set.contains(&Datum::Withheld) => return Ok(true),
+                _ if matches_scalar(scalar) => return Ok(true),
                 Operator::Subquery(_, subquery) => relations.push(subquery),
                 _ => {}
             }
             scalars.extend(&scalar.operands);
         }
         relations.into_iter().try_fold(false, |is_found, input| {
-            Ok(is_found || self.reads_withheld_data(input)?)
+            Ok(is_found || self.reads_data(input, matches_rows, matches_scalar)?)
         })
     }
 
     /// Fails if a constant in `relation` is withheld, so that no plan can hold it.
     pub(super) fn check_no_withheld_constants(&self, relation: &Relation) -> Result<()> {
-        if self.has_withheld_data && self.reads_withheld_data(relation)? {
+        let is_withheld = |scalar: &Scalar| match &scalar.operator {
+            Operator::Literal(datum) => datum.is_withheld(),
+            Operator::InSet(set) => set.contains(&Datum::Withheld),
+            _ => false,
+        };
+        if self.has_withheld_data
+            && self.reads_data(relation, Rows::has_withheld_data, is_withheld)?
+        {
             return refuse_withheld_input("a filter, join or aggregate over a table's rows");
+        }
+        Ok(())
+    }
+
+    /// Makes the result partial if a withheld group can change a constant in `relation`.
+    pub(super) fn check_complete_constants(&self, relation: &Relation) -> Result<()> {
+        let is_incomplete =
+            |rows: &Rows| rows.has_only_withheld_groups() || !rows.incomplete_columns.is_empty();
+        let is_marked = |scalar: &Scalar| find_marked_dependence(scalar) != Dependence::None;
+        if self.reads_data(relation, is_incomplete, is_marked)? {
+            (self.evaluator).record_partial_operation(PartialOperation::AntiJoin);
         }
         Ok(())
     }
@@ -348,6 +378,7 @@ impl<'a> Planner<'a> {
                 "the statement needs more than {MAX_REQUESTS} proofs"
             );
         }
+        let description = self.describe_rows(&relation);
         // A projection is evaluated locally. Anything else can become a look-up table of the plan.
         let planned = if matches!(relation.node, Node::Project(_)) {
             &mut relation.inputs[0]
@@ -386,7 +417,11 @@ impl<'a> Planner<'a> {
         });
         self.requests.push(request);
         Ok(match is_perturbed {
-            true => mark_perturbed(remainder),
+            true => mark_perturbed(
+                remainder,
+                description.has_only_withheld_groups(),
+                &description.incomplete_columns,
+            ),
             false => remainder,
         })
     }

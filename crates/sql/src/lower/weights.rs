@@ -1,13 +1,19 @@
 //! Sums of a measure times a joined value, for grants that do not allow such a factor in a plan.
 //!
 //! A second plan groups by the factor too, so that each of its values covers enough rows, and the
-//! client multiplies. A sum is withheld unless those finer groups contain all rows of its group.
+//! client multiplies. A sum is withheld unless those finer groups contain all rows of its group. Under
+//! noise it is partial if that is likely, but [not proved](super::weight_parts).
 
 use super::{
-    planner::find_min_group_size, sum_terms::is_exact_number, totals::build_null_safe_equality,
+    planner::find_min_group_size,
+    source::Source,
+    sum_terms::is_exact_number,
+    totals::build_null_safe_equality,
+    weight_parts::{PossibleParts, may_cover_group},
 };
 use crate::{
     Access, Datum, SqlType,
+    local::Evaluator,
     logical::{
         AggregateCall, AggregateKind, ColumnId, ColumnSet, Comparison, Function, Grouping,
         JoinKind, Node, Operator, Relation, Scalar,
@@ -22,10 +28,22 @@ type Factor = (Function, Scalar);
 pub fn group_by_weights(
     grouping: &Grouping,
     source: &Relation,
+    evaluator: &Evaluator,
     allocator: &mut ColumnId,
 ) -> Option<Relation> {
     let mut measures = ColumnSet::new();
-    let min_group_size = find_min_group_size(source)?;
+    let min_group_size = i64::from(find_min_group_size(source)?);
+    let min_perturbed_count = match &Source::flatten(source.clone(), evaluator)
+        .ok()?
+        .scan
+        .table
+        .access
+    {
+        Access::Aggregate(policy) if policy.suppression.is_perturbed => {
+            i64::try_from(policy.suppression.get_min_perturbed_count()).ok()
+        }
+        _ => None,
+    };
     collect_measures(source, &mut measures);
     let count_rows = AggregateCall::new(AggregateKind::Count, Scalar::from_boolean(true));
     let (mut coarse, mut fine, mut merged) = (
@@ -46,13 +64,24 @@ pub fn group_by_weights(
     let is_empty = row_count
         .clone()
         .compare(Comparison::EQUAL, Scalar::from_integer(0));
-    let fine_count = fine.add_call(count_rows, allocator);
-    let is_complete = merged
-        .add_call(
-            AggregateCall::new(AggregateKind::Sum, fine_count.clone()),
-            allocator,
-        )
-        .compare(Comparison::EQUAL, row_count.clone());
+    let fine_count = fine.add_call(count_rows.clone(), allocator);
+    let covered_count = merged.add_call(
+        AggregateCall::new(AggregateKind::Sum, fine_count.clone()),
+        allocator,
+    );
+    let part_count = merged.add_call(count_rows, allocator);
+    let possible_count = allocator.allocate();
+    let (is_complete, may_be_complete) = match min_perturbed_count {
+        Some(_) => (
+            Scalar::from_column(possible_count, SqlType::BigInt)
+                .compare(Comparison::EQUAL, part_count.clone()),
+            may_cover_group(row_count, covered_count, part_count),
+        ),
+        None => (
+            covered_count.compare(Comparison::EQUAL, row_count),
+            Scalar::from_boolean(false),
+        ),
+    };
     for (column, call) in &grouping.calls {
         let sql_type = call.get_type();
         let Some((argument, weights)) = split_weights(call, &measures) else {
@@ -109,7 +138,9 @@ pub fn group_by_weights(
             is_empty.clone(),
             Scalar::from_datum(empty_result, sql_type),
             is_complete.clone(),
-            total.cast(sql_type),
+            total.clone().cast(sql_type),
+            may_be_complete.clone(),
+            Scalar::new(Operator::PartialSum, [total.cast(sql_type)], sql_type),
             Scalar::from_datum(Datum::Withheld, sql_type),
         ];
         outputs.push((*column, Scalar::new(Operator::Case, operands, sql_type)));
@@ -117,16 +148,24 @@ pub fn group_by_weights(
     if coarse.calls.len() > grouping.calls.len() {
         return None;
     }
-    let is_shown = fine_count.compare(
-        Comparison::AT_LEAST,
-        Scalar::from_integer(min_group_size.into()),
-    );
+    let min_shown_count = Scalar::from_integer(min_perturbed_count.unwrap_or(min_group_size));
+    let is_shown = fine_count.compare(Comparison::AT_LEAST, min_shown_count);
+    let key_count = grouping.keys.len();
+    let possible_parts = min_perturbed_count
+        .map(|_| PossibleParts::find(&fine.keys, key_count, source, evaluator, *allocator));
     let shown = fine.apply(source.clone(), allocator).filter(is_shown);
     let inputs = [
         source.clone().apply(Node::Aggregate(coarse)),
         merged.apply(shown, allocator),
     ];
-    Some(Relation::new(Node::Join(JoinKind::Left, conjuncts), inputs).apply(Node::Project(outputs)))
+    let mut groups = Relation::new(Node::Join(JoinKind::Left, conjuncts), inputs);
+    if let Some(parts) = possible_parts {
+        let keys = (grouping.keys.iter()).map(|(id, key)| Scalar::from_column(*id, key.sql_type));
+        let keys = Vec::from_iter(keys);
+        groups =
+            (parts.unwrap_or_default()).join_part_counts(groups, &keys, possible_count, allocator);
+    }
+    Some(groups.apply(Node::Project(outputs)))
 }
 
 #[derive(Default)]

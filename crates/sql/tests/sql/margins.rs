@@ -268,6 +268,22 @@ fn an_anti_join_is_partial_if_a_withheld_group_can_match() {
             "SELECT port FROM groups FULL JOIN ports USING (port) WHERE n IS NULL",
             "SELECT port FROM (SELECT port, coalesce(n, 0) AS n FROM ports LEFT JOIN groups USING (port)) t WHERE n = 0",
             "SELECT port FROM ports LEFT JOIN groups USING (port) GROUP BY 1 HAVING count(n) = 0",
+            "SELECT port FROM (SELECT port FROM ports UNION ALL SELECT port FROM groups) t GROUP BY 1 HAVING count(*) = 1",
+            "SELECT port FROM (SELECT port, count(*) OVER (PARTITION BY port) AS c FROM (SELECT port FROM ports UNION ALL SELECT port FROM groups) u) t WHERE c = 1",
+            "SELECT port FROM ports WHERE (port IN (SELECT port FROM groups)) = false",
+            "SELECT port FROM ports WHERE CASE WHEN port IN (SELECT port FROM groups) THEN false ELSE true END",
+            "SELECT port FROM (SELECT port, port IN (SELECT port FROM groups) AS is_listed FROM ports) t WHERE NOT is_listed",
+            "SELECT port FROM ports p WHERE (SELECT count(*) FROM groups g WHERE g.port = p.port) = 0",
+            "SELECT port FROM ports p WHERE (SELECT n FROM groups g WHERE g.port = p.port) IS NULL",
+            "SELECT port FROM ports WHERE (SELECT count(*) < 4 FROM groups)",
+            "SELECT port FROM ports EXCEPT SELECT port FROM ports WHERE port IN (SELECT port FROM groups)",
+            "SELECT port FROM ports p EXCEPT SELECT port FROM ports p WHERE EXISTS (SELECT 1 FROM groups g WHERE g.port = p.port)",
+            "SELECT port, 0 FROM ports INTERSECT SELECT port, coalesce(n, 0) FROM ports LEFT JOIN groups USING (port)",
+            "SELECT port FROM (SELECT port, coalesce(n, 0) AS n FROM ports LEFT JOIN groups USING (port)) t JOIN (VALUES (0)) z (n) USING (n)",
+            "SELECT port FROM (SELECT DISTINCT ON (port) * FROM (SELECT port, 0 AS n FROM ports UNION ALL SELECT * FROM groups) u ORDER BY port, n DESC) t WHERE n = 0",
+            "SELECT count(*) FROM calls LEFT JOIN groups USING (port) WHERE n IS NULL",
+            "SELECT count(*) FROM calls WHERE (port IN (SELECT port FROM groups)) = false",
+            "SELECT port FROM ports EXCEPT SELECT port FROM calls JOIN (SELECT port FROM groups) g USING (port) GROUP BY 1 HAVING count(*) >= 14",
         ] {
             let sql = format!(
                 "WITH ports (port) AS (VALUES ('b'), ('e')),
@@ -276,6 +292,26 @@ fn an_anti_join_is_partial_if_a_withheld_group_can_match() {
             let expected = is_partial.then_some(PartialOperation::AntiJoin);
             assert_eq!(query_small_ports(&sql).partial_operation, expected, "{sql}");
         }
+    }
+}
+
+#[test]
+fn a_query_that_selects_no_row_by_the_absence_of_a_group_is_not_partial() {
+    for query in [
+        "SELECT port FROM ports WHERE port = 'e' OR port IN (SELECT port FROM groups)",
+        "SELECT port FROM ports p WHERE EXISTS (SELECT 1 FROM groups g WHERE g.port = p.port)",
+        "SELECT port FROM ports INTERSECT SELECT port FROM groups",
+        "SELECT port, n, port IN (SELECT port FROM groups) FROM ports LEFT JOIN groups USING (port) ORDER BY n",
+        "SELECT count(*), avg(n) FROM groups",
+        "SELECT port, n / sum(n) OVER (), rank() OVER (ORDER BY port) FROM groups WHERE n > 50",
+        "SELECT port FROM (SELECT port, rank() OVER (ORDER BY n DESC) AS r FROM groups) t WHERE r <= 2",
+        "SELECT sum(weight) FROM calls WHERE port IN (SELECT port FROM groups)",
+    ] {
+        let sql = format!(
+            "WITH ports (port) AS (VALUES ('b'), ('e')),
+             groups AS (SELECT port, count(*) AS n FROM calls GROUP BY port HAVING count(*) >= 10) {query}"
+        );
+        assert_eq!(query_small_ports(&sql).partial_operation, None, "{sql}");
     }
 }
 
@@ -308,16 +344,12 @@ fn a_top_chart_by_count_is_complete_above_a_join_or_a_subquery() {
     assert!(query_small_ports(&sql).partial_operation.is_some());
 }
 
-/// See `journal/bug-complete-top-charts.md`.
 #[test]
-#[should_panic(expected = "a complete chart is partial")]
 fn a_top_chart_of_large_groups_is_complete_with_a_joined_factor() {
     let output = query_small_ports(&format!(
         "SELECT port, sum(weight * rate) FROM calls JOIN {NAMES} USING (port)
          GROUP BY 1 HAVING count(*) >= 14 ORDER BY 2 DESC LIMIT 2"
     ));
-    assert_eq!(
-        output.partial_operation, None,
-        "a complete chart is partial"
-    );
+    assert_eq!((output.rows.len(), output.partial_operation), (2, None));
+    assert!(!output.has_withheld_values);
 }

@@ -1,7 +1,7 @@
 //! Aggregates that the client derives from several perturbed values.
 
 use tallyhouse_schema::{Column, DataType, Role};
-use tallyhouse_sql::{Datum, QueryOutput};
+use tallyhouse_sql::{Datum, PartialOperation, QueryOutput};
 use tallyhouse_testkit::{Failure, ReferenceDatabase, SqlSystem, User};
 
 const LANE_COUNT: usize = 10;
@@ -67,27 +67,25 @@ fn a_correlation_is_null_if_noise_makes_a_variance_negative() {
     );
 }
 
-/// See `journal/bug-joined-factor-under-noise.md`.
-#[test]
-#[should_panic(expected = "a complete sum was withheld")]
-fn a_sum_with_a_joined_factor_is_withheld_only_if_its_parts_lack_rows() {
-    let (expected, results) = query_invoices(
-        "SELECT sum(amount * usd_rate) FROM invoices JOIN rates USING (currency) GROUP BY lane ORDER BY lane",
-    );
+/// Checks the sums of the rows that pass `condition`, in which only `withheld_lane` has withheld parts.
+fn check_joined_sums(
+    condition: &str,
+    withheld_lane: Option<usize>,
+    partial_operation: Option<PartialOperation>,
+) {
+    let (expected, results) = query_invoices(&format!(
+        "SELECT sum(amount * usd_rate) FROM invoices JOIN rates USING (currency) WHERE {condition} GROUP BY lane ORDER BY lane",
+    ));
     let (expected, mut ratios) = (expected.unwrap(), Vec::new());
     for output in results.into_iter().map(Result::unwrap) {
         assert_eq!(
             (output.rows.len(), output.partial_operation),
-            (LANE_COUNT, None)
+            (LANE_COUNT, partial_operation)
         );
         for (lane, actual) in output.rows.concat().iter().enumerate() {
-            match lane {
-                1 => assert!(actual.is_withheld()),
-                _ => assert!(!actual.is_withheld(), "a complete sum was withheld"),
-            }
-            // A withheld part can be smaller than the noise of the counts.
+            assert_eq!(actual.is_withheld(), withheld_lane == Some(lane), "{lane}");
             assert_eq!(output.get_margin(lane, 0), None);
-            if lane != 1 {
+            if !actual.is_withheld() {
                 ratios.push(to_number(actual) / to_number(&expected[lane]));
             }
         }
@@ -96,9 +94,21 @@ fn a_sum_with_a_joined_factor_is_withheld_only_if_its_parts_lack_rows() {
     assert!((mean_ratio - 1.0).abs() < 0.02, "{mean_ratio}");
 }
 
-/// Returns the number of noise keys for which a sum with a joined factor is shown, although it lacks
-/// `small_part_count` parts of `small_part_size` rows.
-fn count_incomplete_sums(small_part_count: usize, small_part_size: usize) -> usize {
+#[test]
+fn a_sum_with_a_joined_factor_is_complete_if_every_possible_part_is_shown() {
+    check_joined_sums("currency < 3", None, None);
+    check_joined_sums("usd_rate IN (0.5, 2.5)", None, None);
+}
+
+/// No answer tells whether the other lanes have a row in one of the rare currencies.
+#[test]
+fn a_sum_with_a_joined_factor_is_withheld_only_if_its_parts_lack_rows() {
+    check_joined_sums("true", Some(1), Some(PartialOperation::JoinedFactor));
+}
+
+/// Returns the number of noise keys for which a sum with a joined factor is shown without and with the
+/// partial flag, although it lacks `small_part_count` parts of `small_part_size` rows.
+fn count_incomplete_sums(small_part_count: usize, small_part_size: usize) -> [usize; 2] {
     let currencies = 0..30 + small_part_count;
     let rows = currencies.clone().flat_map(|currency| {
         let row_count = if currency < 30 { 25 } else { small_part_size };
@@ -123,27 +133,25 @@ fn count_incomplete_sums(small_part_count: usize, small_part_size: usize) -> usi
         database.run_statement(User::Owner, sql).expect(sql);
     }
     let sql = "SELECT sum(amount * usd_rate) FROM invoices JOIN rates USING (currency)";
-    let is_shown = |key: &u64| {
-        database.noise_key = *key;
-        !database.run_statement(User::Buyer, sql).expect(sql).rows[0][0].is_withheld()
-    };
-    (0..KEY_COUNT as u64).filter(is_shown).count()
+    let mut counts = [0, 0];
+    for key in 0..KEY_COUNT as u64 {
+        database.noise_key = key;
+        let output = database.run_statement(User::Buyer, sql).expect(sql);
+        counts[usize::from(output.partial_operation.is_some())] +=
+            usize::from(!output.rows[0][0].is_withheld());
+    }
+    counts
 }
 
 #[test]
 fn a_sum_with_a_joined_factor_is_withheld_if_many_parts_are() {
-    assert_eq!(count_incomplete_sums(10, 8), 0);
+    assert_eq!(count_incomplete_sums(10, 8), [0, 0]);
 }
 
-/// See `journal/bug-joined-factor-under-noise.md`.
 #[test]
-#[should_panic(expected = "an incomplete sum was shown")]
-fn a_sum_with_a_joined_factor_is_withheld_if_one_small_part_is() {
-    assert_eq!(
-        count_incomplete_sums(1, 1),
-        0,
-        "an incomplete sum was shown"
-    );
+fn a_sum_with_a_joined_factor_is_withheld_or_partial_if_one_small_part_is_withheld() {
+    assert_eq!(count_incomplete_sums(1, 1)[0], 0);
+    assert_eq!(count_incomplete_sums(0, 0), [KEY_COUNT, 0]);
 }
 
 /// Returns the number of noise keys for which a division by `teu` fails, if `zero_count` rows have the

@@ -141,6 +141,7 @@ impl Planner<'_> {
                     .fetch_or(is_optional, Ordering::Relaxed);
                 self.check_no_withheld_constants(relation)?;
                 if scans_with_perturbed_value(relation) {
+                    self.check_complete_constants(relation)?;
                     self.derivations.perturbed_scans.push(scan.columns.clone());
                 }
                 *relation = aggregation.into_relation(scan);
