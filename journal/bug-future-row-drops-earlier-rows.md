@@ -1,11 +1,11 @@
-# A streamed row after tomorrow discards the valid rows before it
+# A streamed row after tomorrow discarded the valid rows before it
 
 **Found by** independent testers of retention and of the clients (models).
 
-**Symptom.** A pipe or an `executemany` reports the failure for row 1, and does not save the valid rows of that batch.
+**Symptom.** A pipe or an `executemany` reported the failure for row 1, and did not save the valid rows of that batch.
 
-**Cause.** Streams and the buffer of `INSERT`s stop at an invalid writer, but not at an invalid day.
+**Cause.** Streams and the buffer of `INSERT`s stopped at an invalid writer, but not at an invalid day. The error numbered the row within the late lane's batch.
 
-**Open.** No fix has been tried.
+**Fix.** `find_invalid_row` has both rules. A writer checks the days before it divides rows among lanes.
 
-**Tests.** `test_pipe_saves_the_rows_before_one_after_tomorrow` and `test_pipeline_saves_the_rows_before_one_after_tomorrow`, expected to fail.
+**Tests.** `test_pipe_saves_the_rows_before_one_after_tomorrow` and `test_pipeline_saves_the_rows_before_one_after_tomorrow` in `tests/test_load_checks.py`.

@@ -11,7 +11,7 @@ use tallyhouse_sql::{Description, SqlType, Statement, TableName, parse_statement
 
 use crate::{
     Client, ClientError, StatementOptions, TableWriter, WriteError, describe_expired_rows,
-    find_invalid_writer, resolve_name,
+    resolve_name,
 };
 
 /// The memory at which a buffer is saved.
@@ -166,8 +166,7 @@ impl Client {
                 (writer, row)
             }
         };
-        let schema = &writer.table().definition.schema;
-        if let Some((_, cause)) = find_invalid_writer(schema, &row, self.session().identity()) {
+        if let Some((_, cause)) = writer.find_invalid_row(&row) {
             return Err(ClientError::invalid(cause));
         }
         buffer.has_positional_rows |= !insert.has_column_list();

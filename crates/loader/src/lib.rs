@@ -36,6 +36,7 @@ mod parquet_types;
 mod partitions;
 mod pipeline;
 mod records;
+mod row_days;
 mod row_digest;
 mod serial_dates;
 mod shell_output;

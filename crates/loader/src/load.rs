@@ -29,6 +29,7 @@ use crate::{
     name_symbols::InputNames,
     partitions::PartitionKey,
     pipeline::RowNotes,
+    row_days::RowDays,
     row_digest::{RowsHasher, SerializedRows},
     text::ValueParser,
     totals::ColumnTotals,
@@ -68,6 +69,7 @@ pub struct CheckedFile {
     /// Those of `source`, and those that do not apply to `schema`.
     pub(crate) all_partition_keys: Vec<PartitionKey>,
     batch_hashes: Vec<blake3::Hash>,
+    days: RowDays,
     pub(crate) names: InputNames,
     /// Whether release 0.2 read other rows.
     pub(crate) differs_from_release_0_2: bool,
@@ -128,6 +130,7 @@ impl CheckedFile {
                 bytes,
                 ColumnTotals::from_rows(&rows),
                 values,
+                RowDays::from_rows(&task_schema, &rows),
             )
         });
         let mut hasher = RowsHasher::new(schema);
@@ -143,6 +146,7 @@ impl CheckedFile {
             copy_indexes: HashMap::new(),
             all_partition_keys,
             batch_hashes: Vec::new(),
+            days: RowDays::default(),
             names: InputNames::default(),
             differs_from_release_0_2: false,
             differs_from_release_0_3: false,
@@ -153,7 +157,8 @@ impl CheckedFile {
             dimension_values: DimensionValues::default(),
         };
         while let Some(batch) = batches.read_rows_or_notes().await? {
-            let (hash, bytes, batch_totals, values) = batch.content;
+            let (hash, bytes, batch_totals, values, days) = batch.content;
+            file.days.append_days(days, file.row_count);
             file.dimension_values.merge_values(values);
             check_value_counts(&file.dimension_values, schema)?;
             totals.append_totals(batch_totals, &batch.notes);
@@ -329,12 +334,34 @@ pub(crate) fn report_interrupt() -> ClientError {
 }
 
 impl Loader {
-    /// Returns the load of `file`, and the reading of it that the load expects.
-    async fn start_load<'a>(
+    /// Fails if the table's retention refuses a row of `file`.
+    pub fn check_days(&self, history: &LoadHistory, file: &CheckedFile) -> Result<(), ClientError> {
+        let now_ms = self.session.clock().now_ms();
+        Ok(file.days.check_retention(history.table(), now_ms)?)
+    }
+
+    /// Fails if an earlier load with other values makes [`Self::load_file`] refuse `file`.
+    pub async fn check_earlier_loads(
+        &self,
+        history: &LoadHistory,
+        file: &CheckedFile,
+    ) -> Result<(), ClientError> {
+        match self.is_keyed(file) {
+            true => Ok(()),
+            false => self.find_reading(history, file).await.map(drop),
+        }
+    }
+
+    fn is_keyed(&self, file: &CheckedFile) -> bool {
+        self.is_upsert || file.schema.has_primary_key()
+    }
+
+    /// Returns the index of the schema in which `file` is loaded, and its rows there.
+    async fn find_reading<'a>(
         &self,
         history: &LoadHistory,
         file: &'a CheckedFile,
-    ) -> Result<(Load, Cow<'a, CheckedFile>), ClientError> {
+    ) -> Result<(usize, Cow<'a, CheckedFile>), ClientError> {
         let definition = &history.table().definition;
         let schemas = definition.list_schemas().map_err(ClientError::invalid)?;
         let mut file = file.convert_to_current(definition).await?;
@@ -346,6 +373,16 @@ impl Loader {
                 (version, file) = (0, Cow::Owned(earlier));
             }
         }
+        Ok((version, file))
+    }
+
+    /// Returns the load of `file`, and the reading of it that the load expects.
+    async fn start_load<'a>(
+        &self,
+        history: &LoadHistory,
+        file: &'a CheckedFile,
+    ) -> Result<(Load, Cow<'a, CheckedFile>), ClientError> {
+        let (version, file) = self.find_reading(history, file).await?;
         let options = LoadOptions {
             id: (!self.allows_duplicates).then(|| file.derive_load_id(file.rows_digest, version)),
             timeout: self.timeout,
@@ -362,9 +399,6 @@ impl Loader {
         file: &CheckedFile,
         report_progress: impl Fn(u64),
     ) -> Result<LoadReport, WriteError> {
-        if self.is_upsert || file.schema.has_primary_key() {
-            return Box::pin(self.load_keyed_file(file, report_progress)).await;
-        }
         let open_history = async || {
             let open = LoadHistory::open(&self.session, &self.table, self.timeout);
             self.interrupt
@@ -373,6 +407,10 @@ impl Loader {
                 .ok_or_else(report_interrupt)?
         };
         let mut history = open_history().await?;
+        self.check_days(&history, file)?;
+        if self.is_keyed(file) {
+            return Box::pin(self.load_keyed_file(file, report_progress)).await;
+        }
         loop {
             let error = match self.save_file(&history, file, &report_progress).await {
                 Err(error)

@@ -7,8 +7,8 @@ use futures::{
     stream::{self, FuturesOrdered},
 };
 use tallyhouse_client::{
-    BatchReceipt, ClientError, FeedRecords, LoadReport, TableWriter, WriteError,
-    find_invalid_writer, hash_record, insert_range,
+    BatchReceipt, ClientError, FeedRecords, LoadReport, TableWriter, WriteError, hash_record,
+    insert_range,
 };
 use tallyhouse_ledger::{DayCounts, TableDefinition};
 use tallyhouse_primitives::codec;
@@ -209,13 +209,7 @@ impl<'a> RowCollector<'a> {
             let invalid_row = (batch.notes.invalid_rows.iter())
                 .find(|(row, _)| !is_skipped_row(first_row + *row as u64, &self.skipped_rows))
                 .cloned()
-                .map(|(row, mut error)| {
-                    let number = first_row + row as u64 + 1;
-                    error.cause += &format!(
-                        "; correct this row, or add its number, {number}, to the rows to skip"
-                    );
-                    (row, error)
-                });
+                .map(|(row, error)| (row, advise_skipping(error, first_row + row as u64)));
             let name_conflict = self.names.record_batch(&batch.notes, self.schema).err();
             let invalid_row = invalid_row
                 .into_iter()
@@ -293,6 +287,13 @@ impl<'a> RowCollector<'a> {
             .collect();
         std::mem::replace(&mut self.rows, RowBatch { columns })
     }
+}
+
+/// Extends the `error` of the row with the index `row`.
+fn advise_skipping(mut error: InputError, row: u64) -> InputError {
+    let number = row + 1;
+    error.cause += &format!("; correct this row, or add its number, {number}, to the rows to skip");
+    error
 }
 
 pub(crate) fn merge_ranges(ranges: &[Range<u64>]) -> Vec<Range<u64>> {
@@ -405,8 +406,9 @@ impl Loader {
                     end = flush.end;
                     row_count += flush.records.offsets.len() as u64;
                     let (mut rows, mut indexes) = remove_skipped_rows(flush.records);
-                    if let Some((row, cause)) = find_invalid_writer(schema, &rows, self.session.identity()) {
-                        end = Some(Err(InputError::new(cause).at_row(indexes[row] + 1).into()));
+                    if let Some((row, cause)) = writer.find_invalid_row(&rows) {
+                        let error = InputError::new(cause).at_row(indexes[row] + 1);
+                        end = Some(Err(advise_skipping(error, indexes[row]).into()));
                         indexes.truncate(row);
                         rows.columns.iter_mut().for_each(|values| values.truncate(row));
                     }

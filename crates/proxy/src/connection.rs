@@ -24,6 +24,7 @@ use crate::{
     copy::{CopyFormat, CopyStatement, CopyTarget, RowSpool, parse_copy},
     error::{build_error, build_warning},
     prepared::Cleanup,
+    saved_writes::SavedWrites,
     settings::Settings,
     transaction::Transaction,
 };
@@ -68,7 +69,12 @@ pub(crate) enum Request {
 #[derive(Clone, PartialEq)]
 pub(crate) enum Effect {
     Nothing,
-    Rows { table: TableName, row_count: usize },
+    Rows {
+        table: TableName,
+        row_count: usize,
+    },
+    /// An `UPDATE`, a `DELETE`, or an `INSERT` with `ON CONFLICT`.
+    Changes,
     Definitions,
 }
 
@@ -100,25 +106,11 @@ struct State {
     /// Whether a prepared query has returned other columns than its description. Later ones are then
     /// described again before they run, because only a few discarded answers are free.
     has_stale_statement: bool,
-    /// The rows that the current pipeline or script has saved.
-    saved_row_count: u64,
-    /// The rows of the pipelines directly before it that had only successful `INSERT`s, since the last
-    /// other statement. JDBC splits one batch into such pipelines.
-    earlier_row_count: u64,
-}
-
-impl State {
-    /// Returns the end of an error that lists rows, of which the pipeline saved `saved_row_count`.
-    fn describe_row_scope(&self, saved_row_count: u64) -> String {
-        let mut text = ", counted from the start of the pipeline or script".to_owned();
-        if let count @ 1.. = self.earlier_row_count {
-            text += &format!(
-                ". A driver may split one batch into pipelines: the INSERTs directly before this pipeline saved {count} more rows, {} in total",
-                count + saved_row_count
-            );
-        }
-        text
-    }
+    /// Those of the current pipeline or script.
+    saved_writes: SavedWrites,
+    /// Those of the successful pipelines directly before it, since the last statement of another kind.
+    /// JDBC splits one batch into such pipelines.
+    earlier_writes: SavedWrites,
 }
 
 impl Effect {
@@ -132,6 +124,7 @@ impl Effect {
                 table: insert.table.clone(),
                 row_count: insert.row_count(),
             },
+            Insert(_) | Mutation(_) => Self::Changes,
             _ => Self::Definitions,
         }
     }
@@ -219,8 +212,8 @@ impl Connection {
             is_buffering: false,
             is_writing: false,
             has_stale_statement: false,
-            saved_row_count: 0,
-            earlier_row_count: 0,
+            saved_writes: SavedWrites::default(),
+            earlier_writes: SavedWrites::default(),
         };
         Self {
             client,
@@ -376,7 +369,7 @@ impl Connection {
         });
         let mut state = self.state.lock();
         let Err(error) = result else {
-            state.saved_row_count += row_count as u64;
+            (state.saved_writes).record_inserts(row_count as u64, row_count as u64);
             state.transaction.record_writes(row_count as u64);
             return (row_count, Ok(()));
         };
@@ -385,14 +378,14 @@ impl Connection {
         }
         let prefix = error.saved_rows.first().filter(|range| range.start == 0);
         let saved_count = prefix.map_or(0, |range| range.end as usize);
-        let error = error.prepend_saved_rows(state.saved_row_count);
-        let scope = state.describe_row_scope(
-            error
-                .saved_rows
-                .iter()
-                .map(|range| range.end - range.start)
-                .sum(),
-        );
+        let mut writes = state.saved_writes;
+        let new_count = error.saved_rows.iter().map(|x| x.end - x.start).sum();
+        let error = error.prepend_saved_rows(writes.get_position());
+        writes.record_inserts(new_count, new_count);
+        let mut scope = writes.describe_scope(state.earlier_writes);
+        if writes.has_changes {
+            scope.insert_str(0, ", with one row for each write statement");
+        }
         let mut error = ClientError::from(error);
         error.message += &scope;
         (saved_count, Err(error))
@@ -405,19 +398,17 @@ impl Connection {
             state.transaction.record_writes(1);
             info.message += "; the write may or may not be saved";
         }
-        if state.saved_row_count > 0 {
+        let (writes, earlier_writes) = (state.saved_writes, state.earlier_writes);
+        if writes.get_position() > 0 {
             // With a routine, JDBC can repeat the pipeline and so duplicate its rows.
             info.routine = None;
         }
-        if state.saved_row_count + state.earlier_row_count > 0 {
-            let rows = match state.saved_row_count {
-                0 => "0 rows".to_owned(),
-                count => format!("{count} rows (1-{count})"),
-            };
+        if writes.get_position() + earlier_writes.get_position() > 0 {
             info.message = format!(
-                "in this statement: {}. Before it, {rows} were saved{}",
+                "in this statement: {}. Before it, {} were saved{}",
                 info.message,
-                state.describe_row_scope(state.saved_row_count)
+                writes.describe_position(),
+                writes.describe_scope(earlier_writes)
             );
         }
         PgWireError::UserError(Box::new(info))
@@ -425,19 +416,20 @@ impl Connection {
 
     pub fn record_error(&self, error: &ErrorInfo) {
         let mut state = self.state.lock();
-        (state.saved_row_count, state.earlier_row_count) = (0, 0);
+        (state.saved_writes, state.earlier_writes) = Default::default();
         state.transaction.record_error(error);
     }
 
-    /// Records that no batch of `INSERT`s continues past this point.
+    /// Records that no batch of writes continues past this point.
     pub fn end_batch(&self) {
-        self.state.lock().earlier_row_count = 0;
+        self.state.lock().earlier_writes = SavedWrites::default();
     }
 
     /// Ends a pipeline or a script, whose buffer is empty.
     pub fn end_pipeline(&self) {
         let mut state = self.state.lock();
-        state.earlier_row_count += std::mem::take(&mut state.saved_row_count);
+        let writes = std::mem::take(&mut state.saved_writes);
+        state.earlier_writes = state.earlier_writes.merge_writes(writes);
         state.transaction.end_implicit_transaction();
     }
 
@@ -474,8 +466,11 @@ impl Connection {
             parameter_types: types.iter().copied().map(Some).collect(),
             window_scope: settings.get_window_scope(),
         };
-        if !matches!(request, Request::Statement(_, Effect::Rows { .. })) {
-            self.end_batch();
+        let follows_changes = self.state.lock().earlier_writes.has_changes;
+        match (request, follows_changes) {
+            (Request::Statement(_, Effect::Rows { .. }), false)
+            | (Request::Statement(_, Effect::Changes), true) => {}
+            _ => self.end_batch(),
         }
         let warning = self.find_transaction_warning(request);
         let outcome = match request {
@@ -582,7 +577,7 @@ impl Connection {
         };
         state.transaction.record_writes(may_have_written.into());
         result?;
-        state.saved_row_count += row_count;
+        state.saved_writes.record_inserts(1, row_count);
         Ok(())
     }
 
@@ -672,7 +667,9 @@ impl Connection {
             ) => false,
             (_, Ok(_)) => true,
             (Effect::Rows { .. }, Err(error)) => error.has_unconfirmed_rows,
-            (Effect::Definitions, Err(error)) => error.is_retryable() || error.has_unconfirmed_rows,
+            (Effect::Changes | Effect::Definitions, Err(error)) => {
+                error.is_retryable() || error.has_unconfirmed_rows
+            }
         };
         state.transaction.record_writes(may_have_written.into());
         let to_warning = |message: String| build_warning("01000", &message);
@@ -703,7 +700,13 @@ impl Connection {
                 row_count,
                 notice,
             } => {
-                state.saved_row_count += row_count.unwrap_or(0);
+                match effect {
+                    Effect::Rows { .. } => {
+                        (state.saved_writes).record_inserts(1, row_count.unwrap_or(0));
+                    }
+                    Effect::Changes => state.saved_writes.record_change(),
+                    Effect::Nothing | Effect::Definitions => {}
+                }
                 Ok((
                     Outcome::Command(row_count.map_or(tag.to_owned(), |count| match tag {
                         "INSERT" => format!("{tag} 0 {count}"),

@@ -10,6 +10,7 @@ mod parameters;
 mod prepared;
 mod protocol;
 mod reply_writer;
+mod saved_writes;
 mod server;
 mod settings;
 mod transaction;

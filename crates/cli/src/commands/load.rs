@@ -12,8 +12,9 @@ use std::{
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tallyhouse_client::{
-    Client, ClientError, DUPLICATE_TABLE_SQLSTATE, DimensionValues, LoadReport, StatementOptions,
-    UNKNOWN_TABLE_SQLSTATE, WriteError, describe_expired_rows, parse_table_name, resolve_name,
+    Client, ClientError, DUPLICATE_TABLE_SQLSTATE, DimensionValues, LoadHistory, LoadReport,
+    StatementOptions, UNKNOWN_TABLE_SQLSTATE, WriteError, describe_expired_rows, parse_table_name,
+    resolve_name,
 };
 use tallyhouse_loader::{
     CheckedFile, FeedInput, FileSet, Loader, ReadOptions, SkippedLine, Source, list_directory,
@@ -224,7 +225,7 @@ impl Arguments {
                 .await;
             result.map_err(WriteError::from)?;
             if !is_new_table && self.feed.is_none() {
-                self.check_keys(&client, &inputs, &checked_files).await?;
+                self.check_rows(&client, &inputs, &checked_files).await?;
             }
         }
         if self.dry_run {
@@ -374,8 +375,9 @@ impl Arguments {
         }
     }
 
-    /// Checks that no primary key of `files` conflicts with a saved row or with another of theirs.
-    async fn check_keys(
+    /// Checks `files` against the table's retention, and that no primary key of theirs conflicts with a
+    /// saved row or with another of theirs. A dry run also looks for their earlier loads.
+    async fn check_rows(
         &self,
         client: &Client,
         inputs: &[Input],
@@ -385,9 +387,19 @@ impl Arguments {
             .filter_map(|(input, file)| Some((&input.name, file.as_ref()?)))
             .unzip();
         let loader = self.create_loader(client, CancellationToken::new())?;
-        (loader.check_keys(&files).await).map_err(|(index, error)| {
+        let report_error = |index: usize, error: ClientError| {
             anyhow::Error::from(WriteError::from(error)).context(names[index].clone())
-        })
+        };
+        let history = LoadHistory::open(&loader.session, &loader.table, self.timeout).await;
+        let history = history.map_err(WriteError::from)?;
+        for (index, file) in files.iter().enumerate() {
+            (loader.check_days(&history, file)).map_err(|x| report_error(index, x))?;
+            if self.dry_run {
+                let result = loader.check_earlier_loads(&history, file).await;
+                result.map_err(|x| report_error(index, x))?;
+            }
+        }
+        (loader.check_keys(&files).await).map_err(|(index, error)| report_error(index, error))
     }
 
     fn create_loader(

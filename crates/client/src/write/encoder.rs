@@ -18,8 +18,8 @@ use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows};
 use tokio::time::Instant;
 
 use super::{
-    DimensionValues, draft::DraftBatch, registration::Registration, retention::count_expired_rows,
-    sender::SenderConfig,
+    DimensionValues, draft::DraftBatch, find_invalid_writer, registration::Registration,
+    retention::count_expired_rows, sender::SenderConfig,
 };
 use crate::{ClientError, HeaderChoice, Session, TableSnapshot, retry_until};
 
@@ -192,6 +192,21 @@ impl TableEncoder {
             rows,
             self.client.clock().now_ms(),
         )
+    }
+
+    /// Returns the index of the first of `rows` that the writer column or the retention forbids, and
+    /// the cause.
+    pub fn find_invalid_row(&self, rows: &RowBatch) -> Option<(usize, String)> {
+        let invalid_day = match self.count_expired_rows(rows) {
+            Err(BatchError::InvalidValue {
+                row,
+                column,
+                reason,
+            }) => Some((row, format!("column {column:?}: {reason}"))),
+            _ => None,
+        };
+        let invalid_writer = find_invalid_writer(self.schema(), rows, self.client.identity());
+        invalid_day.into_iter().chain(invalid_writer).min()
     }
 
     /// Returns the values of `draft` that the dictionaries lack.

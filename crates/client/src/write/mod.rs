@@ -35,7 +35,7 @@ pub use load::{Load, LoadOptions, LoadReport};
 pub(crate) use mutation::save_mutation;
 pub use outcome::{BatchReceipt, WriteError, insert_range};
 pub use placement::{LoadHistory, LoadOrigin};
-pub use retention::{count_expired_rows, describe_expired_rows};
+pub use retention::{check_row_day, count_expired_rows, describe_expired_rows, get_row_day};
 pub use source_marks::{SourceMark, SourceMarks};
 pub(crate) use stream::WriterCache;
 pub use stream::{PendingWrite, TableWriter, WritePart};

@@ -202,6 +202,12 @@ impl TableWriter {
         self.encoder.read_current_definition().await
     }
 
+    /// Returns the index of the first of `rows` that the writer column or the retention forbids, and the
+    /// cause. Such a row fails every write that has it.
+    pub fn find_invalid_row(&self, rows: &RowBatch) -> Option<(usize, String)> {
+        self.encoder.find_invalid_row(rows)
+    }
+
     /// Saves `rows`: [`Self::submit_rows`] followed by [`PendingWrite::wait_for_receipts`].
     pub async fn write_rows(&self, rows: RowBatch) -> Result<Vec<BatchReceipt>, WriteError> {
         if let Some(keyed) = &self.keyed {
@@ -218,9 +224,6 @@ impl TableWriter {
         if let Some(keyed) = &self.keyed {
             let queue = (self.keyed_queue)
                 .get_or_init(|| WriteQueue::start(keyed.clone(), self.on_conflict.clone()));
-            self.encoder
-                .count_expired_rows(&rows)
-                .map_err(|error| convert_batch_error(error, 0))?;
             return Ok(PendingWrite {
                 keyed_outcome: Some(queue.submit_rows(rows).await),
                 ..self.start_write()
@@ -319,6 +322,7 @@ impl TableWriter {
     fn classify_rows(&self, rows: &RowBatch) -> Result<Vec<bool>, ClientError> {
         let schema = self.encoder.schema();
         rows.validate(schema)
+            .and_then(|()| self.encoder.count_expired_rows(rows))
             .map_err(|error| convert_batch_error(error, 0))?;
         let Some((index, column)) = schema.find_time_column() else {
             return Ok(vec![false; rows.row_count()]);
