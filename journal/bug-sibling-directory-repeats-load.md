@@ -1,11 +1,15 @@
-# A sibling directory changes a load's identity
+# A sibling directory changed a load's identity
 
 **Found by** an independent tester of daily work with the clients (a model).
 
-**Symptom.** `run=2/output/rows.csv` is added again after `run=1` is created or deleted.
+**Symptom.** `run=2/output/rows.csv` was added again after `run=1` was created or deleted.
 
 **Cause.** A `key=value` directory above a plain one counts only if it has a sibling, and the keys that count are hashed into the load's id.
 
-**Open.** No fix has been tried.
+**Fix.** A load is looked up with and without each such key, so the ids of 0.4.0 stay. An id without the key also fits an equal file of a new sibling. Only the oldest of such copies takes it, and the others get their own.
 
-**Tests.** `test_sibling_directory_does_not_change_a_load`, expected to fail.
+**Rejected.** With every key in the id, a copy of `/home/user=ann/exports/rows.csv` elsewhere would be added again. With none, equal files of two partitions would be one load. Refusing the file would block its whole directory from then on.
+
+**Cost.** Twice the look-ups for each such key.
+
+**Test.** `test_sibling_directory_does_not_change_a_load` in `tests/test_load_checks.py`.

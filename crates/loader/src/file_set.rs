@@ -28,7 +28,8 @@ impl FileSet {
         if (is_from_directory || !file.source.partition_keys.is_empty())
             && let Some(path) = &file.source.path
         {
-            let path = path.canonicalize()?;
+            // The copy of a stream has no name.
+            let path = path.canonicalize().unwrap_or_else(|_| path.clone());
             for digest in &file.prefix_digests {
                 let paths = self.equal_files.entry(*digest).or_default();
                 let index = paths

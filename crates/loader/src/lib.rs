@@ -9,6 +9,7 @@ mod decoder;
 mod delimited;
 mod directory;
 mod earlier_loads;
+mod earlier_partitions;
 mod earlier_schemas;
 mod error;
 mod feed;

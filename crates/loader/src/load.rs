@@ -25,7 +25,7 @@ use crate::{
     column_changes::check_field_columns,
     columns::{build_name_key, find_column},
     earlier_loads::resolve_earlier_load,
-    earlier_schemas::find_earlier_schema_load,
+    earlier_partitions::find_partition_load,
     name_symbols::InputNames,
     partitions::PartitionKey,
     pipeline::RowNotes,
@@ -62,13 +62,17 @@ pub struct CheckedFile {
     pub(crate) rows_digest: Digest,
     /// At each index, what `rows_digest` would be with only that many added columns.
     pub(crate) prefix_digests: Vec<Digest>,
-    /// For each of those, the number of earlier files of its dataset that have it too.
+    /// The same without the partition.
+    value_digests: Vec<Digest>,
+    /// For each of `prefix_digests`, the number of earlier files of its dataset that have it too.
     pub(crate) copy_indexes: HashMap<Digest, usize>,
     /// The added columns up to the last one with a value.
     pub(crate) used_column_count: usize,
     /// Those of `source`, and those that do not apply to `schema`.
     pub(crate) all_partition_keys: Vec<PartitionKey>,
     batch_hashes: Vec<blake3::Hash>,
+    /// For each skipped record that a stream counts as a row, the index of the next row.
+    skipped_records: Vec<u64>,
     days: RowDays,
     pub(crate) names: InputNames,
     /// Whether release 0.2 read other rows.
@@ -142,6 +146,8 @@ impl CheckedFile {
             options: options.clone(),
             rows_digest: Digest([0; 32]),
             prefix_digests: Vec::new(),
+            value_digests: Vec::new(),
+            skipped_records: Vec::new(),
             used_column_count: 0,
             copy_indexes: HashMap::new(),
             all_partition_keys,
@@ -173,10 +179,37 @@ impl CheckedFile {
         if let Some((_, error)) = totals.find_total_row(schema, options) {
             return Err(error);
         }
-        file.prefix_digests = hasher.compute_prefix_digests();
+        file.value_digests = hasher.compute_prefix_digests();
         file.add_partition_to_digests();
-        file.rows_digest = file.prefix_digests[file.prefix_digests.len() - 1];
         Ok(file)
+    }
+
+    /// Returns this file with `keys`, which differ from its own only in whether its id covers them.
+    pub(crate) fn select_keys(&self, keys: Vec<PartitionKey>) -> Self {
+        let mut file = self.clone();
+        file.source.partition_keys.clone_from(&keys);
+        (file.source.partition_keys).retain(|key| key.applies_to(&self.schema, &self.options));
+        file.all_partition_keys = keys;
+        file.add_partition_to_digests();
+        let indexes = self.prefix_digests.iter().map(|x| self.get_copy_index(*x));
+        file.copy_indexes = file.prefix_digests.iter().copied().zip(indexes).collect();
+        file
+    }
+
+    /// Returns `error`, which lists rows of this file, with the numbers that they have in a stream.
+    pub fn number_as_stream(&self, mut error: WriteError) -> WriteError {
+        for ranges in [&mut error.saved_rows, &mut error.unconfirmed_rows] {
+            for mut rows in std::mem::take(ranges) {
+                while !rows.is_empty() {
+                    let count = self.skipped_records.partition_point(|x| *x <= rows.start);
+                    let end =
+                        (self.skipped_records.get(count)).map_or(rows.end, |x| rows.end.min(*x));
+                    ranges.push(rows.start + count as u64..end + count as u64);
+                    rows.start = end;
+                }
+            }
+        }
+        error
     }
 
     /// Reads the same file of the same dataset for another `schema` or with other `options`.
@@ -260,6 +293,8 @@ impl CheckedFile {
     fn record_notes(&mut self, notes: RowNotes) -> Result<(), InputError> {
         (self.names.record_batch(&notes, &self.schema))
             .map_err(|(row, error)| error.at_row(self.row_count + row as u64 + 1))?;
+        let next_rows = notes.placeholder_rows.iter();
+        (self.skipped_records).extend(next_rows.map(|row| self.row_count + *row as u64));
         self.differs_from_release_0_2 |= notes.differs_from_release_0_2;
         self.differs_from_release_0_3 |= notes.differs_from_release_0_3 || notes.has_added_columns;
         self.has_added_columns |= notes.has_added_columns;
@@ -285,12 +320,14 @@ impl CheckedFile {
             };
         let keys = self.source.partition_keys.iter().filter(is_hidden);
         let keys = BTreeSet::from_iter(keys.map(|key| (build_name_key(&key.name), &key.text)));
+        self.prefix_digests.clone_from(&self.value_digests);
         if !keys.is_empty() {
             for digest in &mut self.prefix_digests {
                 *digest = Digest::hash_value("tallyhouse/loaded-partition/v1", &(*digest, &keys));
             }
             self.differs_from_release_0_3 = true;
         }
+        self.rows_digest = self.prefix_digests[self.prefix_digests.len() - 1];
     }
 
     fn get_copy_index(&self, rows_digest: Digest) -> usize {
@@ -367,7 +404,7 @@ impl Loader {
         let mut file = file.convert_to_current(definition).await?;
         let mut version = schemas.len() - 1;
         if !self.allows_duplicates {
-            if let Some(earlier) = find_earlier_schema_load(history, &schemas, &file).await? {
+            if let Some(earlier) = find_partition_load(history, &schemas, &file).await? {
                 (version, file) = (earlier.0, Cow::Owned(earlier.1));
             } else if let Some(earlier) = resolve_earlier_load(history, &schemas[0], &file).await? {
                 (version, file) = (0, Cow::Owned(earlier));

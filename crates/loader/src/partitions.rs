@@ -1,6 +1,8 @@
 //! Hive partitions: directories such as `port=NLRTM`, which hold a column's value for their files.
 
 use std::{
+    env,
+    fs::File,
     os::unix::ffi::OsStrExt,
     path::{self, Component, Path, PathBuf},
 };
@@ -23,10 +25,19 @@ pub(crate) struct PartitionKey {
     pub name: String,
     /// `None` is NULL.
     pub text: Option<String>,
-    directory_name: String,
+    pub directory_name: String,
+    directory: PathBuf,
+    /// The directories between it and the file.
+    inner_path: PathBuf,
+    /// Whether all of those are keys too.
+    pub is_adjacent: bool,
     /// Whether the directory shows no sign of a dataset, as in `/home/user=ann/exports/rows.csv`:
-    /// no sibling has its key, and another kind of directory lies between it and the file.
+    /// it is not adjacent, and no sibling has its key.
     is_isolated: bool,
+    /// Whether a load's id covers the key even if the table lacks its column.
+    pub is_in_load_id: bool,
+    /// Whether only a link in the path of the working directory has this name.
+    pub is_from_link: bool,
 }
 
 /// A key's value in the type of its column.
@@ -49,7 +60,12 @@ impl PartitionKey {
                 name: name.into_owned(),
                 text: (text != NULL_PARTITION).then(|| text.into_owned()),
                 directory_name,
+                directory: PathBuf::new(),
+                inner_path: PathBuf::new(),
+                is_adjacent: true,
                 is_isolated: false,
+                is_in_load_id: true,
+                is_from_link: false,
             })),
             _ => Some(Err(InputError::new(format!(
                 "the directory {} is not URL-escaped UTF-8; rename it, or use {ADVICE}",
@@ -60,15 +76,44 @@ impl PartitionKey {
 
     /// Returns whether the directory is a partition of a table with `schema`.
     pub fn applies_to(&self, schema: &TableSchema, options: &ReadOptions) -> bool {
-        !self.is_isolated || find_column(schema, options, &self.name).is_some()
+        self.is_in_load_id || find_column(schema, options, &self.name).is_some()
     }
 
-    /// Returns whether an entry beside `directory`, which is this key's, has the same name.
-    fn has_sibling(&self, directory: &Path) -> bool {
-        let entries = directory.parent().and_then(|parent| parent.read_dir().ok());
-        entries.into_iter().flatten().flatten().any(|entry| {
-            entry.path() != directory
-                && matches!(Self::parse(entry.file_name().as_bytes()), Some(Ok(other)) if other.name == self.name)
+    /// Returns the entries beside the directory that have the same key.
+    fn iter_siblings(&self) -> impl Iterator<Item = PathBuf> {
+        let entries = (self.directory.parent()).and_then(|parent| parent.read_dir().ok());
+        entries.into_iter().flatten().flatten().filter_map(|entry| {
+            let other = Self::parse(entry.file_name().as_bytes())?.ok()?;
+            Some(entry.path()).filter(|path| *path != self.directory && other.name == self.name)
+        })
+    }
+
+    /// Returns whether a sibling has, in the same subdirectory, an older file with the bytes of the one at
+    /// `file_path`.
+    pub fn has_older_copy(&self, file_path: &Path) -> bool {
+        let read_metadata = |path: &Path| {
+            let metadata = path.metadata().ok()?;
+            Some((metadata.len(), metadata.modified().ok()?))
+        };
+        let hash_file = |path: &Path| {
+            let mut hasher = blake3::Hasher::new();
+            Some(
+                hasher
+                    .update_reader(File::open(path).ok()?)
+                    .ok()?
+                    .finalize(),
+            )
+        };
+        let Some((length, time)) = read_metadata(file_path) else {
+            return false;
+        };
+        self.iter_siblings().any(|sibling| {
+            let entries = sibling.join(&self.inner_path).read_dir();
+            entries.into_iter().flatten().flatten().any(|entry| {
+                read_metadata(&entry.path()).is_some_and(|(other_length, other_time)| {
+                    other_length == length && (other_time, &sibling) < (time, &self.directory)
+                }) && hash_file(&entry.path()) == hash_file(file_path)
+            })
         })
     }
 
@@ -112,25 +157,56 @@ impl PartitionValue {
     }
 }
 
-/// Returns the keys of all directories above `file_path`, so that they do not depend on the working
-/// directory. Symbolic links are not resolved, because a link's own name may be the key.
-pub(crate) fn list_partition_keys(file_path: &Path) -> Result<Vec<PartitionKey>, InputError> {
+fn normalize_path(path: &Path) -> PathBuf {
     let mut normal_path = PathBuf::new();
-    for component in path::absolute(file_path)?.components() {
+    for component in path.components() {
         match component {
             Component::ParentDir => drop(normal_path.pop()),
             _ => normal_path.push(component),
         }
     }
-    let (mut keys, mut is_adjacent) = (Vec::new(), true);
-    for directory in normal_path.ancestors().skip(1) {
+    normal_path
+}
+
+/// `file_path` is absolute and normal.
+fn parse_path_keys(file_path: &Path) -> Result<Vec<PartitionKey>, InputError> {
+    let (mut keys, mut is_adjacent, mut inner_path) = (Vec::new(), true, PathBuf::new());
+    for directory in file_path.ancestors().skip(1) {
         let name = directory.file_name().unwrap_or_default();
         match PartitionKey::parse(name.as_bytes()).transpose()? {
             Some(mut key) => {
-                key.is_isolated = !is_adjacent && !key.has_sibling(directory);
+                (key.directory, key.inner_path) = (directory.to_owned(), inner_path.clone());
+                key.is_isolated = !is_adjacent && key.iter_siblings().next().is_none();
+                (key.is_adjacent, key.is_in_load_id) = (is_adjacent, !key.is_isolated);
                 keys.insert(0, key);
             }
             None => is_adjacent = false,
+        }
+        inner_path = Path::new(name).join(inner_path);
+    }
+    Ok(keys)
+}
+
+/// Returns the keys of all directories above `file_path`, so that they do not depend on the working
+/// directory. Symbolic links are not resolved, because a link's own name may be the key. The system
+/// resolves those of the working directory, but the shell keeps them in `PWD`.
+pub(crate) fn list_partition_keys(file_path: &Path) -> Result<Vec<PartitionKey>, InputError> {
+    let mut keys = parse_path_keys(&normalize_path(&path::absolute(file_path)?))?;
+    // Other programs change the working directory without setting `PWD`.
+    let is_same_file = |path: &PathBuf| {
+        let paths = path.canonicalize().ok().zip(file_path.canonicalize().ok());
+        path.is_absolute() && paths.is_some_and(|(left, right)| left == right)
+    };
+    let shell_path = (env::var_os("PWD").filter(|_| file_path.is_relative()))
+        .map(|directory| normalize_path(&Path::new(&directory).join(file_path)));
+    if let Some(path) = shell_path.filter(is_same_file) {
+        for key in parse_path_keys(&path)? {
+            if keys.iter().all(|x| x.directory_name != key.directory_name) {
+                keys.push(PartitionKey {
+                    is_from_link: true,
+                    ..key
+                });
+            }
         }
     }
     Ok(keys)
@@ -146,7 +222,7 @@ pub(crate) fn build_parsers(
     for key in keys.iter().filter(|key| key.applies_to(schema, options)) {
         let parser = match find_column(schema, options, &key.name) {
             Some(column) => &mut parsers[column],
-            None if options.ignores_extra_columns => continue,
+            None if options.ignores_extra_columns || key.is_isolated => continue,
             None => {
                 return Err(key.build_error(&format!(
                     "names a column that the table lacks, expected one of {}; use --ignore-extra-columns to skip it, or",

@@ -50,7 +50,8 @@ pub(crate) struct RowNotes {
     /// Whether the text of a row has those fields in that order, without their names.
     pub has_ordered_fields: bool,
     pub skipped_lines: Vec<SkippedLine>,
-    /// The indexes of the rows of NULLs that only hold the number of a skipped record in a stream.
+    /// The indexes of the rows of NULLs that only hold the number of a skipped record in a stream. Other
+    /// passes add no such row, so each index is that of the next row.
     pub placeholder_rows: Vec<usize>,
     /// The index and the error of each invalid row, which has only NULLs.
     pub invalid_rows: Vec<(usize, InputError)>,
@@ -189,12 +190,12 @@ impl ParsedRows {
     /// another flag or release.
     pub fn skip_numbered_record(&mut self, pass: Pass) {
         self.notes.differs_from_release_0_3 = true;
+        self.notes.placeholder_rows.push(self.row_count);
         if pass == Pass::Resume {
             self.rows
                 .columns
                 .iter_mut()
                 .for_each(|values| values.push(Value::Null));
-            self.notes.placeholder_rows.push(self.row_count);
             self.row_count += 1;
         }
     }
@@ -271,7 +272,9 @@ impl<T: Send + 'static> Batches<T> {
                     error,
                     notes,
                 } = parsed.unwrap_or_else(|error| ParsedRows::from_result(Err(error)));
-                let has_notes = !notes.optional_rows.is_empty() || !notes.skipped_lines.is_empty();
+                let has_notes = !notes.optional_rows.is_empty()
+                    || !notes.skipped_lines.is_empty()
+                    || !notes.placeholder_rows.is_empty();
                 let batch = (row_count > 0 || has_notes).then(|| Batch {
                     content: map(rows),
                     row_count,

@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::{self, Cursor, Read, Seek},
-    os::fd::AsFd,
+    os::fd::{AsFd, AsRawFd},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -198,9 +198,16 @@ impl Source {
         })
     }
 
-    /// Copies the rest of the input to `file`.
-    pub fn copy_to(&self, file: &mut File) -> io::Result<u64> {
-        io::copy(&mut self.open_bytes()?, file)
+    /// Copies the rest of the input to a file without a name. Returns a source with the same partition
+    /// keys, which reads that file while it is open.
+    pub fn copy_to_file(&self) -> Result<(Self, File), InputError> {
+        let mut file = tempfile::tempfile()?;
+        io::copy(&mut self.open_bytes()?, &mut file)?;
+        let source = Self {
+            partition_keys: self.partition_keys.clone(),
+            ..Self::from_path(format!("/dev/fd/{}", file.as_raw_fd()).as_ref())?
+        };
+        Ok((source, file))
     }
 
     fn open_bytes(&self) -> io::Result<Box<dyn Read + Send>> {

@@ -4,7 +4,6 @@ use std::{
     fs::File,
     io::{self, Write},
     ops::Range,
-    os::fd::AsRawFd,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -70,10 +69,10 @@ pub struct Arguments {
     /// Do not read directories such as port=NLRTM as columns of the files in them
     #[arg(long)]
     no_partitions: bool,
-    /// Resume a stream after its first COUNT rows
+    /// Resume a stream, or a file with --allow-duplicates, after its first COUNT rows
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     skip_rows: u64,
-    /// Resume a stream without these rows, counted from 1, as in 1-500,601-700
+    /// Resume it without these rows, counted from 1, as in 1-500,601-700
     #[arg(long, value_name = "RANGES", value_delimiter = ',', value_parser = parse_row_range)]
     skip_ranges: Vec<Range<u64>>,
     /// Fail if the network saves nothing for this long
@@ -214,7 +213,8 @@ impl Arguments {
         let (mut checked_files, mut file_set) = (Vec::new(), FileSet::default());
         for input in &inputs {
             let check = self.check_input(input, &schema, &options, &mut file_set);
-            let needs_check = self.feed.is_none() || self.dry_run || is_new_table;
+            let is_streamed = self.feed.is_some() || !self.list_skipped_rows().is_empty();
+            let needs_check = !is_streamed || self.dry_run || is_new_table;
             checked_files.push(if needs_check { check.await? } else { None });
         }
         // Saving a file checks it too, but neither the later files nor a table yet to be created.
@@ -270,7 +270,7 @@ impl Arguments {
     }
 
     fn open_inputs(&self, needs_files: bool) -> anyhow::Result<Vec<Input>> {
-        let open_input = |path: &Path, is_from_directory| {
+        let open_input = |path: &Path, is_from_directory: bool| {
             let name = if path.as_os_str() == "-" {
                 "standard input".to_owned()
             } else {
@@ -280,10 +280,12 @@ impl Arguments {
             if !self.no_partitions {
                 source.read_partition_keys().context(name.clone())?;
             }
-            let is_resumable = self.files.len() == 1 && source.is_stream() && !needs_files;
+            let is_resumable = self.files.len() == 1
+                && !needs_files
+                && (source.is_stream() || self.allow_duplicates && !is_from_directory);
             ensure!(
                 self.list_skipped_rows().is_empty() || is_resumable || self.feed.is_some(),
-                "--skip-rows and --skip-ranges need one stream and an existing table; a file resumes by itself"
+                "--skip-rows and --skip-ranges need an existing table, and one stream or one file with --allow-duplicates; any other file resumes by itself"
             );
             if !(needs_files && source.is_stream()) {
                 return Ok(Input {
@@ -293,11 +295,10 @@ impl Arguments {
                     is_from_directory,
                 });
             }
-            let mut copy = tempfile::tempfile()?;
-            source.copy_to(&mut copy).context(name.clone())?;
+            let (source, copy) = source.copy_to_file().context(name.clone())?;
             Ok(Input {
                 name,
-                source: Source::from_path(format!("/dev/fd/{}", copy.as_raw_fd()).as_ref())?,
+                source,
                 copy: Some(copy),
                 is_from_directory,
             })
@@ -440,7 +441,7 @@ impl Arguments {
             )?;
             let report_progress = |row_count| bar.set_position(row_count);
             let report_line = |line: &SkippedLine| print_note(format!("{}: {line}", input.name));
-            let explain_failure = |error| self.explain_failure(error, inputs, index);
+            let explain_failure = |error| self.explain_failure(error, inputs, index, file.as_ref());
             let (source, skipped_rows) = (&input.source, &self.list_skipped_rows());
             let report = match (&self.feed, &file) {
                 (Some(name), _) => {
@@ -490,18 +491,22 @@ impl Arguments {
     /// Adds how to continue without duplicates.
     fn explain_failure(
         &self,
-        error: WriteError,
+        mut error: WriteError,
         inputs: &[Input],
         failed_index: usize,
+        failed_file: Option<&CheckedFile>,
     ) -> ClientError {
         let kinds = Vec::from_iter(inputs.iter().map(|input| match &input.source {
             source if source.is_stream() => InputKind::Stream,
-            source if self.allow_duplicates || source.has_changed_length() => {
+            source if self.allow_duplicates || source.has_changed_length() && !self.upsert => {
                 InputKind::UnidentifiedFile
             }
             _ if input.copy.is_some() => InputKind::CopiedStream,
             _ => InputKind::ResumableFile,
         }));
+        if let (InputKind::UnidentifiedFile, Some(file)) = (kinds[failed_index], failed_file) {
+            error = file.number_as_stream(error);
+        }
         let advice = build_advice(&error, &self.list_skipped_rows(), &kinds, failed_index);
         let error = ClientError::from(error);
         ClientError {

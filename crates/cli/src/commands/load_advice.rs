@@ -72,9 +72,11 @@ pub fn build_advice(
     let is_resumable = |kind: &InputKind| *kind == InputKind::ResumableFile;
     let finished_rows = merge_ranges(&[&error.saved_rows, skipped_rows]);
     let has_rows = !finished_rows.is_empty() || !error.unconfirmed_rows.is_empty();
+    // A pipe would lack the partition keys of a file.
     let resend = match (kinds[failed_index], kinds.len()) {
-        (InputKind::Stream, 1) => "send the same input",
-        _ => "send this input alone, through a pipe,",
+        (InputKind::Stream, 1) => "send the same input with",
+        (InputKind::Stream, _) => "send this input alone with",
+        _ => "load this input alone with --allow-duplicates and",
     };
     let mut advice = String::new();
     if !skipped_rows.is_empty() {
@@ -98,15 +100,15 @@ pub fn build_advice(
                 "Loading this input"
             }
         ),
-InputKind::CopiedStream => ". Sending this input through a pipe again duplicates them. To add only the missing rows, write the same input to a file and load that".to_owned(),
+InputKind::CopiedStream => ". Sending this input through a pipe again duplicates them. To add only the missing rows, write the same input to a file, beside the pipe if that is in a partition, and load it".to_owned(),
         _ if error.unconfirmed_rows.is_empty() => {
             format!(
-                ". To continue, {resend} with {}",
+                ". To continue, {resend} {}",
                 format_skip_flags(&finished_rows)
             )
         }
         _ => format!(
-            ". Sending a saved or an unconfirmed row again can duplicate it. To add the other rows, {resend} with every listed range in --skip-ranges. Only a query of the table shows which unconfirmed rows were saved, and one that it lacks can still be saved later"
+            ". Sending a saved or an unconfirmed row again can duplicate it. To add the other rows, {resend} every listed range in --skip-ranges. Only a query of the table shows which unconfirmed rows were saved, and one that it lacks can still be saved later"
         ),
     };
     if let count @ 1.. = kinds.len() - failed_index - 1 {
