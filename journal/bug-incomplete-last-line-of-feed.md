@@ -1,11 +1,11 @@
-# A feed misreads the incomplete last line of a growing file
+# A feed misread the incomplete last line of a growing file
 
 **Found by** independent testers of daily work and of the connectors (models).
 
-**Symptom.** For JSON Lines the error advises skipping that row, which is then lost. `--create --feed` infers types from the line, so a date becomes text.
+**Symptom.** For JSON Lines the error advised skipping that row, which was then lost. `--create --feed` inferred types from the line, so a date became text, and names from an incomplete header.
 
-**Cause.** Only CSV has an error for an unterminated record, and the inference does not know that its input is a feed.
+**Cause.** Only CSV had an error for an unterminated record, and only when its block was cut. The inference and the samples of the first lines read it.
 
-**Open.** No fix has been tried.
+**Fix.** The reader of a feed removes such a line as soon as it reaches the end, unless it is a whole JSON value. The error follows the other rows. `--create` uses the complete rows, and fails if there is none.
 
-**Tests.** `test_feed_does_not_advise_skipping_an_incomplete_line` and `test_feed_infers_no_type_from_an_incomplete_line`, expected to fail.
+**Test.** `test_feed_reads_nothing_of_an_incomplete_record` in `tests/test_load_checks.py`.

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use memchr::{memchr, memchr_iter, memchr2_iter, memrchr};
+use memchr::{memchr, memchr_iter, memchr2_iter, memrchr, memrchr2};
 
 use crate::{
     InputError,
@@ -40,8 +40,9 @@ pub(crate) struct BlockReader {
     is_at_end: bool,
     /// Whether the last line break of `pending` is not in the input.
     is_unterminated: bool,
-    /// Makes a last record without a line break an error.
-    pub requires_line_break: bool,
+    /// See [`Self::omit_incomplete_record`].
+    is_complete_line: Option<fn(&[u8]) -> bool>,
+    has_incomplete_record: bool,
 }
 
 fn count_lines(bytes: &[u8]) -> u64 {
@@ -149,7 +150,33 @@ impl BlockReader {
             },
             is_at_end: false,
             is_unterminated: false,
-            requires_line_break: false,
+            is_complete_line: None,
+            has_incomplete_record: false,
+        }
+    }
+
+    /// Ends the input before a last record without a line break, unless `is_complete_line` accepts it.
+    pub fn omit_incomplete_record(&mut self, is_complete_line: fn(&[u8]) -> bool) {
+        self.is_complete_line = Some(is_complete_line);
+        self.remove_incomplete_line();
+    }
+
+    fn remove_incomplete_line(&mut self) {
+        if let Some(is_complete_line) = self.is_complete_line.filter(|_| self.is_unterminated)
+            && let Some((_, bytes)) = self.pending.bytes.split_last()
+            && let start = memrchr2(b'\n', b'\r', bytes).map_or(0, |index| index + 1)
+            && !is_complete_line(&bytes[start..])
+        {
+            self.pending.bytes.truncate(start);
+            self.has_incomplete_record = true;
+        }
+    }
+
+    /// Fails if the input, which has ended, had an incomplete record.
+    pub fn check_end(&self) -> Result<(), InputError> {
+        match self.has_incomplete_record {
+            true => Err(InputError::new(UNTERMINATED_ERROR).at_line(self.get_next_line())),
+            false => Ok(()),
         }
     }
 
@@ -197,6 +224,7 @@ impl BlockReader {
                 (self.is_at_end, self.is_unterminated) = (true, !is_terminated);
                 if !is_terminated {
                     bytes.push(b'\n');
+                    self.remove_incomplete_line();
                 }
             }
             Err(error) if error.kind() != ErrorKind::Interrupted => {
@@ -274,22 +302,18 @@ impl BlockReader {
         let mut scanned_length = 0;
         loop {
             let bytes = &self.pending.bytes;
+            scanned_length = scanned_length.min(bytes.len());
             let line_break =
                 memchr2_iter(b'\n', b'\r', &bytes[scanned_length..]).nth(max_record_count);
             scanned_length = line_break.map_or(bytes.len(), |index| scanned_length + index + 1);
             let is_exhausted = scanned_length == bytes.len();
             match find_boundary(&bytes[..scanned_length], dialect) {
-                (end @ 1.., _)
-                    if end == bytes.len() && self.is_unterminated && self.requires_line_break =>
-                {
-                    return match find_boundary(&bytes[..end - 1], dialect) {
-                        (0, _) => {
-                            Err(InputError::new(UNTERMINATED_ERROR).at_line(self.get_next_line()))
-                        }
-                        (end, _) => Ok(Some(self.take_block(end))),
-                    };
-                }
                 (end @ 1.., _) => return Ok(Some(self.take_block(end))),
+                (_, Some((_, RecordError::UnclosedQuote)))
+                    if is_exhausted && self.has_incomplete_record =>
+                {
+                    return Ok(None);
+                }
                 (_, Some((quote, error)))
                     if error != RecordError::UnclosedQuote || is_exhausted && self.is_at_end =>
                 {

@@ -318,6 +318,9 @@ fn list_json_keys(mut reader: BlockReader) -> Result<Vec<String>, InputError> {
             }
         }
     }
+    if names.is_empty() {
+        reader.check_end()?;
+    }
     Ok(names)
 }
 
@@ -327,7 +330,8 @@ fn list_input_columns(
     options: &ReadOptions,
 ) -> Result<Vec<(String, Option<DataType>)>, InputError> {
     let names = match source.open_content(options, Arc::default())? {
-        Content::Csv(mut reader) => infer_column_names(&mut reader, options)?,
+        Content::Csv(mut reader) => infer_column_names(&mut reader, options)
+            .or_else(|error| reader.check_end().and(Err(error)))?,
         Content::JsonLines(reader) => list_json_keys(reader)?,
         Content::Parquet(file) => {
             let columns = file.columns.iter().enumerate().filter(|(_, column)| {

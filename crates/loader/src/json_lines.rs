@@ -4,7 +4,7 @@ use std::{borrow::Cow, collections::HashMap, fmt};
 
 use serde::{
     Deserialize, Deserializer,
-    de::{Error, MapAccess, Visitor},
+    de::{Error, IgnoredAny, MapAccess, Visitor},
 };
 use serde_json::value::RawValue;
 use tallyhouse_schema::{TableSchema, Value};
@@ -66,6 +66,11 @@ pub(crate) fn parse_members(line: &str) -> Result<Option<Vec<(Text<'_>, &RawValu
         InputError::new(format!("the line is not one JSON object: {cause}"))
     })?;
     Ok(Some(members))
+}
+
+/// Returns whether `line` is blank or a whole value, which no further bytes can change.
+pub(crate) fn is_complete_json(line: &[u8]) -> bool {
+    line.trim_ascii().is_empty() || serde_json::from_slice::<IgnoredAny>(line).is_ok()
 }
 
 /// Returns each line of `text` with its offset.

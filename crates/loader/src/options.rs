@@ -139,7 +139,7 @@ pub struct ReadOptions {
     pub ignores_extra_columns: bool,
     /// Fills nullable columns that the input lacks with NULL.
     pub allows_missing_columns: bool,
-    /// The input belongs to a feed, so its last CSV record may still be growing.
+    /// The input belongs to a feed, so its last record may still be growing.
     pub is_feed: bool,
     pub version: ReaderVersion,
     /// The names from before a `RENAME COLUMN`, each with its column's index. See [`Self::apply_renames`].

@@ -20,7 +20,7 @@ use crate::{
     blocks::{Block, BlockReader},
     decoder::decode_input,
     delimited::CsvParser,
-    json_lines::JsonParser,
+    json_lines::{JsonParser, is_complete_json},
     parquet_file::ParquetFile,
     partitions::{PartitionKey, build_parsers, list_partition_keys},
     pipeline::{ParsedRows, Task, TaskReader, get_max_task_rows},
@@ -269,7 +269,12 @@ impl Source {
         let mut reader = BlockReader::new(input, self.is_stream());
         let format =
             (options.format).map_or_else(|| detect_text_format(&mut reader, options), Ok)?;
-        reader.requires_line_break = options.is_feed && format != Format::JsonLines;
+        if options.is_feed {
+            reader.omit_incomplete_record(match format {
+                Format::JsonLines => is_complete_json,
+                _ => |_| false,
+            });
+        }
         Ok(match format {
             Format::JsonLines => Content::JsonLines(reader),
             _ => Content::Csv(reader),
@@ -318,6 +323,7 @@ impl Source {
                 let Some(parser) =
                     CsvParser::open(&mut reader, schema, parsers, options, pass, skipped_lines)?
                 else {
+                    reader.check_end()?;
                     return Ok(Box::new(|| Ok(None)));
                 };
                 let mut title_task = Some(Task {
@@ -328,6 +334,7 @@ impl Source {
                     reader,
                     Some(parser.dialect),
                     get_max_task_rows(schema),
+                    pass,
                     move |block| parser.parse_block(block),
                     get_progress,
                 );
@@ -343,6 +350,7 @@ impl Source {
                     reader,
                     None,
                     get_max_task_rows(schema),
+                    pass,
                     move |block| parser.parse_block(block),
                     get_progress,
                 )
@@ -356,16 +364,23 @@ fn read_text_tasks(
     mut reader: BlockReader,
     dialect: Option<Dialect>,
     max_task_rows: usize,
+    pass: Pass,
     parse_block: impl Fn(&Block) -> ParsedRows + Send + Sync + 'static,
     get_progress: impl Fn() -> f64 + 'static,
 ) -> TaskReader {
-    let parse_block = Arc::new(parse_block);
+    let (parse_block, mut has_records) = (Arc::new(parse_block), false);
     Box::new(move || {
         let parse_block = parse_block.clone();
         let build_task = |block| Task {
             parse: Box::new(move || parse_block(&block)),
             progress: get_progress(),
         };
-        Ok(reader.read_block(dialect, max_task_rows)?.map(build_task))
+        let block = reader.read_block(dialect, max_task_rows)?;
+        // The complete records of a growing file suffice to create its table.
+        if block.is_none() && (pass == Pass::Resume || !has_records) {
+            reader.check_end()?;
+        }
+        has_records = true;
+        Ok(block.map(build_task))
     })
 }

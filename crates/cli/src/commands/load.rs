@@ -175,6 +175,7 @@ impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let early_exit = exit_on_termination("this run saved no rows")?;
         let (client, mut options) = (self.profile.open_client()?, self.read.to_options());
+        options.is_feed = self.feed.is_some();
         let name = parse_table_name(&self.table)?;
         let existing_schema = match client
             .find_table(&name, Instant::now() + self.timeout)
