@@ -11,7 +11,7 @@ import sqlalchemy
 import tallyhouse
 from known_issues import check_promise, mark_open_bug, run_small_network
 from network import TIMEOUT_SECONDS, Network, User, wait_until
-from test_proxy_copy import Connection, copy_bytes, read_rows
+from test_proxy_copy import Connection
 
 # The same statement needs under 100 MiB if its replacement reads no group.
 MAX_CLIENT_MIB = 512
@@ -42,21 +42,6 @@ def read_anonymous_rss_mib(pid: int) -> int:
     """Return 0 for a child process that has exited and has not been waited for."""
     match = re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())
     return int(match[1]) >> 10 if match else 0
-
-
-@mark_open_bug("copy-changes-values")
-@pytest.mark.parametrize(
-    ("format_name", "values"), [("csv", ["a", "\\."]), ("text", ["\ufeffa", "\ufeffb"])]
-)
-def test_copy_saves_every_value_unchanged(
-    proxy: Connection, format_name: str, values: list[str]
-) -> None:
-    table, data = f"copied_{format_name}", "".join(f"{value}\n" for value in values).encode()
-    proxy.execute(f"CREATE TABLE {table} (v VARCHAR)".encode())
-    result = copy_bytes(proxy, f"COPY {table} FROM STDIN (FORMAT {format_name})", data)
-    assert isinstance(result, int), result
-    saved = {value for (value,) in read_rows(proxy, table)}
-    check_promise(saved == set(values), f"COPY saved {saved!a}, expected {values!a}")
 
 
 @mark_open_bug("update-types-parameter-by-set")

@@ -80,6 +80,27 @@ def test_delimited_records_equal_those_of_postgres(
     assert len(results[0][1]) >= 3 * (len(lines) - 1)
 
 
+@pytest.mark.parametrize(
+    ("format_name", "values"), [("csv", ["a", "\\."]), ("text", ["\ufeffa", "\ufeffb"])]
+)
+def test_copy_saves_every_value_unchanged(
+    proxy: Connection, postgres: Connection, format_name: str, values: list[str]
+) -> None:
+    table, data = f"copied_{format_name}", "".join(f"{value}\n" for value in values).encode()
+    for connection in (proxy, postgres):
+        connection.execute(f"CREATE TABLE {table} (v VARCHAR)".encode())
+        assert copy_bytes(connection, f"COPY {table} FROM STDIN (FORMAT {format_name})", data) == 2
+        assert {value for (value,) in read_rows(connection, table)} == set(values)
+
+
+def test_end_marker_of_an_earlier_psql_is_no_row(uri: str) -> None:
+    with psycopg.connect(uri, application_name="psql", autocommit=True) as connection:
+        connection.execute("CREATE TABLE scripted (a VARCHAR, b VARCHAR)")
+        assert copy_bytes(connection, "COPY scripted FROM STDIN CSV", b"a,b\n\\.\n") == 1
+        assert copy_bytes(connection, "COPY scripted (a) FROM STDIN CSV", b"a\n\\.\n") == "22P04"
+        assert read_rows(connection, "scripted") == [("a", "b")]
+
+
 @pytest.mark.parametrize("format_name", ["text", "binary"])
 def test_psycopg_copies_every_type(proxy: Connection, format_name: str) -> None:
     table = f"typed_{format_name}"

@@ -31,6 +31,7 @@ use crate::{
 /// Some clients send a message for each row, and the parser's thread is woken for each chunk.
 const MIN_CHUNK_BYTES: usize = 64 << 10;
 const MAX_QUEUED_CHUNKS: usize = 4;
+const MARKER_ERROR: &str = r"the last line \. may be a value, or the end marker of a psql before version 18; quote the value, or send the script with psql 18";
 
 struct RowParser {
     target: CopyTarget,
@@ -114,10 +115,28 @@ impl RowParser {
         mut spool: RowSpool,
     ) -> Result<RowSpool, ClientError> {
         let input = std::iter::from_fn(|| chunks.blocking_recv()).flatten();
-        let mut records = RecordReader::new(skip_byte_order_mark(input), &self.target.format);
+        // As in PostgreSQL, a byte order mark is part of a first text.
+        let starts_with_text = (self.column_indexes.first()).is_some_and(|index| {
+            matches!(
+                self.schema.columns()[*index].data_type,
+                DataType::Varchar { .. }
+            )
+        });
+        let input = skip_byte_order_mark(input, starts_with_text);
+        let mut records = RecordReader::new(input, &self.target.format);
+        let is_psql = self
+            .settings
+            .get_value("application_name")
+            .is_ok_and(|x| x == "psql");
         let mut read_rows = || {
             while records.read_record()? {
-                spool.add_row(self.parse_row(records.iter_fields())?)?;
+                let row = self.parse_row(records.iter_fields());
+                // Before version 18, psql sends the marker that ends the CSV data of a script.
+                match (records.resembles_end_marker(), row) {
+                    (true, Err(_)) => break,
+                    (true, Ok(_)) if is_psql => return Err(report_bad_format(MARKER_ERROR)),
+                    (_, row) => spool.add_row(row?)?,
+                }
             }
             Ok(())
         };

@@ -32,12 +32,13 @@ pub(super) fn report_bad_format(message: impl std::fmt::Display) -> ClientError 
     build_error("22P04", message)
 }
 
-/// Spreadsheets write the mark, which PostgreSQL would take for a part of the first value.
+/// Removes a leading byte order mark, which spreadsheets write, unless it `may_be_text`.
 pub(super) fn skip_byte_order_mark(
     mut input: impl Iterator<Item = u8>,
+    may_be_text: bool,
 ) -> impl Iterator<Item = u8> {
     let prefix = Vec::from_iter(input.by_ref().take(BYTE_ORDER_MARK.len()));
-    (prefix != BYTE_ORDER_MARK)
+    (may_be_text || prefix != BYTE_ORDER_MARK)
         .then_some(prefix)
         .into_iter()
         .flatten()
@@ -76,14 +77,18 @@ impl<'a, I: Iterator<Item = u8>> RecordReader<'a, I> {
             return Ok(false);
         }
         while self.read_field(format)? {}
-        // Before version 18, psql also ends the CSV data of a script with the marker.
-        if self.text == END_MARKER && (format.quoting.is_none() || self.input.peek().is_none()) {
+        if self.text == END_MARKER && format.quoting.is_none() {
             return self.check_end();
         }
         match format.has_header && self.line == 1 {
             true => self.read_record(),
             false => Ok(true),
         }
+    }
+
+    /// Returns whether the current record is the last one, and reads like the text format's end marker.
+    pub fn resembles_end_marker(&mut self) -> bool {
+        self.text == END_MARKER && self.input.peek().is_none()
     }
 
     fn check_end(&mut self) -> Result<bool> {
