@@ -1,0 +1,184 @@
+"""Checks, reports and advice agree with the write."""
+
+import os
+import re
+import signal
+import threading
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from known_issues import run_small_network
+from network import TIMEOUT_SECONDS, Network, User, wait_until
+from test_load_partitions import write_files
+from test_proxy_messages import SYNC, build_execution, exchange_messages
+
+FUTURE_DAY = "2999-01-01"
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    with run_small_network(tmp_path_factory.mktemp("checks")) as small_network:
+        yield small_network
+
+
+@pytest.fixture(scope="module")
+def uri(owner: User) -> Iterator[str]:
+    with owner.run_proxy("--no-password", "--timeout", TIMEOUT_SECONDS) as proxy_uri:
+        yield proxy_uri
+
+
+def count_rows(owner: User, table: str) -> int:
+    return int(owner.query_rows(f"SELECT count(*) FROM {table}")[0][0])
+
+
+def create_expiring_table(owner: User, table: str, row_count: int) -> list[tuple[int, str]]:
+    """Return `row_count` valid rows, and then one after tomorrow."""
+    constraint = "PRIMARY KEY" if table.endswith("keyed") else ""
+    owner.run_sql(f"""
+        CREATE TABLE {table} (id INT {constraint}, day DATE NOT NULL, firm VARCHAR)
+        WITH (time_column = 'day', retention_days = 30, writer_column = 'firm', mutable = true)""")
+    return list(enumerate([str(datetime.now(UTC).date())] * row_count + [FUTURE_DAY]))
+
+
+def format_rows(rows: list[tuple[int, str]]) -> str:
+    return "id,day\n" + "".join(f"{row_id},{day}\n" for row_id, day in rows)
+
+
+@pytest.mark.parametrize("table", ["files_plain", "files_keyed"])
+def test_row_after_tomorrow_saves_no_file(owner: User, tmp_path: Path, table: str) -> None:
+    rows = create_expiring_table(owner, table, 5000)
+    write_files(tmp_path, {"a.csv": format_rows(rows[:1]), "b.csv": format_rows(rows[1:])})
+    for arguments in (["--dry-run", tmp_path / "b.csv"], [tmp_path / "b.csv"], [tmp_path]):
+        error = owner.run_command("load", table, *arguments, expected_code=2).stderr
+        assert 'b.csv: row 5000, column "day"' in error and "no rows were saved" in error
+    assert count_rows(owner, table) == 0
+
+
+@pytest.mark.parametrize("table", ["piped_plain", "piped_keyed"])
+def test_pipe_saves_the_rows_before_one_after_tomorrow(owner: User, table: str) -> None:
+    rows = create_expiring_table(owner, table, 700)
+    text = format_rows([*rows, (701, rows[0][1])])
+    error = owner.run_command("load", table, "-", stdin=text, expected_code=2).stderr
+    assert "add its number, 701," in error and error.endswith("--skip-rows 700\n")
+    owner.run_command("load", "--skip-rows=700", "--skip-ranges=701", table, "-", stdin=text)
+    assert count_rows(owner, table) == 701
+
+
+def test_pipeline_saves_the_rows_before_one_after_tomorrow(owner: User, uri: str) -> None:
+    rows = create_expiring_table(owner, "pipelined", 90)
+    with (
+        psycopg.connect(uri, autocommit=True) as connection,
+        pytest.raises(psycopg.Error, match=r"after tomorrow.* 90 rows \(1-90\) were saved"),
+    ):
+        connection.cursor().executemany("INSERT INTO pipelined VALUES (%s, %s)", rows)
+    assert count_rows(owner, "pipelined") == 90
+
+
+def test_failed_pipeline_of_changes_lists_statements(owner: User, uri: str) -> None:
+    owner.run_sql("""
+        CREATE TABLE charges (id INT PRIMARY KEY, usd INT, firm VARCHAR)
+          WITH (writer_column = 'firm', mutable = true);
+        INSERT INTO charges (id, usd) VALUES (1, 1), (2, 1), (3, 1), (4, 1), (5, 1)""")
+    update, upsert, invalid = map(
+        build_execution,
+        [
+            "UPDATE charges SET usd = usd + 1",
+            "INSERT INTO charges (id) VALUES (1) ON CONFLICT DO NOTHING",
+            "UPDATE charges SET usd = 1 / 0",
+        ],
+    )
+    error = exchange_messages(uri, *update, SYNC, *update, *upsert, *invalid, SYNC)[-2][1]
+    assert b"2 write statements (1-2) were saved" in error
+    assert b"1 more statements, 3 in total" in error
+    assert owner.query_rows("SELECT DISTINCT usd FROM charges") == [[3]]
+
+
+@pytest.mark.parametrize("table", ["unchanged", "altered"])
+def test_sibling_directory_does_not_change_a_load(owner: User, tmp_path: Path, table: str) -> None:
+    def load_directory(name: str) -> int:
+        owner.run_command("load", "--ignore-extra-columns", table, tmp_path / name)
+        return count_rows(owner, table)
+
+    owner.run_sql(f"CREATE TABLE {table} (id INT, port TEXT)")
+    write_files(tmp_path, {"a/run=2/out/port=A/0.csv": "id\n1\n", "b/run=2/out/0.json": '{"id":2}'})
+    (tmp_path / "b/run=1").mkdir()
+    assert load_directory("") == 2
+    (tmp_path / "b/run=1").rename(tmp_path / "a/run=1")
+    if table == "altered":
+        owner.run_sql("ALTER TABLE altered ADD teu INT")
+    assert load_directory("") == 2
+    owner.run_command("load", table, tmp_path / "b")
+    write_files(tmp_path, {"a/run=1/out/port=A/1.csv": "id\n1\n"})
+    assert [load_directory("a/run=1"), load_directory("")] == [3, 3]
+
+
+def test_table_from_a_named_pipe_has_its_partition_column(owner: User, tmp_path: Path) -> None:
+    (tmp_path / "port=NLRTM").mkdir()
+    os.mkfifo(path := tmp_path / "port=NLRTM/rows.csv")
+    threading.Thread(target=path.write_text, args=["teu\n1\n"], daemon=True).start()
+    owner.run_command("load", "--create", "from_pipe", path)
+    assert owner.query_rows("SELECT teu, port FROM from_pipe") == [[1, "NLRTM"]]
+
+
+def test_relative_path_in_a_linked_partition_keeps_its_key(
+    owner: User, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    owner.run_sql("CREATE TABLE linked (teu INT, port TEXT, bay INT)")
+    write_files(tmp_path, {f"data/bay=7/{teu}.json": f'{{"teu": {teu}}}' for teu in (1, 2)})
+    (directory := tmp_path / "port=NLRTM").symlink_to(tmp_path / "data")
+    owner.run_command("load", "linked", directory / "bay=7/1.json")
+    monkeypatch.chdir(directory)
+    # Like release 0.4, a command with a stale PWD does not know the link.
+    owner.run_command("load", "linked", "bay=7/2.json")
+    monkeypatch.setenv("PWD", str(directory))
+    owner.run_command("load", "linked", "bay=7/1.json")
+    for flags in ([], ["--dry-run"]):
+        error = owner.run_command("load", *flags, "linked", "bay=7/2.json", expected_code=2).stderr
+        assert 'without the key "port=NLRTM"' in error
+    assert owner.query_rows("SELECT * FROM linked ORDER BY 1") == [[1, "NLRTM", 7], [2, None, 7]]
+
+
+def test_advice_for_an_interrupted_copy_of_a_partition_adds_each_row_once(
+    owner: User, tmp_path: Path
+) -> None:
+    owner.run_sql("CREATE TABLE moves (id INT, note TEXT, port TEXT)")
+    # A stream counts the skipped ruler as a row, and a file does not.
+    row_count, path = 60_000, tmp_path / "port=NLRTM/0.csv"
+    lines = "".join(f"{row},x\n" for row in range(row_count))
+    write_files(tmp_path, {"port=NLRTM/0.csv": f"id,note\n--,----\n{lines}"})
+    command = ["load", "--allow-duplicates", "moves", path]
+    with owner.start_command(*command) as process:
+        wait_until(lambda: process.poll() is not None or count_rows(owner, "moves"))
+        process.send_signal(signal.SIGINT)
+        error = process.communicate()[1]
+    if process.returncode != 0:
+        owner.run_command(*command, *re.split("with --allow-duplicates and", error)[1].split())
+    sql = "SELECT port, count(*), sum(id) FROM moves GROUP BY 1"
+    assert owner.query_rows(sql) == [["NLRTM", row_count, sum(range(row_count))]]
+
+
+@pytest.mark.parametrize(
+    ("table", "text"),
+    [
+        ("growing_json", '{"id": 1, "day": "2026-01-01"}\n{"id": 2, "day": "2026-0|1-02"}'),
+        ("growing_csv", "id,day\n1,2026-01-01\n2,2026-0|1-02\n"),
+        ("growing_quote", 'id,day\n1,2026-01-01\n2,"\n2026-0|1-02"\n'),
+        ("growing_row", "id,day\n1,2026-0|1-01\n2,2026-01-02\n"),
+        ("growing_header", "id,d|ay\n1,2026-01-01\n2,2026-01-02\n"),
+    ],
+)
+def test_feed_reads_nothing_of_an_incomplete_record(
+    owner: User, tmp_path: Path, table: str, text: str
+) -> None:
+    command = ["load", "--create", "--feed=log", table, path := tmp_path / "events.log"]
+    path.write_text(text.split("|")[0])
+    error = owner.run_command(*command, expected_code=2).stderr
+    assert "may be incomplete" in error and "skip" not in error
+    path.write_text(text.replace("|", ""))
+    owner.run_command(*command)
+    rows = owner.query_rows(f"SELECT id, day + 1 FROM {table} ORDER BY 1")
+    assert rows == [[1, "2026-01-02"], [2, "2026-01-03"]]
