@@ -1,11 +1,15 @@
-# `consume` ignores `--timeout` if a partition cannot be fetched
+# `consume` ignored `--timeout` if a partition could not be fetched
 
 **Found by** an independent tester of the Kafka fixes (a model).
 
-**Symptom.** A partition's only replica goes down during a run, and another broker still answers metadata requests. `consume --until-end --timeout=5` still ran after 75 s, with 3 of 40 rows and no message. The same fault at the start gives exit code 4.
+**Symptom.** A partition's only replica went down during a run, and another broker still answered metadata requests. `consume --until-end --timeout=5` still ran after 75 s, with 3 of 40 rows and no message.
 
-**Cause.** `poll_messages` ignores transport errors and relies on the check of the topic, which needs only one broker. `read_until_end` has no deadline for a partition with unread offsets.
+**Cause.** librdkafka retries a fetch forever, and the check of the topic needs only one broker.
 
-**Open.** The previous release has it too.
+**Fix.** A partition that has been silent for half of the timeout is fetched by a separate client, which must get a message or the partition's end within the timeout. A deadline on the main reader was rejected: a silent partition may be idle, or queued behind others while the network is slow.
 
-**Test.** `test_until_end_times_out_if_every_fetch_fails` in `tests/test_known_issues_kafka.py`. Its broker refuses each fetch. On a busy machine, another request can time out first.
+That client showed a second bug. Every new client knew only `--brokers`, so a consumer that reopened its feed after those had failed waited forever. It now also gets the addresses in the current metadata.
+
+**Cost.** One more connection to the brokers of idle partitions each minute, by default.
+
+**Tests.** `test_consumer_times_out_if_every_fetch_fails` and `test_consumer_reopens_without_its_first_broker` in `tests/test_kafka_faults.py`.

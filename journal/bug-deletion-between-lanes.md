@@ -2,12 +2,17 @@
 
 **Found by** an independent tester of the connectors (a model).
 
-**How it showed.** A kill left one lane ahead, and the retention deleted messages between both positions. Every run failed with "the input differs", also with `--allow-deleted-messages`.
+**Symptom.** A kill left one lane ahead, and the retention deleted messages between both positions. Every run failed with "the input differs", also with `--allow-deleted-messages`.
 
-**Cause.** A restart replays the records between the lanes' positions, to learn which lane each row took.
+**Cause.** A restart replays the records between the lanes' positions, to learn which lane each row took. That depends on the feed's current day, and so on the deleted rows.
 
-**Fix.** Partial. If all of those records are deleted, as a retention eventually does, the flag gives up the lagging lane's rows. It is open if only some are, as after compaction: a row's lane depends on the days of the deleted rows, so a guess could repeat or lose it. The feed stops, and saves nothing wrong.
+**Fix.** A consumer sends a row only if its unconfirmed rows all have one current day or one lane. Each remaining row then has a known lane. If records are missing, a restart saves those of the lagging lane without comparing digests. It compares the last saved message instead of the one before the earlier position.
 
-**Cost.** None.
+| Rejected | Why |
+|---|---|
+| Continue only if all those records are deleted | The first fix. Compaction never deletes all |
+| Try every current day between both positions | Up to 15 rows can stay ambiguous, and a guess repeats or loses them |
 
-**Test.** `a_feed_continues_after_the_deletion_of_all_records_between_its_lanes` in `crates/client/src/write/feed_cursor.rs`. The next test there is the expected failure.
+**Cost.** A consumer waits for its unconfirmed rows when the current day changes beside a late row. A feed that the previous release left in that state, across such a change, still stops until those records are deleted or skipped.
+
+**Test.** `interrupted_runs_save_each_remaining_record_once_despite_deletions` in `crates/client/src/write/feed_cursor.rs`.

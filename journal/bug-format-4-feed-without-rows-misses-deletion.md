@@ -1,11 +1,13 @@
-# In format 4, a feed without any row does not report deleted messages
+# In format 4, a feed without any row did not report deleted messages
 
 **Found by** an independent tester of the Kafka fixes (a model).
 
-**Symptom.** A topic is empty in the first run. It gets 5 messages, and the retention deletes 3. The next run saves 2 and exits with 0.
+**Symptom.** A topic was empty in the first run. It got 5 messages, and the retention deleted 3. The next run saved 2 and exited with 0.
 
-**Cause.** Format 4 stores nothing for such a feed, so `find_unread_offsets` takes each run for the first, which may start at the earliest message.
+**Cause.** The ledger of format 4 stores nothing for such a feed, so each run counted as the first, which may start at the earliest message.
 
-**Open.** In format 5, the first run saves [marks](source-marks.md), and the next reports the deletion.
+**Fix.** In format 4 the [marks](source-marks.md) are in the `state_dir`.
 
-**Test.** `test_deletion_in_a_feed_without_rows_is_an_error_in_format_4` in `tests/test_known_issues_kafka.py`.
+**What remains.** With another `state_dir`, nothing distinguishes that run from a first one until the network has format 5.
+
+**Test.** `test_deletion_in_a_feed_without_rows_is_an_error` in `tests/test_kafka_format_4.py`.

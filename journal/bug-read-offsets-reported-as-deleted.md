@@ -6,7 +6,7 @@
 
 **Cause.** Only a row advanced the position.
 
-**Fix.** The [source marks](source-marks.md) have the offsets without rows. They are saved at the end of a run, and every 5 s for idle partitions, so the error remains possible after a kill, [a SIGINT or an invalid message](bug-stopped-consumer-loses-marks.md) within 10 s of such an offset, and in format 4.
+**Fix.** The [source marks](source-marks.md) have the offsets without rows. They are saved at the end of a run, and every 5 s for idle partitions, so the error remains possible after a kill within 10 s of such an offset.
 
 **Cost.** At most one transaction in 5 s for 256 partitions.
 

@@ -13,7 +13,7 @@ They were compared by argument.
 |---|---|
 | More fields in the position | Its 112 bytes are full in the worst case, and it still changes only with a row |
 | Batches without rows | Chunks, lanes and receipts all assume a row |
-| A file in `state_dir`, or a consumer group | A feed resumes on any machine, and needs no group |
+| A file in `state_dir`, or a consumer group | A feed resumes on any machine, and needs no group. The file is the fallback in format 4 |
 | A transaction that changes a lane's position | It could invalidate a certified chunk of all writers |
 | A transaction that changes a session which can have no batches | Chosen: `SaveSourceMark`, in format 5 |
 
@@ -28,10 +28,5 @@ in flight, and needs no order with batches. Processes replace a mark by compare-
 Offsets without rows come from librdkafka's position, which passes markers, and never from the broker's end offset, which
 may lie beyond an open transaction.
 
-A run that ends with SIGINT or an error [does not save its last marks](bug-stopped-consumer-loses-marks.md).
-
-In format 4, marks last only as long as the process. A later run compares only the last saved message, and
-[with `--allow-deleted-messages` accepts its absence](bug-deletion-flag-accepts-replaced-topic.md). It
-[expects a partition without rows to start at 0](bug-old-deletion-stops-format-4-feed.md), but
-[only if the feed has a row](bug-format-4-feed-without-rows-misses-deletion.md). The first run that starts in format 5 does
-the same, and then records the topic. One that started in format 4 [does not](bug-consumer-across-upgrade-saves-no-marks.md).
+In format 4 the marks are cells in the `state_dir`, which the first save in format 5 copies to the ledger. A run without
+any mark compares only the last saved message, and expects a partition without rows to start at 0 if the feed has a row.

@@ -1,6 +1,7 @@
 """`consume` while topics are replaced, offsets are deleted, and brokers fail."""
 
 import json
+import random
 import signal
 import socket
 import subprocess
@@ -12,10 +13,10 @@ from pathlib import Path
 import pytest
 from confluent_kafka import Producer
 
-from kafka_mock import FIND_COORDINATOR_API, MockCluster, run_mock_cluster
-from known_issues import check_promise, mark_open_bug
+from kafka_mock import FETCH_API, FIND_COORDINATOR_API, MockCluster, run_mock_cluster
 from network import TIMEOUT_SECONDS, User, wait_until
 
+NOT_LEADER_OR_FOLLOWER = 6
 GROUP_AUTHORIZATION_FAILED = 30
 
 
@@ -267,6 +268,47 @@ def test_consumer_outlasts_a_silent_broker(owner: User, tmp_path: Path) -> None:
             assert process.poll() is None
 
 
+def test_consumer_reopens_without_its_first_broker(owner: User) -> None:
+    with run_mock_cluster(broker_count=2) as cluster:
+        topic = Topic(owner, cluster, "reopened")
+        cluster.call_function("partition_set_leader", topic.name, 0, 2)
+        topic.brokers = cluster.brokers.split(",")[0]
+        topic.send_numbers([0])
+        with topic.run_consumer() as process:
+            wait_until(lambda: topic.read_numbers() == [0])
+            cluster.call_function("broker_set_down", 1)
+            owner.run_sql("ALTER TABLE reopened ADD fee INT")
+            topic.brokers = cluster.brokers.split(",")[1]
+            topic.send_numbers([1])
+            wait_until(lambda: process.poll() is not None or len(topic.read_numbers()) > 1)
+            assert topic.read_numbers() == [0, 1]
+
+
+@pytest.mark.parametrize("flags", [[], ["--until-end"]])
+def test_consumer_times_out_if_every_fetch_fails(
+    owner: User, cluster: MockCluster, flags: list[str]
+) -> None:
+    topic = Topic(owner, cluster, f"unfetchable_{len(flags)}")
+    topic.send_numbers([0])
+    cluster.fail_requests(FETCH_API, NOT_LEADER_OR_FOLLOWER, 10_000)
+    with topic.run_consumer("--timeout=3", *flags) as process:
+        process.communicate(timeout=TIMEOUT_SECONDS)
+        assert process.returncode == 4
+
+
+def test_tombstone_before_an_invalid_message_counts_as_read(
+    owner: User, cluster: MockCluster
+) -> None:
+    topic = Topic(owner, cluster, "stopped")
+    topic.send_numbers([0, None])
+    # This value is out of range for INT.
+    topic.send_numbers([2**40, 3])
+    assert "--skip-messages 0:2" in topic.consume_messages(expected_code=2)
+    cluster.delete_records(topic.name, 0, 2)
+    topic.consume_messages("--skip-messages=0:2")
+    assert topic.read_numbers() == [0, 3]
+
+
 def test_duplicate_key_is_named_by_its_offset(owner: User, cluster: MockCluster) -> None:
     owner.run_sql("""CREATE TABLE repeated (n INT PRIMARY KEY, firm VARCHAR)
         WITH (mutable = true, writer_column = 'firm')""")
@@ -277,21 +319,51 @@ def test_duplicate_key_is_named_by_its_offset(owner: User, cluster: MockCluster)
     assert topic.read_numbers() == [10, 11, 12, 13]
 
 
-@mark_open_bug("upsert-across-partitions")
-def test_upsert_keeps_the_last_row_of_a_key_that_changes_its_partition(
+def create_keyed_topic(owner: User, cluster: MockCluster, name: str, partition_count: int) -> Topic:
+    owner.run_sql(f"""CREATE TABLE {name} (id INT PRIMARY KEY, n INT, firm VARCHAR)
+        WITH (mutable = true, writer_column = 'firm')""")
+    return Topic(owner, cluster, name, partition_count)
+
+
+def send_revisions(topic: Topic, revisions: Iterable[tuple[int, int, int]]) -> None:
+    """Each has a key, a partition and a positive number, which is also its timestamp."""
+    producer = Producer({"bootstrap.servers": topic.brokers})
+    for key, partition, n in revisions:
+        value = json.dumps({"id": key, "n": n})
+        producer.produce(topic.name, value, partition=partition, timestamp=n)
+    assert producer.flush(TIMEOUT_SECONDS) == 0
+
+
+def test_upsert_keeps_the_last_row_of_a_key_that_changes_its_partition(owner: User) -> None:
+    with run_mock_cluster(broker_count=2) as cluster:
+        topic = create_keyed_topic(owner, cluster, "moved", 3)
+        for partition, broker_id in enumerate([1, 2, 2]):
+            cluster.call_function("partition_set_leader", topic.name, partition, broker_id)
+        choose_index = random.Random(0).randrange
+        revisions = [(choose_index(10), choose_index(3), n) for n in range(1, 201)]
+
+        def has_last_rows(revision_count: int) -> bool:
+            last_numbers = {key: n for key, _, n in revisions[:revision_count]}
+            return topic.read_numbers() == sorted(last_numbers.values())
+
+        send_revisions(topic, revisions[:100])
+        cluster.call_function("broker_set_rtt", 1, 150)
+        topic.consume_messages("--upsert")
+        assert has_last_rows(100)
+        send_revisions(topic, revisions[100:])
+        with topic.run_consumer("--upsert"):
+            wait_until(lambda: not has_last_rows(100))
+        topic.consume_messages("--upsert")
+        assert has_last_rows(200)
+
+
+def test_upsert_saves_no_later_row_before_an_invalid_message(
     owner: User, cluster: MockCluster
 ) -> None:
-    owner.run_sql("""CREATE TABLE moved (id INT PRIMARY KEY, n INT, firm VARCHAR)
-        WITH (mutable = true, writer_column = 'firm')""")
-    topic, producer = (
-        Topic(owner, cluster, "moved", 2),
-        Producer({"bootstrap.servers": cluster.brokers}),
-    )
-    # Whichever partition is saved last has the older row of one key.
-    for n in (1, 2):
-        for key in range(2):
-            value = json.dumps({"id": key, "n": n})
-            producer.produce(topic.name, value, partition=(key + n) % 2, timestamp=n)
-        assert producer.flush(TIMEOUT_SECONDS) == 0
-    topic.consume_messages("--upsert")
-    check_promise(topic.read_numbers() == [2, 2], "a key has its older row")
+    topic = create_keyed_topic(owner, cluster, "blocked", 2)
+    # The second key is out of range for INT.
+    send_revisions(topic, [(7, 1, 1), (2**40, 0, 2), (7, 0, 3), (7, 1, 4)])
+    assert "--skip-messages 0:0" in topic.consume_messages("--upsert", expected_code=2)
+    assert topic.read_numbers() == [1]
+    topic.consume_messages("--upsert", "--skip-messages=0:0")
+    assert topic.read_numbers() == [4]

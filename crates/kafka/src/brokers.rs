@@ -85,13 +85,21 @@ impl Brokers {
         })
     }
 
-    /// The library needs a group's name to fetch messages, even from assigned partitions.
-    pub fn create_client<T: FromClientConfig>(&self, needs_group: bool) -> Result<T, ClientError> {
+    /// `properties` replace the user's. The library needs a group's name to fetch messages, even from
+    /// assigned partitions.
+    pub fn create_client<T: FromClientConfig>(
+        &self,
+        needs_group: bool,
+        properties: &[(&str, &str)],
+    ) -> Result<T, ClientError> {
         let mut config = self.config.clone();
         if !needs_group {
             config.remove("group.id");
         } else if config.get("group.id").is_none() {
             config.set("group.id", "tallyhouse");
+        }
+        for (name, value) in properties {
+            config.set(*name, *value);
         }
         config.create().map_err(|error| match error {
             // The library's message has the value, which may be a password.

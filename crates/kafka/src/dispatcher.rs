@@ -1,37 +1,30 @@
 //! Passes the messages of a checked topic to the partitions' writers, and saves their marks.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem::replace, ops::Range, sync::Arc, time::Duration};
 
 use tallyhouse_client::{ClientError, Feed, FeedRecords, SourceMark, SourceMarks};
 use tallyhouse_loader::MessageParser;
-use tokio::{sync::mpsc, time::Instant};
+use tokio::time::Instant;
 
 use crate::{
     brokers::run_blocking,
     describe::TopicDescription,
+    key_order::KeyOrder,
+    merger::Merger,
     metadata::MetadataClient,
-    reader::{PartitionMessages, TopicReader, is_offset_lost},
+    probe::monitor_partitions,
+    queue::PartitionQueue,
+    reader::{Flush, Message, TopicReader, is_offset_lost},
     start::check_topic_id,
 };
 
 /// The interval between the checks of an idle topic, and between the marks of idle partitions.
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-pub(crate) struct PartitionQueue {
-    /// The offsets that were unread at the start.
-    initial_offsets: Range<u64>,
-    /// From after the last row that was passed to the writer, to the next unread offset.
-    empty_offsets: Range<u64>,
-    /// Whether the partition has had no row since the last periodic check.
-    is_idle: bool,
-    has_reached_end: bool,
-    sender: mpsc::Sender<FeedRecords>,
-}
-
 pub(crate) enum ReadEnd {
     Finished,
-    /// The topic has gained partitions, or the table's columns have changed. The unsent messages must
-    /// be read again.
+    /// The topic has gained partitions or offsets without messages, or the table's columns have changed.
+    /// The unsent messages must be read again.
     Changed,
     /// The brokers no longer have the next offset of a partition. The checks of a start find the cause.
     LostOffset(ClientError),
@@ -42,35 +35,35 @@ pub(crate) struct Dispatcher<'a> {
     pub topic: TopicDescription,
     pub feed: &'a Feed,
     pub parser: Arc<MessageParser>,
-    pub marks: &'a mut SourceMarks,
+    pub marks: SourceMarks,
     pub queues: Vec<PartitionQueue>,
-}
-
-impl PartitionQueue {
-    pub fn new(unread_offsets: Range<u64>, sender: mpsc::Sender<FeedRecords>) -> Self {
-        Self {
-            empty_offsets: unread_offsets.start..unread_offsets.start,
-            initial_offsets: unread_offsets,
-            is_idle: true,
-            has_reached_end: false,
-            sender,
-        }
-    }
+    /// Set if rows of different partitions can replace each other.
+    pub key_order: Option<KeyOrder>,
 }
 
 impl Dispatcher<'_> {
-    pub async fn dispatch_messages(mut self) -> Result<ReadEnd, ClientError> {
+    pub async fn dispatch_messages(&mut self) -> Result<ReadEnd, ClientError> {
         self.save_marks(|_| true).await?;
-        let end = self.read_until_end().await?;
-        self.save_marks(|_| true).await?;
-        Ok(end)
+        let client = self.client;
+        let unread = Vec::from_iter(self.queues.iter().map(|x| x.initial_offsets.clone()));
+        let reader = TopicReader::connect(client, unread.iter().map(|x| x.start).enumerate(), &[]);
+        let reader = reader.await?;
+        tokio::select! {
+            biased;
+            end = self.read_until_end(&reader, &unread) => end,
+            failure = monitor_partitions(client, &reader, &unread) => failure,
+        }
     }
 
-    async fn read_until_end(&mut self) -> Result<ReadEnd, ClientError> {
+    async fn read_until_end(
+        &mut self,
+        reader: &TopicReader,
+        unread: &[Range<u64>],
+    ) -> Result<ReadEnd, ClientError> {
         let brokers = &self.client.brokers;
-        let starts = self.queues.iter().map(|queue| queue.initial_offsets.start);
-        let reader = TopicReader::connect(brokers, starts.enumerate())?;
-        let mut check_time = Instant::now();
+        let mut merger = self.key_order.is_some().then(|| Merger::new(unread));
+        let (mut check_time, mut merge_time) = (Instant::now(), Instant::now());
+        let mut next_offsets = Vec::from_iter(unread.iter().map(|x| x.start));
         loop {
             let flush = match reader.read_flush().await? {
                 Ok(flush) => flush,
@@ -80,10 +73,12 @@ impl Dispatcher<'_> {
                 Err(error) => return Err(brokers.convert_error(error)),
             };
             let is_check_due = check_time.elapsed() >= CHECK_INTERVAL;
-            let has_progress = flush.iter().any(|(partition, read)| {
-                !read.messages.is_empty()
-                    || read.next_offset > self.queues[*partition].empty_offsets.end
-            });
+            let has_messages = flush.values().any(|read| !read.messages.is_empty());
+            let mut has_progress = has_messages;
+            for (&partition, read) in &flush {
+                has_progress |= read.has_reached_end || read.next_offset > next_offsets[partition];
+                next_offsets[partition] = next_offsets[partition].max(read.next_offset);
+            }
             // The library keeps its offsets in a topic that has replaced this one, so the id is
             // compared after the messages were fetched and before they are used.
             if has_progress || is_check_due {
@@ -93,19 +88,39 @@ impl Dispatcher<'_> {
                     return Ok(ReadEnd::Changed);
                 }
             }
-            if flush.values().any(|read| !read.messages.is_empty())
+            if has_messages
                 && self.feed.read_current_definition().await?.schema
                     != self.feed.table().definition.schema
             {
                 return Ok(ReadEnd::Changed);
             }
-            for (partition, read) in flush {
-                self.send_rows(partition, read).await?;
+            if let Some(merger) = &mut merger {
+                let end_offsets = match has_messages {
+                    true => self.client.fetch_end_offsets(unread.len()).await?,
+                    false => Vec::new(),
+                };
+                merger.add_flush(flush, end_offsets);
+                let (flush, order) = merger.take_messages();
+                for (partition, is_paused) in merger.update_pauses() {
+                    reader.set_paused(partition, is_paused)?;
+                }
+                self.send_flush(flush, &order).await?;
+                if !order.is_empty() || !merger.waits_for_empty_offsets() {
+                    merge_time = Instant::now();
+                } else if merge_time.elapsed() >= CHECK_INTERVAL {
+                    // The library does not tell at which offset a fetch has reached the end.
+                    return Ok(ReadEnd::Changed);
+                }
+            } else {
+                for read in flush {
+                    self.send_flush(Flush::from([read]), &[]).await?;
+                }
             }
             if brokers.options.stops_at_end && self.queues.iter().all(|x| x.has_reached_end) {
                 return Ok(ReadEnd::Finished);
             }
             if is_check_due {
+                self.marks.check_for_upgrade(CHECK_INTERVAL).await;
                 // The position of the next row covers the empty offsets of a busy partition.
                 self.save_marks(|queue| queue.is_idle).await?;
                 self.queues.iter_mut().for_each(|x| x.is_idle = true);
@@ -114,45 +129,103 @@ impl Dispatcher<'_> {
         }
     }
 
-    /// Fails at an invalid message, after sending the rows before it.
-    async fn send_rows(
-        &mut self,
+    /// Returns the rows of `messages` before the first invalid one, and that one's offset and error.
+    async fn parse_messages(
+        &self,
         partition: usize,
-        read: PartitionMessages,
+        messages: Vec<Message>,
+    ) -> Result<(FeedRecords, Option<(u64, ClientError)>), ClientError> {
+        let options = &self.client.brokers.options;
+        let messages = Vec::from_iter(messages.into_iter().filter_map(
+            |Message { offset, value, .. }| {
+                Some((
+                    offset,
+                    value.filter(|_| !options.is_skipped(partition, offset))?,
+                ))
+            },
+        ));
+        if messages.is_empty() {
+            return Ok(Default::default());
+        }
+        let parser = self.parser.clone();
+        let (records, failure) = run_blocking(move || parser.parse_messages(&messages, 0)).await?;
+        let failure = failure.map(|(offset, error)| {
+            let message = format!(
+                "partition {partition}, offset {offset}: {error}; to leave this message out, use --skip-messages {partition}:{offset}"
+            );
+            (offset, ClientError::invalid(message))
+        });
+        Ok((records, failure))
+    }
+
+    /// Fails at an invalid message, after sending the rows before it. `order` has the partition and
+    /// offset of each message, unless `flush` has only one partition.
+    async fn send_flush(
+        &mut self,
+        flush: Flush,
+        mut order: &[(usize, u64)],
     ) -> Result<(), ClientError> {
-        let (queue, options) = (&mut self.queues[partition], &self.client.brokers.options);
-        let is_skipped = |offset| {
-            options
-                .skipped_messages
-                .contains(&(partition as i32, offset))
-        };
-        let messages =
-            Vec::from_iter((read.messages.into_iter()).filter_map(|(offset, value)| {
-                Some((offset, value.filter(|_| !is_skipped(offset))?))
-            }));
-        if !messages.is_empty() {
-            let parser = self.parser.clone();
-            let (records, failure) =
-                run_blocking(move || parser.parse_messages(&messages, 0)).await?;
-            if let Some(offset) = records.offsets.last() {
-                (queue.empty_offsets, queue.is_idle) = (offset + 1..offset + 1, false);
-                // A writer that has ended reports its own error.
-                _ = queue.sender.send(records).await;
-            }
-            if let Some((offset, error)) = failure {
-                return Err(ClientError::invalid(format!(
-                    "partition {partition}, offset {offset}: {error}; to leave this message out, use --skip-messages {partition}:{offset}"
-                )));
+        let (mut records, mut ends, mut failure) = (BTreeMap::new(), BTreeMap::new(), None);
+        for (partition, read) in flush {
+            let Some(read) = self.queues[partition].release_messages(read) else {
+                continue;
+            };
+            let (parsed, invalid) = self.parse_messages(partition, read.messages).await?;
+            records.insert(partition, parsed);
+            ends.insert(partition, (read.next_offset, read.has_reached_end));
+            if let Some((offset, error)) = invalid {
+                if self.queues[partition].precedes_saved_row(offset) {
+                    return Err(error);
+                }
+                let index = order.iter().position(|x| *x == (partition, offset));
+                if index.is_some() || failure.is_none() {
+                    order = &order[..index.unwrap_or(0)];
+                    failure = Some((partition, offset, error));
+                }
             }
         }
-        queue.empty_offsets.end = queue.empty_offsets.end.max(read.next_offset);
-        queue.has_reached_end |=
-            read.has_reached_end || queue.empty_offsets.end >= queue.initial_offsets.end;
-        Ok(())
+        let barriers = (self.key_order.as_mut()).map(|x| x.find_barriers(order, &records));
+        let mut start = 0;
+        for end in barriers.into_iter().flatten() {
+            self.send_rows(&order[replace(&mut start, end)..end], &mut records)
+                .await;
+            for queue in &mut self.queues {
+                queue.wait_until_saved().await?;
+            }
+        }
+        self.send_rows(&order[start..], &mut records).await;
+        if let Some((partition, offset, _)) = failure {
+            ends = BTreeMap::from([(partition, (offset, false))]);
+        }
+        for (partition, (next_offset, has_reached_end)) in ends {
+            let queue = &mut self.queues[partition];
+            (queue.send_records(records.remove(&partition).unwrap_or_default())).await;
+            queue.skip_offsets(next_offset);
+            queue.has_reached_end |= has_reached_end;
+        }
+        failure.map_or(Ok(()), |(.., error)| Err(error))
+    }
+
+    /// Removes the rows of the messages in `order` from the start of `records`, and sends them.
+    async fn send_rows(
+        &mut self,
+        order: &[(usize, u64)],
+        records: &mut BTreeMap<usize, FeedRecords>,
+    ) {
+        let mut last_offsets = BTreeMap::new();
+        last_offsets.extend(order.iter().copied());
+        for (&partition, records) in records {
+            let last_offset = last_offsets.get(&partition);
+            let row_count = records.offsets.partition_point(|x| Some(x) <= last_offset);
+            if row_count > 0 {
+                let later_records = records.split_off(row_count);
+                (self.queues[partition].send_records(replace(records, later_records))).await;
+            }
+        }
     }
 
     /// Saves the marks that have changed, among those of the partitions that `is_selected` accepts.
-    async fn save_marks(
+    pub async fn save_marks(
         &mut self,
         is_selected: impl Fn(&PartitionQueue) -> bool,
     ) -> Result<(), ClientError> {

@@ -4,14 +4,17 @@
 mod brokers;
 mod describe;
 mod dispatcher;
+mod key_order;
+mod merger;
 mod metadata;
+mod probe;
+mod queue;
 mod reader;
 mod start;
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{
-    FutureExt,
     future::{try_join, try_join_all},
     stream,
 };
@@ -21,12 +24,13 @@ use tokio::sync::mpsc;
 
 use crate::{
     brokers::Brokers,
-    dispatcher::{Dispatcher, PartitionQueue, ReadEnd},
+    dispatcher::{Dispatcher, ReadEnd},
+    key_order::KeyOrder,
     metadata::MetadataClient,
+    queue::PartitionQueue,
     start::find_unread_offsets,
 };
 
-const MAX_QUEUED_FLUSHES: usize = 2;
 /// So many starts in a row may lose an offset without saving a row.
 const MAX_LOST_OFFSETS: usize = 10;
 
@@ -46,6 +50,12 @@ pub struct TopicOptions {
     pub skipped_messages: BTreeSet<(i32, u64)>,
 }
 
+impl TopicOptions {
+    fn is_skipped(&self, partition: usize, offset: u64) -> bool {
+        self.skipped_messages.contains(&(partition as i32, offset))
+    }
+}
+
 fn report_interrupt() -> ClientError {
     ClientError::unavailable("the feed was interrupted")
 }
@@ -57,50 +67,51 @@ pub async fn consume_topic(
     read_options: &ReadOptions,
 ) -> Result<LoadReport, ClientError> {
     let client = MetadataClient::connect(Brokers::new(options.clone(), loader.timeout)?)?;
-    let (mut total, mut previous_marks, mut lost_count) = (LoadReport::default(), None, 0);
+    let (mut total, mut is_known, mut lost_count) = (LoadReport::default(), false, 0);
     loop {
         let open = async {
             let feed = loader.open_feed(&options.feed).await?;
-            let topic = client.describe_topic(previous_marks.is_some()).await?;
+            let topic = client.describe_topic(is_known).await?;
             let names = Vec::from_iter(
                 (0..topic.partition_count)
                     .map(|partition| format!("{}/{partition}", options.topic)),
             );
-            let mut writers =
-                try_join_all(names.iter().map(|name| open_writer(&feed, name))).await?;
-            let marks = SourceMarks::open(&feed, &names, previous_marks.take()).await?;
+            let writers = try_join_all(names.iter().map(|name| open_writer(&feed, name))).await?;
+            let marks = SourceMarks::open(&feed, &names).await?;
             let parser = MessageParser::new(&feed.table().definition, read_options)?;
             let unread = find_unread_offsets(&client, topic, &writers, &marks, &parser).await?;
-            for (writer, offsets) in writers.iter_mut().zip(&unread) {
-                writer.skip_deleted_records(offsets.start)?;
-            }
             Ok::<_, ClientError>((feed, topic, writers, marks, parser, unread))
         };
         let opened = loader.interrupt.run_until_cancelled(open).await;
-        let (feed, topic, writers, mut marks, parser, unread) =
+        let (feed, topic, writers, marks, parser, unread) =
             opened.ok_or_else(report_interrupt)??;
         let (queues, saves): (Vec<_>, Vec<_>) = (writers.into_iter().zip(unread).enumerate())
             .map(|(partition, (writer, offsets))| {
-                let (sender, receiver) = mpsc::channel(MAX_QUEUED_FLUSHES);
-                (
-                    PartitionQueue::new(offsets, sender),
-                    save_partition(loader, partition, writer, receiver),
-                )
+                let (queue, receiver) = PartitionQueue::new(offsets, &writer);
+                (queue, save_partition(loader, partition, writer, receiver))
             })
             .unzip();
-        let dispatcher = Dispatcher {
+        let mut dispatcher = Dispatcher {
             client: &client,
             topic,
             feed: &feed,
             parser: Arc::new(parser),
-            marks: &mut marks,
+            marks,
+            key_order: (loader.is_upsert && queues.len() > 1)
+                .then(|| KeyOrder::new(&feed.table().definition.schema)),
             queues,
         };
         // When the dispatcher ends, also with an error, the writers save the rows that they have.
-        let dispatch = loader
-            .interrupt
-            .run_until_cancelled(dispatcher.dispatch_messages());
-        let (reports, end) = try_join(try_join_all(saves), dispatch.map(Ok)).await?;
+        let dispatch = async {
+            let dispatch = dispatcher.dispatch_messages();
+            let end = loader.interrupt.run_until_cancelled(dispatch).await;
+            (dispatcher.queues.iter_mut()).for_each(PartitionQueue::close_input);
+            Ok(end)
+        };
+        let outcome = try_join(try_join_all(saves), dispatch).await;
+        // Marks are true however the run has ended, but its own error comes first.
+        let marks_outcome = dispatcher.save_marks(|_| true).await;
+        let (reports, end) = outcome?;
         if reports.iter().any(|report| report.row_count > 0) {
             lost_count = 0;
         }
@@ -115,22 +126,21 @@ pub async fn consume_topic(
         }
         // At an interrupt, the writers omit the rows in their queues.
         let end = end.filter(|_| !loader.interrupt.is_cancelled());
-        match end.ok_or_else(report_interrupt)?? {
+        let end = end.ok_or_else(report_interrupt)??;
+        marks_outcome?;
+        match end {
             ReadEnd::Finished => return Ok(total),
             ReadEnd::Changed => {}
             ReadEnd::LostOffset(error) if lost_count == MAX_LOST_OFFSETS => return Err(error),
             ReadEnd::LostOffset(_) => lost_count += 1,
         }
-        previous_marks = Some(marks);
+        is_known = true;
     }
 }
 
 async fn open_writer(feed: &Feed, partition: &str) -> Result<FeedWriter, ClientError> {
     let mut writer = feed.open_writer(Some(partition)).await?;
-    writer.seek_to_offset(writer.get_position())?;
-    // Another process may have read later messages. The start checks the partition's length.
-    writer.allows_short_input = true;
-    Ok(writer)
+    writer.allow_deletions().map(|()| writer)
 }
 
 async fn save_partition(

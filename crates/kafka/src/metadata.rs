@@ -7,6 +7,7 @@ use std::{
 };
 
 use rdkafka::{
+    Offset, TopicPartitionList,
     admin::{AdminClient, AdminOptions, ResourceSpecifier},
     client::DefaultClientContext,
     consumer::{BaseConsumer, Consumer},
@@ -30,7 +31,7 @@ pub(crate) struct MetadataClient {
 impl MetadataClient {
     pub fn connect(brokers: Brokers) -> Result<Arc<Self>, ClientError> {
         Ok(Arc::new(Self {
-            consumer: brokers.create_client(false)?,
+            consumer: brokers.create_client(false, &[])?,
             broker_ids: Mutex::default(),
             brokers,
         }))
@@ -64,6 +65,51 @@ impl MetadataClient {
         Ok(description)
     }
 
+    /// Returns the `bootstrap.servers` of a further client. Those of the options may have failed since.
+    pub async fn list_addresses(self: &Arc<Self>) -> Result<String, ClientError> {
+        let client = self.clone();
+        let request = move |timeout| {
+            let options = &client.brokers.options;
+            let metadata = (client.consumer).fetch_metadata(Some(&options.topic), timeout)?;
+            let addresses = metadata
+                .brokers()
+                .iter()
+                .map(|x| match x.host().contains(':') {
+                    true => format!(",[{}]:{}", x.host(), x.port()),
+                    false => format!(",{}:{}", x.host(), x.port()),
+                });
+            Ok(options.brokers.clone() + &String::from_iter(addresses))
+        };
+        self.brokers.retry_request(|_| false, request).await
+    }
+
+    /// Returns the end of [`Self::fetch_offsets`] for each partition, with one request to each broker.
+    pub async fn fetch_end_offsets(
+        self: &Arc<Self>,
+        partition_count: usize,
+    ) -> Result<Vec<u64>, ClientError> {
+        let client = self.clone();
+        let request = move |timeout| {
+            let mut partitions = TopicPartitionList::new();
+            let topic = &client.brokers.options.topic;
+            partitions.add_partition_range(topic, 0, partition_count as i32 - 1);
+            partitions.set_all_offsets(Offset::End)?;
+            let partitions = client.consumer.offsets_for_times(partitions, timeout)?;
+            let mut end_offsets = vec![0; partition_count];
+            for element in partitions.elements() {
+                element.error()?;
+                let Offset::Offset(offset) = element.offset() else {
+                    return Err(KafkaError::MetadataFetch(
+                        RDKafkaErrorCode::OffsetNotAvailable,
+                    ));
+                };
+                end_offsets[element.partition() as usize] = offset as u64;
+            }
+            Ok(end_offsets)
+        };
+        self.brokers.retry_request(|_| false, request).await
+    }
+
     /// Returns the offsets that the brokers keep, up to the first open transaction.
     pub async fn fetch_offsets(
         self: &Arc<Self>,
@@ -79,10 +125,15 @@ impl MetadataClient {
     }
 
     /// Returns false also if the brokers do not reveal the topic's `cleanup.policy`.
-    pub async fn is_compacted(&self) -> Result<bool, ClientError> {
-        let admin: AdminClient<DefaultClientContext> = self.brokers.create_client(false)?;
+    pub async fn is_compacted(self: &Arc<Self>) -> Result<bool, ClientError> {
+        let addresses = self.list_addresses().await?;
+        let admin: AdminClient<DefaultClientContext> =
+            (self.brokers).create_client(false, &[("bootstrap.servers", &addresses)])?;
         let topic = ResourceSpecifier::Topic(&self.brokers.options.topic);
-        let options = AdminOptions::new().request_timeout(Some(self.brokers.timeout));
+        // By default the request waits for a controller, which it does not need.
+        let broker_id = (self.broker_ids.lock().expect("no request panics").last()).copied();
+        let options = AdminOptions::new().broker_id(broker_id);
+        let options = options.request_timeout(Some(self.brokers.timeout));
         let resources = admin.describe_configs([&topic], &options).await;
         Ok(resources.iter().flatten().flatten().any(|resource| {
             let policy = resource

@@ -7,31 +7,39 @@ use std::{
 };
 
 use rdkafka::{
-    Message, Offset, TopicPartitionList,
+    Message as _, Offset, TopicPartitionList,
     consumer::{BaseConsumer, Consumer},
     error::{KafkaError, KafkaResult, RDKafkaErrorCode},
 };
 use tallyhouse_client::ClientError;
 
-use crate::brokers::{Brokers, run_blocking};
+use crate::{brokers::run_blocking, metadata::MetadataClient};
 
 /// The longest that a message waits for others before it is sent.
-const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// The limits on the messages of one flush, over all partitions.
 const MAX_FLUSH_MESSAGES: usize = 1 << 15;
 const MAX_FLUSH_BYTES: usize = 16 << 20;
 
 pub(crate) struct TopicReader {
+    client: Arc<MetadataClient>,
     consumer: Arc<BaseConsumer>,
+}
+
+pub(crate) struct Message {
+    pub offset: u64,
+    pub timestamp_ms: Option<i64>,
+    /// A tombstone has none.
+    pub value: Option<Vec<u8>>,
 }
 
 /// What one flush has of a partition.
 #[derive(Default)]
 pub(crate) struct PartitionMessages {
-    /// The offset and value of each. A tombstone has no value.
-    pub messages: Vec<(u64, Option<Vec<u8>>)>,
+    pub messages: Vec<Message>,
     /// All earlier offsets have been read, including the markers of transactions.
     pub next_offset: u64,
+    /// Whether a fetch has reached the end of the partition.
     pub has_reached_end: bool,
 }
 
@@ -49,11 +57,14 @@ pub(crate) fn is_offset_lost(error: &KafkaError) -> bool {
 
 impl TopicReader {
     /// Starts to fetch each partition of `starts` from its offset.
-    pub fn connect(
-        brokers: &Brokers,
+    pub async fn connect(
+        client: &Arc<MetadataClient>,
         starts: impl IntoIterator<Item = (usize, u64)>,
+        properties: &[(&str, &str)],
     ) -> Result<Self, ClientError> {
-        let consumer: BaseConsumer = brokers.create_client(true)?;
+        let (brokers, addresses) = (&client.brokers, client.list_addresses().await?);
+        let properties = [properties, &[("bootstrap.servers", &addresses)]].concat();
+        let consumer: BaseConsumer = brokers.create_client(true, &properties)?;
         let assign_partitions = || {
             let mut assignment = TopicPartitionList::new();
             for (partition, offset) in starts {
@@ -68,6 +79,7 @@ impl TopicReader {
         };
         assign_partitions().map_err(|error| brokers.convert_error(error))?;
         Ok(Self {
+            client: client.clone(),
             consumer: consumer.into(),
         })
     }
@@ -77,11 +89,29 @@ impl TopicReader {
         run_blocking(move || poll_messages(&consumer)).await
     }
 
-    pub fn pause_partition(&self, topic: &str, partition: usize) -> KafkaResult<()> {
-        let mut partitions = TopicPartitionList::new();
-        partitions.add_partition(topic, partition as i32);
-        self.consumer.pause(&partitions)
+    pub fn set_paused(&self, partition: usize, is_paused: bool) -> Result<(), ClientError> {
+        let (brokers, mut partitions) = (&self.client.brokers, TopicPartitionList::new());
+        partitions.add_partition(&brokers.options.topic, partition as i32);
+        let result = match is_paused {
+            true => self.consumer.pause(&partitions),
+            false => self.consumer.resume(&partitions),
+        };
+        result.map_err(|error| brokers.convert_error(error))
     }
+
+    /// Returns the next offset of each partition that has passed one.
+    pub fn list_positions(&self) -> Result<BTreeMap<usize, u64>, ClientError> {
+        list_positions(&self.consumer).map_err(|error| self.client.brokers.convert_error(error))
+    }
+}
+
+fn list_positions(consumer: &BaseConsumer) -> KafkaResult<BTreeMap<usize, u64>> {
+    let positions = consumer.position()?;
+    let offsets = (positions.elements().into_iter()).filter_map(|x| match x.offset() {
+        Offset::Offset(offset) => Some((x.partition() as usize, offset as u64)),
+        _ => None,
+    });
+    Ok(offsets.collect())
 }
 
 fn poll_messages(consumer: &BaseConsumer) -> KafkaResult<Flush> {
@@ -99,13 +129,16 @@ fn poll_messages(consumer: &BaseConsumer) -> KafkaResult<Flush> {
             Some(Ok(message)) => {
                 byte_count += message.payload_len();
                 let partition = flush.entry(message.partition() as usize).or_default();
-                let value = message.payload().map(<[u8]>::to_vec);
-                partition.messages.push((message.offset() as u64, value));
+                partition.messages.push(Message {
+                    offset: message.offset() as u64,
+                    timestamp_ms: message.timestamp().to_millis(),
+                    value: message.payload().map(<[u8]>::to_vec),
+                });
             }
             Some(Err(KafkaError::PartitionEOF(partition))) => {
                 flush.entry(partition as usize).or_default().has_reached_end = true
             }
-            // The library reconnects. If that takes too long, the check of the topic fails.
+            // The library reconnects. If that takes too long, a probe fails.
             Some(Err(KafkaError::MessageConsumption(
                 AllBrokersDown | BrokerTransportFailure | OperationTimedOut | Resolve,
             ))) => {}
@@ -114,11 +147,8 @@ fn poll_messages(consumer: &BaseConsumer) -> KafkaResult<Flush> {
             Some(Err(error)) => return Err(error),
         }
     }
-    for position in consumer.position()?.elements() {
-        if let Offset::Offset(offset) = position.offset() {
-            let partition = flush.entry(position.partition() as usize).or_default();
-            partition.next_offset = offset as u64;
-        }
+    for (partition, offset) in list_positions(consumer)? {
+        flush.entry(partition).or_default().next_offset = offset;
     }
     Ok(flush)
 }

@@ -47,7 +47,7 @@ pub struct Arguments {
     /// Continue although the brokers have deleted messages that were not read
     #[arg(long)]
     allow_deleted_messages: bool,
-    /// Fail if no broker answers, or the network saves nothing, for this long
+    /// Fail if a partition is unreachable, or the network saves nothing, for this long
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_timeout)]
     timeout: Duration,
     #[command(flatten)]

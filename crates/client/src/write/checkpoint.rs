@@ -99,17 +99,29 @@ impl Checkpoint {
 impl Routing {
     /// Counts a row of `day`, and returns the index of its lane.
     pub fn route_row(&mut self, day: Option<i32>) -> usize {
-        let is_late = day.is_some_and(|day| {
+        if let Some(day) = day {
             let current_day = self.current_day.get_or_insert(day);
             let is_ahead = day > current_day.saturating_add(1);
             self.ahead_count = (self.ahead_count + 1) * u8::from(is_ahead) % MIN_AHEAD_ROWS;
             if self.ahead_count == 0 {
                 *current_day = day.max(*current_day);
             }
-            day.abs_diff(*current_day) > 1
-        });
+        }
+        self.count_row(day)
+    }
+
+    /// As [`Self::route_row`], for a row that is known to leave the current day as it is.
+    pub fn count_row(&mut self, day: Option<i32>) -> usize {
+        let is_late =
+            (day.zip(self.current_day)).is_some_and(|(day, current)| day.abs_diff(current) > 1);
         self.row_counts[usize::from(is_late)] += 1;
         usize::from(is_late)
+    }
+
+    /// Returns whether the lane of each row from `self` to `end` can be found without the other rows.
+    pub fn has_independent_rows(&self, end: &Self) -> bool {
+        self.current_day == end.current_day
+            || (0..2).any(|lane| self.row_counts[lane] == end.row_counts[lane])
     }
 }
 

@@ -18,7 +18,10 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::{Digest, FormatRules};
 use tallyhouse_schema::{BatchError, Value};
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::Instant,
+};
 
 use super::{
     LoadReport,
@@ -61,6 +64,9 @@ pub struct FeedWriter {
     cursor: FeedCursor,
     /// All rows before it are saved.
     confirmed: Checkpoint,
+    confirmed_offset: watch::Sender<u64>,
+    /// See [`Self::allow_deletions`].
+    allows_deletions: bool,
     /// Replaces `confirmed` as the base of positions.
     pinned_base: Option<Checkpoint>,
     /// The records after `confirmed`. The first ones have been sent, and each has one of `outcomes`.
@@ -141,6 +147,8 @@ impl Feed {
             senders: Vec::new(),
             cursor: FeedCursor::default(),
             confirmed: Checkpoint::default(),
+            confirmed_offset: watch::Sender::default(),
+            allows_deletions: false,
             pinned_base: None,
             unconfirmed: VecDeque::new(),
             outcomes: FuturesOrdered::new(),
@@ -160,10 +168,12 @@ impl FeedWriter {
         self.cursor.get_resume_offset()
     }
 
-    /// Returns whether `records` is only the saved record directly before [`Self::get_position`].
+    /// Returns whether `records` is only the saved record directly before [`Self::get_end_offset`].
     pub fn has_last_record(&self, records: &FeedRecords) -> bool {
         match (&records.offsets[..], &records.text_hashes[..]) {
-            (&[offset], &[text_hash]) => self.cursor.has_last_record(offset, text_hash),
+            (&[offset], &[text_hash]) => {
+                (self.cursor.get_last_checkpoint()).has_last_record(offset, text_hash)
+            }
             _ => false,
         }
     }
@@ -180,12 +190,19 @@ impl FeedWriter {
         self.cursor.get_last_checkpoint().offset
     }
 
-    /// Declares that the source has deleted its records before `first_offset`. If that is at least
-    /// [`Self::get_end_offset`], the writer no longer expects a replay of those after its position.
-    pub fn skip_deleted_records(&mut self, first_offset: u64) -> Result<(), ClientError> {
-        let start = self.cursor.skip_deleted_records(first_offset)?;
-        self.confirmed = start.unwrap_or(self.confirmed);
-        Ok(())
+    /// Declares a source that can delete records, and an input that starts at [`Self::get_position`].
+    /// Its first item must have every record that remains before [`Self::get_end_offset`].
+    ///
+    /// A row is then sent only if the lanes of all unconfirmed rows can be found without the others.
+    pub fn allow_deletions(&mut self) -> Result<(), ClientError> {
+        // Another process may have read later records.
+        (self.allows_deletions, self.allows_short_input) = (true, true);
+        self.seek_to_offset(self.get_position())
+    }
+
+    /// Returns the offset before which [`Self::save_records`] has found all rows of its input saved.
+    pub fn watch_confirmed_offset(&self) -> watch::Receiver<u64> {
+        self.confirmed_offset.subscribe()
     }
 
     /// Declares an input whose fields may have been in other columns when they were saved. Equal texts
@@ -210,8 +227,10 @@ impl FeedWriter {
         let (mut input, mut end, mut record_count) = (pin!(input), None, 0);
         // A keyed feed has one unsaved write. The records that arrive meanwhile form the next one.
         let (mut waiting, mut waiting_count) = (Vec::new(), 0);
+        let mut expects_remaining_records = self.allows_deletions && !self.cursor.is_verified();
         while end.is_none() || !self.outcomes.is_empty() {
-            let has_capacity = self.outcomes.len() < MAX_PENDING_WRITES
+            let has_capacity = (self.outcomes.is_empty()
+                || self.unconfirmed.len() < MAX_PENDING_WRITES)
                 && waiting_count < MAX_WAITING_BATCHES * self.feed.encoder.max_batch_rows;
             tokio::select! {
                 biased;
@@ -225,6 +244,11 @@ impl FeedWriter {
                             records.check_shape(self.feed.encoder.schema().columns().len())?;
                             end = self.remove_invalid_records(&mut records).err().map(Err);
                             record_count += records.offsets.len() as u64;
+                            if std::mem::take(&mut expects_remaining_records) {
+                                // The records after an invalid one must not count as deleted.
+                                end.take().transpose()?;
+                                records = self.add_remaining_records(records).await?;
+                            }
                             waiting_count += records.offsets.len();
                             waiting.push(records);
                         }
@@ -237,6 +261,7 @@ impl FeedWriter {
                 let records = FeedRecords::concatenate(waiting.drain(..));
                 self.add_records(records).await?;
             }
+            self.confirmed_offset.send_replace(self.confirmed.offset);
         }
         end.unwrap_or(Ok(()))?;
         if !self.allows_short_input {
@@ -295,16 +320,50 @@ impl FeedWriter {
         self.cursor.restart_at(self.confirmed, positions)
     }
 
+    /// Adds those of `records` that are before the end offset, and returns the others.
+    async fn add_remaining_records(
+        &mut self,
+        mut records: FeedRecords,
+    ) -> Result<FeedRecords, ClientError> {
+        let index = (records.offsets).partition_point(|offset| *offset < self.get_end_offset());
+        let later_records = records.split_off(index);
+        let planned = (self.cursor).plan_remaining_records(records, self.feed.encoder.schema())?;
+        self.enqueue_records(planned);
+        self.send_records().await.map(|()| later_records)
+    }
+
     async fn add_records(&mut self, records: FeedRecords) -> Result<(), ClientError> {
-        let planned = self
-            .cursor
-            .plan_records(records, self.feed.encoder.schema())?;
+        let parts = match self.allows_deletions {
+            true => (self.cursor).split_records(records, self.feed.encoder.schema()),
+            false => vec![records],
+        };
+        for records in parts {
+            let planned = (self.cursor).plan_records(records, self.feed.encoder.schema())?;
+            self.enqueue_records(planned);
+        }
+        self.send_records().await
+    }
+
+    fn enqueue_records(&mut self, planned: PlannedRecords) {
         if self.unconfirmed.is_empty() && planned.lanes.iter().all(Vec::is_empty) {
             self.confirmed = planned.end;
-            return Ok(());
+        } else {
+            self.unconfirmed.push_back(planned);
         }
-        self.unconfirmed.push_back(planned);
-        while self.cursor.is_verified() && self.outcomes.len() < self.unconfirmed.len() {
+    }
+
+    fn can_send_records(&self) -> bool {
+        let Some(next) = self.unconfirmed.get(self.outcomes.len()) else {
+            return false;
+        };
+        let must_wait = self.allows_deletions
+            && !self.outcomes.is_empty()
+            && !(self.confirmed.routing).has_independent_rows(&next.end.routing);
+        self.cursor.is_verified() && !must_wait
+    }
+
+    async fn send_records(&mut self) -> Result<(), ClientError> {
+        while self.can_send_records() {
             if let Some(keyed) = self.feed.keyed.clone() {
                 let write = self.build_keyed_write();
                 let rows = &self.unconfirmed[self.outcomes.len()].lanes[0];
@@ -420,7 +479,7 @@ impl FeedWriter {
             return Ok(());
         };
         let offset = records.offsets[indexes[row]];
-        records.truncate(indexes[row]);
+        records.split_off(indexes[row]);
         Err(ClientError::invalid(format!(
             "{}: {cause}; correct or skip it",
             describe_offset(offset)
@@ -445,7 +504,7 @@ impl FeedWriter {
                 .pop_front()
                 .expect("each outcome has records")
                 .end;
-            return Ok(());
+            return self.send_records().await;
         };
         let height = failure.conflict_height.ok_or(failure.cause)?;
         // The rows of later failures are sent again too, whatever their cause.

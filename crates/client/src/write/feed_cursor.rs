@@ -55,6 +55,19 @@ fn report_difference(offset: u64) -> ClientError {
     ))
 }
 
+/// Returns the day that selects the lane of each row, by its index.
+fn build_day_reader(rows: &RowBatch, schema: &TableSchema) -> impl Fn(usize) -> Option<i32> {
+    // One lane orders all rows of a table with a primary key.
+    let time_column = (schema.find_time_column()).filter(|_| !schema.has_primary_key());
+    move |index| {
+        let (column, definition) = time_column?;
+        match rows.columns[usize::from(column)][index] {
+            Value::Integer(ticks) => definition.data_type.convert_to_day(ticks),
+            _ => None,
+        }
+    }
+}
+
 impl FeedRecords {
     pub(super) fn concatenate(parts: impl Iterator<Item = Self>) -> Self {
         let append_part = |mut all: Self, part: Self| {
@@ -78,13 +91,20 @@ impl FeedRecords {
         }
     }
 
-    pub(super) fn truncate(&mut self, record_count: usize) {
-        self.rows
-            .columns
-            .iter_mut()
-            .for_each(|values| values.truncate(record_count));
-        self.offsets.truncate(record_count);
-        self.text_hashes.truncate(record_count);
+    /// Removes the records from `index` on, and returns them.
+    pub fn split_off(&mut self, index: usize) -> Self {
+        let columns = self.rows.columns.iter_mut().map(|x| x.split_off(index));
+        let skipped_index = (self.skipped_offsets)
+            .partition_point(|offset| self.offsets.get(index).is_none_or(|x| offset < x));
+        Self {
+            rows: RowBatch {
+                columns: columns.collect(),
+            },
+            offsets: self.offsets.split_off(index),
+            text_hashes: (self.text_hashes).split_off(index.min(self.text_hashes.len())),
+            skipped_offsets: self.skipped_offsets.split_off(skipped_index),
+            context_hash: self.context_hash,
+        }
     }
 
     pub(super) fn check_shape(&self, column_count: usize) -> Result<(), ClientError> {
@@ -101,10 +121,6 @@ impl FeedRecords {
 impl FeedCursor {
     pub fn get_resume_offset(&self) -> u64 {
         self.resume.offset
-    }
-
-    pub fn has_last_record(&self, offset: u64, text_hash: u64) -> bool {
-        self.resume.has_last_record(offset, text_hash)
     }
 
     /// Returns whether the source has matched all saved positions. No row is sent before that.
@@ -132,7 +148,9 @@ impl FeedCursor {
         for checkpoint in positions.iter().flat_map(|x| [x.base, x.end]) {
             let is_complete = (0..2)
                 .all(|lane| checkpoint.routing.row_counts[lane] <= self.count_saved_rows(lane));
-            if is_complete && checkpoint.offset > self.resume.offset {
+            // Of two at one offset, the one with fewer rows has given up deleted records.
+            let get_rank = |x: &Checkpoint| (x.offset, Reverse(x.routing.row_counts));
+            if is_complete && get_rank(&checkpoint) > get_rank(&self.resume) {
                 self.resume = checkpoint;
             }
         }
@@ -152,14 +170,16 @@ impl FeedCursor {
 
     pub fn seek_to_offset(&mut self, offset: u64) -> Result<Checkpoint, ClientError> {
         let saved = self.positions.iter().flat_map(|x| [x.base, x.end]);
-        let start = (saved.chain([Checkpoint::default()]))
-            .find(|x| x.offset == offset && offset <= self.resume.offset)
-            .ok_or_else(|| {
-                ClientError::invalid(format!(
-                    "the input starts at offset {offset}, expected 0 or the feed's position {}",
-                    self.resume.offset
-                ))
-            })?;
+        let start = ([self.resume, Checkpoint::default()]
+            .into_iter()
+            .chain(saved))
+        .find(|x| x.offset == offset && offset <= self.resume.offset)
+        .ok_or_else(|| {
+            ClientError::invalid(format!(
+                "the input starts at offset {offset}, expected 0 or the feed's position {}",
+                self.resume.offset
+            ))
+        })?;
         self.restart_at(start, self.positions).map(|()| start)
     }
 
@@ -168,20 +188,73 @@ impl FeedCursor {
         std::cmp::max_by_key(self.positions[0].end, self.positions[1].end, |x| x.offset)
     }
 
-    /// Gives up the rows that a lagging lane lacks, if all of them are before `first_offset`.
-    /// Returns the new start in that case.
-    pub fn skip_deleted_records(
+    /// Plans `records`, which are all that the source still has from the resume offset to the last
+    /// checkpoint. The digests of that range cannot be compared if some have been deleted.
+    pub fn plan_remaining_records(
         &mut self,
-        first_offset: u64,
-    ) -> Result<Option<Checkpoint>, ClientError> {
-        let mut start = self.get_last_checkpoint();
-        if start.offset <= self.resume.offset || start.offset > first_offset {
-            return Ok(None);
+        records: FeedRecords,
+        schema: &TableSchema,
+    ) -> Result<PlannedRecords, ClientError> {
+        let (start, mut end) = (self.resume, self.get_last_checkpoint());
+        let count_rows = |x: &Checkpoint| x.routing.row_counts.iter().sum::<u64>();
+        if count_rows(&start) + records.offsets.len() as u64 >= count_rows(&end) {
+            return self.plan_records(records, schema);
         }
-        // With these counts, later processes find all rows before it saved.
-        start.routing.row_counts = [0, 1].map(|lane| self.count_saved_rows(lane));
-        self.resume = start;
-        self.restart_at(start, self.positions).map(|()| Some(start))
+        let lane = usize::from(self.positions[1].end.offset < end.offset);
+        if !records.offsets.is_empty() && !start.routing.has_independent_rows(&end.routing) {
+            return Err(ClientError::invalid(format!(
+                "an earlier release was interrupted while it saved the offsets {} to {}, and some of those have been deleted, so the saved ones cannot be identified; the feed continues once all are deleted or skipped",
+                start.offset,
+                end.offset - 1
+            )));
+        }
+        let (mut lanes, mut current) = ([Vec::new(), Vec::new()], start);
+        let read_day = build_day_reader(&records.rows, schema);
+        for (index, offset) in records.offsets.iter().enumerate() {
+            current.offset = offset + 1;
+            if current.routing.count_row(read_day(index)) == lane {
+                let end = current;
+                lanes[lane].push(UnsavedRow { index, end });
+            }
+        }
+        drop(read_day);
+        // With these counts, later processes find that the lagging lane lacks no row before `end`.
+        match lanes[lane].last_mut() {
+            Some(row) => row.end.routing.row_counts[lane] = end.routing.row_counts[lane],
+            None => end.routing.row_counts[lane] = self.count_saved_rows(lane),
+        }
+        (self.current, self.unverified) = (end, Vec::new());
+        Ok(PlannedRecords {
+            records,
+            lanes,
+            end,
+        })
+    }
+
+    /// Splits the next `records` into parts that each have independent rows.
+    pub fn split_records(
+        &self,
+        mut records: FeedRecords,
+        schema: &TableSchema,
+    ) -> Vec<FeedRecords> {
+        let mut routing = std::cmp::max_by_key(self.resume, self.current, |x| x.offset).routing;
+        let (mut start, mut indexes) = (routing, Vec::new());
+        let read_day = build_day_reader(&records.rows, schema);
+        for (index, &offset) in records.offsets.iter().enumerate() {
+            let previous = routing;
+            if self.is_routed(&records, offset) {
+                routing.route_row(read_day(index));
+            }
+            if !start.has_independent_rows(&routing) {
+                start = previous;
+                indexes.push(index);
+            }
+        }
+        drop(read_day);
+        let mut parts = Vec::from_iter(indexes.iter().rev().map(|x| records.split_off(*x)));
+        parts.push(records);
+        parts.reverse();
+        parts
     }
 
     /// Returns whether the record at `offset` has a row that may be unsaved.
@@ -210,10 +283,12 @@ impl FeedCursor {
 
     fn verify_reached_checkpoints(&mut self) -> Result<(), ClientError> {
         while let Some(saved) = self.unverified.pop_if(|x| x.offset <= self.current.offset) {
-            if saved.offset <= self.resume.offset {
-                self.current.routing = saved.routing;
+            let is_routed = saved.offset > self.resume.offset;
+            if !is_routed {
+                self.current.routing = self.resume.routing;
             }
-            if !self.has_same_records(&saved) || self.current.routing != saved.routing {
+            if !self.has_same_records(&saved) || is_routed && self.current.routing != saved.routing
+            {
                 return Err(report_difference(saved.offset));
             }
         }
@@ -225,10 +300,7 @@ impl FeedCursor {
         records: FeedRecords,
         schema: &TableSchema,
     ) -> Result<PlannedRecords, ClientError> {
-        // One lane orders all rows of a table with a primary key.
-        let time_column = schema
-            .find_time_column()
-            .filter(|_| !schema.has_primary_key());
+        let read_day = build_day_reader(&records.rows, schema);
         let columns = &records.rows.columns;
         let (mut lanes, mut bytes) = ([Vec::new(), Vec::new()], Vec::new());
         for (index, &offset) in records.offsets.iter().enumerate() {
@@ -262,13 +334,7 @@ impl FeedCursor {
             }
             self.current.add_record(offset, text_hash, value_hash);
             if self.is_routed(&records, offset) {
-                let day = time_column.and_then(|(column, definition)| {
-                    match columns[usize::from(column)][index] {
-                        Value::Integer(ticks) => definition.data_type.convert_to_day(ticks),
-                        _ => None,
-                    }
-                });
-                let lane = self.current.routing.route_row(day);
+                let lane = self.current.routing.route_row(read_day(index));
                 if self.current.routing.row_counts[lane] > self.count_saved_rows(lane) {
                     lanes[lane].push(UnsavedRow {
                         index,
@@ -278,6 +344,7 @@ impl FeedCursor {
             }
             self.verify_reached_checkpoints()?;
         }
+        drop(read_day);
         Ok(PlannedRecords {
             records,
             lanes,
@@ -288,73 +355,87 @@ impl FeedCursor {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
     use tallyhouse_schema::{Column, DataType, Role};
 
     use super::*;
 
-    /// Every fourth row is late.
-    fn plan_offsets(cursor: &mut FeedCursor, offsets: Range<u64>) -> PlannedRecords {
-        let schema = TableSchema::new(vec![Column::new("day", DataType::Date, Role::Time)]);
-        let days = offsets
-            .clone()
-            .map(|x| Value::Integer(if x % 4 == 3 { 10 } else { 20 }));
-        let records = FeedRecords {
-            rows: RowBatch {
-                columns: vec![days.collect()],
-            },
-            offsets: offsets.collect(),
-            ..FeedRecords::default()
-        };
-        cursor.plan_records(records, &schema.unwrap()).unwrap()
-    }
+    /// The offset and day of each record.
+    type Source = Vec<(u64, i128)>;
 
-    /// Resumes at `positions` with a source that has only `offsets`, and returns its unsaved rows.
-    fn resume_feed(
+    /// Plans what a writer would for `source`, and returns the base of each part with its rows.
+    fn plan_source(
         positions: [LanePosition; 2],
-        offsets: Range<u64>,
-    ) -> (Checkpoint, PlannedRecords) {
+        source: &Source,
+    ) -> Vec<(Checkpoint, PlannedRecords)> {
+        let schema =
+            TableSchema::new(vec![Column::new("day", DataType::Date, Role::Time)]).unwrap();
         let mut cursor = FeedCursor::default();
         cursor.restart_at(Checkpoint::default(), positions).unwrap();
-        let start = cursor.seek_to_offset(cursor.get_resume_offset()).unwrap();
-        let start = cursor
-            .skip_deleted_records(offsets.start)
-            .unwrap()
-            .unwrap_or(start);
-        (start, plan_offsets(&mut cursor, offsets))
-    }
-
-    fn list_unsaved_offsets(planned: &PlannedRecords) -> [Vec<u64>; 2] {
-        (planned.lanes.each_ref()).map(|rows| rows.iter().map(|x| x.end.offset - 1).collect())
-    }
-
-    /// The first lane has its rows up to offset 14, and the late one only that of offset 3.
-    fn build_interrupted_positions() -> [LanePosition; 2] {
-        let lanes = plan_offsets(&mut FeedCursor::default(), 0..16).lanes;
-        let base = Checkpoint::default();
-        [lanes[0][11].end, lanes[1][0].end].map(|end| LanePosition { base, end })
+        let base = cursor.seek_to_offset(cursor.get_resume_offset()).unwrap();
+        let unread = source.iter().filter(|(offset, _)| *offset >= base.offset);
+        let (offsets, days): (Vec<_>, _) =
+            unread.map(|(x, day)| (*x, Value::Integer(*day))).unzip();
+        let index = offsets.partition_point(|x| *x < cursor.get_last_checkpoint().offset);
+        let mut records = FeedRecords {
+            rows: RowBatch {
+                columns: vec![days],
+            },
+            offsets,
+            ..FeedRecords::default()
+        };
+        let later_records = records.split_off(index);
+        let mut parts = vec![(
+            base,
+            cursor.plan_remaining_records(records, &schema).unwrap(),
+        )];
+        for records in cursor.split_records(later_records, &schema) {
+            let base = parts[parts.len() - 1].1.end;
+            parts.push((base, cursor.plan_records(records, &schema).unwrap()));
+        }
+        parts
     }
 
     #[test]
-    fn a_feed_continues_after_the_deletion_of_all_records_between_its_lanes() {
-        let positions = build_interrupted_positions();
-        let (base, planned) = resume_feed(positions, 15..20);
-        assert_eq!(
-            list_unsaved_offsets(&planned),
-            [vec![16, 17, 18], vec![15, 19]]
-        );
-        // It is interrupted again, when either lane has saved one row.
-        for (lane, expected) in [[vec![17, 18], vec![15, 19]], [vec![16, 17, 18], vec![19]]]
-            .into_iter()
-            .enumerate()
-        {
-            let (mut positions, end) = (positions, planned.lanes[lane][0].end);
-            positions[lane] = LanePosition { base, end };
-            assert_eq!(
-                list_unsaved_offsets(&resume_feed(positions, 15 + lane as u64..20).1),
-                expected
-            );
+    fn interrupted_runs_save_each_remaining_record_once_despite_deletions() {
+        for seed in 0..2_000 {
+            let (mut random, mut day) = (StdRng::seed_from_u64(seed), 100);
+            let mut source = Source::from_iter((0..200).map(|offset| {
+                day += [1, 5].get(random.random_range(0..80)).unwrap_or(&0);
+                (
+                    offset,
+                    day + [-10, -10, 10].get(random.random_range(0..12)).unwrap_or(&0),
+                )
+            }));
+            let (mut positions, mut save_counts) = ([LanePosition::default(); 2], [0; 200]);
+            for run in (0..12).rev() {
+                let parts = plan_source(positions, &source);
+                // Each lane of the interrupted part saves any prefix of its rows.
+                let last_index = random.random_range(0..parts.len().min(3));
+                for (index, (base, planned)) in parts.into_iter().enumerate() {
+                    for (lane, rows) in planned.lanes.iter().enumerate() {
+                        let row_count = match index {
+                            _ if run == 0 || index < last_index => rows.len(),
+                            _ if index == last_index => random.random_range(0..=rows.len()),
+                            _ => 0,
+                        };
+                        for &UnsavedRow { end, .. } in &rows[..row_count] {
+                            positions[lane] = LanePosition { base, end };
+                            save_counts[end.offset as usize - 1] += 1;
+                        }
+                    }
+                }
+                let end_offset = positions[0].end.offset.max(positions[1].end.offset);
+                let first_offset = end_offset.saturating_sub(random.random_range(0..20));
+                match random.random_range(0..3) {
+                    0 => source.retain(|(offset, _)| *offset >= first_offset),
+                    1 => source.retain(|_| random.random_ratio(9, 10)),
+                    _ => {}
+                }
+            }
+            assert!(save_counts.iter().all(|count| *count <= 1), "seed {seed}");
+            let is_saved = |(offset, _): &(u64, i128)| save_counts[*offset as usize] == 1;
+            assert!(source.iter().all(is_saved), "seed {seed}");
         }
     }
 
@@ -381,13 +462,5 @@ mod tests {
             let replay = cursor.plan_records(build_records(7, 2), &schema);
             assert_eq!(replay.is_ok(), is_accepted, "context {saved_context}");
         }
-    }
-
-    /// An open bug: see `journal/bug-deletion-between-lanes.md`.
-    #[test]
-    #[should_panic(expected = "the input differs from what this feed has saved")]
-    fn a_feed_continues_after_the_deletion_of_some_records_between_its_lanes() {
-        let (_, planned) = resume_feed(build_interrupted_positions(), 9..17);
-        assert_eq!(list_unsaved_offsets(&planned), [vec![16], vec![11, 15]]);
     }
 }

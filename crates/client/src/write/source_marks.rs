@@ -1,7 +1,7 @@
 //! What a feed knows about its source besides its rows. A position changes only with a batch, which
 //! has a row, so transactions save these marks. See `journal/source-marks.md`.
 
-use std::{cmp::Reverse, ops::Range, sync::Arc};
+use std::{cmp::Reverse, ops::Range, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
@@ -11,7 +11,7 @@ use tallyhouse_primitives::Digest;
 use tokio::time::Instant;
 
 use super::{Feed, checkpoint::PositionCipher, encoder::TableEncoder};
-use crate::{ClientError, retry_until};
+use crate::{ClientError, retry_until, state_cell::StateCell};
 
 /// The mark of one partition. It stays true whatever becomes of the rows that are being saved.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,17 +26,20 @@ pub struct SourceMark {
     pub empty_offsets: Range<u64>,
 }
 
-/// The marks of a feed's partitions. Before format 5, they last only as long as the process.
+/// The marks of a feed's partitions. Before format 5, only the `state_dir` can store them.
 pub struct SourceMarks {
     encoder: Arc<TableEncoder>,
-    is_persistent: bool,
+    is_in_ledger: bool,
     partitions: Vec<MarkSession>,
 }
 
 struct MarkSession {
     nonce: [u8; 16],
     cipher: PositionCipher,
-    tag: PositionTag,
+    cell: StateCell<SourceMark>,
+    /// That of the mark in the ledger, if it has one.
+    tag: Option<PositionTag>,
+    /// That of the ledger, or else that of `cell`.
     mark: Option<SourceMark>,
 }
 
@@ -65,43 +68,51 @@ impl SourceMark {
 
 impl SourceMarks {
     /// Reads the marks from a state that is at least as new as the positions of all open writers.
-    /// `previous` are those of the same feed that this process had before.
-    pub async fn open(
-        feed: &Feed,
-        partitions: &[String],
-        previous: Option<Self>,
-    ) -> Result<Self, ClientError> {
+    pub async fn open(feed: &Feed, partitions: &[String]) -> Result<Self, ClientError> {
         let build_session = |partition: &String| {
             let secret = feed.derive_secret(Some(partition));
             let secret = Digest::hash_value("tallyhouse/source-mark-secret/v5", &secret);
             let nonce = Digest::hash_value("tallyhouse/source-mark-session/v5", &secret);
-            MarkSession {
+            let name = Digest::hash_value("tallyhouse/source-mark-cell/v4", &secret);
+            let directory = feed.encoder.client.state_directory.join("source-marks");
+            let cell = StateCell::new(&directory, name.to_string());
+            Ok(MarkSession {
                 nonce: std::array::from_fn(|index| nonce.0[index]),
                 cipher: PositionCipher::new(secret),
-                tag: PositionTag::default(),
-                mark: None,
-            }
+                tag: None,
+                mark: cell.read_value()?,
+                cell,
+            })
         };
         let mut marks = Self {
             encoder: feed.encoder.clone(),
-            is_persistent: feed
-                .encoder
-                .get_snapshot()
-                .header()
-                .get_rules()
-                .has_source_marks,
-            partitions: partitions.iter().map(build_session).collect(),
+            is_in_ledger: false,
+            partitions: (partitions.iter().map(build_session))
+                .collect::<Result<_, ClientError>>()?,
         };
-        if marks.is_persistent {
-            marks
-                .read_marks(feed.encoder.client.get_write_height()?)
-                .await?;
-        } else if let Some(previous) = previous.filter(|x| x.encoder.table.id == feed.table().id) {
-            for (session, previous) in marks.partitions.iter_mut().zip(previous.partitions) {
-                session.mark = previous.mark;
-            }
+        marks.follow_format().await.map(|()| marks)
+    }
+
+    /// Reads the network's format for at most `timeout`, if an upgrade would move the marks.
+    pub async fn check_for_upgrade(&self, timeout: Duration) {
+        if !self.is_in_ledger {
+            let header = self.encoder.client.choose_recent_header(false, 0);
+            // An idle feed outlasts an outage of the network.
+            _ = (self
+                .encoder
+                .refresh_snapshot(header, Instant::now() + timeout))
+            .await;
         }
-        Ok(marks)
+    }
+
+    async fn follow_format(&mut self) -> Result<(), ClientError> {
+        let header = *self.encoder.get_snapshot().header();
+        if !self.is_in_ledger && header.get_rules().has_source_marks {
+            let min_height = header.height.max(self.encoder.client.get_write_height()?);
+            self.read_marks(min_height).await?;
+            self.is_in_ledger = true;
+        }
+        Ok(())
     }
 
     pub fn get_mark(&self, partition_index: usize) -> Option<&SourceMark> {
@@ -114,11 +125,25 @@ impl SourceMarks {
         &mut self,
         update: impl Fn(usize, Option<&SourceMark>) -> Result<Option<SourceMark>, ClientError>,
     ) -> Result<(), ClientError> {
+        self.follow_format().await?;
+        if !self.is_in_ledger {
+            for (index, session) in self.partitions.iter_mut().enumerate() {
+                if update(index, session.mark.as_ref())?.is_some_and(|x| session.mark != Some(x)) {
+                    session.mark = session.cell.update_value(|stored| {
+                        *stored = update(index, stored.as_ref())?.or(stored.take());
+                        Ok(stored.clone())
+                    })?;
+                    session.cell.sync_value()?;
+                }
+            }
+            return Ok(());
+        }
         loop {
             let (mut changes, mut operations) = (Vec::new(), Vec::new());
             for (index, session) in self.partitions.iter().enumerate() {
-                let mark = update(index, session.mark.as_ref())?;
-                if let Some(mark) = mark.filter(|x| session.mark.as_ref() != Some(x))
+                let mark = update(index, session.mark.as_ref())?.or(session.mark.clone());
+                if let Some(mark) = mark
+                    && (session.tag.is_none() || session.mark.as_ref() != Some(&mark))
                     && changes.len() < MAX_OPERATIONS
                 {
                     let position = session.cipher.encrypt_position(&mark);
@@ -127,7 +152,7 @@ impl SourceMarks {
                         table: self.encoder.table.id,
                         nonce: session.nonce,
                         link: Box::new(FeedLink {
-                            parent_tag: session.tag,
+                            parent_tag: session.tag.unwrap_or_default(),
                             position,
                         }),
                     });
@@ -136,20 +161,17 @@ impl SourceMarks {
             if changes.is_empty() {
                 return Ok(());
             }
-            if self.is_persistent {
-                let (client, deadline) =
-                    (&self.encoder.client, Instant::now() + self.encoder.timeout);
-                let (header, result) = client.commit_transaction(operations, deadline).await?;
-                if result == Err(Rejection::WrongFeedPosition) {
-                    self.read_marks(header.height).await?;
-                    continue;
-                }
-                result?;
-                client.advance_write_height(header.height)?;
+            let (client, deadline) = (&self.encoder.client, Instant::now() + self.encoder.timeout);
+            let (header, result) = client.commit_transaction(operations, deadline).await?;
+            if result == Err(Rejection::WrongFeedPosition) {
+                self.read_marks(header.height).await?;
+                continue;
             }
+            result?;
+            client.advance_write_height(header.height)?;
             for (index, tag, mark) in changes {
                 let session = &mut self.partitions[index];
-                (session.tag, session.mark) = (tag, Some(mark));
+                (session.tag, session.mark) = (Some(tag), Some(mark));
             }
         }
     }
@@ -176,9 +198,10 @@ impl SourceMarks {
             };
             let read = retry_until(Instant::now() + encoder.timeout, read_positions).await?;
             for (session, position) in sessions.iter_mut().zip(read.value) {
-                session.tag = position.map(|x| x.tag).unwrap_or_default();
-                session.mark =
-                    (position.map(|x| session.cipher.decrypt_position(&x))).transpose()?;
+                if let Some(position) = position {
+                    session.mark = Some(session.cipher.decrypt_position(&position)?);
+                    session.tag = Some(position.tag);
+                }
             }
         }
         Ok(())

@@ -1,0 +1,131 @@
+"""`consume` in a network whose ledger has no source marks, and across its upgrade."""
+
+import json
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from kafka_mock import MockCluster, run_mock_cluster
+from known_issues import create_user
+from network import User, wait_until
+from test_kafka_faults import Topic
+from validators import ValidatorNetwork, create_validators
+
+DELETION_ERROR = "but this feed has only reached"
+
+
+def start_nodes_with_format(network: ValidatorNetwork, version: int) -> None:
+    """Start nodes that support formats up to `version`, and wait until the chain has it."""
+    network.environments = {x: {"TALLYHOUSE_TEST_FORMAT": str(version)} for x in network.clusters}
+    network.start_nodes(network.clusters)
+    network.wait_until_voting()
+
+    def has_format() -> bool:
+        status = network.owner.start_command("status").communicate()[0]
+        return f"runs format {version}\n" in status and status.count("runs format") == 1
+
+    wait_until(has_format)
+
+
+@contextmanager
+def run_format_4_network(directory: Path) -> Iterator[ValidatorNetwork]:
+    with create_validators(directory) as network:
+        path = network.directory / "genesis.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 4}))
+        start_nodes_with_format(network, 4)
+        yield network
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ValidatorNetwork]:
+    with run_format_4_network(tmp_path_factory.mktemp("format-4")) as format_4_network:
+        yield format_4_network
+
+
+@pytest.fixture
+def cluster() -> Iterator[MockCluster]:
+    with run_mock_cluster() as running_cluster:
+        yield running_cluster
+
+
+def replace_topic(topic: Topic) -> None:
+    topic.cluster.call_function("topic_delete", topic.name)
+    topic.cluster.create_topic(topic.name)
+
+
+def copy_owner(network: ValidatorNetwork, name: str) -> User:
+    """Return the owner with an empty `state_dir`."""
+    return create_user(network, name, "owner")
+
+
+def test_marks_move_to_the_ledger_at_an_upgrade(tmp_path: Path, cluster: MockCluster) -> None:
+    with run_format_4_network(tmp_path) as network:
+        running, stopped = (Topic(network.owner, cluster, x) for x in ("running", "stopped"))
+        for topic in (running, stopped):
+            topic.send_numbers([0])
+        stopped.consume_messages()
+        with running.run_consumer() as process:
+            wait_until(lambda: running.read_numbers() == [0])
+            network.kill_nodes(network.clusters)
+            start_nodes_with_format(network, 5)
+            running.send_numbers([1, 2])
+            wait_until(lambda: running.read_numbers() == [0, 1, 2])
+            process.terminate()
+            assert "was interrupted" in process.communicate()[1]
+        running.owner = copy_owner(network, "elsewhere")
+        for topic, numbers in [(running, [100, 101, 2, 103]), (stopped, [0, 101])]:
+            replace_topic(topic)
+            topic.send_numbers(numbers)
+            assert "was replaced" in topic.consume_messages(expected_code=2)
+
+
+def test_replaced_topic_with_the_same_last_message_is_refused(
+    owner: User, cluster: MockCluster
+) -> None:
+    topic = Topic(owner, cluster, "equal")
+    topic.send_numbers([0, 1])
+    topic.consume_messages()
+    replace_topic(topic)
+    topic.send_numbers([100, 1, 102])
+    assert "was replaced" in topic.consume_messages(expected_code=2)
+
+
+def test_deletion_flag_does_not_accept_a_replaced_topic(
+    network: ValidatorNetwork, cluster: MockCluster
+) -> None:
+    topic = Topic(network.owner, cluster, "replaced")
+    topic.send_numbers([0, 1])
+    topic.consume_messages()
+    replace_topic(topic)
+    # The commit marker takes the last saved offset, as if compaction had removed its message.
+    topic.send_numbers([100], has_marker=True)
+    topic.send_numbers([102])
+    topic.owner = copy_owner(network, "elsewhere")
+    error = topic.consume_messages("--allow-deleted-messages", expected_code=2)
+    assert "use another name with --feed" in error
+    assert topic.read_numbers() == [0, 1]
+    assert "use --skip-messages 0:1" in error
+    topic.consume_messages("--skip-messages=0:1")
+    assert topic.read_numbers() == [0, 1, 102]
+
+
+def test_deletion_before_the_first_run_is_no_error(owner: User, cluster: MockCluster) -> None:
+    topic = Topic(owner, cluster, "continued", 2)
+    topic.send_numbers([50], partition=1)
+    cluster.delete_records(topic.name, 1, 1)
+    for n in range(2):
+        topic.send_numbers([n])
+        topic.consume_messages()
+    assert topic.read_numbers() == [0, 1]
+
+
+def test_deletion_in_a_feed_without_rows_is_an_error(owner: User, cluster: MockCluster) -> None:
+    topic = Topic(owner, cluster, "rowless")
+    topic.consume_messages()
+    for n in range(2):
+        topic.send_numbers([n])
+    cluster.delete_records(topic.name, 0, 1)
+    assert DELETION_ERROR in topic.consume_messages(expected_code=2)
+    assert topic.read_numbers() == []
