@@ -24,6 +24,7 @@ use crate::{
 };
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_QUERY_FENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone)]
 pub struct StatementOptions {
@@ -159,6 +160,13 @@ impl Client {
         let bindings = self.create_bindings(options);
         let rows = match statement {
             Statement::Query(query) => {
+                // A query must not depend on the ledger's accepting transactions.
+                let timeout = (options.timeout / 2).min(MAX_QUERY_FENCE_TIMEOUT);
+                _ = Box::pin(
+                    self.session
+                        .fence_abandoned_writes(Instant::now() + timeout),
+                )
+                .await;
                 self.run_query(sql, &query, &bindings, check_output, deadline)
                     .await?
             }
@@ -178,6 +186,7 @@ impl Client {
                 return self.insert_rows(&insert, &bindings, deadline).await;
             }
             Statement::Mutation(statement) => {
+                Box::pin(self.session.fence_abandoned_writes(deadline)).await?;
                 return self
                     .mutate_rows(&statement, &bindings, deadline)
                     .boxed()

@@ -117,6 +117,7 @@ impl Network {
             writer: owner.identity(),
             session: SESSION,
             sequence: 0,
+            fence_count: 0,
             content_digest: Digest::default(),
             row_count: 1,
         };
@@ -189,7 +190,11 @@ impl Network {
             writer,
             session,
         };
-        let queries = [session, StateQuery::Lane { table, lane }];
+        let queries = [
+            session,
+            StateQuery::Lane { table, lane },
+            StateQuery::Contribution { table, writer },
+        ];
         let mut receipt = ReceiptProof {
             certified: self.chain.certify_head(),
             proof: self.chain.state.prove(&queries).unwrap(),
@@ -436,6 +441,7 @@ async fn a_receipt_needs_a_certificate_its_own_parent_and_progress() {
             session: SESSION,
             saved_count: 0,
             epoch: 0,
+            fence_count: 0,
             min_height: 0,
             wait_ms: 1_000,
         };

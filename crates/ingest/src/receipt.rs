@@ -35,7 +35,9 @@ pub(crate) async fn handle_receipt_request(
         let latest = chain.get_latest();
         let stored_lane = latest.state.find_lane(table, lane);
         let has_new_epoch = stored_lane.is_some_and(|lane| lane.epoch > request.epoch);
-        (has_new_epoch || has_new_batches(&latest)).then_some(())
+        let has_new_fence =
+            latest.state.get_contribution(table, writer).fence_count > request.fence_count;
+        (has_new_epoch || has_new_fence || has_new_batches(&latest)).then_some(())
     };
     let is_early = node.is_misbehaving(Misbehavior::EarlyAck);
     if !is_early {
@@ -50,7 +52,7 @@ pub(crate) async fn handle_receipt_request(
         .filter(|_| request.wait_ms > 0)
         .unwrap_or(&latest);
 
-    let queries = [
+    let mut queries = vec![
         StateQuery::Session {
             table,
             writer,
@@ -58,6 +60,9 @@ pub(crate) async fn handle_receipt_request(
         },
         StateQuery::Lane { table, lane },
     ];
+    if block.header().get_rules().has_write_fences {
+        queries.push(StateQuery::Contribution { table, writer });
+    }
     let parent = block
         .height()
         .checked_sub(1)

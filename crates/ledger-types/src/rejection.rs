@@ -118,6 +118,8 @@ pub enum Rejection {
     RowRetracted,
     #[error("another write of the same writer has followed key version {0}")]
     KeyVersionChanged(u64),
+    #[error("the batch was signed before the latest fence of its writer")]
+    BatchFenced,
 }
 
 impl Rejection {

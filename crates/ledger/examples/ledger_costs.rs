@@ -45,6 +45,7 @@ fn build_append(
             nonce,
         },
         sequence: 0,
+        fence_count: 0,
         content_digest: Digest::default(),
         row_count: row_count as u32 / writer_count,
     });

@@ -220,5 +220,9 @@ define_format_rules! {
         /// A member retires only after attestations of every table's noise secret, not only of those that
         /// it coordinates.
         has_complete_noise_handovers,
+        /// A writer can void all of its unsaved batches in a table.
+        has_write_fences,
+        /// The state has the cohorts in which a load saved its rows, and the start of a keyed load.
+        has_load_origins,
     }
 }

@@ -219,6 +219,7 @@ mod tests {
             sequence: 0,
             feed: None,
             upsert: None,
+            fence_count: 0,
             content_digest: Default::default(),
             row_count: 5,
         };

@@ -82,6 +82,7 @@ impl ErrorCause {
             Rejection::InsufficientEscrow { .. } => Some(Self::InsufficientEscrow),
             Rejection::QueryBudgetExhausted(_) => Some(Self::QueryBudgetExhausted),
             Rejection::InvalidSignature(_)
+            | Rejection::BatchFenced
             | Rejection::UnknownNode(_)
             | Rejection::UnknownCluster(_)
             | Rejection::DuplicateCluster(_)
@@ -189,6 +190,9 @@ impl From<Rejection> for RpcError {
             Self::denied(rejection)
         } else if rejection.is_retryable() {
             Self::unavailable(rejection)
+        } else if rejection == Rejection::BatchFenced {
+            // A running writer signs the batch again, and the node is not at fault.
+            Self::overloaded(rejection)
         } else {
             Self::invalid(rejection)
         };

@@ -189,6 +189,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
         session: id,
         saved_count: 0,
         epoch: 0,
+        fence_count: 0,
         min_height: height,
         wait_ms: 0,
     };
@@ -201,6 +202,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
         writer,
         session: id,
         sequence: 0,
+        fence_count: 0,
         content_digest,
         row_count: 1,
     };

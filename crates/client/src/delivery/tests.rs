@@ -84,6 +84,7 @@ impl Fixture {
                 nonce: [0; 16],
             },
             sequence: lane.row_count,
+            fence_count: 0,
             content_digest: Default::default(),
             row_count: 1,
         };

@@ -51,6 +51,7 @@ async fn a_writer_learns_the_candidates_of_its_lane() {
         session: SESSION,
         saved_count: 0,
         epoch: 0,
+        fence_count: 0,
         min_height: 0,
         wait_ms: 0,
     };

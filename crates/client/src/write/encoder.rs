@@ -77,6 +77,7 @@ impl TableEncoder {
         timeout: Duration,
     ) -> Result<Arc<Self>, ClientError> {
         let deadline = Instant::now() + timeout;
+        client.fence_abandoned_writes(deadline).await?;
         let header = client.choose_current_header(false, deadline).await;
         let snapshot = retry_until(deadline, || client.read_table(name, header)).await?;
         if !snapshot.access.can_insert {

@@ -8,6 +8,7 @@ mod draft;
 mod encoder;
 mod feed;
 mod feed_cursor;
+mod fence;
 mod fingerprints;
 mod keyed;
 mod lane_choice;

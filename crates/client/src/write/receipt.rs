@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use tallyhouse_ledger::{Header, Lane, ProvenState, Rejection, StateReader, TableHead};
+use tallyhouse_ledger::{Header, Lane, LoadOrigin, ProvenState, Rejection, StateReader, TableHead};
 use tallyhouse_rpc::messages::ingest::{GetReceipt, ReceiptProof};
 
 use crate::{ClientError, Session, session::CALL_TIMEOUT};
@@ -21,6 +21,8 @@ pub(crate) struct ProvenSession {
     pub head: Option<TableHead>,
     pub mark: SessionMark,
     pub lane: Lane,
+    /// The writer's batches with a lower one can no longer be saved.
+    pub fence_count: u64,
     /// The number of batches that were saved before this block, if that is proved.
     pub parent_saved_count: Option<u64>,
 }
@@ -55,9 +57,12 @@ fn verify_receipt(
         )));
     }
     let read_mark = |state: &ProvenState<'_>| {
-        state
-            .get_session(table, writer, request.session)
-            .unwrap_or(SessionMark::new(lane))
+        let stored = state.get_session(table, writer, request.session);
+        // A writer cannot compute the origin from its batches.
+        SessionMark {
+            origin: LoadOrigin::Unknown,
+            ..stored.unwrap_or(SessionMark::new(lane))
+        }
     };
     let parent_saved_count = match receipt.parent {
         Some((parent, _)) if parent.compute_digest() != header.parent => {
@@ -75,13 +80,17 @@ fn verify_receipt(
         lane: state
             .find_lane(table, lane)
             .unwrap_or_else(|| Lane::new(session.genesis(), table, lane)),
+        fence_count: match header.get_rules().has_write_fences {
+            true => state.get_contribution(table, writer).fence_count,
+            false => 0,
+        },
         parent_saved_count,
     })?)
 }
 
 /// Returns a verified state of the session, and raises the client's high-water mark to it.
 ///
-/// With a positive `request.wait_ms`, the state has more saved batches or a later epoch than
+/// With a positive `request.wait_ms`, the state has more saved batches, fences or epochs than
 /// `request`. A node cannot stall the writer with valid proofs that show no change.
 pub(crate) async fn fetch_receipt(
     session: &Session,
@@ -142,7 +151,10 @@ pub(super) async fn fetch_recent_receipt(
                 )))
             } else if request.wait_ms == 0 || proven.head.is_none() {
                 Ok(proven)
-            } else if !has_new_batches && proven.lane.epoch <= request.epoch {
+            } else if !has_new_batches
+                && proven.lane.epoch <= request.epoch
+                && proven.fence_count <= request.fence_count
+            {
                 Err(ClientError::unavailable(
                     "the next batch is not in the signed state",
                 ))

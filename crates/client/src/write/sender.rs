@@ -5,7 +5,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -17,9 +17,9 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tallyhouse_ledger::{BatchInfo, FeedLink, Lane, LaneId, SessionId, SessionTip, TableId};
-use tallyhouse_primitives::{ClusterId, Digest, NodeId};
+use tallyhouse_primitives::{ClusterId, Digest, NodeId, Signature};
 use tallyhouse_rpc::{
-    ErrorKind, RpcError, compute_link_time,
+    ErrorCause, ErrorKind, RpcError, compute_link_time,
     messages::{
         chain::GetHeader,
         ingest::{Batch, GetReceipt, SubmitBatches},
@@ -33,6 +33,7 @@ use tokio::{
 
 use super::{
     encoder::PackedBatch,
+    fence::WriteMarker,
     outcome::{BatchFailure, BatchOutcome, BatchReceipt},
     receipt::{
         ProvenSession, SessionMark, fetch_receipt, fetch_recent_receipt, fetch_skipped_receipts,
@@ -137,16 +138,25 @@ impl SenderConfig {
             upsert: batch.upsert,
             sequence,
             content_digest: Batch::compute_content_digest(&salt, &batch.rows),
+            fence_count: 0,
             row_count: batch.row_count,
         };
-        let signature =
-            Batch::sign_info(client.key(), client.genesis().network_id(), *table, &info);
         Batch {
             info,
             salt,
             rows: batch.rows,
-            signature,
+            signature: self.sign_info(&info),
         }
+    }
+
+    fn sign_info(&self, info: &BatchInfo) -> Signature {
+        let client = &self.client;
+        Batch::sign_info(
+            client.key(),
+            client.genesis().network_id(),
+            self.table,
+            info,
+        )
     }
 }
 
@@ -162,6 +172,27 @@ pub(super) struct BatchSender {
     requests: mpsc::UnboundedSender<Request>,
     last_errors: Arc<Mutex<LastErrors>>,
     saved_count: Arc<AtomicU64>,
+    abandonment: Arc<Abandonment>,
+}
+
+/// Whether a statement has ended while its batch is still queued in a session.
+struct Abandonment {
+    client: Arc<crate::Session>,
+    table: TableId,
+    is_abandoned: AtomicBool,
+}
+
+/// Abandons a batch if it is dropped before the batch has an outcome.
+struct AbandonmentGuard(Option<Arc<Abandonment>>);
+
+impl Drop for AbandonmentGuard {
+    fn drop(&mut self) {
+        if let Some(abandonment) = &self.0 {
+            abandonment.is_abandoned.store(true, Ordering::SeqCst);
+            // The session's own marker stays locked while its task runs.
+            _ = WriteMarker::create(&abandonment.client, abandonment.table);
+        }
+    }
 }
 
 impl BatchSender {
@@ -175,8 +206,10 @@ impl BatchSender {
         let (requests, receiver) = mpsc::unbounded_channel();
         let task = SessionTask::new(config, mark, min_height);
         let (last_errors, saved_count) = (task.last_errors.clone(), task.saved_count.clone());
+        let abandonment = task.abandonment.clone();
         tokio::spawn(task.run(receiver));
         Self {
+            abandonment,
             requests,
             last_errors,
             saved_count,
@@ -188,7 +221,7 @@ impl BatchSender {
     }
 
     pub fn has_failed(&self) -> bool {
-        self.requests.is_closed()
+        self.requests.is_closed() || self.abandonment.is_abandoned.load(Ordering::SeqCst)
     }
 
     /// Queues `batch` as the session's next. `permit` bounds the queue: it is held until the
@@ -218,7 +251,8 @@ impl BatchSender {
         })
     }
 
-    /// As [`Self::send_batch`]. At `deadline` the batch is reported as unconfirmed, and stays queued.
+    /// As [`Self::send_batch`]. At `deadline` the batch is reported as unconfirmed. It stays queued until
+    /// the writer's next fence.
     pub fn send_batch_until(
         &self,
         batch: PackedBatch,
@@ -227,7 +261,10 @@ impl BatchSender {
     ) -> impl Future<Output = BatchOutcome> + use<> {
         let last_errors = self.last_errors.clone();
         let timeout = Duration::from_millis((deadline - Instant::now()).as_millis() as u64);
+        let guard = AbandonmentGuard(Some(self.abandonment.clone()));
         timeout_at(deadline, self.send_batch(batch, permit)).map(move |outcome| {
+            let mut guard = guard;
+            guard.0.take_if(|_| outcome.is_ok());
             outcome.unwrap_or_else(|_| {
                 Err(BatchFailure {
                     cause: last_errors.lock().report_timeout(timeout),
@@ -290,6 +327,9 @@ struct SessionTask {
     /// The height of `proven`, once its mark differs from this process's batches.
     conflict_height: Option<u64>,
     unsaved: VecDeque<UnsavedBatch>,
+    /// Set while a batch that has been sent is unsaved.
+    marker: Option<WriteMarker>,
+    abandonment: Arc<Abandonment>,
     /// The next batch, while it waits for the congestion window.
     waiting: Option<Request>,
     sequencer_failure_count: u32,
@@ -335,6 +375,12 @@ impl SessionTask {
             saved_count: Arc::default(),
             unverified: Vec::new(),
             unsaved: VecDeque::new(),
+            marker: None,
+            abandonment: Arc::new(Abandonment {
+                client: config.client.clone(),
+                table: config.table,
+                is_abandoned: AtomicBool::new(false),
+            }),
             waiting: None,
             sequencer_failure_count: 0,
             recipient_offset: 0,
@@ -377,6 +423,12 @@ impl SessionTask {
             return;
         };
         requests.close();
+        // A saved batch that conflicts with the first unsaved one excludes all of them for good.
+        let has_conflict =
+            self.conflict_height.is_some() || cause.cause == Some(ErrorCause::RowRetracted);
+        if let Some(marker) = self.marker.take().filter(|_| has_conflict) {
+            marker.remove();
+        }
         let fail = |reply: oneshot::Sender<_>, is_unconfirmed| {
             let _ = reply.send(Err(BatchFailure {
                 cause: cause.clone(),
@@ -504,6 +556,9 @@ impl SessionTask {
             self.unverified
                 .push((entry.batch.info, entry.acceptance, entry.reply));
         }
+        if let Some(marker) = self.marker.take_if(|_| self.unsaved.is_empty()) {
+            marker.remove();
+        }
         self.saved_count
             .store(self.mark.next_sequence, Ordering::Relaxed);
         // A load produces the same batches again, and a feed does not.
@@ -548,6 +603,22 @@ impl SessionTask {
         Ok(())
     }
 
+    /// Signs the unsaved batches again if a fence has voided them, unless their statement has ended.
+    fn renew_signatures(&mut self, fence_count: u64) -> Result<(), ClientError> {
+        for UnsavedBatch { batch, .. } in &mut self.unsaved {
+            if batch.info.fence_count < fence_count {
+                if self.abandonment.is_abandoned.load(Ordering::SeqCst) {
+                    return Err(ClientError::unavailable(
+                        "an earlier write of the same session has timed out",
+                    ));
+                }
+                batch.info.fence_count = fence_count;
+                batch.signature = self.config.sign_info(&batch.info);
+            }
+        }
+        Ok(())
+    }
+
     /// Starts the calls that are due, and returns the time at which the next one may be.
     fn start_calls(&mut self) -> Result<Instant, ClientError> {
         let now = Instant::now();
@@ -560,9 +631,17 @@ impl SessionTask {
         if !self.is_fetching {
             self.start_fetch();
         }
-        let Some(lane) = self.proven.as_ref().map(|proven| proven.lane.clone()) else {
+        let Some((lane, fence_count)) = self
+            .proven
+            .as_ref()
+            .map(|x| (x.lane.clone(), x.fence_count))
+        else {
             return Ok(self.deadline);
         };
+        self.renew_signatures(fence_count)?;
+        if self.marker.is_none() {
+            self.marker = Some(WriteMarker::create(&self.config.client, self.config.table)?);
+        }
         let saved_count = self.mark.next_sequence;
         if now >= self.get_broadcast_time() {
             self.next_broadcast_time = now + self.get_pacing().resend_interval;
@@ -697,6 +776,7 @@ impl SessionTask {
             session,
             saved_count: self.mark.next_sequence,
             epoch: self.proven.as_ref().map_or(0, |proven| proven.lane.epoch),
+            fence_count: self.proven.as_ref().map_or(0, |proven| proven.fence_count),
             // A later batch can raise `self.min_height` above the block that saved an earlier one.
             min_height: proven_height.unwrap_or(self.min_height),
             wait_ms: pacing.receipt_wait.as_millis() as u32,
@@ -819,13 +899,15 @@ impl SessionTask {
                 (self.is_fetching, self.last_errors.lock().receipt) = (false, Some(error))
             }
             Event::Receipt(Ok((skipped, proven))) => {
+                let has_new_fence =
+                    (self.proven.as_ref()).is_some_and(|x| x.fence_count < proven.fence_count);
                 for receipt in skipped {
                     self.proven = Some(Box::new(receipt));
                     self.report_saved_batches()?;
                 }
                 proven.get_head()?;
                 self.record_receipt_age(&proven);
-                if current_epoch != Some(proven.lane.epoch) {
+                if current_epoch != Some(proven.lane.epoch) || has_new_fence {
                     (
                         self.accepted_end,
                         self.is_submitting,

@@ -368,6 +368,7 @@ pub(super) mod tests {
                 nonce: [0; 16],
             },
             sequence,
+            fence_count: 0,
             content_digest: Digest::default(),
             row_count: 1,
         });

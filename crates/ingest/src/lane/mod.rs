@@ -438,15 +438,19 @@ async fn run_lane(
                     let mut shared = active.shared.lock();
                     clock.advance_time(&node, &lane, &mut shared, active.is_building());
                     let now_ms = shared.clock_ms;
-                    if std::mem::replace(&mut pruned_height, state.header().height)
-                        != state.header().height
-                    {
+                    let is_new_block = std::mem::replace(&mut pruned_height, state.header().height)
+                        != state.header().height;
+                    if is_new_block {
                         shared
                             .queue
                             .prune(&state, active.table, now_ms, node.get_progress_ms());
                     }
                     shared.chunks.retain(|_, chunk| chunk.is_undecided(&lane));
-                    let complaint = watchdog.check_progress(&node, &lane, &mut shared);
+                    let mut batches = shared.chunks.values().flat_map(|x| &x.header.batches);
+                    let is_fenced = is_new_block
+                        && batches.any(|x| state.check_fence(active.table, x).is_err());
+                    let complaint = (watchdog.check_progress(&node, &lane, &mut shared))
+                        .or(is_fenced.then_some("a writer has voided a batch of a signed chunk"));
                     let progress_ms = node.get_progress_ms();
                     (shared.proposed_at_ms).take_if(|x| *x + STREAM_WATCH_MS <= progress_ms);
                     let silence_ms = progress_ms - shared.proposed_at_ms.unwrap_or(progress_ms);

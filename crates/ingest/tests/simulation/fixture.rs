@@ -116,6 +116,7 @@ impl Fixture {
             writer: writer.key.identity(),
             session: writer.session,
             sequence: sequence as u64,
+            fence_count: 0,
             content_digest: Batch::compute_content_digest(&[0; 32], &rows),
             row_count: row_count as u32,
         };

@@ -60,6 +60,9 @@ pub struct BatchInfo {
     pub sequence: u64,
     /// A salted digest of the rows.
     pub content_digest: Digest,
+    /// The [`Contribution::fence_count`](crate::Contribution::fence_count) up to which the batch is valid.
+    #[serde(with = "Extension::<5>")]
+    pub fence_count: u64,
     #[serde(with = "Extension::<4>")]
     pub feed: Option<FeedLink>,
     /// At least 1.

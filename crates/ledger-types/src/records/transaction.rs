@@ -259,6 +259,18 @@ pub enum Operation {
         nonce: [u8; 16],
         link: Box<FeedLink>,
     },
+    /// Voids every batch for `table` that the signer has signed and the ledger has not saved.
+    FenceWrites {
+        #[serde(serialize_with = "Extension::<5>::serialize_variant")]
+        table: TableId,
+    },
+    /// Stores a [`LoadOrigin::Keyed`](crate::LoadOrigin::Keyed) under [`SessionId::for_keyed_load`], unless
+    /// the signer has one. Needs INSERT.
+    RecordKeyedLoad {
+        #[serde(serialize_with = "Extension::<5>::serialize_variant")]
+        table: TableId,
+        load_id: u64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

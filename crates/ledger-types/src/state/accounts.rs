@@ -85,6 +85,9 @@ pub struct Contribution {
     pub key_history: KeyHistory,
     /// The writer's sessions that the state retains.
     pub session_count: u32,
+    /// The number of the writer's [`Operation::FenceWrites`](crate::Operation::FenceWrites).
+    #[serde(with = "Extension::<5>")]
+    pub fence_count: u64,
     /// Cumulative: the credits claimed.
     pub claimed: u64,
     /// The fixed-point credits earned up to `per_row_checkpoint`.

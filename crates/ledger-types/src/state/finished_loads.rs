@@ -1,9 +1,10 @@
 //! What the state keeps of a finished resumable load, so that it is neither repeated nor replayed.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, codec::Extension};
+use tallyhouse_schema::CohortId;
 
-use crate::SessionId;
+use crate::{RowId, SessionId};
 
 /// Each writer's fingerprints in a table are divided into this many entries.
 const PAGE_COUNT: u16 = 1_024;
@@ -15,9 +16,23 @@ pub struct LoadFingerprint([u8; 12]);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinishedLoad {
     pub fingerprint: LoadFingerprint,
+    #[serde(with = "Extension::<5>")]
+    pub origin: LoadOrigin,
     pub row_count: u32,
     /// No row is later. It is `i32::MAX` if the load started before the table had a retention.
     pub last_day: i32,
+}
+
+/// What tells the rows of a load that have since expired or been deleted from those that it never saved.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoadOrigin {
+    /// Rows were saved before format 5.
+    #[default]
+    Unknown,
+    /// The first and the last cohort of the saved rows.
+    Cohorts(CohortId, CohortId),
+    /// The load skipped rows that equal those of other loads, when the next retraction had this id.
+    Keyed(RowId),
 }
 
 /// When the ledger next checks whether all rows of a reservation are saved.
@@ -41,5 +56,27 @@ impl LoadFingerprint {
     pub fn get_page_index(self) -> u16 {
         let [low, high, ..] = self.0;
         u16::from_le_bytes([low, high]) % PAGE_COUNT
+    }
+}
+
+impl LoadOrigin {
+    /// Returns the origin of the rows of both `self` and `other`.
+    pub fn union(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Cohorts(first, last), Self::Cohorts(other_first, other_last)) => {
+                Self::Cohorts(first.min(other_first), last.max(other_last))
+            }
+            _ => Self::Unknown,
+        }
+    }
+}
+
+impl SessionId {
+    /// Returns the id under which the state has the [`LoadOrigin::Keyed`] of `load_id`.
+    pub fn for_keyed_load(load_id: u64) -> Self {
+        Self {
+            expires_at_ms: Self::NEVER_EXPIRES,
+            nonce: u128::from(load_id).to_be_bytes(),
+        }
     }
 }

@@ -8,8 +8,8 @@ use tallyhouse_primitives::{
 };
 
 use crate::{
-    BatchInfo, FeedPosition, Genesis, LaneId, Membership, Placement, Rejection, SegmentId,
-    SessionTip, TableId,
+    BatchInfo, FeedPosition, Genesis, LaneId, LoadOrigin, Membership, Placement, Rejection,
+    SegmentId, SessionTip, TableId,
 };
 
 /// How long after a session's expiry the state keeps it. Chunks signed before the expiry are still
@@ -59,6 +59,9 @@ pub struct Session {
     pub position: Option<FeedPosition>,
     /// The number of saved batches: exactly those with a lower sequence are saved.
     pub next_sequence: u64,
+    /// The ledger sets it for a resumable load.
+    #[serde(with = "Extension::<5>")]
+    pub origin: LoadOrigin,
     pub row_count: u64,
     /// A hash chain over the saved batches, which the writer can recompute with `advance`.
     pub batches_digest: Digest,
@@ -147,6 +150,7 @@ impl Session {
             lane,
             position: None,
             next_sequence: 0,
+            origin: LoadOrigin::Unknown,
             row_count: 0,
             batches_digest: Digest::default(),
         }
@@ -171,6 +175,11 @@ impl Session {
         self.position = batch.feed.map(|link| link.position);
         self.next_sequence += 1;
         self.row_count += u64::from(batch.row_count);
+        // A batch stays the same one when its writer signs it again after a fence.
+        let batch = BatchInfo {
+            fence_count: 0,
+            ..*batch
+        };
         self.batches_digest = Digest::hash_value(
             "tallyhouse/session-batches/v1",
             &(self.batches_digest, batch),

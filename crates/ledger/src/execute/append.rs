@@ -5,8 +5,8 @@ use tallyhouse_schema::CohortId;
 
 use super::{Executor, expiry::is_expired, runs::number_stream_segment};
 use crate::{
-    BatchInfo, Certificate, ChunkHeader, Lane, LaneId, Rejection, Retention, Revenue,
-    SESSION_RETENTION_MS, Session, StateReader, TableId, Unit, ViewBackfill, ViewId,
+    BatchInfo, Certificate, ChunkHeader, Lane, LaneId, LoadOrigin, Rejection, Retention, Revenue,
+    SESSION_RETENTION_MS, Session, SessionId, StateReader, TableId, Unit, ViewBackfill, ViewId,
     state::entry::{Contributions, Holders, Lanes, Revenues, RunAllocators, Sessions},
 };
 
@@ -75,7 +75,7 @@ impl Executor {
             }
         };
         for (batch, live_count) in chunk.batches.iter().zip(live_counts) {
-            self.save_batch(chunk, batch, live_count, &revenue)?;
+            self.save_batch(chunk, batch, cohort, live_count, &revenue)?;
             revenue.row_count += live_count;
         }
         self.state.put::<Revenues>((), table, revenue);
@@ -140,6 +140,7 @@ impl Executor {
         &mut self,
         chunk: &ChunkHeader,
         batch: &BatchInfo,
+        cohort: CohortId,
         live_count: u64,
         revenue: &Revenue,
     ) -> Result<(), Rejection> {
@@ -151,6 +152,7 @@ impl Executor {
                 timestamp_ms: self.timestamp_ms,
             });
         }
+        self.state.check_fence(chunk.table, batch)?;
         self.state.check_key_version(chunk.table, batch)?;
         let stored = self
             .state
@@ -160,6 +162,13 @@ impl Executor {
         }
         let mut session = stored.unwrap_or(Session::new(chunk.lane));
         session.advance(chunk.lane, batch)?;
+        if self.get_rules().has_load_origins
+            && expires_at_ms == SessionId::NEVER_EXPIRES
+            && batch.feed.is_none()
+        {
+            let origin = LoadOrigin::Cohorts(cohort, cohort);
+            session.origin = stored.map_or(origin, |x| x.origin.union(origin));
+        }
         self.state
             .put::<Sessions>(chunk.table, (batch.writer, batch.session), session);
         self.state

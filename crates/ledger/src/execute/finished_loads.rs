@@ -4,8 +4,10 @@ use tallyhouse_primitives::Identity;
 
 use super::Executor;
 use crate::{
-    CompletionCheck, FinishedLoad, Grantee, LoadFingerprint, MAX_DAYS_AHEAD, MILLISECONDS_PER_DAY,
-    Reservation, Retention, SessionId, StateReader, TableId, build_session_id, get_utc_day,
+    CompletionCheck, FinishedLoad, Grantee, LaneId, LoadFingerprint, LoadOrigin, MAX_DAYS_AHEAD,
+    MILLISECONDS_PER_DAY, Privilege, Rejection, Reservation, Retention, RowId, SessionId,
+    StateReader, TableId, build_session_id, get_utc_day,
+    internal::check_limit,
     state::entry::{
         Collection, Contributions, FinishedLoads, ReservationCounts, Reservations, Sessions,
         TableUsages,
@@ -138,29 +140,23 @@ impl Executor {
         (writer, id): LoadKey,
         reservation: &Reservation,
     ) -> bool {
-        let (state, fingerprint) = (&mut self.state, LoadFingerprint::new(id));
-        let page_key = (writer, fingerprint.get_page_index());
-        let mut page = (state.get::<FinishedLoads>(&table, &page_key).cloned()).unwrap_or_default();
-        if page.len() >= MAX_PAGE_LOADS {
+        let sessions = list_session_ids(id, reservation).into_iter();
+        let origins =
+            sessions.filter_map(|x| Some(self.state.get_session(table, writer, x)?.origin));
+        let load = FinishedLoad {
+            fingerprint: LoadFingerprint::new(id),
+            origin: origins.reduce(LoadOrigin::union).unwrap_or_default(),
+            row_count: count_rows(reservation),
+            last_day: self.compute_last_day(
+                reservation
+                    .completion_check
+                    .is_some_and(|x| x.has_retention),
+            ),
+        };
+        if self.insert_finished_load(table, writer, load).is_err() {
             return false;
         }
-        page.push(FinishedLoad {
-            fingerprint,
-            row_count: count_rows(reservation),
-            last_day: match reservation
-                .completion_check
-                .is_some_and(|x| x.has_retention)
-            {
-                true => get_utc_day(self.timestamp_ms) + MAX_DAYS_AHEAD,
-                false => i32::MAX,
-            },
-        });
-        page.sort_by_key(|load| load.last_day);
-        page.shrink_to_fit();
-        state.update::<TableUsages>((), table, |usage| {
-            usage.finished_load_count += 1;
-        });
-        state.put::<FinishedLoads>(table, page_key, page);
+        let state = &mut self.state;
         for session in list_session_ids(id, reservation) {
             if state.get_session(table, writer, session).is_some() {
                 state.remove::<Sessions>(&table, &(writer, session));
@@ -170,6 +166,67 @@ impl Executor {
         state.remove::<Reservations>(&table, &(writer, id));
         state.update::<ReservationCounts>(table, reservation.grantee, |count| *count -= 1);
         true
+    }
+
+    pub(super) fn record_keyed_load(
+        &mut self,
+        writer: Identity,
+        table: TableId,
+        load_id: u64,
+    ) -> Result<(), Rejection> {
+        let (state, id) = (&self.state, SessionId::for_keyed_load(load_id));
+        state.check_privilege(table, writer, Privilege::Insert)?;
+        if state.find_finished_load(table, writer, id).is_some() {
+            return Ok(());
+        }
+        self.check_activity_capacity(table, writer, Privilege::Insert)?;
+        // Such a load need not add a row, so the quota of rows would not bound these entries.
+        check_limit(
+            "the table's finished loads",
+            state
+                .get_table_usage(table)
+                .unwrap_or_default()
+                .finished_load_count
+                + 1,
+            state.get_content(table)?.row_count + state.parameters().compute_load_session_limit(),
+        )?;
+        let retention = state.get_retention(table);
+        let lane = state.get_lane(table, LaneId::for_upserts(retention))?;
+        let load = FinishedLoad {
+            fingerprint: LoadFingerprint::new(id),
+            origin: LoadOrigin::Keyed(RowId::new(lane.id, lane.row_count)),
+            row_count: 0,
+            last_day: self.compute_last_day(retention.is_some()),
+        };
+        self.insert_finished_load(table, writer, load)
+    }
+
+    fn compute_last_day(&self, has_retention: bool) -> i32 {
+        match has_retention {
+            true => get_utc_day(self.timestamp_ms) + MAX_DAYS_AHEAD,
+            false => i32::MAX,
+        }
+    }
+
+    fn insert_finished_load(
+        &mut self,
+        table: TableId,
+        writer: Identity,
+        load: FinishedLoad,
+    ) -> Result<(), Rejection> {
+        let (state, page_key) = (&mut self.state, (writer, load.fingerprint.get_page_index()));
+        let mut page = (state.get::<FinishedLoads>(&table, &page_key).cloned()).unwrap_or_default();
+        check_limit(
+            "the finished loads of one page",
+            page.len() + 1,
+            MAX_PAGE_LOADS,
+        )?;
+        page.push(load);
+        page.sort_by_key(|load| load.last_day);
+        page.shrink_to_fit();
+        state.update::<TableUsages>((), table, |usage| usage.finished_load_count += 1);
+        state.put::<FinishedLoads>(table, page_key, page);
+        Ok(())
     }
 }
 

@@ -35,6 +35,7 @@ mod transaction;
 mod upgrade;
 mod value_reservations;
 mod views;
+mod write_fences;
 
 use std::sync::Arc;
 

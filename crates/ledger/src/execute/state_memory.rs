@@ -50,6 +50,7 @@ const UNIT_BYTES: usize = 3_072;
 /// The copy in its view's list.
 const GENERATION_BYTES: usize = 192;
 const FINISHED_LOAD_BYTES: u64 = 20;
+const LOAD_ORIGIN_BYTES: u64 = 20;
 const DICTIONARY_BYTES: usize = 4_096;
 /// What a dictionary value takes besides its encoded size.
 const VALUE_BYTES: usize = 64;
@@ -318,10 +319,11 @@ impl State {
                 .map(|page| size_of_val(page.as_slice()))
                 .sum::<usize>();
         let usage = self.get_table_usage(table)?;
+        let origin_bytes = LOAD_ORIGIN_BYTES * u64::from(self.header.get_rules().has_load_origins);
         Some(
             byte_count as u64
                 + usage.metadata_bytes
-                + usage.finished_load_count * FINISHED_LOAD_BYTES,
+                + usage.finished_load_count * (FINISHED_LOAD_BYTES + origin_bytes),
         )
     }
 

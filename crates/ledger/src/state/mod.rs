@@ -413,12 +413,19 @@ impl State {
             false => Privilege::Insert,
         };
         self.check_privilege(table, batch.writer, privilege)?;
+        self.check_fence(table, batch)?;
         if is_mutable || batch.upsert.is_some() {
             self.check_upsert(table, batch)?;
         }
         if batch.feed.is_some() && !self.header.get_rules().has_feeds {
             return Err(Rejection::UnsupportedFormat {
                 required: FormatRules::find_first_version(|rules| rules.has_feeds),
+                current: self.header.version,
+            });
+        }
+        if batch.fence_count > 0 && !self.header.get_rules().has_write_fences {
+            return Err(Rejection::UnsupportedFormat {
+                required: FormatRules::find_first_version(|rules| rules.has_write_fences),
                 current: self.header.version,
             });
         }

@@ -124,6 +124,7 @@ impl Fixture {
             writer,
             session,
             sequence: 0,
+            fence_count: 0,
             content_digest: Digest::default(),
             row_count,
         }

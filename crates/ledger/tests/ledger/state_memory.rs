@@ -419,6 +419,7 @@ fn build_first_batch(writer: u32, nonce: u8) -> BatchInfo {
         },
         sequence: 0,
         row_count: 1,
+        fence_count: 0,
         content_digest: Digest::default(),
     }
 }

@@ -22,6 +22,7 @@ fn an_oversized_transaction_of_an_old_client_fits_beside_an_append_but_not_twice
             nonce: [0; 16],
         },
         sequence: 0,
+        fence_count: 0,
         content_digest: Digest::default(),
         row_count: 1,
     };
@@ -67,6 +68,7 @@ fn build_full_chunks(
             nonce: index.to_le_bytes(),
         },
         sequence: 0,
+        fence_count: 0,
         content_digest: Digest::default(),
         row_count: 1,
     };

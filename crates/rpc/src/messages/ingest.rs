@@ -6,7 +6,9 @@ pub use tallyhouse_ledger::build_session_id;
 use tallyhouse_ledger::{
     BatchInfo, CertifiedHeader, Header, LaneId, SessionId, StateProof, TableId,
 };
-use tallyhouse_primitives::{Digest, Identity, Signable, Signature, SignatureError, SigningKey};
+use tallyhouse_primitives::{
+    Digest, Identity, Signable, Signature, SignatureError, SigningKey, codec::Extension,
+};
 
 use crate::Rpc;
 
@@ -90,7 +92,7 @@ impl Rpc for SubmitBatches {
 
 /// Returns the first block from `min_height` on at which the session has more than `saved_count`
 /// batches. Returns the latest block if there is none after `wait_ms`, if the lane's epoch exceeds
-/// `epoch`, or if `wait_ms` is 0.
+/// `epoch` or the writer's fences `fence_count`, or if `wait_ms` is 0.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct GetReceipt {
     pub table: TableId,
@@ -99,6 +101,8 @@ pub struct GetReceipt {
     pub session: SessionId,
     pub saved_count: u64,
     pub epoch: u64,
+    #[serde(with = "Extension::<5>")]
+    pub fence_count: u64,
     pub min_height: u64,
     pub wait_ms: u32,
 }
@@ -106,7 +110,7 @@ pub struct GetReceipt {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ReceiptProof {
     pub certified: CertifiedHeader,
-    /// Proves `StateQuery::Session` and `StateQuery::Lane`.
+    /// Proves `StateQuery::Session`, `StateQuery::Lane`, and from format 5 on `StateQuery::Contribution`.
     pub proof: StateProof,
     /// The parent header with a proof of `StateQuery::Session`, if the node still has that state.
     /// It shows which batches this very block saved.
@@ -129,7 +133,7 @@ pub struct ProposeChunk {
     pub epoch: u64,
     pub parent: Digest,
     /// The lane's `inserted_count` before the chunk.
-    #[serde(with = "tallyhouse_primitives::codec::Extension::<4>")]
+    #[serde(with = "Extension::<4>")]
     pub inserted_count: u64,
     pub first_row: u64,
     /// The height of the state against which the sequencer checked the batches.

@@ -123,6 +123,7 @@ impl MutableFixture {
             sequence: 0,
             feed: None,
             upsert: None,
+            fence_count: 0,
             content_digest: Batch::compute_content_digest(&[0; 32], &rows),
             row_count: mutation.parts.iter().map(|x| x.offsets.len() as u32).sum(),
         };

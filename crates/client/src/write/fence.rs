@@ -1,0 +1,121 @@
+//! Orders a key's statements after its writes that have timed out or were interrupted. See
+//! `journal/write-fences.md`.
+//!
+//! A session with unsaved batches has a locked file in `state_dir`. An unlocked file therefore stands for
+//! batches for which no process waits, and the next statement has the ledger void them.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use futures::future::try_join_all;
+use tallyhouse_ledger::{Operation, TableId};
+use tempfile::NamedTempFile;
+use tokio::time::Instant;
+
+use crate::{ClientError, Session, retry_until};
+
+/// The file of one session's unsaved batches. Dropping it abandons them.
+pub(super) struct WriteMarker {
+    path: PathBuf,
+    _locked_file: File,
+}
+
+fn report_state_error(directory: &Path, error: io::Error) -> ClientError {
+    ClientError::invalid(format!(
+        "cannot use the state in {}: {error}",
+        directory.display()
+    ))
+}
+
+impl WriteMarker {
+    pub fn create(session: &Session, table: TableId) -> Result<Self, ClientError> {
+        let directory = session.get_marker_directory();
+        let path = directory.join(format!("{}-{:x}", table.0, rand::random::<u128>()));
+        // The file gets its name only once it is locked.
+        let create_file = || {
+            fs::create_dir_all(&directory)?;
+            let file = NamedTempFile::new_in(&directory)?;
+            file.as_file().lock()?;
+            Ok(file.persist(&path)?)
+        };
+        Ok(Self {
+            _locked_file: create_file().map_err(|x| report_state_error(&directory, x))?,
+            path,
+        })
+    }
+
+    /// Call it once no batch of the session can be saved any more.
+    pub fn remove(self) {
+        // A file that remains causes only an unneeded fence.
+        _ = fs::remove_file(&self.path);
+    }
+}
+
+/// Returns the unlocked markers in `directory`, by their table.
+fn list_abandoned_markers(directory: &Path) -> io::Result<BTreeMap<TableId, Vec<PathBuf>>> {
+    let mut markers = BTreeMap::<_, Vec<_>>::new();
+    let entries = match fs::read_dir(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(markers),
+        entries => entries?,
+    };
+    for entry in entries {
+        let path = entry?.path();
+        let parse_table = || path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
+        // A writer that finishes removes its file before it releases the lock.
+        let is_abandoned =
+            || File::open(&path).is_ok_and(|x| x.try_lock_shared().is_ok()) && path.exists();
+        if let Some(table) = parse_table().filter(|_| is_abandoned()) {
+            markers.entry(TableId(table)).or_default().push(path);
+        }
+    }
+    Ok(markers)
+}
+
+impl Session {
+    fn get_marker_directory(&self) -> PathBuf {
+        let key_directory = self.state_directory.join(self.identity().to_string());
+        key_directory.join("unsaved-writes")
+    }
+
+    /// Afterwards, each write of this key and `state_dir` that has ended is in every later read, or is
+    /// never saved. It needs format 5.
+    pub(crate) async fn fence_abandoned_writes(
+        &self,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        let directory = self.get_marker_directory();
+        let markers =
+            list_abandoned_markers(&directory).map_err(|x| report_state_error(&directory, x))?;
+        if markers.is_empty() {
+            return Ok(());
+        }
+        let read_header =
+            || self.read_state(self.choose_recent_header(false, 0), Vec::new(), |_| ());
+        let rules = retry_until(deadline, read_header)
+            .await?
+            .header()
+            .get_rules();
+        let fences = markers.into_iter().map(|(table, paths)| async move {
+            if rules.has_write_fences {
+                // The ledger rejects only the fence of a key whose batches the nodes refuse.
+                let fence = self.commit_transaction(vec![Operation::FenceWrites { table }], deadline);
+                let (header, _) = fence.await.map_err(|error| {
+                    let message = format!(
+                        "the statement did not start, because an unconfirmed earlier write of this key could not be voided: {}",
+                        error.message
+                    );
+                    ClientError { message, ..error }
+                })?;
+                self.advance_write_height(header.height)?;
+            }
+            // Another process may have removed them.
+            paths.iter().for_each(|path| _ = fs::remove_file(path));
+            Ok(())
+        });
+        try_join_all(fences).await.map(drop)
+    }
+}

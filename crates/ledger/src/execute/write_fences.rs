@@ -1,0 +1,40 @@
+//! The order of one key's writes. See `journal/write-fences.md`.
+
+use tallyhouse_primitives::Identity;
+
+use super::Executor;
+use crate::{
+    BatchInfo, Contribution, Privilege, Rejection, State, StateReader, TableId,
+    state::entry::Contributions,
+};
+
+impl State {
+    /// Fails if the writer of `batch` has voided it. Unlike a revocation, that also voids its chunk.
+    pub fn check_fence(&self, table: TableId, batch: &BatchInfo) -> Result<(), Rejection> {
+        match batch.fence_count < self.get_contribution(table, batch.writer).fence_count {
+            true => Err(Rejection::BatchFenced),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Executor {
+    pub(super) fn fence_writes(
+        &mut self,
+        writer: Identity,
+        table: TableId,
+    ) -> Result<(), Rejection> {
+        // Only a key that could write may add an entry to the state.
+        if self.state.get_contribution(table, writer) == Contribution::default() {
+            let check_writer = |privilege| {
+                self.state.check_privilege(table, writer, privilege)?;
+                self.check_activity_capacity(table, writer, privilege)
+            };
+            check_writer(Privilege::Insert)
+                .or_else(|_| check_writer(Privilege::Update))
+                .or_else(|_| check_writer(Privilege::Delete))?;
+        }
+        (self.state).update::<Contributions>(table, writer, |x| x.fence_count += 1);
+        Ok(())
+    }
+}
