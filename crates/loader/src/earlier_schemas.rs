@@ -171,3 +171,25 @@ pub(crate) async fn find_earlier_schema_load(
         difference.as_deref().unwrap_or("it has other rows")
     )))
 }
+
+/// Returns the other rows that the same command would have read from `file` under one of `schemas`.
+pub(crate) async fn list_earlier_readings(
+    schemas: &[TableSchema],
+    file: &CheckedFile,
+) -> Vec<CheckedFile> {
+    let mut known_digests = BTreeSet::from_iter(
+        file.prefix_digests[file.used_column_count..]
+            .iter()
+            .copied(),
+    );
+    let mut files = Vec::new();
+    for (reading, digest) in list_digests(list_readings(schemas, &file.options), file).await {
+        if !known_digests.contains(&digest)
+            && let Ok(earlier) = file.check_again(&reading.schema, &reading.options).await
+        {
+            known_digests.insert(earlier.rows_digest);
+            files.push(earlier);
+        }
+    }
+    files
+}

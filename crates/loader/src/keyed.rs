@@ -1,5 +1,4 @@
-//! Loads of files into a table with a primary key. A repeated run skips the rows that equal live ones, so
-//! these loads have no entry in the state.
+//! Loads of files into a table with a primary key. A repeated run recognizes its rows by their load id.
 
 use std::pin::pin;
 
@@ -8,7 +7,7 @@ use tallyhouse_client::{ClientError, KeyedWriter, LoadReport, OnConflict, WriteE
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::RowBatch;
 
-use crate::{CheckedFile, Loader, load::report_interrupt};
+use crate::{CheckedFile, Loader, earlier_schemas::list_earlier_readings, load::report_interrupt};
 
 /// Returns the rows of `file` in batches of `batch_rows`.
 fn read_full_batches(
@@ -34,19 +33,37 @@ fn read_full_batches(
     })
 }
 
-impl Loader {
-    fn get_conflict_action(&self) -> OnConflict {
-        match (self.is_upsert, self.allows_duplicates) {
-            (true, _) => OnConflict::ReplaceChanged,
-            (false, false) => OnConflict::SkipEqual,
-            (false, true) => OnConflict::Fail,
-        }
-    }
+/// The id omits trailing added columns without values, so `ADD COLUMN` does not change it.
+fn get_input_id(file: &CheckedFile) -> Digest {
+    file.prefix_digests[file.used_column_count]
+}
 
-    /// The id omits trailing added columns without values, so `ADD COLUMN` does not change it.
-    fn get_input_id(&self, file: &CheckedFile) -> Option<Digest> {
-        let has_id = self.is_upsert || !self.allows_duplicates;
-        has_id.then(|| file.prefix_digests[file.used_column_count])
+impl Loader {
+    /// `file` has the columns that `writer` was opened with.
+    async fn choose_conflict_action(
+        &self,
+        writer: &KeyedWriter,
+        file: &CheckedFile,
+    ) -> Result<OnConflict, ClientError> {
+        Ok(match (self.is_upsert, self.allows_duplicates) {
+            (true, _) => OnConflict::ReplaceChanged,
+            (false, true) => OnConflict::Fail,
+            (false, false) => {
+                let schemas = writer
+                    .table()
+                    .definition
+                    .list_schemas()
+                    .map_err(ClientError::invalid)?;
+                let readings = list_earlier_readings(&schemas, file).await;
+                OnConflict::SkipEqual(
+                    [file]
+                        .into_iter()
+                        .chain(&readings)
+                        .map(get_input_id)
+                        .collect(),
+                )
+            }
+        })
     }
 
     /// Fails if loading `files` in turn would fail at a duplicate key. The error has the index of its file.
@@ -59,10 +76,11 @@ impl Loader {
         }
         let writer = KeyedWriter::open(&self.session, &self.table, self.timeout).await;
         let writer = writer.map_err(|error| (0, error))?;
-        let mut check = writer.start_check(self.get_conflict_action()).await;
+        let mut check = writer.start_check(OnConflict::Fail).await;
         for (index, file) in files.iter().enumerate() {
             let check_file = async {
                 let current = file.convert_to_current(&writer.table().definition).await?;
+                check.on_conflict = self.choose_conflict_action(&writer, &current).await?;
                 let batches = read_full_batches(&current, writer.get_batch_rows());
                 check.check_input(batches).await
             };
@@ -93,11 +111,12 @@ impl Loader {
         report: &mut LoadReport,
         report_progress: impl Fn(u64),
     ) -> Result<(), WriteError> {
-        let (id, on_conflict) = (self.get_input_id(file), self.get_conflict_action());
+        let id = (self.is_upsert || !self.allows_duplicates).then(|| get_input_id(file));
         let open = self.interrupt.run_until_cancelled(async {
             let writer =
                 KeyedWriter::open_load(&self.session, &self.table, self.timeout, id).await?;
             let file = file.convert_to_current(&writer.table().definition).await?;
+            let on_conflict = self.choose_conflict_action(&writer, &file).await?;
             writer
                 .check_dimensions(file.dimension_values.clone())
                 .await?;
@@ -105,9 +124,9 @@ impl Loader {
             let batches = read_full_batches(&file, writer.get_batch_rows());
             check.check_input(batches).await?;
             drop(check);
-            Ok::<_, WriteError>((writer, file))
+            Ok::<_, WriteError>((writer, file, on_conflict))
         });
-        let (writer, file) = open.await.ok_or_else(report_interrupt)??;
+        let (writer, file, on_conflict) = open.await.ok_or_else(report_interrupt)??;
         let mut batches = pin!(read_full_batches(&file, writer.get_batch_rows()));
         while let Some(rows) = batches.try_next().await? {
             if self.interrupt.is_cancelled() {

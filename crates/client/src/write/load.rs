@@ -14,10 +14,9 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tallyhouse_ledger::{DayCounts, StateQuery, Table, TableHead, TableName};
+use tallyhouse_ledger::{DayCounts, Table, TableHead, TableName};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_schema::{DayRange, RowBatch};
-use tallyhouse_sql::Datum;
 use tokio::{sync::Semaphore, task::JoinHandle, time::Instant};
 
 use super::{
@@ -26,11 +25,12 @@ use super::{
     encoder::{BatchCutter, TableEncoder},
     outcome::{BatchOutcome, WriteError, insert_range},
     placement::{DaySample, LoadPart, LoadPlacer, SegmentPlacement},
-    retention::{add_day_counts, find_last_missing_day, get_first_day},
+    restoration::MissingRows,
+    retention::add_day_counts,
     sender::{BatchSender, SenderConfig},
     window::CongestionWindow,
 };
-use crate::{ClientError, Session, retry_until};
+use crate::{ClientError, Session};
 
 /// The limit on the batches that wait for a reservation. A segment of more bytes is taken to be full.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -105,8 +105,8 @@ pub struct Load {
     encodings: VecDeque<(u64, JoinHandle<Result<DraftBatch, ClientError>>)>,
     /// By the index of each segment whose placement has not started.
     day_samples: BTreeMap<u64, DaySample>,
-    /// The input's rows, if the load is resumable and the table is append-only and has a retention.
-    day_counts: Option<DayCounts>,
+    /// The rows of each segment, if the load is resumable and the table has a retention.
+    day_counts: Option<BTreeMap<u64, DayCounts>>,
     /// The encoded batches that wait for their segment's placement. In input order.
     held: VecDeque<(u64, DraftBatch)>,
     /// By the index of each segment of which no row has been sent.
@@ -164,10 +164,8 @@ impl Load {
             cutter: BatchCutter::new(&encoder),
             encodings: VecDeque::new(),
             day_samples: BTreeMap::new(),
-            day_counts: (options.id.is_some()
-                && encoder.table.head.retention.is_some()
-                && !encoder.table.definition.is_mutable)
-                .then(DayCounts::new),
+            day_counts: (options.id.is_some() && encoder.table.head.retention.is_some())
+                .then(BTreeMap::new),
             held: VecDeque::new(),
             placements: BTreeMap::new(),
             placed_count: 0,
@@ -228,8 +226,18 @@ impl Load {
         }
     }
 
-    /// Ends the input, and waits until every row is saved.
-    pub async fn finish(mut self) -> Result<LoadReport, WriteError> {
+    /// Ends the input, and waits until every row is saved. Fails if skipped rows are missing.
+    pub async fn finish(self) -> Result<LoadReport, WriteError> {
+        match self.finish_partially().await? {
+            (report, missing) if missing.is_empty() => Ok(report),
+            (report, _) => Err(WriteError::from(ClientError::invalid(
+                "an earlier load saved this input, but rows of it expired before retention_days was lengthened",
+            )).prepend_saved_rows(report.row_count)),
+        }
+    }
+
+    /// As [`Self::finish`], but returns the missing rows that can be restored.
+    pub async fn finish_partially(mut self) -> Result<(LoadReport, MissingRows), WriteError> {
         let result = self.flush_batches().await;
         if result.is_ok() {
             self.encoder.release_values().await;
@@ -237,8 +245,8 @@ impl Load {
         }
         match result.err().or(self.first_error.clone()) {
             Some(cause) => Err(self.abort(cause).await),
-            None => match self.check_skipped_rows().await {
-                Ok(()) => Ok(self.report),
+            None => match self.find_missing_rows().await {
+                Ok(missing) => Ok((self.report, missing)),
                 // There is nothing to resume.
                 Err(cause) if self.report.skipped_row_count == self.report.row_count => {
                     Err(cause.into())
@@ -248,36 +256,17 @@ impl Load {
         }
     }
 
-    /// Fails if skipped rows are within the retention, but have expired under a shorter one.
-    async fn check_skipped_rows(&mut self) -> Result<(), ClientError> {
-        let day_counts = self
-            .day_counts
-            .as_ref()
-            .filter(|_| self.report.skipped_row_count > 0);
-        let Some((day_counts, (height, head))) = day_counts.zip(self.report.state.as_ref()) else {
-            return Ok(());
-        };
-        let (session, table) = (&self.encoder.client, head.table);
-        let read = || {
-            let header = session.choose_recent_header(false, *height);
-            session.read_state(header, vec![StateQuery::Cohorts(table)], |state| {
-                find_last_missing_day(state, table, session.identity(), day_counts)
-            })
-        };
-        let deadline = Instant::now() + self.options.timeout;
-        let Some(last_day) = retry_until(deadline, read).await?.value else {
-            return Ok(());
-        };
-        let days = get_first_day(head).min(last_day)..=last_day;
-        Err(ClientError::invalid(format!(
-            "an earlier load saved this input, but its {} rows from {} to {} expired before retention_days was lengthened; to restore them, load an input that has only those rows and allow duplicates",
-            day_counts
-                .range(days.clone())
-                .map(|(_, count)| count)
-                .sum::<u64>(),
-            Datum::Date(*days.start()),
-            Datum::Date(last_day)
-        )))
+    async fn find_missing_rows(&mut self) -> Result<MissingRows, ClientError> {
+        let mut missing = MissingRows::new(self.encoder.clone());
+        if let (Some(day_counts), Some(state), 1..) = (
+            &self.day_counts,
+            &self.report.state,
+            self.report.skipped_row_count,
+        ) {
+            let load = (&self.placer, self.options.first_segment);
+            missing.add_load(load, day_counts, state).await?;
+        }
+        Ok(missing)
     }
 
     /// Ends the load because of `cause`, such as a parse error, and returns exactly what is saved.
@@ -336,6 +325,7 @@ impl Load {
         let sample = self.day_samples.entry(first_row / self.segment_rows);
         sample.or_default().add_rows(self.encoder.schema(), &rows);
         if let Some(day_counts) = &mut self.day_counts {
+            let day_counts = day_counts.entry(first_row / self.segment_rows).or_default();
             add_day_counts(day_counts, self.encoder.schema(), &rows);
         }
         self.report.expired_row_count += self.encoder.count_expired_rows(&rows).unwrap_or(0);

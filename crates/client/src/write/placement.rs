@@ -31,6 +31,7 @@ pub(super) enum SegmentPlacement {
     /// height and a head that have those rows.
     Finished {
         row_count: u32,
+        origin: tallyhouse_ledger::LoadOrigin,
         state: Box<(u64, TableHead)>,
     },
 }
@@ -180,7 +181,7 @@ impl LoadPlacer {
         let find_finished = |state: &ProvenState<'_>| {
             let finished = (rules.has_finished_loads)
                 .then(|| state.find_finished_load(table, writer, id))??;
-            Some((finished.row_count, state.get_table_head(table)?.clone()))
+            Some((finished, state.get_table_head(table)?.clone()))
         };
         let find_parts = |state: &ProvenState<'_>| {
             let reserved = state.get_reservation(table, writer, id).map(|x| x.parts);
@@ -201,9 +202,10 @@ impl LoadPlacer {
             ));
         }
         let (height, (finished, parts)) = (read.header().height, read.value);
-        if let Some((row_count, head)) = finished {
+        if let Some((load, head)) = finished {
             return Ok(Some(SegmentPlacement::Finished {
-                row_count,
+                row_count: load.row_count,
+                origin: load.origin,
                 state: (height, head).into(),
             }));
         }
@@ -217,6 +219,52 @@ impl LoadPlacer {
                 },
             )))
         }))
+    }
+
+    /// Returns the origin of the rows of `segment` of a resumable load, which are saved at `min_height`.
+    pub async fn read_origin(
+        &self,
+        segment: u64,
+        min_height: u64,
+    ) -> Result<tallyhouse_ledger::LoadOrigin, ClientError> {
+        let client = &self.encoder.client;
+        let (table, writer) = (self.encoder.table.id, client.identity());
+        let id = SessionId {
+            expires_at_ms: SessionId::NEVER_EXPIRES,
+            nonce: self.derive_nonce(segment),
+        };
+        let read = || async {
+            let parts = match self.read_parts(segment, id, min_height).await? {
+                Some(SegmentPlacement::Finished { origin, .. }) => return Ok(origin),
+                Some(SegmentPlacement::Parts(parts)) => parts,
+                None => Vec::new(),
+            };
+            let sessions = parts.iter().map(|part| part.session);
+            let queries = sessions.clone().map(|session| StateQuery::Session {
+                table,
+                writer,
+                session,
+            });
+            let read = client.read_state(
+                client.choose_recent_header(false, min_height),
+                queries.collect(),
+                |state| {
+                    let origins = sessions
+                        .clone()
+                        .filter_map(|x| Some(state.get_session(table, writer, x)?.origin));
+                    origins
+                        .reduce(|left, right| left.union(right))
+                        .unwrap_or_default()
+                },
+            );
+            Ok(read.await?.value)
+        };
+        retry_until(Instant::now() + self.encoder.timeout, read).await
+    }
+
+    /// Returns the id of the load that saves the expired rows of `segment` again.
+    pub fn derive_restoration_id(&self, segment: u64) -> Digest {
+        Digest::hash_value("tallyhouse/restored-rows/v5", &(self.id, segment))
     }
 
     fn compute_expiry_ms(&self, lifetime_ms: u64) -> u64 {

@@ -1,8 +1,6 @@
 //! What a table's retention means for the rows of a write.
 
-use tallyhouse_ledger::{
-    DayCounts, Retention, StateReader, Table, TableHead, TableId, get_utc_day,
-};
+use tallyhouse_ledger::{DayCounts, Retention, StateReader, Table, TableHead, get_utc_day};
 use tallyhouse_primitives::Identity;
 use tallyhouse_schema::{BatchError, RowBatch, TableSchema, Value};
 
@@ -88,24 +86,35 @@ pub(super) fn get_first_day(head: &TableHead) -> i32 {
     cohort.map_or(i32::MIN, |(_, x)| x.first_day)
 }
 
-/// Returns the last day within the retention of the append-only `table` on which `writer` has fewer
-/// live rows than the `saved_counts` of one of its loads.
+/// Returns the last day within the retention of `table` on which `writer` has fewer live rows than the
+/// `saved_counts` of one of its loads, unless only a deletion can explain that.
 pub(super) fn find_last_missing_day(
     state: &impl StateReader,
-    table: TableId,
+    table: &Table,
     writer: Identity,
     saved_counts: &DayCounts,
 ) -> Option<i32> {
-    let first_day = get_first_day(state.get_table_head(table)?);
-    let mut cohorts = state.list_cohort_writers(table);
+    let head = state.get_table_head(table.id)?;
+    let retention = head.retention.as_ref()?;
+    let mut cohorts = state.list_cohort_writers(table.id);
     cohorts.retain(|((_, x), _)| *x == writer);
-    // An undated row can be of any day.
+    // An undated row can be of any day that its cohort retains.
     let count_live_rows = |day: &i32| -> u64 {
-        (cohorts.iter())
-            .map(|(_, x)| x.undated_live_count + x.day_counts.get(day).unwrap_or(&0))
-            .sum()
+        (cohorts
+            .iter()
+            .filter(|((id, _), _)| retention.is_live(*id, *day)))
+        .map(|(_, x)| x.undated_live_count + x.day_counts.get(day).unwrap_or(&0))
+        .sum()
     };
-    (saved_counts.range(first_day..))
+    let (current_id, _) = retention.get_current_cohort()?;
+    let may_have_expired = |day: i32| {
+        (1..current_id).any(|id| match retention.cohorts.get(&id) {
+            Some(cohort) => day < cohort.first_day,
+            None => retention.removed_row_count > 0,
+        })
+    };
+    (saved_counts.range(get_first_day(head)..))
+        .filter(|(day, _)| !table.definition.is_mutable || may_have_expired(**day))
         .rfind(|(day, count)| count_live_rows(day) < **count)
         .map(|(day, _)| *day)
 }

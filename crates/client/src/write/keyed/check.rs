@@ -1,6 +1,9 @@
 //! Checks the keys of whole inputs before a row is sent.
 
-use std::{pin::pin, sync::Arc};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering},
+};
 
 use futures::{Stream, TryStreamExt};
 use tallyhouse_schema::RowBatch;
@@ -21,14 +24,15 @@ use crate::{
     },
 };
 
-/// The digest of the values of a key's first row, and whether that row expires at once.
+/// The digest of the values of a key's first row, and whether the load will not make that row live.
 type FirstRows = foldhash::HashMap<KeyHash, (KeyHash, bool)>;
 
 /// A check of the inputs of one command. Its writer saves nothing while it exists.
 pub struct KeyCheck<'a> {
     writer: &'a KeyedWriter,
     state: MutexGuard<'a, WriterState>,
-    on_conflict: OnConflict,
+    /// That of the next input.
+    pub on_conflict: OnConflict,
     /// The rows of the earlier inputs that will be live.
     earlier_rows: FirstRows,
 }
@@ -53,20 +57,19 @@ impl KeyedWriter {
 }
 
 impl KeyCheck<'_> {
-    /// Fails if `batches` have a duplicate key, among themselves, with an earlier input or with a live row.
+    /// Fails if `batches` have an invalid row, or a duplicate key: among themselves, with an earlier input or
+    /// with a live row.
     pub async fn check_input(
         &mut self,
         batches: impl Stream<Item = Result<RowBatch, ClientError>>,
     ) -> Result<(), ClientError> {
-        // An upsert has no conflicts.
-        if self.on_conflict.can_replace() {
-            return Ok(());
-        }
         let (mut batches, mut input) = (pin!(batches), InputProgress::default());
         while let Some(rows) = batches.try_next().await? {
-            self.check_batch(&mut input, rows).await?;
+            let result = self.check_batch(&mut input, rows).await;
+            // A duplicate key reports a state.
+            result.or_else(|error| self.writer.encoder.client.record_outcome(Err(error)))?;
         }
-        input.rows.retain(|_, (_, is_expired)| !*is_expired);
+        input.rows.retain(|_, (_, is_omitted)| !*is_omitted);
         match self.earlier_rows.is_empty() {
             true => self.earlier_rows = input.rows,
             false => self.earlier_rows.extend(input.rows),
@@ -81,6 +84,11 @@ impl KeyCheck<'_> {
     ) -> Result<(), ClientError> {
         let (writer, first_row) = (self.writer, input.row_count);
         writer.prepare_rows(&mut rows, first_row)?;
+        input.row_count += rows.row_count() as u64;
+        // An upsert has no conflicts.
+        if self.on_conflict.can_replace() {
+            return Ok(());
+        }
         let (encoder, rows) = (&writer.encoder, Arc::new(rows));
         let (client, schema) = (&encoder.client, encoder.schema());
         let keys = hash_keys(schema, &rows);
@@ -102,33 +110,40 @@ impl KeyCheck<'_> {
             ))
             .with_sqlstate(UNIQUE_VIOLATION_SQLSTATE)
         };
-        let skips_equal_rows = matches!(self.on_conflict, OnConflict::SkipEqual);
+        let (index, on_conflict) = (Mutex::new(&mut self.state.index), &self.on_conflict);
+        let look_up = || async {
+            let state = writer.read_state(&attempts, on_conflict).await?;
+            let mut index = index.lock().await;
+            let found = index.find_keys(client, &state, &rows, &keys).await?;
+            let parts = state.fetch_rows(client, &found.ids).await?;
+            Ok((state, found, parts))
+        };
+        let (state, found, parts) = retry_until(attempts.deadline, look_up).await?;
+        if let Some(load_id) = found.load_id {
+            writer.load_id.store(load_id, Ordering::Relaxed);
+        }
+        let skips_equal_rows = matches!(on_conflict, OnConflict::SkipEqual(_));
         for (row, key) in keys.iter().enumerate() {
             let digest = hash_values(get_values(row));
+            let is_omitted = found.outcomes.contains_key(key)
+                || get_row_day(schema, &rows, row).is_some_and(|day| day < first_day);
+            let earlier_row =
+                (self.earlier_rows.get(key)).filter(|_| !(skips_equal_rows && is_omitted));
             let is_conflict = |other: &(KeyHash, bool)| !skips_equal_rows || other.0 != digest;
-            if (input.rows.get(key).or_else(|| self.earlier_rows.get(key))).is_some_and(is_conflict)
-            {
+            if input.rows.get(key).or(earlier_row).is_some_and(is_conflict) {
                 return Err(report_duplicate(row));
             }
-            let is_expired = get_row_day(schema, &rows, row).is_some_and(|day| day < first_day);
-            input.rows.insert(*key, (digest, is_expired));
+            input.rows.insert(*key, (digest, is_omitted));
         }
-        input.row_count += keys.len() as u64;
-        let index = Mutex::new(&mut self.state.index);
-        let look_up = || async {
-            let state = writer.read_state(&attempts).await?;
-            let mut index = index.lock().await;
-            let ids = index.find_keys(client, &state, &rows, &keys).await?;
-            let parts = state.fetch_rows(client, &ids).await?;
-            Ok((state, parts))
-        };
-        let (state, parts) = retry_until(attempts.deadline, look_up).await?;
-        if parts.is_empty() {
+        if parts.is_empty() && found.outcomes.is_empty() {
             return Ok(());
         }
         let (encoder, on_conflict) = (encoder.clone(), self.on_conflict.clone());
         let resolution = run_encoding(keys.len(), move || {
-            let (stored, now_ms) = ((&*state.table, parts), encoder.client.clock().now_ms());
+            let (stored, now_ms) = (
+                (&*state.table, parts, &found.outcomes),
+                encoder.client.clock().now_ms(),
+            );
             on_conflict.resolve_rows(stored, (encoder.schema(), &*rows), &keys, false, now_ms)
         });
         resolution.await??.error.map_or(Ok(()), Err)

@@ -13,7 +13,10 @@ use tallyhouse_rpc::messages::state::StateEvidence;
 use tallyhouse_schema::{CohortId, RowBatch, Value, encode_text};
 use tallyhouse_storage::VerifiedRows;
 
-use super::rows::{KeyHash, RowDecoder};
+use super::{
+    earlier_runs::{EarlierOutcome, EarlierOutcomes, KeyRetractions},
+    rows::{KeyHash, RowDecoder},
+};
 use crate::{
     ClientError, Session, TableSnapshot,
     mutation::holders::{MAX_CONCURRENT_SEGMENTS, RowFilter, Segment, count_rows},
@@ -36,21 +39,43 @@ pub(super) struct KeyState {
     pub history: KeyHistory,
     pub mark: SessionMark,
     pub update_privilege: Result<(), Rejection>,
+    /// The ids that the earlier runs of a load may have had.
+    pub load_ids: Vec<u64>,
+    /// That of the load's [`LoadOrigin::Keyed`](tallyhouse_ledger::LoadOrigin::Keyed).
+    pub first_retraction: Option<RowId>,
 }
 
-/// A row, or the retraction of the row `id`.
+#[derive(Clone, Copy)]
+pub(super) struct KeyEntry {
+    pub id: RowId,
+    pub load_id: u64,
+    pub cohort: CohortId,
+    pub day: i32,
+}
+
+/// A row, or the retraction of the row `source`.
 struct KeyChange {
     key: KeyHash,
-    id: RowId,
-    cohort: CohortId,
-    day: i32,
-    is_retraction: bool,
+    entry: KeyEntry,
+    source: Option<RowId>,
 }
 
-/// The id, cohort and day of each live row of one writer. It follows the table's lanes, and is never stored.
+/// What a table has under some keys.
+#[derive(Default)]
+pub(super) struct FoundKeys {
+    /// The live rows of the keys without an outcome.
+    pub ids: Vec<RowId>,
+    pub outcomes: EarlierOutcomes,
+    /// The one of [`KeyState::load_ids`] that a row has.
+    pub load_id: Option<u64>,
+}
+
+/// The live rows of one writer. It follows the table's lanes, and is never stored.
 #[derive(Default)]
 pub(super) struct KeyIndex {
-    entries: foldhash::HashMap<KeyHash, (RowId, CohortId, i32)>,
+    entries: foldhash::HashMap<KeyHash, KeyEntry>,
+    /// Only a load needs them.
+    retractions: Option<KeyRetractions>,
     /// The rows of each segment that `entries` covers.
     row_counts: BTreeMap<SegmentId, u32>,
     /// The [`KeyHistory::saved_row_count`] of those rows.
@@ -162,10 +187,13 @@ fn list_changes(
         for (row, (id, label)) in part.ids.iter().zip(&part.labels).enumerate() {
             changes.push(KeyChange {
                 key: decoder.hash_key(row)?,
-                id: label.source.unwrap_or(*id),
-                cohort,
-                day: decoder.read_day(row),
-                is_retraction: label.source.is_some(),
+                entry: KeyEntry {
+                    id: *id,
+                    load_id: label.load_id,
+                    cohort,
+                    day: decoder.read_day(row),
+                },
+                source: label.source,
             });
         }
     }
@@ -173,20 +201,29 @@ fn list_changes(
 }
 
 impl KeyIndex {
-    /// Returns the ids of the live rows with `keys`, which are those of `rows`. `state` is no older than in
-    /// earlier calls.
+    fn new(state: &KeyState) -> Self {
+        Self {
+            retractions: (!state.load_ids.is_empty()).then(KeyRetractions::default),
+            ..Self::default()
+        }
+    }
+
+    /// Looks up `keys`, which are those of `rows`. `state` is no older than in earlier calls.
     pub async fn find_keys(
         &mut self,
         session: &Session,
         state: &KeyState,
         rows: &RowBatch,
         keys: &[KeyHash],
-    ) -> Result<Vec<RowId>, ClientError> {
+    ) -> Result<FoundKeys, ClientError> {
+        if self.retractions.is_none() && !state.load_ids.is_empty() {
+            *self = Self::new(state);
+        }
         let (table, dictionaries) = (&state.table.table, &state.table.dictionaries);
         let Some(own) =
             Expr::match_writer(&table.definition.schema, dictionaries, session.identity())
         else {
-            return Ok(Vec::new());
+            return Ok(FoundKeys::default());
         };
         let quorum = session.get_membership().max_faulty_clusters() + 1;
         let expected = state.history.saved_row_count - self.saved_row_count;
@@ -195,13 +232,19 @@ impl KeyIndex {
             && expected > MIN_SEARCH_ROWS + self.searched_row_count / SEARCHED_ROWS_PER_READ
         {
             self.searched_row_count += table.head.count_stored_rows() * quorum as u64;
-            let (predicate, mut partial) =
-                (Expr::all([own, state.match_keys(rows)]), Self::default());
+            let (predicate, mut partial) = (
+                Expr::all([own.clone(), state.match_keys(rows)]),
+                Self::new(state),
+            );
             let changes = state
                 .fetch_changes(session, &predicate, &partial.row_counts, quorum)
                 .await?;
             partial.apply_changes(state, changes);
-            return Ok(partial.list_ids(keys));
+            let found = partial.select_keys(state, keys);
+            // Only the whole index shows that a load has no live row.
+            if found.outcomes.values().all(|x| *x == EarlierOutcome::Saved) {
+                return Ok(found);
+            }
         }
         let mut changes = Vec::new();
         // The count differs if a holder has omitted a row, or if the ledger has removed expired ones.
@@ -213,11 +256,22 @@ impl KeyIndex {
             }
         }
         self.apply_changes(state, changes);
-        Ok(self.list_ids(keys))
+        Ok(self.select_keys(state, keys))
     }
 
-    fn list_ids(&self, keys: &[KeyHash]) -> Vec<RowId> {
-        Vec::from_iter(keys.iter().filter_map(|key| Some(self.entries.get(key)?.0)))
+    fn select_keys(&self, state: &KeyState, keys: &[KeyHash]) -> FoundKeys {
+        let find_outcomes = |x: &KeyRetractions| x.find_outcomes(state, &self.entries, keys);
+        let (outcomes, load_id) = self
+            .retractions
+            .as_ref()
+            .map(find_outcomes)
+            .unwrap_or_default();
+        let other_keys = keys.iter().filter(|key| !outcomes.contains_key(*key));
+        FoundKeys {
+            ids: Vec::from_iter(other_keys.filter_map(|key| Some(self.entries.get(key)?.id))),
+            outcomes,
+            load_id,
+        }
     }
 
     /// `changes` are all that follow `row_counts` in `state`, in any order.
@@ -225,25 +279,22 @@ impl KeyIndex {
         if let Some(retention) = &state.table.table.head.retention {
             let first_days = retention.list_first_days();
             if self.first_days != first_days {
-                (self.entries).retain(|_, (_, cohort, day)| retention.is_live(*cohort, *day));
+                (self.entries).retain(|_, x| retention.is_live(x.cohort, x.day));
+                (self.retractions.iter_mut()).for_each(|x| x.remove_expired(retention));
                 self.first_days = first_days;
             }
-            changes.retain(|change| retention.is_live(change.cohort, change.day));
+            changes.retain(|x| retention.is_live(x.entry.cohort, x.entry.day));
         }
-        changes.sort_by_key(|change| (change.is_retraction, change.id));
-        for KeyChange {
-            key,
-            id,
-            cohort,
-            day,
-            is_retraction,
-        } in changes
-        {
-            if !is_retraction {
-                self.entries.insert(key, (id, cohort, day));
-            } else if self.entries.get(&key).is_some_and(|entry| entry.0 == id) {
+        changes.sort_by_key(|change| (change.source.is_some(), change.entry.id));
+        for KeyChange { key, entry, source } in changes {
+            let Some(source) = source else {
+                self.entries.insert(key, entry);
+                continue;
+            };
+            if self.entries.get(&key).is_some_and(|x| x.id == source) {
                 self.entries.remove(&key);
             }
+            (self.retractions.iter_mut()).for_each(|x| x.add_retraction(key, entry));
         }
         self.row_counts = (state
             .segments

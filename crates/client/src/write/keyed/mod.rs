@@ -5,18 +5,25 @@
 //! looked up again. All attempts have the same session and sequence, so at most one of them is saved.
 //!
 //! A saved batch also voids every unconfirmed one. So a write that could replace rows, but changes none,
-//! saves one of them again.
+//! saves one of them again. A load that skips equal rows first fences the writer's `DELETE`s too.
 
 mod check;
+mod earlier_runs;
 mod index;
 mod queue;
 mod rows;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use tallyhouse_ledger::{
-    FeedPosition, LaneId, PositionTag, Privilege, SessionId, StateQuery, StateReader, Table,
-    TableName, UpsertInfo,
+    FeedPosition, LaneId, LoadOrigin, Operation, PositionTag, Privilege, SessionId, StateQuery,
+    StateReader, Table, TableName, UpsertInfo,
 };
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::ErrorCause;
@@ -51,7 +58,8 @@ use crate::{
 /// Saves rows in a table with a primary key, one batch at a time. Keep it open: it has the key index.
 pub struct KeyedWriter {
     encoder: Arc<TableEncoder>,
-    load_id: u64,
+    /// A check replaces it by the id of an earlier run.
+    load_id: AtomicU64,
     state: Mutex<WriterState>,
 }
 
@@ -63,6 +71,8 @@ struct WriterState {
     row_limit: usize,
     /// Whether the last batch skipped a row, so that the next one probably needs a current state too.
     expects_skipped_rows: bool,
+    /// Whether no batch that the writer signed before this one was opened can still be saved.
+    has_fence: bool,
 }
 
 /// What a failed write may leave saved.
@@ -211,15 +221,20 @@ impl KeyedWriter {
         encoder.schema().has_primary_key().then(|| {
             Arc::new(Self {
                 encoder: encoder.clone(),
-                load_id,
+                load_id: load_id.into(),
                 state: Mutex::new(WriterState {
                     index: KeyIndex::default(),
                     session: None,
                     row_limit: encoder.max_batch_rows,
                     expects_skipped_rows: false,
+                    has_fence: false,
                 }),
             })
         })
+    }
+
+    fn get_load_id(&self) -> u64 {
+        self.load_id.load(Ordering::Relaxed)
     }
 
     /// The table as it was when the writer was opened.
@@ -248,8 +263,11 @@ impl KeyedWriter {
     }
 
     pub(super) async fn run_write(&self, mut write: KeyedWrite) -> KeyedWrite {
-        write.report.load_id = Some(format!("{:016x}", self.load_id));
+        write.report.load_id = Some(format!("{:016x}", self.get_load_id()));
         write.error = Box::pin(self.save_batches(&mut write)).await.err();
+        // A duplicate key reports a state too.
+        write.error =
+            (write.error).and_then(|x| self.encoder.client.record_outcome(Err::<(), _>(x)).err());
         write
     }
 
@@ -273,7 +291,8 @@ impl KeyedWriter {
             // It is restored only after an outcome, so that a cancelled write leaves none.
             let session =
                 (state.session.take()).filter(|(_, start_ms)| now_ms < start_ms + SESSION_USE_MS);
-            let nonce = u128::from(rand::random::<u64>()) << u64::BITS | u128::from(self.load_id);
+            let nonce =
+                u128::from(rand::random::<u64>()) << u64::BITS | u128::from(self.get_load_id());
             let session = session.unwrap_or((nonce.to_be_bytes(), now_ms));
             let (nonce, expires_at_ms) = match &write.feed {
                 Some(feed) => (feed.nonce, SessionId::NEVER_EXPIRES),
@@ -363,6 +382,15 @@ impl KeyedWriter {
             {
                 return Err(error);
             }
+            if resolution.has_equal_rows
+                && !writer.has_fence
+                && state.first_retraction.is_none()
+                && state.table.header().get_rules().has_write_fences
+            {
+                attempts.min_height = self.fence_writes(&state, attempts.deadline).await?;
+                writer.has_fence = true;
+                continue;
+            }
             let revision_count = resolution.revisions.row_count();
             if revision_count == 0 {
                 write.record_rows(counts);
@@ -434,6 +462,22 @@ impl KeyedWriter {
         }
     }
 
+    /// Precedes the skipping of equal rows. Returns the height from which on no earlier `DELETE` or
+    /// `UPDATE` of the writer, from whichever machine, can change them.
+    async fn fence_writes(&self, state: &KeyState, deadline: Instant) -> Result<u64, ClientError> {
+        let (table, load_id) = (self.encoder.table.id, self.get_load_id());
+        let mut operations = vec![Operation::FenceWrites { table }];
+        if !state.load_ids.is_empty() {
+            operations.push(Operation::RecordKeyedLoad { table, load_id });
+        }
+        Ok(self
+            .encoder
+            .client
+            .execute_transaction(operations, deadline)
+            .await?
+            .height)
+    }
+
     /// Makes later reads of this client see `state`, as a receipt does.
     async fn record_state(
         &self,
@@ -450,7 +494,11 @@ impl KeyedWriter {
             .map(drop)
     }
 
-    async fn read_state(&self, attempts: &Attempts) -> Result<KeyState, ClientError> {
+    async fn read_state(
+        &self,
+        attempts: &Attempts,
+        on_conflict: &OnConflict,
+    ) -> Result<KeyState, ClientError> {
         let (encoder, client) = (&self.encoder, &self.encoder.client);
         let mut header = client.choose_recent_header(
             false,
@@ -482,14 +530,32 @@ impl KeyedWriter {
                 session,
             },
         ]);
+        let load_ids = Vec::from_iter(
+            on_conflict
+                .get_input_ids()
+                .iter()
+                .map(|x| client.derive_load_id(*x)),
+        );
+        let origin_ids = (load_ids.iter().map(|x| SessionId::for_keyed_load(*x)))
+            .filter(|_| snapshot.header().get_rules().has_load_origins);
+        queries.extend(
+            origin_ids
+                .clone()
+                .map(|id| StateQuery::Reservation { table, writer, id }),
+        );
         let read = client.read_state(
             HeaderChoice::AtHeight(snapshot.header().height),
             queries,
             |state| {
                 let mark = state.get_session(table, writer, session);
                 let history = state.get_contribution(table, writer).key_history;
+                let find_start = |id| match state.find_finished_load(table, writer, id)?.origin {
+                    LoadOrigin::Keyed(first_retraction) => Some(first_retraction),
+                    LoadOrigin::Unknown | LoadOrigin::Cohorts(..) => None,
+                };
                 (
                     list_segments(state, &snapshot.table),
+                    origin_ids.clone().filter_map(find_start).min(),
                     history,
                     mark,
                     state.check_privilege(table, writer, Privilege::Update),
@@ -497,7 +563,7 @@ impl KeyedWriter {
             },
         );
         let read = read.await?;
-        let (segments, history, mark, update_privilege) = read.value;
+        let (segments, first_retraction, history, mark, update_privilege) = read.value;
         Ok(KeyState {
             table: snapshot,
             evidence: read.evidence,
@@ -505,6 +571,8 @@ impl KeyedWriter {
             history,
             mark: mark.unwrap_or(SessionMark::new(lane)),
             update_privilege,
+            load_ids,
+            first_retraction,
         })
     }
 
@@ -518,20 +586,20 @@ impl KeyedWriter {
     ) -> Result<(KeyState, Resolution), ClientError> {
         let (encoder, client) = (self.encoder.clone(), &self.encoder.client);
         let (state, keys) = (
-            self.read_state(attempts).await?,
+            self.read_state(attempts, on_conflict).await?,
             hash_keys(encoder.schema(), &rows),
         );
-        let entries = index
+        let found = index
             .lock()
             .await
             .find_keys(client, &state, &rows, &keys)
             .await?;
-        let parts = state.fetch_rows(client, &entries).await?;
+        let parts = state.fetch_rows(client, &found.ids).await?;
         let (table, on_conflict) = (state.table.clone(), on_conflict.clone());
         let can_update = state.update_privilege.is_ok();
         let resolution = run_encoding(keys.len(), move || {
             on_conflict.resolve_rows(
-                (&table, parts),
+                (&table, parts, &found.outcomes),
                 (encoder.schema(), &rows),
                 &keys,
                 can_update,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyhouse_ledger::RowId;
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{Digest, I256};
 use tallyhouse_schema::{
     ColumnIndex, EncodedRows, Encoding, Layout, RowBatch, TableSchema, Value, decode_short_text,
     encode_text,
@@ -11,7 +11,11 @@ use tallyhouse_schema::{
 use tallyhouse_sql::{ConflictAction, Datum, SqlState};
 use tallyhouse_storage::{RowProof, VerifiedRows};
 
-use crate::{ClientError, TableSnapshot, write::count_expired_rows};
+use super::earlier_runs::{EarlierOutcome, EarlierOutcomes};
+use crate::{
+    ClientError, TableSnapshot,
+    write::retention::{count_expired_rows, get_first_day, get_row_day},
+};
 
 pub(super) const UNIQUE_VIOLATION_SQLSTATE: &str = "23505";
 
@@ -22,8 +26,9 @@ pub(super) type KeyHash = [u8; 16];
 #[derive(Clone)]
 pub enum OnConflict {
     Fail,
-    /// Skips it if all values are equal, so that a repeated load resumes. Otherwise fails.
-    SkipEqual,
+    /// Skips it if all values are equal, or if it has expired. Otherwise fails. It also skips each key that
+    /// a load with one of these input ids has saved, even if its row has since been deleted or updated.
+    SkipEqual(Arc<[Digest]>),
     Replace,
     /// As `Replace`, but stores no second copy of an equal row.
     ReplaceChanged,
@@ -55,6 +60,8 @@ pub(super) struct Resolution {
     /// The new version of each row of `parts`, and then the rows with new keys.
     pub revisions: RowBatch,
     pub counts: RowCounts,
+    /// Whether it skips a row because a saved one is equal.
+    pub has_equal_rows: bool,
     /// The error of the write's next row.
     pub error: Option<ClientError>,
 }
@@ -65,7 +72,7 @@ pub(super) struct RowCounts {
     pub row_count: usize,
     /// Those of them that have no effect.
     pub skipped_count: usize,
-    /// The revisions that expire at once.
+    /// The rows that expire at once.
     pub expired_count: u64,
 }
 
@@ -155,9 +162,16 @@ pub(super) fn format_key(schema: &TableSchema, row: &[Value]) -> String {
 impl OnConflict {
     pub(super) fn can_replace(&self) -> bool {
         match self {
-            Self::Fail | Self::SkipEqual => false,
+            Self::Fail | Self::SkipEqual(_) => false,
             Self::Replace | Self::ReplaceChanged => true,
             Self::Evaluate(action) => matches!(**action, ConflictAction::Update(_)),
+        }
+    }
+
+    pub(super) fn get_input_ids(&self) -> &[Digest] {
+        match self {
+            Self::SkipEqual(ids) => ids,
+            Self::Fail | Self::Replace | Self::ReplaceChanged | Self::Evaluate(_) => &[],
         }
     }
 
@@ -173,9 +187,9 @@ impl OnConflict {
                 .all(|(x, _)| existing.values[usize::from(x)] == row[usize::from(x)])
         };
         match self {
-            Self::SkipEqual | Self::ReplaceChanged if is_equal() => Ok(None),
+            Self::SkipEqual(_) | Self::ReplaceChanged if is_equal() => Ok(None),
             Self::Replace | Self::ReplaceChanged => Ok(Some(row)),
-            Self::Fail | Self::SkipEqual => Err(ClientError::invalid(format!(
+            Self::Fail | Self::SkipEqual(_) => Err(ClientError::invalid(format!(
                 "duplicate key: {} already exists; ON CONFLICT or load --upsert replaces its row",
                 format_key(schema, &row)
             ))
@@ -196,7 +210,7 @@ impl OnConflict {
     /// `parts` are the live rows of `table` with those keys. `can_update` says that the writer has `UPDATE`.
     pub(super) fn resolve_rows(
         &self,
-        (table, parts): (&TableSnapshot, Vec<VerifiedRows>),
+        (table, parts, outcomes): (&TableSnapshot, Vec<VerifiedRows>, &EarlierOutcomes),
         (schema, rows): (&TableSchema, &RowBatch),
         keys: &[KeyHash],
         can_update: bool,
@@ -217,19 +231,38 @@ impl OnConflict {
                 });
             }
         }
-        let (mut row_count, mut skipped_count) = (0, 0);
+        let (mut row_count, mut skipped_count, mut skipped_expired_count) = (0, 0, 0);
+        let (first_day, mut has_equal_rows) = (get_first_day(&table.table.head), false);
         let result = keys.iter().try_for_each(|key| {
             let values = Vec::from_iter(rows.columns.iter().map(|x| x[row_count].clone()));
-            let index = *indexes.entry(*key).or_insert(versions.len());
-            match versions.get_mut(index) {
-                None => versions.push(Version {
-                    id: None,
-                    values,
-                    is_new: true,
-                }),
-                Some(version) => match self.resolve_row(schema, version, values)? {
+            let is_expired = matches!(self, Self::SkipEqual(_))
+                && get_row_day(schema, rows, row_count).is_some_and(|day| day < first_day);
+            match (outcomes.get(key), indexes.get(key).map(|x| &mut versions[*x])) {
+                (Some(EarlierOutcome::Saved), _) => skipped_count += 1,
+                (Some(EarlierOutcome::SharedWithDeletedLoad(load_id)), _) => {
+                    return Err(ClientError::invalid(format!(
+                        "an earlier run skipped the row with {}, because load_id '{load_id:016x}' had it, and all rows of that load have since been deleted; to save the input's rows, including deleted and updated ones, use --upsert",
+                        format_key(schema, &values)
+                    )));
+                }
+                (None, None) => {
+                    indexes.insert(*key, versions.len());
+                    versions.push(Version {
+                        id: None,
+                        values,
+                        is_new: true,
+                    });
+                }
+                (None, Some(_)) if is_expired => {
+                    skipped_count += 1;
+                    skipped_expired_count += 1;
+                }
+                (None, Some(version)) => match self.resolve_row(schema, version, values)? {
                     Some(values) => (version.values, version.is_new) = (values, true),
-                    None => skipped_count += 1,
+                    None => {
+                        skipped_count += 1;
+                        has_equal_rows |= !version.is_new && !matches!(self, Self::Evaluate(_));
+                    }
                 },
             }
             row_count += 1;
@@ -261,8 +294,9 @@ impl OnConflict {
             counts: RowCounts {
                 row_count,
                 skipped_count,
-                expired_count: expired_count.map_err(ClientError::invalid)?,
+                expired_count: expired_count.map_err(ClientError::invalid)? + skipped_expired_count,
             },
+            has_equal_rows,
             error: result.err(),
         })
     }
