@@ -1,8 +1,8 @@
 //! The checks of a writer's batch that need no lane history.
 
 use tallyhouse_ledger::{
-    BatchInfo, LaneId, MAX_CHUNK_BATCHES, Privilege, Rejection, Retention, SessionId, State,
-    StateReader, Table, TableId,
+    BatchInfo, CompressedPoint, LaneId, MAX_BLOCK_BYTES, MAX_CHUNK_BATCHES, Privilege, Rejection,
+    Retention, SessionId, State, StateReader, Table, TableId, list_changed_units,
 };
 use tallyhouse_primitives::{FormatRules, Geometry, I256, Identity};
 use tallyhouse_rpc::{
@@ -19,6 +19,10 @@ use tallyhouse_storage::{
 
 /// The memory that a buffered batch takes besides its rows.
 const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
+/// Upper bounds on parts of an encoded certificate.
+const CERTIFICATE_BYTES: usize = 32 << 10;
+const BATCH_INFO_BYTES: usize = 320;
+const DAY_COUNT_BYTES: usize = 6;
 
 pub(crate) fn count_buffered_bytes(batch: &Batch) -> usize {
     batch.rows.len() + BATCH_OVERHEAD_BYTES
@@ -67,6 +71,42 @@ pub(crate) struct ChunkCapacity {
     geometry: Geometry,
     initial_vector_count: usize,
     byte_count: usize,
+    /// Set if the batches form one chunk.
+    header: Option<HeaderSize>,
+}
+
+/// An upper bound on the encoded header of a chunk, which one block must hold. Its units have the table's
+/// current vectors, however few the batches have.
+#[derive(Debug, Clone, Copy)]
+struct HeaderSize {
+    lane: LaneId,
+    first_row: u64,
+    row_count: u64,
+    unit_bytes: usize,
+    /// Those of the signatures and the batches.
+    other_bytes: usize,
+}
+
+impl HeaderSize {
+    /// Returns `None` if the header would exceed a block.
+    fn add_batch(mut self, geometry: Geometry, batch: &BatchInfo) -> Option<Self> {
+        self.row_count += u64::from(batch.row_count);
+        self.other_bytes += BATCH_INFO_BYTES + batch.row_count as usize * DAY_COUNT_BYTES;
+        let end_row = self.first_row.saturating_add(self.row_count);
+        let unit_count = list_changed_units(geometry, self.lane, self.first_row, end_row).count();
+        // The revisions have as many units again.
+        let unit_count = unit_count << u32::from(self.lane.is_retraction());
+        (self.other_bytes + unit_count * self.unit_bytes <= MAX_BLOCK_BYTES).then_some(self)
+    }
+}
+
+/// What [`verify_batch`] reads of a table, besides what [`State::check_batch`] does and what never
+/// invalidates a batch: the owner, and whether there is a retention.
+pub(crate) type BatchRules = Option<(Identity, bool)>;
+
+pub(crate) fn get_batch_rules(state: &State, table: TableId) -> BatchRules {
+    let table = state.get_table(table)?;
+    Some((table.definition.get_owner(), table.head.retention.is_some()))
 }
 
 impl ChunkCapacity {
@@ -81,7 +121,47 @@ impl ChunkCapacity {
             geometry: state.genesis().geometry(),
             initial_vector_count: Layout::new(&definition.schema).initial_vector_count(),
             byte_count: MAX_BATCH_BYTES,
+            header: None,
         })
+    }
+
+    /// Returns the capacity of a chunk that starts at `first_row` of `lane`.
+    pub fn for_chunk(
+        state: &State,
+        table: TableId,
+        lane: LaneId,
+        first_row: u64,
+    ) -> Result<Self, Rejection> {
+        let definition = state
+            .get_table(table)
+            .ok_or(Rejection::UnknownTable(table))?
+            .definition;
+        let header = HeaderSize {
+            lane,
+            first_row,
+            row_count: 0,
+            unit_bytes: Layout::new(&definition.schema).vector_count()
+                * size_of::<CompressedPoint>(),
+            other_bytes: CERTIFICATE_BYTES,
+        };
+        Ok(Self {
+            header: Some(header),
+            ..Self::new(state, table)?
+        })
+    }
+
+    /// Fails if the header of a chunk with only `batch` would exceed a block.
+    pub fn check_header_size(self, batch: &BatchInfo) -> Result<(), RpcError> {
+        match self
+            .header
+            .is_none_or(|x| x.add_batch(self.geometry, batch).is_some())
+        {
+            true => Ok(()),
+            false => Err(RpcError::invalid(format!(
+                "the batch's {} rows exceed a block with the columns that were added after its writer started; write fewer rows at once",
+                batch.row_count
+            ))),
+        }
     }
 
     fn get_max_rows(&self, batch: &Batch) -> usize {
@@ -96,6 +176,10 @@ impl ChunkCapacity {
                 batch_count: self.batch_count.checked_sub(1)?,
                 row_weight: self.row_weight.checked_sub(weight)?,
                 byte_count: self.byte_count.checked_sub(batch.rows.len())?,
+                header: match self.header {
+                    Some(header) => Some(header.add_batch(self.geometry, &batch.info)?),
+                    None => None,
+                },
                 ..*self
             })
         };

@@ -31,6 +31,8 @@ const IDENTIFIER_BYTES: usize = 17;
 const TEXT_BYTES: usize = 36;
 /// Smaller batches are encoded on the calling task.
 const MIN_BLOCKING_ROWS: usize = 512;
+/// One block holds the commitments of this many pages, however many columns are added during a stream.
+const MAX_STREAM_BATCH_PAGES: usize = 8;
 
 /// Rows that are ready to be signed.
 #[derive(Clone)]
@@ -344,6 +346,17 @@ impl BatchCutter {
                 columns: vec![Vec::new(); columns.len()],
             },
             pending_bytes: 0,
+        }
+    }
+
+    /// As [`Self::new`], for a writer whose cuts need not be those of an earlier run.
+    pub fn for_stream(encoder: &TableEncoder) -> Self {
+        let page_bits = encoder.client.genesis().geometry().page_bits;
+        Self {
+            max_batch_rows: encoder
+                .max_batch_rows
+                .min(MAX_STREAM_BATCH_PAGES << page_bits),
+            ..Self::new(encoder)
         }
     }
 

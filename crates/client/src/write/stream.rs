@@ -246,7 +246,10 @@ impl TableWriter {
         }
         let mut batches = Vec::new();
         for part in parts {
-            batches.extend(self.cut_batches(part)?);
+            batches.extend(Self::cut_batches(
+                BatchCutter::for_stream(&self.encoder),
+                part,
+            )?);
         }
         self.submit_batches(batches, None).await
     }
@@ -298,11 +301,14 @@ impl TableWriter {
     ) -> Result<Option<BatchReceipt>, WriteError> {
         let is_late = self.classify_rows(&rows)?.contains(&true);
         let row_count = rows.row_count();
-        let batches = self.cut_batches(LaneRows {
-            is_late,
-            indexes: (0..row_count as u64).collect(),
-            rows,
-        })?;
+        let batches = Self::cut_batches(
+            BatchCutter::new(&self.encoder),
+            LaneRows {
+                is_late,
+                indexes: (0..row_count as u64).collect(),
+                rows,
+            },
+        )?;
         if let [first, _, ..] = &batches[..] {
             let limit = first.indexes.len();
             let message = format!(
@@ -351,14 +357,13 @@ impl TableWriter {
     }
 
     fn cut_batches(
-        &self,
+        mut cutter: BatchCutter,
         LaneRows {
             is_late,
             indexes,
             rows,
         }: LaneRows,
     ) -> Result<Vec<LaneRows>, ClientError> {
-        let mut cutter = BatchCutter::new(&self.encoder);
         let batches = cutter
             .add_rows(rows)?
             .into_iter()

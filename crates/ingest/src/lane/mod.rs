@@ -40,7 +40,7 @@ use self::{
     watchdog::{Watchdog, check_responsive},
 };
 use crate::{
-    batch::{ChunkCapacity, count_buffered_bytes, verify_batch},
+    batch::{ChunkCapacity, count_buffered_bytes, get_batch_rules, verify_batch},
     node::Node,
 };
 
@@ -236,8 +236,10 @@ pub(crate) async fn handle_submission(
     let digit_count =
         clock::estimate_digit_count(&state, table, row_count.sum()) / CHECKS_PER_COMMITMENT;
     let chain = node.context.chain.clone();
+    let capacity = ChunkCapacity::for_chunk(&state, table, id, assigned_lane.row_count)?;
     let verify_batches = move || {
         Vec::from_iter(reserved.into_iter().map(|(permit, batch)| {
+            capacity.check_header_size(&batch.info)?;
             let retractions = Retractions::from_batch(
                 &state,
                 table,
@@ -247,6 +249,7 @@ pub(crate) async fn handle_submission(
             Ok((
                 Admission {
                     _permit: permit,
+                    rules: get_batch_rules(&state, table),
                     retractions,
                 },
                 batch,
@@ -443,7 +446,7 @@ async fn run_lane(
                     if is_new_block {
                         shared
                             .queue
-                            .prune(&state, active.table, now_ms, node.get_progress_ms());
+                            .prune(&state, &lane, now_ms, node.get_progress_ms());
                     }
                     shared.chunks.retain(|_, chunk| chunk.is_undecided(&lane));
                     let mut batches = shared.chunks.values().flat_map(|x| &x.header.batches);

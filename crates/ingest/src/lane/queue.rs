@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tallyhouse_ledger::{SessionId, SessionTip, State, StateReader, TableId};
+use tallyhouse_ledger::{Lane, SessionId, SessionTip, State, StateReader, TableId};
 use tallyhouse_primitives::Identity;
 use tallyhouse_rpc::{RpcError, messages::ingest::Batch};
 use tallyhouse_runtime::Reservation;
 
 use super::retractions::Retractions;
-use crate::batch::{ChunkCapacity, count_buffered_bytes};
+use crate::batch::{BatchRules, ChunkCapacity, count_buffered_bytes, get_batch_rules};
 
 /// Keeps one writer from filling the node's memory budget. A first batch of any size fits.
 const MAX_WRITER_BYTES: usize = 16 << 20;
@@ -45,6 +45,8 @@ fn select_later_tip(unsaved: Option<SessionTip>, saved: SessionTip) -> SessionTi
 /// What a queued batch holds besides its content.
 pub(super) struct Admission {
     pub _permit: Reservation,
+    /// Those under which the batch was verified.
+    pub rules: BatchRules,
     pub retractions: Retractions,
 }
 
@@ -177,8 +179,11 @@ impl BatchQueue {
         Ok(())
     }
 
-    /// Removes the batches that are saved, and the sessions that can no longer proceed.
-    pub fn prune(&mut self, state: &State, table: TableId, now_ms: u64, progress_ms: u64) {
+    /// Removes the batches that are saved, and the sessions that can no longer proceed. A batch that may have
+    /// become invalid is verified again when its writer resends it.
+    pub fn prune(&mut self, state: &State, lane: &Lane, now_ms: u64, progress_ms: u64) {
+        let (table, rules) = (lane.table, get_batch_rules(state, lane.table));
+        let capacity = ChunkCapacity::for_chunk(state, table, lane.id, lane.row_count);
         self.writers.retain(|identity, writer| {
             writer.sessions.retain(|id, session| {
                 let saved = get_saved_tip(state, table, (*identity, *id));
@@ -191,8 +196,13 @@ impl BatchQueue {
                         session.last_forwarded = None;
                     }
                 }
-                let is_allowed =
-                    |(batch, _): &(Batch, _)| state.check_batch(table, &batch.info).is_ok();
+                let is_allowed = |(batch, admission): &(Batch, Admission)| {
+                    admission.rules == rules
+                        && state.check_batch(table, &batch.info).is_ok()
+                        && capacity
+                            .as_ref()
+                            .is_ok_and(|x| x.check_header_size(&batch.info).is_ok())
+                };
                 let allowed_count = session
                     .batches
                     .iter()

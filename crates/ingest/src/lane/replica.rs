@@ -123,7 +123,8 @@ pub(crate) async fn handle_proposal(
             "the caller is {peer:?}, expected the sequencer {expected}"
         )));
     }
-    ChunkCapacity::new(&state, proposal.table)?.check_batches(&proposal.batches)?;
+    ChunkCapacity::for_chunk(&state, proposal.table, lane.id, proposal.first_row)?
+        .check_batches(&proposal.batches)?;
     let byte_count = proposal
         .batches
         .iter()

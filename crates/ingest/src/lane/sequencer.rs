@@ -123,7 +123,7 @@ impl Sequencer {
                 &no_sequences,
             ),
         };
-        let capacity = ChunkCapacity::new(state, lane.table).ok()?;
+        let capacity = ChunkCapacity::for_chunk(state, lane.table, lane.id, first_row).ok()?;
         let mut selected = Retractions::default();
         for (_, pending) in self
             .pipeline
