@@ -224,5 +224,8 @@ define_format_rules! {
         has_write_fences,
         /// The state has the cohorts in which a load saved its rows, and the start of a keyed load.
         has_load_origins,
+        /// A holder from which a run moves is released even if it stays a replica, and a node that once lost
+        /// the run can take it if no other can.
+        has_complete_moves,
     }
 }

@@ -52,12 +52,19 @@ impl<'a> Loads<'a> {
         limit_mib.is_none_or(|x| self.node_bytes[&node] + added_bytes <= x.saturating_mul(1 << 20))
     }
 
-    /// Returns the live nodes that can replace `source` as a holder of `run`.
+    fn has_complete_moves(&self) -> bool {
+        self.state.header().get_rules().has_complete_moves
+    }
+
+    /// Returns the live nodes that can replace `source` as a holder of `run`. Those that have lost it are
+    /// a last resort, for a source that cannot keep it.
     fn list_targets(&self, run: &RunCopies, source: NodeId) -> impl Iterator<Item = NodeId> {
         let liveness = self.state.get_liveness();
+        let includes_lost = self.has_complete_moves()
+            && !(self.state.membership().is_active(source) && self.has_room(source, 0));
         self.node_bytes.keys().copied().filter(move |node| {
             *node != source
-                && !run.lost.contains(node)
+                && (includes_lost || !run.lost.contains(node))
                 && liveness.is_none_or(|x| !x.inactive_nodes.contains(node))
                 && (run.holders.iter()).all(|x| *x == source || x.cluster != node.cluster)
         })
@@ -66,8 +73,13 @@ impl<'a> Loads<'a> {
     /// Returns the least loaded node of the least loaded cluster, and one without room only if no
     /// other can replace `source`.
     pub fn choose_target(&self, run: &RunCopies, source: NodeId) -> Option<NodeId> {
-        (self.list_targets(run, source))
-            .min_by_key(|node| (!self.has_room(*node, run.byte_count), self.get_load(*node)))
+        (self.list_targets(run, source)).min_by_key(|node| {
+            (
+                !self.has_room(*node, run.byte_count),
+                run.lost.contains(node),
+                self.get_load(*node),
+            )
+        })
     }
 
     /// Returns a source and a target, if moving one copy of `run` relieves a node above its disk limit
@@ -77,7 +89,7 @@ impl<'a> Loads<'a> {
     /// lowers that of the nodes' loads, so such moves end.
     pub fn choose_move(&self, run: &RunCopies, evens_loads: bool) -> Option<(NodeId, NodeId)> {
         let mean_bytes = self.cluster_bytes.values().sum::<u64>() / self.cluster_bytes.len() as u64;
-        // A holder keeps its copy while it is a replica, and every cluster of a small network has one.
+        // Every cluster of a small network has a replica, which only a disk limit is worth demoting.
         let has_spare_cluster =
             self.cluster_bytes.len() > self.state.membership().candidate_count();
         let mut sources = run.holders.to_vec();
@@ -94,12 +106,16 @@ impl<'a> Loads<'a> {
                         let is_uneven = cluster_bytes > mean_bytes
                             && target_cluster_bytes + run.byte_count < cluster_bytes;
                         has_spare_cluster && (is_full || is_uneven)
+                            || is_full && self.has_complete_moves()
                     }
                 }
             };
             let targets = self.list_targets(run, source).filter(is_improvement);
             let targets = targets.filter(|node| self.has_room(*node, run.byte_count));
-            Some((source, targets.min_by_key(|node| self.get_load(*node))?))
+            Some((
+                source,
+                targets.min_by_key(|node| (run.lost.contains(node), self.get_load(*node)))?,
+            ))
         })
     }
 }

@@ -34,9 +34,13 @@ struct SegmentGroup {
 }
 
 impl Assignment {
-    fn new(mut replicas: Vec<NodeId>, stored: &SegmentHolders, append_quorum: usize) -> Self {
-        replicas.sort_by_key(|node| !stored.nodes.contains(node));
-        let holder_count = replicas.partition_point(|node| stored.nodes.contains(node));
+    fn new(
+        mut replicas: Vec<NodeId>,
+        is_holder: impl Fn(&NodeId) -> bool,
+        append_quorum: usize,
+    ) -> Self {
+        replicas.sort_by_key(|node| !is_holder(node));
+        let holder_count = replicas.partition_point(is_holder);
         Self {
             other_replicas: replicas.split_off(holder_count.max(append_quorum).min(replicas.len())),
             holders: replicas,
@@ -123,7 +127,12 @@ impl Executor {
                     self.store_holders(segment, stored.clone());
                 }
             }
-            let assignment = Assignment::new(replicas, &stored, membership.append_quorum());
+            // A lost node stays only as long as the replicas before it are too few.
+            let is_holder = |node: &NodeId| {
+                stored.nodes.contains(node)
+                    && !(self.get_rules().has_complete_moves && stored.lost.contains(node))
+            };
+            let assignment = Assignment::new(replicas, is_holder, membership.append_quorum());
             // An open segment follows the candidates of its lane.
             if segment == lane.get_open_segment(geometry) {
                 add_load(
@@ -206,17 +215,35 @@ impl Executor {
         // A former holder that stayed a replica would keep its copy.
         let mut avoided = BTreeSet::from_iter(assignment.holders.iter().copied());
         avoided.retain(|node| !holders.contains(node));
-        let copy_count = avoided.len() as u64;
+        let (copy_count, sources) = (avoided.len() as u64, avoided.clone());
         avoided.extend((self.state.get_liveness().iter()).flat_map(|x| &x.inactive_nodes));
         for &segment in &group.segments {
             let mut stored = self.state.get_reported_holders(segment);
-            let planned = SegmentHolders {
-                nodes: holders.clone(),
-                ..stored.clone()
+            let choose_replicas = |stored: &SegmentHolders| {
+                let planned = SegmentHolders {
+                    nodes: holders.clone(),
+                    ..stored.clone()
+                };
+                planned.choose_replicas(
+                    self.state.placement(),
+                    segment,
+                    &preferred,
+                    &avoided,
+                    self.version,
+                )
             };
-            let placement = self.state.placement();
-            stored.replicas =
-                planned.choose_replicas(placement, segment, &preferred, &avoided, self.version);
+            if self.get_rules().has_complete_moves {
+                (stored.lost).retain(|x| !holders.contains(x) || assignment.holders.contains(x));
+                // A source that must stay a replica is ranked last, so that its copy no longer counts.
+                for source in choose_replicas(&stored)
+                    .into_iter()
+                    .filter(|x| sources.contains(x))
+                {
+                    stored.lost.retain(|node| *node != source);
+                    stored.lost.push(source);
+                }
+            }
+            stored.replicas = choose_replicas(&stored);
             self.store_holders(segment, stored);
         }
         cursor.pass.move_count += 1;
