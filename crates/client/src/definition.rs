@@ -8,8 +8,8 @@ mod ownership;
 use std::sync::Arc;
 
 use tallyhouse_ledger::{
-    FormatRules, Grantee, Header, Operation, Privilege, ProvenState, Replication, StateQuery,
-    StateReader, Table, TableId,
+    FormatRules, Grantee, Header, Operation, Privilege, ProvenState, Rejection, Replication,
+    StateQuery, StateReader, Table, TableId,
 };
 use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_schema::TableSchema;
@@ -126,6 +126,40 @@ impl Client {
     ) -> Result<(), ClientError> {
         let header = (self.session()).execute_statement_after(header, scope, operations, deadline);
         self.record_statement(header.await?.height, deadline).await
+    }
+
+    /// As [`Self::execute_operations`], for an `operation` that is bound to the columns of `table`. Returns
+    /// false, and has no effect, if those have changed.
+    async fn execute_in_schema(
+        &self,
+        header: Header,
+        scope: StatementScope<'_>,
+        table: &Table,
+        operation: Operation,
+        deadline: Instant,
+    ) -> Result<bool, ClientError> {
+        let condition = Operation::RequireSchemaVersion {
+            table: table.id,
+            version: table.definition.alterations.earlier_schemas.len() as u16,
+        };
+        let condition = header.get_rules().has_column_changes.then_some(condition);
+        let operations = Vec::from_iter(condition.into_iter().chain([operation]));
+        match self
+            .session()
+            .commit_statement(header, scope, operations, deadline)
+            .await?
+        {
+            (header, Err(Rejection::SchemaChanged)) => self
+                .session()
+                .advance_write_height(header.height)
+                .map(|()| false),
+            (header, result) => {
+                result?;
+                self.record_statement(header.height, deadline)
+                    .await
+                    .map(|()| true)
+            }
+        }
     }
 
     /// Executes `operation`, which creates or drops the relation `name`.
@@ -387,24 +421,29 @@ impl Client {
                 definition,
             ))
         };
-        let defined = self
-            .evaluate_at_header(Attempt::new(self)?, deadline, define)
-            .await;
-        let name =
-            self.resolve_view_name(view, defined.as_ref().ok().map(|((table, _), _)| table))?;
-        let ((table, mut definition), _) = defined?;
-        let format_version = table.head.get_format_version();
-        let rules = FormatRules::new(format_version);
-        definition.is_merged = options.is_merged && rules.has_generations;
-        if options.has_edge_sums {
-            if !rules.has_day_edges {
-                return Err(report_missing_upgrade("inclusive_ranges", format_version));
+        loop {
+            let defined = self
+                .evaluate_at_header(Attempt::new(self)?, deadline, define)
+                .await;
+            let name =
+                self.resolve_view_name(view, defined.as_ref().ok().map(|((table, _), _)| table))?;
+            let ((table, mut definition), _) = defined?;
+            let format_version = table.head.get_format_version();
+            let rules = FormatRules::new(format_version);
+            definition.is_merged = options.is_merged && rules.has_generations;
+            if options.has_edge_sums {
+                if !rules.has_day_edges {
+                    return Err(report_missing_upgrade("inclusive_ranges", format_version));
+                }
+                (definition.plan).add_edge_aggregates(&table.definition.schema);
             }
-            (definition.plan).add_edge_aggregates(&table.definition.schema);
+            if self
+                .submit_view(&table, name, definition, if_not_exists, deadline)
+                .await?
+            {
+                return Ok(Response::from_tag("CREATE MATERIALIZED VIEW"));
+            }
         }
-        self.submit_view(&table, name, definition, if_not_exists, deadline)
-            .await?;
-        Ok(Response::from_tag("CREATE MATERIALIZED VIEW"))
     }
 
     pub(crate) async fn create_index(
@@ -416,38 +455,50 @@ impl Client {
         if_not_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let table = self.find_table(table, deadline).await;
-        let (mut name, table) = (self.resolve_view_name(index, table.as_ref().ok())?, table?);
-        let (schema, table_name) = (&table.definition.schema, &table.definition.name.name);
-        let mut definition = index_definition.define_view(schema, String::new())?;
-        let format_version = table.head.get_format_version();
-        if definition.is_merged && !FormatRules::new(format_version).has_generations {
-            return Err(report_missing_upgrade("a merged index", format_version));
-        }
-        let mut collision_count = 0;
-        // The same index keeps its name, so that a repeated statement creates no copy.
-        while !has_name
-            && let Some((other_table, other)) = self
-                .find_view_definition(
-                    &TableName {
-                        name: name.clone(),
-                        ..*index
-                    },
-                    deadline,
-                )
+        loop {
+            let table = self.find_table(table, deadline).await;
+            let (mut name, table) = (self.resolve_view_name(index, table.as_ref().ok())?, table?);
+            let (schema, table_name) = (&table.definition.schema, &table.definition.name.name);
+            let mut definition = index_definition.define_view(schema, String::new())?;
+            let format_version = table.head.get_format_version();
+            if definition.is_merged && !FormatRules::new(format_version).has_generations {
+                return Err(report_missing_upgrade("a merged index", format_version));
+            }
+            // Release 0.3.0 would ignore the list, and attest an index of all columns.
+            if !definition.plan.aggregates.is_empty()
+                && !FormatRules::new(format_version).has_measure_indexes
+            {
+                return Err(report_missing_upgrade("INCLUDE", format_version));
+            }
+            let mut collision_count = 0;
+            // The same index keeps its name, so that a repeated statement creates no copy.
+            while !has_name
+                && let Some((other_table, other)) = self
+                    .find_view_definition(
+                        &TableName {
+                            name: name.clone(),
+                            ..*index
+                        },
+                        deadline,
+                    )
+                    .await?
+                && (other_table, other.kind, &other.plan)
+                    != (table.id, definition.kind, &definition.plan)
+            {
+                collision_count += 1;
+                name = index_definition.generate_name(table_name, collision_count);
+            }
+            definition.sql = format!("CREATE INDEX {name:?} ON {table_name:?} {index_definition}");
+            if self
+                .submit_view(&table, name, definition, if_not_exists, deadline)
                 .await?
-            && (other_table, other.kind, &other.plan)
-                != (table.id, definition.kind, &definition.plan)
-        {
-            collision_count += 1;
-            name = index_definition.generate_name(table_name, collision_count);
+            {
+                return Ok(Response::from_tag("CREATE INDEX"));
+            }
         }
-        definition.sql = format!("CREATE INDEX {name:?} ON {table_name:?} {index_definition}");
-        self.submit_view(&table, name, definition, if_not_exists, deadline)
-            .await?;
-        Ok(Response::from_tag("CREATE INDEX"))
     }
 
+    /// Returns false if the columns of `table` have changed since `definition` was bound to them.
     async fn submit_view(
         &self,
         table: &Table,
@@ -455,7 +506,7 @@ impl Client {
         definition: ViewDefinition,
         if_not_exists: bool,
         deadline: Instant,
-    ) -> Result<(), ClientError> {
+    ) -> Result<bool, ClientError> {
         let geometry = self.session().genesis().geometry();
         ViewLayout::new(geometry, &table.definition.schema, &definition)
             .map_err(|error| ClientError::invalid(format!("cannot create {name:?}: {error}")))?;
@@ -464,8 +515,17 @@ impl Client {
             name: name.clone(),
             definition,
         };
-        let result = self.change_relation(&name, operation, deadline).await;
-        ignore_error(result, DUPLICATE_TABLE_SQLSTATE, if_not_exists)
+        let header = self.session().read_current_header(deadline).await?;
+        let scope = StatementScope::Name(&name);
+        match self
+            .execute_in_schema(header, scope, table, operation, deadline)
+            .await
+        {
+            Err(error) => {
+                ignore_error(Err(error), DUPLICATE_TABLE_SQLSTATE, if_not_exists).map(|()| true)
+            }
+            result => result,
+        }
     }
 
     /// Returns the table and the definition of the index or materialized view `name`.

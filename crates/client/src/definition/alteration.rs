@@ -162,22 +162,23 @@ impl Client {
         changes: &ColumnChanges,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let (
-            header,
-            Table {
-                id: table,
-                definition,
-                ..
-            },
-        ) = self.find_own_table(name, deadline).await?;
-        if !header.get_rules().has_column_changes {
-            return Err(report_missing_upgrade("changing a column", header.version));
+        loop {
+            let (header, table) = self.find_own_table(name, deadline).await?;
+            if !header.get_rules().has_column_changes {
+                return Err(report_missing_upgrade("changing a column", header.version));
+            }
+            let operation = Operation::ChangeColumns {
+                table: table.id,
+                changes: changes.resolve_changes(&table.definition.schema)?,
+            };
+            let scope = StatementScope::Table(table.id);
+            if self
+                .execute_in_schema(header, scope, &table, operation, deadline)
+                .await?
+            {
+                return Ok(Response::from_tag("ALTER TABLE"));
+            }
         }
-        let changes = changes.resolve_changes(&definition.schema)?;
-        let operations = vec![Operation::ChangeColumns { table, changes }];
-        (self.execute_operations(header, StatementScope::Table(table), operations, deadline))
-            .await?;
-        Ok(Response::from_tag("ALTER TABLE"))
     }
 
     pub(crate) async fn consent_to_retention(

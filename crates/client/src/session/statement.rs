@@ -62,16 +62,30 @@ impl Session {
     /// As [`Self::execute_statement`], given a `header` that is newer than the statement's start.
     pub(crate) async fn execute_statement_after(
         &self,
-        mut header: Header,
+        header: Header,
         scope: StatementScope<'_>,
         operations: Vec<Operation>,
         deadline: Instant,
     ) -> Result<Header, ClientError> {
+        let (header, result) = self
+            .commit_statement(header, scope, operations, deadline)
+            .await?;
+        Ok(result.map(|()| header)?)
+    }
+
+    /// As [`Self::execute_statement_after`], but returns the ledger's rejection with its header.
+    pub(crate) async fn commit_statement(
+        &self,
+        mut header: Header,
+        scope: StatementScope<'_>,
+        operations: Vec<Operation>,
+        deadline: Instant,
+    ) -> Result<(Header, Result<(), Rejection>), ClientError> {
         loop {
             let order = scope.build_order(&header);
             match (self.commit_with_order(order, operations.clone(), deadline)).await? {
                 (newer_header, Err(Rejection::Superseded)) => header = newer_header,
-                (header, result) => return Ok(result.map(|()| header)?),
+                decision => return Ok(decision),
             }
         }
     }

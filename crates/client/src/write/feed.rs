@@ -437,7 +437,7 @@ impl FeedWriter {
         let unsaved = &planned.lanes[lane_index];
         let rows = planned.records.select_rows(unsaved.iter().map(|x| x.index));
         self.report.expired_row_count += encoder.count_expired_rows(&rows).unwrap_or(0);
-        let (mut cutter, mut batches) = (BatchCutter::new(encoder), Vec::new());
+        let (mut cutter, mut batches) = (BatchCutter::for_stream(encoder), Vec::new());
         for (first_row, rows) in cutter
             .add_rows(rows)?
             .into_iter()
