@@ -99,6 +99,7 @@ impl KeyCheck<'_> {
             min_height: client.get_write_height()?,
             needs_barrier: false,
             sent: Vec::new(),
+            lease: None,
         };
         let first_day = get_first_day(&encoder.get_snapshot().table.head);
         let get_values = |row: usize| rows.columns.iter().map(move |values| &values[row]);

@@ -15,6 +15,7 @@ use tallyhouse_storage::VerifiedRows;
 
 use super::{
     earlier_runs::{EarlierOutcome, EarlierOutcomes, KeyRetractions},
+    lease::StoredLease,
     rows::{KeyHash, RowDecoder},
 };
 use crate::{
@@ -38,6 +39,7 @@ pub(super) struct KeyState {
     pub segments: Vec<Segment>,
     pub history: KeyHistory,
     pub mark: SessionMark,
+    pub lease: StoredLease,
     pub update_privilege: Result<(), Rejection>,
     /// The ids that the earlier runs of a load may have had.
     pub load_ids: Vec<u64>,

@@ -10,6 +10,7 @@
 mod check;
 mod earlier_runs;
 mod index;
+mod lease;
 mod queue;
 mod rows;
 
@@ -38,6 +39,7 @@ pub(super) use self::queue::WriteQueue;
 pub use self::{check::KeyCheck, rows::OnConflict};
 use self::{
     index::{KeyIndex, KeyState},
+    lease::{Lease, StoredLease, get_lease_id},
     rows::{Resolution, RowCounts, hash_keys},
 };
 use super::{
@@ -54,6 +56,14 @@ use crate::{
     mutation::holders::{build_segment_queries, list_segments},
     retry_until,
 };
+
+/// The lost races after which a batch takes the lease. A small one has the same chance as any other, and
+/// the lease costs two transactions.
+const MAX_LARGE_BATCH_LOSSES: usize = 2;
+const MAX_SMALL_BATCH_LOSSES: usize = 8;
+const MIN_LARGE_BATCH_ROWS: usize = 256;
+/// A lease lasts this long, plus twice the last attempt. Its release waits at most as long.
+const LEASE_MARGIN: Duration = Duration::from_secs(3);
 
 /// Saves rows in a table with a primary key, one batch at a time. Keep it open: it has the key index.
 pub struct KeyedWriter {
@@ -188,6 +198,8 @@ struct Attempts {
     needs_barrier: bool,
     /// For each sent attempt: the mark after it, and its effect.
     sent: Vec<(SessionMark, RowCounts)>,
+    /// The lease that they have taken.
+    lease: Option<StoredLease>,
 }
 
 impl KeyedWriter {
@@ -301,7 +313,7 @@ impl KeyedWriter {
                     compute_session_expiry_ms(session.1, encoder.timeout),
                 ),
             };
-            let attempts = Attempts {
+            let mut attempts = Attempts {
                 nonce,
                 expires_at_ms,
                 deadline: write
@@ -310,8 +322,14 @@ impl KeyedWriter {
                 min_height: encoder.client.get_write_height()?,
                 needs_barrier: state.expects_skipped_rows && write.get_deadline().is_none(),
                 sent: Vec::new(),
+                lease: None,
             };
-            let result = self.save_batch(&mut state, write, attempts).await;
+            let result = self.save_batch(&mut state, write, &mut attempts).await;
+            if let Some(lease) = attempts.lease {
+                // Otherwise it expires.
+                let deadline = attempts.deadline.min(Instant::now() + LEASE_MARGIN);
+                _ = lease.replace(encoder, Lease::default(), deadline).await;
+            }
             state.session = write.unconfirmed.is_none().then_some(session);
             result?;
         }
@@ -323,11 +341,12 @@ impl KeyedWriter {
         &self,
         writer: &mut WriterState,
         write: &mut KeyedWrite,
-        mut attempts: Attempts,
+        attempts: &mut Attempts,
     ) -> Result<(), ClientError> {
         let (encoder, first_row) = (&self.encoder, write.report.row_count as usize);
         let is_statement = write.get_deadline().is_some();
         loop {
+            let start = Instant::now();
             let row_limit = if is_statement {
                 write.rows.row_count()
             } else {
@@ -335,7 +354,7 @@ impl KeyedWriter {
             };
             let rows = Arc::new(write.rows.copy_rows(first_row..first_row + row_limit));
             let index = Mutex::new(&mut writer.index);
-            let look_up = || self.resolve_rows(&index, &attempts, rows.clone(), &write.on_conflict);
+            let look_up = || self.resolve_rows(&index, attempts, rows.clone(), &write.on_conflict);
             let (state, mut resolution) = retry_until(attempts.deadline, look_up).await?;
             let (table, height) = (&state.table.table, state.table.header().height);
             if (write.feed.as_ref())
@@ -395,6 +414,14 @@ impl KeyedWriter {
             if revision_count == 0 {
                 write.record_rows(counts);
                 return self.record_state(&mut write.report, &state).await;
+            }
+            let Lease {
+                holder,
+                expires_at_ms,
+            } = state.lease.lease;
+            if holder != attempts.nonce && state.table.header().timestamp_ms < expires_at_ms {
+                attempts.min_height = height + 1;
+                continue;
             }
             let report_size = |limit: String| {
                 ClientError::invalid(format!(
@@ -458,6 +485,25 @@ impl KeyedWriter {
                     attempts.needs_barrier = true
                 }
                 Err(BatchFailure { cause, .. }) => return Err(cause),
+            }
+            let max_loss_count = match row_count >= MIN_LARGE_BATCH_ROWS {
+                true => MAX_LARGE_BATCH_LOSSES,
+                false => MAX_SMALL_BATCH_LOSSES,
+            };
+            if attempts.sent.len() >= max_loss_count
+                && state.table.header().get_rules().has_source_marks
+            {
+                let duration =
+                    (2 * start.elapsed() + LEASE_MARGIN).min(attempts.deadline - Instant::now());
+                let lease = Lease {
+                    holder: attempts.nonce,
+                    expires_at_ms: encoder.client.clock().now_ms() + duration.as_millis() as u64,
+                };
+                let (height, lease) = state
+                    .lease
+                    .replace(encoder, lease, attempts.deadline)
+                    .await?;
+                (attempts.min_height, attempts.lease) = (height, lease);
             }
         }
     }
@@ -530,6 +576,12 @@ impl KeyedWriter {
                 session,
             },
         ]);
+        let has_lease = snapshot.header().get_rules().has_source_marks;
+        queries.extend(has_lease.then(|| StateQuery::Session {
+            table,
+            writer,
+            session: get_lease_id(),
+        }));
         let load_ids = Vec::from_iter(
             on_conflict
                 .get_input_ids()
@@ -558,18 +610,20 @@ impl KeyedWriter {
                     origin_ids.clone().filter_map(find_start).min(),
                     history,
                     mark,
+                    has_lease.then(|| state.get_session(table, writer, get_lease_id())?.position),
                     state.check_privilege(table, writer, Privilege::Update),
                 )
             },
         );
         let read = read.await?;
-        let (segments, first_retraction, history, mark, update_privilege) = read.value;
+        let (segments, first_retraction, history, mark, lease, update_privilege) = read.value;
         Ok(KeyState {
             table: snapshot,
             evidence: read.evidence,
             segments,
             history,
             mark: mark.unwrap_or(SessionMark::new(lane)),
+            lease: StoredLease::decrypt(client, lease.flatten())?,
             update_privilege,
             load_ids,
             first_retraction,
