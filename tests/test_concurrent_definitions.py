@@ -1,8 +1,10 @@
-"""Idempotent commands that several clients run at once."""
+"""Commands that several clients run at once, or that run beside an upgrade."""
 
+import time
 from pathlib import Path
 
-from network import TIMEOUT_SECONDS, Network
+from network import TIMEOUT_SECONDS, Network, User
+from validators import run_network_in_format
 
 
 def run_concurrently(network: Network, command: str, *arguments: object) -> None:
@@ -24,3 +26,34 @@ def test_concurrent_drops_if_exists_succeed(network: Network) -> None:
     network.owner.run_sql("CREATE TABLE raced_drop (k TEXT) WITH (dimensions = 'k')")
     run_concurrently(network, "sql", "DROP INDEX IF EXISTS raced_drop_k_default_idx")
     run_concurrently(network, "sql", "DROP TABLE IF EXISTS raced_drop")
+
+
+def test_concurrent_conditional_column_changes_succeed(network: Network) -> None:
+    network.owner.run_sql("CREATE TABLE altered (x INTEGER)")
+    for action, column_count in [("ADD IF NOT EXISTS y INTEGER", 2), ("DROP IF EXISTS y", 1)]:
+        run_concurrently(network, "sql", f"ALTER TABLE altered {action}")
+        assert len(network.owner.query_rows("DESCRIBE altered")) == column_count
+
+
+def test_view_is_not_created_on_a_concurrently_dropped_column(owner: User) -> None:
+    for index, delay_seconds in enumerate([0, 0.05, 0.1, 0.2, 0.3]):
+        owner.run_sql(f"""CREATE TABLE t{index} (port VARCHAR, x INTEGER)
+            WITH (dimensions = 'port', measures = 'x')""")
+        query, arguments = (
+            f"SELECT port, sum(x) FROM t{index} GROUP BY 1",
+            ("sql", "--timeout", TIMEOUT_SECONDS),
+        )
+        drop = owner.start_command(*arguments, f"ALTER TABLE t{index} DROP COLUMN x")
+        time.sleep(delay_seconds)
+        creation = owner.start_command(*arguments, f"CREATE MATERIALIZED VIEW v{index} AS {query}")
+        errors = [process.communicate()[1] for process in (drop, creation)]
+        assert sorted([drop.returncode, creation.returncode]) == [0, 2], errors
+
+
+def test_index_with_include_is_refused_in_format_3(tmp_path: Path) -> None:
+    with run_network_in_format(tmp_path, 3) as network:
+        network.owner.run_sql("""
+            CREATE TABLE t (k VARCHAR, a INTEGER) WITH (dimensions = 'k', measures = 'a');
+            CREATE INDEX t_a ON t (a)""")
+        result = network.owner.run_sql("CREATE INDEX t_k ON t (k) INCLUDE (a)", expected_code=2)
+        assert "INCLUDE" in result.stderr

@@ -9,8 +9,9 @@ import pyarrow as pa
 import pytest
 
 import tallyhouse
-from known_issues import check_promise, mark_open_bug, run_small_network
+from known_issues import run_small_network
 from network import TIMEOUT_SECONDS, User, wait_until
+from validators import run_network_in_format
 
 
 @pytest.fixture(scope="module")
@@ -59,31 +60,81 @@ def test_notice_of_a_shorter_retention_counts_consents(owner: User) -> None:
     assert count_rows(owner, "consents") == 1
 
 
-def test_load_names_skipped_rows_that_expired_too_early(owner: User, tmp_path: Path) -> None:
+def test_repeated_load_restores_rows_that_expired_too_early(owner: User, tmp_path: Path) -> None:
     create_table(owner, "reloaded")
-    path = write_file(tmp_path / "all.csv", 0, 100, 120, 500)
+    # A segment has 1,024 rows, so only the first and the third have expired ones.
+    path = write_file(tmp_path / "all.csv", 100, *[0] * 2_100, 120, 500, 900)
     owner.run_command("load", "reloaded", path)
-    assert "4 skipped" in owner.run_command("load", "reloaded", path).stderr
+    assert "2104 skipped" in owner.run_command("load", "reloaded", path).stderr
     set_retention(owner, "reloaded", 365)
-    error = owner.run_command("load", "reloaded", path, expected_code=2).stderr
-    assert "its 2 rows from " in error
-    assert "same command" not in error
-    assert f" to {get_day(100)} expired" in error
-    missing_path = write_file(tmp_path / "missing.csv", 100, 120)
-    owner.run_command("load", "reloaded", missing_path, "--allow-duplicates")
-    assert "4 skipped" in owner.run_command("load", "reloaded", path).stderr
-    assert count_rows(owner, "reloaded") == 3
+    # The writer's other rows of those days must not count for them.
+    owner.run_command("load", "reloaded", write_file(tmp_path / "other.csv", 100, 120))
+    for retention_days, row_count in [(365, 2_104), (600, 2_105)]:
+        set_retention(owner, "reloaded", retention_days)
+        owner.run_command("load", "reloaded", path)
+        assert "2104 skipped" in owner.run_command("load", "reloaded", path).stderr
+        assert count_rows(owner, "reloaded") == row_count
 
 
-@mark_open_bug("expired-load-is-skipped")
-def test_load_of_a_mutable_table_skips_no_expired_rows(owner: User, tmp_path: Path) -> None:
+def expire_first_rows(owner: User, table: str, path: Path) -> None:
+    """Load `path`, and expire all but its one row of the last 30 days before their time."""
+    owner.run_sql(f"CREATE TABLE {table} (day DATE NOT NULL) WITH (time_column = 'day')")
+    owner.run_command("load", table, path)
+    set_retention(owner, table, 30)
+    owner.run_sql(f"ALTER TABLE {table} CONSENT TO (retention_days = 30)")
+    wait_until(lambda: count_rows(owner, table) == 1)
+    set_retention(owner, table, 365)
+
+
+def test_repeated_load_restores_rows_that_a_first_retention_expired(
+    owner: User, tmp_path: Path
+) -> None:
+    path = write_file(tmp_path / "days.csv", 100, 40, 1)
+    expire_first_rows(owner, "aged", path)
+    assert "2 rows saved, 1 skipped" in owner.run_command("load", "aged", path).stderr
+    assert count_rows(owner, "aged") == 3
+
+
+def check_mutable_load(owner: User, tmp_path: Path) -> None:
     create_table(owner, "mutable_reloaded", is_mutable=True)
-    arguments = "load", "mutable_reloaded", write_file(tmp_path / "old.csv", 100)
-    owner.run_command(*arguments)
+    old, new = write_file(tmp_path / "old.csv", 100), write_file(tmp_path / "new.csv", 1)
+    owner.run_command("load", "mutable_reloaded", new, old)
+    owner.run_sql("DELETE FROM mutable_reloaded")
     set_retention(owner, "mutable_reloaded", 365)
-    with owner.start_command(*arguments) as process:
-        _, report = process.communicate(timeout=TIMEOUT_SECONDS)
-    check_promise(process.returncode != 0 or count_rows(owner, "mutable_reloaded") == 1, report)
+    assert "1 skipped" in owner.run_command("load", "mutable_reloaded", new).stderr
+    error = owner.run_command("load", "mutable_reloaded", old, expected_code=2).stderr
+    assert f" to {get_day(100)} expired" in error
+    assert count_rows(owner, "mutable_reloaded") == 0
+
+
+def test_load_of_a_mutable_table_names_expired_rows(owner: User, tmp_path: Path) -> None:
+    check_mutable_load(owner, tmp_path)
+
+
+def test_format_4_names_the_rows_that_it_cannot_save(tmp_path: Path) -> None:
+    with run_network_in_format(tmp_path, 4) as network:
+        owner, path = network.owner, write_file(tmp_path / "days.csv", 100, 40, 1)
+        check_mutable_load(owner, tmp_path)
+        expire_first_rows(owner, "aged", path)
+        error = owner.run_command("load", "aged", path, expected_code=2).stderr
+        assert f" to {get_day(40)} expired" in error
+        assert "same command" not in error
+        missing_path = write_file(tmp_path / "missing.csv", 100, 40)
+        owner.run_command("load", "aged", missing_path, "--allow-duplicates")
+        assert "3 skipped" in owner.run_command("load", "aged", path).stderr
+        assert count_rows(owner, "aged") == 3
+
+        owner.run_sql("""
+            CREATE TABLE keyed (id INT PRIMARY KEY, day DATE NOT NULL, firm VARCHAR) WITH
+              (writer_column = 'firm', mutable = true, time_column = 'day', retention_days = 30);
+            INSERT INTO keyed VALUES (0, current_date);
+            ALTER TABLE keyed SET (retention_days = 365)""")
+        lines = (f"{key},{get_day(100 * (key == 3_001))}\n" for key in range(1, 3_002))
+        path.write_text("id,day\n" + "".join(lines))
+        for flags in (["--dry-run"], []):
+            result = owner.run_command("load", "--upsert", *flags, "keyed", path, expected_code=2)
+            assert "3001" in result.stderr
+        assert count_rows(owner, "keyed") == 1
 
 
 def test_append_warns_about_expired_rows(owner: User) -> None:

@@ -1,6 +1,5 @@
 """Open bugs of large queries and writes, which the small geometry does not show."""
 
-import itertools
 import random
 import re
 import shutil
@@ -15,7 +14,6 @@ from known_issues import (
     check_completion,
     check_promise,
     mark_open_bug,
-    repeat_in_background,
 )
 from network import TIMEOUT_SECONDS, Network, User, run_network, wait_until
 
@@ -71,28 +69,6 @@ def test_default_grant_answers_twelve_sums_of_1500_groups(network: Network, tmp_
     load_lines(owner, tmp_path / "lanes.csv", lines)
     sums = ", ".join(f"sum({name})" for name in measures)
     check_query_fits_in_memory(network.buyer, f"SELECT lane, {sums} FROM lanes GROUP BY 1")
-
-
-@mark_open_bug("upsert-stream-starves-upsert", is_deterministic=False)
-def test_large_upsert_succeeds_beside_its_writers_stream(owner: User) -> None:
-    owner.run_sql("""
-        CREATE TABLE keyed (id BIGINT PRIMARY KEY, amount INTEGER, firm VARCHAR)
-            WITH (writer_column = 'firm', mutable = true)""")
-    lines = itertools.chain(["id,amount"], (f"0,{amount}" for amount in itertools.count()))
-    flags = "--upsert", "--timeout", TIMEOUT_SECONDS
-    with owner.start_command("load", *flags, "keyed", "-") as stream:
-        try:
-            with repeat_in_background(
-                lambda: print(next(lines), file=stream.stdin, flush=True), 0.02
-            ):
-                wait_until(lambda: owner.query_rows("SELECT count(*) FROM keyed") == [[1]])
-                for amount in range(4):
-                    rows = ",".join(f"({key},{amount})" for key in range(1, 10_000))
-                    sql = f"""INSERT INTO keyed (id, amount) VALUES {rows}
-                        ON CONFLICT (id) DO UPDATE SET amount = excluded.amount"""
-                    check_completion(owner, "sql", sql, timeout_seconds=15)
-        finally:
-            stream.kill()
 
 
 @mark_open_bug("loads-starve-mutations", is_deterministic=False)

@@ -1,6 +1,5 @@
 """Open bugs of starting, stopping, recovering and expelling nodes."""
 
-import json
 import re
 import shutil
 import signal
@@ -10,22 +9,22 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from test_known_issues_disk_limits import is_retired
+
 from known_issues import (
-    attempt_command,
     check_completion,
     check_promise,
     mark_open_bug,
     poll_condition,
     run_small_network,
 )
-from network import EXECUTABLE, TIMEOUT_SECONDS, Network, run_command, wait_until
+from network import EXECUTABLE, Network, run_command, wait_until
 from test_cluster_management import (
     find_free_addresses,
     read_statuses,
     replace_setting,
     run_operation,
 )
-from test_known_issues_disk_limits import is_retired
 from test_known_issues_payment import (
     SETTLEMENT_SECONDS,
     count_settled_answers,
@@ -143,23 +142,6 @@ def test_wiped_validator_restores_the_quorum_after_key_rotations(tmp_path: Path)
         time.sleep(HEADER_EXPIRY_SECONDS)
         with run_node(directory):
             check_completion(network.owner, "sql", "CREATE TABLE t (id INT)", timeout_seconds=20)
-
-
-@mark_open_bug("include-index-in-format-3")
-def test_index_with_include_is_refused_in_format_3(tmp_path: Path) -> None:
-    with create_validators(tmp_path) as network:
-        path = network.directory / "genesis.json"
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 3}))
-        network.environments = {x: {"TALLYHOUSE_TEST_FORMAT": "3"} for x in network.clusters}
-        network.start_nodes(network.clusters)
-        owner = network.owner
-        wait_until(lambda: "runs format 3" in owner.start_command("status").communicate()[0])
-        network.owner.run_sql("""CREATE TABLE t (k VARCHAR, a INTEGER, b INTEGER)
-            WITH (dimensions = 'k', measures = 'a, b')""")
-        sql = "CREATE INDEX t_k ON t (k) INCLUDE (b)"
-        result = attempt_command(network.owner, "sql", sql, timeout_seconds=TIMEOUT_SECONDS)
-        assert result.returncode in (0, 2), result.stderr
-        check_promise(result.returncode == 2, "format 3 accepted the index")
 
 
 @mark_open_bug("expelled-coordinator-drops-vouchers", is_deterministic=False)

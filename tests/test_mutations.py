@@ -144,3 +144,18 @@ def test_only_granted_writers_change_tables_that_were_created_mutable(network: N
     owner.run_sql("REVOKE ALL ON dated FROM PUBLIC")
     writer.run_sql("DELETE FROM dated", expected_code=3)
     assert owner.query_rows("SELECT count(*) FROM dated") == [[1]]
+
+
+def test_subquery_reads_a_view_as_a_query_does_after_column_changes(owner: User) -> None:
+    owner.run_sql("""
+        CREATE TABLE calls (code INT, teu INT, fee INT, port VARCHAR) WITH (dimensions = 'port');
+        INSERT INTO calls VALUES (0, 1, 500, 'small'), (0, 500, 1, 'large');
+        CREATE MATERIALIZED VIEW volumes AS
+          SELECT port, sum(volume) AS total FROM calls AS c (id, volume) GROUP BY port;
+        CREATE TABLE ports (name VARCHAR, total BIGINT, firm VARCHAR)
+          WITH (writer_column = 'firm', mutable = true);
+        INSERT INTO ports (name) VALUES ('small'), ('large');
+        ALTER TABLE calls DROP COLUMN code;
+        UPDATE ports SET total = (SELECT total FROM volumes WHERE port = name);
+        DELETE FROM ports WHERE name IN (SELECT port FROM volumes WHERE total < 100)""")
+    assert owner.query_rows("SELECT name, total FROM ports") == [["large", 500]]

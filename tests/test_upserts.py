@@ -1,5 +1,6 @@
 """Primary keys and upserts, through the command, the Python package and the proxy."""
 
+import itertools
 import re
 from collections.abc import Iterable
 from datetime import UTC, datetime, timedelta
@@ -10,8 +11,8 @@ import pyarrow as pa
 import pytest
 
 import tallyhouse
-from known_issues import check_promise, mark_open_bug
-from network import Network, wait_until
+from known_issues import repeat_in_background
+from network import TIMEOUT_SECONDS, Network, User, wait_until
 
 UPSERT = "INSERT INTO {} (id, amount) VALUES {} ON CONFLICT (id) DO UPDATE SET {}"
 
@@ -137,31 +138,58 @@ def test_a_repeated_load_keeps_its_id(network: Network, tmp_path: Path) -> None:
     assert "70000 rows saved" in output
 
 
-@mark_open_bug("keyed-load-restores-deleted-rows")
 def test_a_repeated_load_restores_no_row(network: Network, tmp_path: Path) -> None:
     create_table(network, "erased")
     writer, path = network.writer, write_rows(tmp_path / "a.csv", range(3))
     writer.run_command("load", "erased", path)
     assert "DELETE 1" in writer.run_sql("DELETE FROM erased WHERE id = 1").stderr
     writer.run_command("load", "erased", path)
-    rows = list_rows(network, "erased")
-    check_promise(rows == [[0, "A", 1], [2, "A", 1]], f"the table has {rows}")
+    assert list_rows(network, "erased") == [[0, "A", 1], [2, "A", 1]]
+    writer.run_command("load", "--upsert", "erased", path)
+    assert len(list_rows(network, "erased")) == 3
 
 
-@mark_open_bug("keyed-load-restores-deleted-rows")
 def test_a_repeated_load_skips_an_updated_row(network: Network, tmp_path: Path) -> None:
     create_table(network, "revised")
     writer, path = network.writer, write_rows(tmp_path / "a.csv", range(2))
     writer.run_command("load", "revised", path)
     writer.run_sql("UPDATE revised SET amount = 2 WHERE id = 1")
-    with writer.start_command("load", "revised", path) as process:
-        _, error = process.communicate()
-    assert process.returncode == 0 or "(id)=(1) already exists" in error, error
+    assert "2 skipped" in writer.run_command("load", "revised", path).stderr
     assert list_rows(network, "revised") == [[0, "A", 1], [1, "A", 2]]
-    check_promise(process.returncode == 0, error)
 
 
-def test_a_repeated_load_saves_the_rows_that_it_shared_with_a_deleted_load(
+def test_repeated_overlapping_files_restore_no_row(network: Network, tmp_path: Path) -> None:
+    create_table(network, "overlaps")
+    writer = network.writer
+    for name, ids in [("a", [1, 2, 3]), ("b", [2, 3, 4]), ("c", [3, 2])]:
+        write_rows(tmp_path / f"{name}.csv", ids)
+    writer.run_command("load", "overlaps", tmp_path)
+    writer.run_sql("DELETE FROM overlaps WHERE id = 2; UPDATE overlaps SET amount = 5 WHERE id = 3")
+    writer.run_command("load", "overlaps", tmp_path)
+    assert list_rows(network, "overlaps") == [[1, "A", 1], [3, "A", 5], [4, "A", 1]]
+    # A new file may have a deleted key, with other values.
+    write_rows(tmp_path / "d.csv", [1], "2,B,2\n")
+    for _ in range(2):
+        writer.run_command("load", "overlaps", tmp_path)
+    assert list_rows(network, "overlaps") == [[1, "A", 1], [2, "B", 2], [3, "A", 5], [4, "A", 1]]
+
+
+def test_a_repeated_load_restores_no_row_after_column_changes(
+    network: Network, tmp_path: Path
+) -> None:
+    create_table(network, "retyped")
+    writer, path = network.writer, tmp_path / "a.csv"
+    path.write_text("id,port,amount,note\n1,A,1,x\n2,A,1,y\n")
+    arguments = "load", "--ignore-extra-columns", "retyped", path
+    (load_id,) = re.findall(r"load_id = '\w+'", writer.run_command(*arguments).stderr)
+    writer.run_sql("DELETE FROM retyped WHERE id = 2")
+    for change in ("ADD note VARCHAR", "DROP amount, ADD amount BIGINT"):
+        network.owner.run_sql(f"ALTER TABLE retyped {change}")
+        assert f"2 skipped; {load_id}" in writer.run_command(*arguments).stderr
+    assert writer.query_rows("SELECT id FROM retyped") == [[1]]
+
+
+def test_a_repeated_load_names_the_rows_that_it_shared_with_a_deleted_load(
     network: Network, tmp_path: Path
 ) -> None:
     create_table(network, "overlaps_deleted")
@@ -170,8 +198,22 @@ def test_a_repeated_load_saves_the_rows_that_it_shared_with_a_deleted_load(
     load_id = load_and_parse_id(network, "overlaps_deleted", wrong)
     writer.run_command("load", "overlaps_deleted", corrected)
     writer.run_sql(f"DELETE FROM overlaps_deleted WITH ({load_id})")
-    writer.run_command("load", "overlaps_deleted", corrected)
-    assert list_rows(network, "overlaps_deleted") == [[x, "A", 1] for x in (1, 2, 3)]
+    error = writer.run_command("load", "overlaps_deleted", corrected, expected_code=2).stderr
+    assert "(id)=(1)" in error
+    assert "use --upsert" in error
+    for flags in (["--upsert"], []):
+        writer.run_command("load", *flags, "overlaps_deleted", corrected)
+        assert list_rows(network, "overlaps_deleted") == [[x, "A", 1] for x in (1, 2, 3)]
+
+
+def test_a_new_load_saves_the_rows_of_a_deleted_load(network: Network, tmp_path: Path) -> None:
+    create_table(network, "replaced")
+    writer, corrected = network.writer, write_rows(tmp_path / "corrected.csv", [1, 2, 3])
+    load_id = load_and_parse_id(network, "replaced", write_rows(tmp_path / "wrong.csv", [1, 2, 9]))
+    writer.run_sql(
+        f"DELETE FROM replaced WITH ({load_id}); INSERT INTO replaced VALUES (3, 'A', 1)"
+    )
+    assert "2 rows saved, 1 skipped" in writer.run_command("load", "replaced", corrected).stderr
 
 
 def create_expiring_table(network: Network, name: str) -> None:
@@ -206,8 +248,9 @@ def test_only_a_live_row_of_an_earlier_file_conflicts(network: Network, tmp_path
     result = owner.run_command("load", "reused_keys", expired, older, newer, expected_code=2)
     assert "1.csv: duplicate key: row 1 has (id)=(1)" in result.stderr
     assert owner.query_rows("SELECT id FROM reused_keys") == []
-    owner.run_command("load", "reused_keys", expired, newer)
-    assert owner.query_rows("SELECT id FROM reused_keys") == [[1]]
+    for _ in range(2):
+        owner.run_command("load", "reused_keys", expired, newer)
+        assert owner.query_rows("SELECT id FROM reused_keys") == [[1]]
 
 
 def test_an_interrupted_load_resumes_under_its_id(network: Network, tmp_path: Path) -> None:
@@ -273,3 +316,24 @@ def test_python_upserts_a_frame(network: Network) -> None:
             connection.append("frames", frame)
         connection.append("frames", frame, upsert=True)
     assert list_rows(network, "frames") == [[1, "B", 2], [2, "B", 2]]
+
+
+def test_large_upsert_succeeds_beside_its_writers_stream(owner: User) -> None:
+    owner.run_sql("""
+        CREATE TABLE keyed (id BIGINT PRIMARY KEY, amount INTEGER, firm VARCHAR)
+            WITH (writer_column = 'firm', mutable = true)""")
+    lines = itertools.chain(["id,amount"], (f"0,{amount}" for amount in itertools.count()))
+    flags = "--upsert", "--timeout", TIMEOUT_SECONDS
+    with owner.start_command("load", *flags, "keyed", "-") as stream:
+        try:
+            with repeat_in_background(
+                lambda: print(next(lines), file=stream.stdin, flush=True), 0.02
+            ):
+                wait_until(lambda: owner.query_rows("SELECT count(*) FROM keyed") == [[1]])
+                for amount in range(3):
+                    rows = ",".join(f"({key},{amount})" for key in range(1, 10_000))
+                    sql = f"""INSERT INTO keyed (id, amount) VALUES {rows}
+                        ON CONFLICT (id) DO UPDATE SET amount = excluded.amount"""
+                    owner.run_command("sql", "--timeout", 60, sql)
+        finally:
+            stream.kill()

@@ -14,9 +14,9 @@ use std::{
 
 use parking_lot::Mutex;
 use tallyhouse_ledger::RowId;
-use tallyhouse_plan::{Expr, QueryPlan, reference::group_rows};
+use tallyhouse_plan::{Expr, QueryPlan, ViewDefinition, reference::group_rows};
 use tallyhouse_rpc::{ErrorCause, messages::state::StateEvidence};
-use tallyhouse_schema::{ColumnIndex, Layout, Value};
+use tallyhouse_schema::{ColumnIndex, Layout, TableSchema, Value};
 use tallyhouse_sql::{
     Access, Bindings, Catalog, Description, MutationStatement, NamedRelation, PlanOutput, Query,
     SqlType, TableInfo, TableName,
@@ -153,6 +153,8 @@ impl<'a> MutationCatalog<'a> {
     }
 }
 
+// A default would hide what the wrapped catalog knows.
+#[deny(clippy::missing_trait_methods)]
 impl Catalog for MutationCatalog<'_> {
     type Error = ClientError;
 
@@ -173,6 +175,33 @@ impl Catalog for MutationCatalog<'_> {
                 view @ NamedRelation::View(_) => Ok(view),
             },
         }
+    }
+
+    async fn list_earlier_schemas(
+        &self,
+        name: &TableName,
+    ) -> Result<Vec<TableSchema>, ClientError> {
+        self.remote.list_earlier_schemas(name).await
+    }
+
+    fn can_execute_plan(&self, name: &TableName, plan: &QueryPlan) -> bool {
+        MutationStatement::is_target(name) || self.remote.can_execute_plan(name, plan)
+    }
+
+    fn record_missing_plan(&self) {
+        self.remote.record_missing_plan();
+    }
+
+    fn is_size_denial(&self, error: &ClientError) -> bool {
+        self.remote.is_size_denial(error)
+    }
+
+    fn is_memory_refusal(&self, error: &ClientError) -> bool {
+        self.remote.is_memory_refusal(error)
+    }
+
+    fn accept_ambiguous_view(&self, name: &TableName, definition: &ViewDefinition) -> bool {
+        self.remote.accept_ambiguous_view(name, definition)
     }
 
     fn normalize_name(&self, name: &TableName) -> TableName {

@@ -32,3 +32,4 @@ mod transactions;
 mod upgrades;
 mod value_reservations;
 mod work;
+mod write_fences;

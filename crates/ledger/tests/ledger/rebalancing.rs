@@ -267,6 +267,90 @@ fn a_drain_waits_for_room_and_a_full_node_sheds_its_segments() {
     assert!(is_relieved(&fixture));
 }
 
+fn fill_disks(fixture: &mut Fixture, cluster: ClusterId) {
+    for index in 0..2 {
+        let (node, limit_mib) = (NodeId { cluster, index }, Some(0));
+        apply_change(fixture, MembershipChange::SetDiskLimit { node, limit_mib });
+    }
+}
+
+/// Reports both nodes of `cluster` for every full segment, as after an outage.
+fn report_cluster(fixture: &mut Fixture, cluster: ClusterId) {
+    let segments = Vec::from_iter(
+        fixture
+            .chain
+            .state
+            .list_segments(fixture.table)
+            .map(|(x, _)| x),
+    );
+    for (segment, index) in segments.into_iter().flat_map(|x| [(x, 0), (x, 1), (x, 0)]) {
+        let (chain, node) = (&fixture.chain, NodeId { cluster, index });
+        let report = LossReport {
+            segment,
+            node,
+            expires_at_height: chain.state.header().height + 2,
+        };
+        let reporters = [3, 4].map(|cluster| NodeId {
+            cluster: ClusterId(cluster),
+            index: 0,
+        });
+        let records = reporters.map(|x| Record::LossReport(chain.sign_as_node(x, report.clone())));
+        fixture.chain.commit_records(&records);
+        // Its repair leaves the cluster out.
+        let copy = |fixture: &mut Fixture| {
+            let state = &fixture.chain.state;
+            let (holders, replicas) = (
+                state.get_holders(segment)?,
+                state.list_replica_set(segment).ok()?,
+            );
+            let node = replicas
+                .into_iter()
+                .find(|x| x.cluster != cluster && !holders.nodes.contains(x))?;
+            let attestation = HolderAttestation {
+                segment,
+                row_count: state
+                    .list_segment_units(segment)
+                    .iter()
+                    .map(|x| u64::from(x.row_count))
+                    .sum(),
+                expires_at_height: state.header().height + 2,
+            };
+            Some(Record::HolderAttestation(
+                fixture.chain.sign_as_node(node, attestation),
+            ))
+        };
+        if fixture.chain.state.compute_holder_deficit(segment) > 0 {
+            let record = copy(fixture).unwrap();
+            fixture.chain.commit_record(record).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_full_node_sheds_its_segments_without_a_spare_cluster() {
+    for (cluster_count, has_outage) in [(4, false), (5, true)] {
+        let mut fixture = prepare_network(FORMAT_VERSION, (cluster_count, 1), 10);
+        if has_outage {
+            report_cluster(&mut fixture, ClusterId(1));
+        }
+        fill_disks(&mut fixture, ClusterId(0));
+        finish_rebalancing(&mut fixture, |_| true);
+        // Only the open segment may remain.
+        let counts = count_copies(&fixture, |node| node.cluster);
+        assert!(counts.get(&ClusterId(0)) <= Some(&1), "{counts:?}");
+    }
+}
+
+#[test]
+fn a_drain_uses_a_cluster_that_once_lost_its_copies() {
+    let mut fixture = prepare_network(FORMAT_VERSION, (5, 1), 10);
+    report_cluster(&mut fixture, ClusterId(1));
+    fill_disks(&mut fixture, ClusterId(3));
+    apply_change(&mut fixture, MembershipChange::Leave(ClusterId(0)));
+    finish_rebalancing(&mut fixture, |_| true);
+    assert_eq!(get_status(&fixture, ClusterId(0)), MemberStatus::Retired);
+}
+
 fn set_noise_key(fixture: &mut Fixture) -> NoiseCommitment {
     let (table, candidates) = (fixture.table, fixture.get_lane(STREAM).candidates);
     let message = NoiseCommitment {

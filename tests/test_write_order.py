@@ -1,0 +1,127 @@
+"""The order of one key's writes, and lanes whose queued batches can no longer be saved."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from known_issues import attempt_command, create_user, run_small_network
+from network import TIMEOUT_SECONDS, Network, User, run_network, wait_until
+
+# Long enough for a write to reach the candidates of its lane.
+QUEUE_SECONDS = 4
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    with run_small_network(tmp_path_factory.mktemp("write-order")) as running_network:
+        yield running_network
+
+
+@contextmanager
+def hold_batches(network: Network) -> Iterator[None]:
+    """The chain continues while no chunk reaches it, so batches stay queued."""
+    network.set_misbehavior("withhold-certificate")
+    try:
+        yield
+    finally:
+        network.set_misbehavior("none")
+
+
+def time_out_statement(user: User, sql: str) -> None:
+    result = attempt_command(user, "sql", sql, timeout_seconds=QUEUE_SECONDS)
+    assert result.returncode == 4, result.stderr
+
+
+def create_table(network: Network, name: str, key: str = "") -> None:
+    network.owner.run_sql(f"""
+        CREATE TABLE {name} (id BIGINT {key}, usd INTEGER, firm VARCHAR)
+          WITH (writer_column = 'firm', mutable = true);
+        GRANT INSERT ON {name} TO '{network.writer.get_identity()}';
+        INSERT INTO {name} VALUES (1, 10), (2, 20)""")
+
+
+def list_final_rows(network: Network, table: str) -> list[list[int]]:
+    """Return the owner's rows after another key's write has passed the table's lane."""
+    network.writer.run_sql(f"INSERT INTO {table} VALUES (0, 0)")
+    return list(network.owner.query_rows(f"SELECT id, usd FROM {table} WHERE id > 0 ORDER BY id"))
+
+
+@pytest.mark.parametrize(
+    ("table", "sql", "flags"),
+    [
+        ("deleted", "DELETE FROM deleted WHERE id = 2", ["--upsert"]),
+        ("updated", "UPDATE updated SET usd = 0 WHERE id = 2", []),
+    ],
+)
+def test_timed_out_mutation_does_not_undo_a_load_from_another_machine(
+    network: Network, tmp_path: Path, table: str, sql: str, flags: list[str]
+) -> None:
+    create_table(network, table, "PRIMARY KEY")
+    (path := tmp_path / "rows.csv").write_text("id,usd\n2,20\n3,30\n")
+    with hold_batches(network):
+        time_out_statement(create_user(network, table, key_name="owner"), sql)
+        load = network.owner.start_command(
+            "load", "--timeout", TIMEOUT_SECONDS, *flags, table, path
+        )
+        time.sleep(QUEUE_SECONDS)
+    _, error = load.communicate()
+    assert load.returncode == 0, error
+    assert list_final_rows(network, table) == [[1, 10], [2, 20], [3, 30]]
+
+
+def test_timed_out_insert_does_not_follow_a_delete(network: Network) -> None:
+    create_table(network, "erased")
+    with hold_batches(network):
+        time_out_statement(network.owner, "INSERT INTO erased VALUES (3, 30)")
+        assert "DELETE 0" in network.owner.run_sql("DELETE FROM erased WHERE id = 3").stderr
+    assert list_final_rows(network, "erased") == [[1, 10], [2, 20]]
+
+
+def test_query_voids_a_killed_pipe_but_not_a_running_one(network: Network) -> None:
+    create_table(network, "piped")
+    owner, arguments = network.owner, ("load", "--timeout", TIMEOUT_SECONDS, "piped", "-")
+    with owner.start_command(*arguments) as killed, owner.start_command(*arguments) as running:
+        with hold_batches(network):
+            print("id,usd\n3,30", file=killed.stdin, flush=True)
+            print("id,usd\n4,40", file=running.stdin, flush=True)
+            time.sleep(QUEUE_SECONDS)
+            killed.kill()
+            killed.wait()
+            assert owner.query_rows("SELECT count(*) FROM piped") == [[2]]
+        _, error = running.communicate()
+    assert running.returncode == 0, error
+    assert list_final_rows(network, "piped") == [[1, 10], [2, 20], [4, 40]]
+
+
+def test_batch_that_a_retention_invalidates_blocks_no_other_writer(network: Network) -> None:
+    owner, writer = network.owner, network.writer
+    owner.run_sql(f"""
+        CREATE TABLE t (day DATE NOT NULL) WITH (time_column = 'day');
+        GRANT INSERT ON t TO '{writer.get_identity()}';
+        INSERT INTO t VALUES (current_date - 10)""")
+    writer.run_sql("INSERT INTO t VALUES (current_date)")
+    with hold_batches(network):
+        time_out_statement(writer, "INSERT INTO t VALUES (current_date - 5), (current_date + 3)")
+        owner.run_sql("ALTER TABLE t SET (retention_days = 30)")
+    # A candidate keeps a queued batch for 300 s.
+    owner.run_command("sql", "--timeout", 60, "INSERT INTO t VALUES (current_date - 5)")
+
+
+def test_stream_continues_after_many_added_columns(tmp_path: Path) -> None:
+    flags = "--page-bits=10", "--nodes-per-cluster=1", "--threads-per-node=1"
+    with run_network(tmp_path / "network", *flags) as network:
+        owner, count_query = network.owner, "SELECT count(*) FROM t"
+        owner.run_sql("CREATE TABLE t (id INTEGER NOT NULL)")
+        with owner.start_command("load", "--timeout", 120, "t", "-") as stream:
+            print("id\n0", file=stream.stdin, flush=True)
+            wait_until(lambda: stream.poll() is not None or owner.query_rows(count_query) == [[1]])
+            for start in range(0, 255, 51):
+                actions = (f"ADD c{index} DECIMAL(38, 0)" for index in range(start, start + 51))
+                owner.run_sql(f"ALTER TABLE t {', '.join(actions)}")
+            # Each of its 15 pages has a commitment to every vector of the table.
+            _, error = stream.communicate("1\n" * 15_500)
+        assert stream.returncode == 0, error
+        assert owner.query_rows(count_query) == [[15_501]]
