@@ -6,6 +6,10 @@
 
 **Cause.** `ChunkCapacity` weighs a batch by the vectors that it was packed with, but the chunk's header has a commitment to each current vector of each unit. Nothing compares the header with `MAX_BLOCK_BYTES`, and each sequencer retries the permanent rejection.
 
-**Open.** It takes about 2,600 vectors. A writer that starts after the `ALTER TABLE` is not affected.
+**Fix.** `ChunkCapacity` bounds the header by the units that the rows change at the lane's position, with the table's current vectors. Candidates refuse or drop a batch that fits no block, and its writer gets that reason. Streams and feeds cut their batches at 8 pages, which always fit.
 
-**Test.** `test_stream_continues_after_many_added_columns` in `tests/test_known_issues_statements.py`. It depends on the rows forming one batch.
+**Limit.** A file load that started before about 2,500 vectors were added is refused at a batch of over 11 pages that goes to a shared segment. It blocks nobody else.
+
+**Cost.** A stream's batch has at most 32,768 rows in the default geometry. A chunk still takes two.
+
+**Test.** `test_stream_continues_after_many_added_columns`.

@@ -6,6 +6,6 @@
 
 **Cause.** `change_columns` decides the condition on the schema that it has read, and does not read it again after a rejection.
 
-**Open.** By reading, an interrupted `DROP COLUMN y` that executes after that read also makes `ADD COLUMN IF NOT EXISTS y` succeed without a column.
+**Fix.** It sends `RequireSchemaVersion`, and decides again if the columns have changed. That also covers an interrupted `DROP COLUMN` that executes after the read.
 
-**Test.** `test_concurrent_conditional_column_changes_succeed` in `tests/test_known_issues_statements.py`. It depends on timing.
+**Test.** `test_concurrent_conditional_column_changes_succeed`.

@@ -6,4 +6,6 @@
 
 **Cause.** That file's expired row is compared with the later file's live one.
 
-**Open.** `test_keyed_load_with_an_expired_key_can_be_repeated` is expected to fail.
+**Fix.** A row of a file that has already expired conflicts with no row of the table or of another file. It is skipped, and counted as expired. An upsert still replaces the live row.
+
+**Test.** `test_only_a_live_row_of_an_earlier_file_conflicts`.

@@ -1,4 +1,4 @@
-# A file whose rows had expired was skipped after a longer retention (partly open)
+# A file whose rows had expired was skipped after a longer retention
 
 **Found by** an independent tester of the core (a model).
 
@@ -6,10 +6,12 @@
 
 **Cause.** Neither a load's id nor its entries in the ledger say under which `first_day` it was saved.
 
-**Fix.** A load that skipped rows of an append-only table compares its rows of each day with the writer's live rows. If some within the retention are missing, it fails and names the days to load again.
+**First attempt.** A load compared its rows of each day with the writer's live rows, and failed if some were missing. The counts proved nothing in a mutable table, or if the writer's other rows made up for the missing ones. Failing on exact evidence alone would have stopped a job that loads a directory until the rows left the longer retention too.
 
-**Open.** The counts prove nothing in a mutable table, whose rows may have been deleted, or if the writer's other rows make up for the missing ones. That needs the first day in the load's ledger entries.
+**Fix.** From format 5 on, a load's sessions and fingerprints have the cohorts of their rows. A cohort's `first_day` then tells exactly which skipped rows have expired. In an append-only table, a further load for each such segment saves them again. Its id follows from the first one's, so it is resumed and skipped in the same way, and it gets a further one after another longer retention. In a mutable table those rows may have been deleted, so the load fails and names their days. A [keyed load](bug-keyed-load-restores-deleted-rows.md) sees each row, and saves them.
 
-**Tests.** `test_load_names_skipped_rows_that_expired_too_early`, and the expected failure `test_load_of_a_mutable_table_skips_no_expired_rows`.
+**Limits.** A segment that was saved in format 4, or across a change of the retention, is still checked by the counts. Those now cover mutable tables and [rows from before the first retention](bug-first-retention-hides-skipped-rows.md), but the writer's other rows can hide missing ones.
 
-**Cost.** One more read of the state for a load that skipped rows of a table with a retention.
+**Tests.** `test_repeated_load_restores_rows_that_expired_too_early`, `test_load_of_a_mutable_table_names_expired_rows` and `test_format_4_names_the_rows_that_it_cannot_save`.
+
+**Cost.** A fingerprint takes 40 bytes of memory instead of 20. Once a table's retention has changed, a repeated load reads the state up to twice more for each segment, and a restored file once more.

@@ -6,4 +6,6 @@
 
 **Cause.** The check of [skipped, expired rows](bug-expired-load-is-skipped.md) adds `undated_live_count`, which still counts them.
 
-**Open.** `test_load_skips_no_row_that_a_first_retention_expired` is expected to fail.
+**Fix.** The load now saves those rows again. In format 4, an undated row counts only for the days that its cohort retains, and the load fails and names the others.
+
+**Tests.** `test_repeated_load_restores_rows_that_a_first_retention_expired` and `test_format_4_names_the_rows_that_it_cannot_save`.

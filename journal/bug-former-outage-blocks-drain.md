@@ -6,6 +6,8 @@
 
 **Cause.** `list_targets` excludes every node in a segment's `lost`, which is never cleared for a full segment. The only target left has no room.
 
-**Open.** It shares the stale `lost` with [another bug](bug-disk-limit-moves-nothing.md), but a fix of `choose_replicas` alone leaves it.
+**Fix.** From format 5 on, an active node in `lost` is a target if the source is departing or above its limit and no other has room. It then leaves `lost`. Clearing `lost` for every node that returns was rejected: a node can attest a copy that it withholds.
 
-**Test.** `test_cluster_leaves_while_three_nodes_have_no_disk_limit` in `tests/test_known_issues_disk_limits.py`. It depends on the placement.
+**Cost.** Such a node can get the segment again, until its audits fail again.
+
+**Test.** `a_drain_uses_a_cluster_that_once_lost_its_copies`, with simulated nodes. It replaces a test that stopped a real node for 45 s and depended on the placement.

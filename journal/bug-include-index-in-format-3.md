@@ -6,6 +6,6 @@
 
 **Cause.** `create_index` checks only `is_merged` against the format. `INCLUDE` is encoded as the plan's aggregates, without an `Extension`, so the ledger accepts it, and the releases derive different layouts from it.
 
-**Open.**
+**Fix.** The client refuses `INCLUDE` before format 4. The ledger's rules of format 3 are released, and stay. An index that already exists must be dropped and created again.
 
-**Test.** `test_index_with_include_is_refused_in_format_3` in `tests/test_known_issues_nodes.py`. It shows the missing refusal. The failing audit needs nodes of 0.3.0.
+**Test.** `test_index_with_include_is_refused_in_format_3`.

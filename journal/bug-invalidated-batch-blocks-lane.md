@@ -6,6 +6,8 @@
 
 **Cause.** `BatchQueue::prune` repeats only `check_batch`, but `verify_batch` also depends on the retention and the owner. Each sequencer puts the batch in its chunk, fails to build it and resigns, and keeps the batch until `SESSION_TIMEOUT_MS`.
 
-**Open.**
+**Fix.** A queued batch keeps the owner under which it was verified, and whether there was a retention. `prune` drops it when either changes. A running writer resends it, and it is verified again.
 
-**Test.** `test_batch_that_a_retention_invalidates_blocks_no_other_writer` in `tests/test_known_issues_statements.py`. Withheld certificates replace the partition. It depends on timing.
+**Cost.** Such a statement delays the writes in flight by one resend.
+
+**Test.** `test_batch_that_a_retention_invalidates_blocks_no_other_writer`. Withheld certificates replace the partition.

@@ -1,19 +1,28 @@
-# With a primary key, a repeated load restores deleted rows
-
-**Open.** A fix was built and undone.
+# With a primary key, a repeated load restored deleted rows
 
 **Found by** several independent testers (models).
 
-**Symptom.** A job that loads a directory again undoes every erasure, with exit code 0. After an `UPDATE` it fails with 23505 instead, before it saves any file of the command.
+**Symptom.** A job that loaded a directory again undid every erasure, with exit code 0. After an `UPDATE` it failed with 23505 instead.
 
-**Cause.** Such a load is recognized only by equal live rows. Nothing records that it has finished.
+**Cause.** Such a load was recognized only by equal live rows.
 
-**Attempt.** Deleted rows stay stored with their load id, so a load skipped all rows up to the last one that had its id. That [omitted rows that were never saved](bug-keyed-load-skips-unsaved-rows.md), which is worse. An independent tester (a model) also showed three cases in which it still restored rows. They remain, and a fix must cover them:
+**Failed attempt.** A load skipped all rows up to the last one that had its id. That [omitted rows that were never saved](bug-keyed-load-skips-unsaved-rows.md). It also still restored rows that the load had shared with another, that a concurrent run had saved, or whose file had another id after a change of columns.
 
-- **Overlapping files.** A load leaves no trace of the rows that it skips as equal to another load's. If one of them is deleted, the next run saves it.
-- **Concurrent runs.** One run pauses, another finishes the file, and a late row is deleted. The first run then saves that row again, so each batch must check the progress.
-- **Changed columns.** After a change of a column's type, or `ADD COLUMN` for a field that `--ignore-extra-columns` had skipped, the file has another digest and `load_id`. All of its deleted rows are saved again, and live ones can fail with 23505. Other loads also look for the file's digests in earlier columns.
+A session with each load's progress was considered. It would use one of the writer's 90,000 sessions for good, and a batch of only equal rows could not advance it.
 
-A fix needs a record of each load's progress in the state. A session that never expires would be one. But only reservations of bulk lanes become fingerprints, so each file would use one of the writer's 90,000 sessions for good.
+**Fix.** Each row is decided by itself, in the state that its batch names, so concurrent and resumed runs agree.
 
-**Tests.** `test_a_repeated_load_restores_no_row` and `test_a_repeated_load_skips_an_updated_row` are expected to fail. The three cases have no tests of their own.
+| The key has | The row is |
+|---|---|
+| A live or retracted row with the load's id, under any earlier schema | Skipped |
+| A row of another load that was retracted after this load first skipped an equal row | Skipped. If the key and that load have no live row, the load fails: the deletion may have been meant only for the other load. `--upsert` saves it |
+| Another live row | Skipped if equal; otherwise 23505 |
+| None of these | Saved. Expired rows and retractions do not count, so a longer retention admits them again |
+
+For the second case, `RecordKeyedLoad` stores the id of the table's next retraction in a fingerprint.
+
+**Limits.** Format 4 has no second case, and restores such rows. Loads of release 0.4.0 had random ids, so their rows count as another load's. A deleted row that has also expired is saved again after a longer retention.
+
+**Cost.** A load's index also keeps the writer's unexpired retractions. A file with equal rows takes one transaction and one fingerprint. After a change of columns, a file is read again for each other reading.
+
+**Tests.** In `tests/test_upserts.py`, from `test_a_repeated_load_restores_no_row` to `test_a_new_load_saves_the_rows_of_a_deleted_load`.

@@ -6,8 +6,6 @@
 
 **Cause.** [To restore no deleted row](bug-keyed-load-restores-deleted-rows.md), a load skipped all rows up to the last one with its load id. Those included rows that it had only skipped, and rows that were never live.
 
-**Fix.** That rule is removed. A load skips only rows that equal live ones.
+**Fix.** That rule was removed. Its [replacement](bug-keyed-load-restores-deleted-rows.md) saves the expired rows. For the shared ones it cannot tell a withdrawn load from an erasure, so it fails and advises `--upsert`.
 
-**Tests.** `test_a_repeated_load_saves_the_rows_that_it_shared_with_a_deleted_load` and `test_a_repeated_load_saves_the_rows_that_a_longer_retention_admits`.
-
-**Cost.** The older bug is open again.
+**Tests.** `test_a_repeated_load_names_the_rows_that_it_shared_with_a_deleted_load` and `test_a_repeated_load_saves_the_rows_that_a_longer_retention_admits`.

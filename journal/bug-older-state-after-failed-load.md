@@ -6,4 +6,6 @@
 
 **Cause.** Only SQL statements call `Session::record_outcome`. `KeyCheck::check_batch` and the error path of `save_batch` do not.
 
-**Open.** It has no test yet; the tester's script needs network namespaces.
+**Fix.** A failed check of keys and a failed keyed write call it too.
+
+**Test.** `test_no_answer_lacks_the_key_at_which_a_load_failed`.

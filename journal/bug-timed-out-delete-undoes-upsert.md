@@ -6,6 +6,10 @@
 
 **Cause.** `save_mutation` sends no key version, so the upsert does not void that batch, and it skips the equal row.
 
-**Open.** The untried fix is to give a writer's `DELETE` and `UPDATE` its key version. It has no test yet; the tester's script needs a real partition.
+**Fix.** A load that skips equal rows first voids the key's unsaved batches with a [fence](write-fences.md), and reads the rows again. Any write does so after an unconfirmed one with the same `state_dir`.
+
+**Cost.** Format 5, and one transaction for each file with equal rows. Format 4 keeps the bug.
+
+**Test.** `test_timed_out_mutation_does_not_undo_a_load_from_another_machine`. Withheld certificates replace the partition.
 
 **What held.** Five records of e446a4f5 had about 4,600 requests and 68 faults, with `f` = 1 and 2, and no lost row or wrong answer. A buyer whose `state_dir` was repeatedly wiped paid 175 of 180 credits.

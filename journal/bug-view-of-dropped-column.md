@@ -6,6 +6,6 @@
 
 **Cause.** `create_view` binds at a recent header and sends no `RequireSchemaVersion`, and the ledger's `insert_view` accepts a plan with dropped columns.
 
-**Open.**
+**Fix.** `CREATE MATERIALIZED VIEW` and `CREATE INDEX` send `RequireSchemaVersion`, and bind again if the columns have changed.
 
-**Test.** `test_view_is_not_created_on_a_concurrently_dropped_column` in `tests/test_known_issues_statements.py`. It depends on timing.
+**Test.** `test_view_is_not_created_on_a_concurrently_dropped_column`.

@@ -10,7 +10,10 @@ Format 5 has only fixes. `FormatRules` names each, and a network that stays in f
 | `has_expiry_epochs` | An `UPDATE` that raced with expiry | Keeps the bug |
 | `has_persistent_consent` | Consents that ended too early, or never. The upgrade ends all | Keeps both |
 | `has_minimum_recovery_period` | A `drop_delay` under a day | Keeps the bug |
-| `has_source_marks` | [Kafka positions](source-marks.md) | Knows a topic by its last message |
+| `has_source_marks` | [Kafka positions](source-marks.md), and [starving upserts](bug-upsert-stream-starves-upsert.md) | Knows a topic by its last message; keeps the bug |
+| `has_write_fences` | [Timed-out writes that follow later ones](write-fences.md) | Keeps the bug |
+| `has_load_origins` | Loads that [skip expired rows](bug-expired-load-is-skipped.md), or [restore deleted ones](bug-keyed-load-restores-deleted-rows.md) that another load saved | Counts the writer's rows; restores them |
+| `has_complete_moves` | [Disk limits that move nothing](bug-disk-limit-moves-nothing.md) | Keeps the bug |
 | `has_complete_noise_handovers` | Retiring with a secret's last copy | Shows it in `status` |
 
 The forged sums beside a percentile needed no rule: every format refuses that proof.

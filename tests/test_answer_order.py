@@ -61,3 +61,17 @@ def test_no_answer_is_older_than_the_version_that_explain_named(tmp_path: Path) 
         wait_until(lambda: "at version 1" in reader.run_sql(f"EXPLAIN {sql}").stdout)
         network.kill_clusters([1, 2, 3])
         reader.run_command("sql", "--timeout=5", sql, expected_code=4)
+
+
+def test_no_answer_lacks_the_key_at_which_a_load_failed(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        reader, sql = create_user(network, "reader", key_name="owner"), "SELECT count(*) FROM keyed"
+        network.owner.run_sql("""CREATE TABLE keyed (id INT PRIMARY KEY, usd INT, firm VARCHAR)
+            WITH (writer_column = 'firm', mutable = true)""")
+        reader.run_sql(sql)
+        (path := tmp_path / "rows.csv").write_text("id,usd\n1,2\n")
+        network.partition_cluster(0)
+        network.owner.run_sql("INSERT INTO keyed VALUES (1, 1)")
+        assert "exists" in reader.run_command("load", "keyed", path, expected_code=2).stderr
+        network.kill_clusters([1, 2, 3])
+        reader.run_command("sql", "--timeout=5", sql, expected_code=4)
