@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{
-    LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, ReservationRequest, SessionId,
-    StateQuery, StateReader, Table, TableHead, TableName,
+    LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, ReservationRequest, RowOrigin,
+    SessionId, StateQuery, StateReader, Table, TableHead, TableName,
 };
 use tallyhouse_primitives::{Digest, FormatRules};
 use tallyhouse_rpc::messages::ingest::build_session_id;
@@ -31,7 +31,7 @@ pub(super) enum SegmentPlacement {
     /// height and a head that have those rows.
     Finished {
         row_count: u32,
-        origin: tallyhouse_ledger::LoadOrigin,
+        origin: RowOrigin,
         state: Box<(u64, TableHead)>,
     },
 }
@@ -226,7 +226,7 @@ impl LoadPlacer {
         &self,
         segment: u64,
         min_height: u64,
-    ) -> Result<tallyhouse_ledger::LoadOrigin, ClientError> {
+    ) -> Result<RowOrigin, ClientError> {
         let client = &self.encoder.client;
         let (table, writer) = (self.encoder.table.id, client.identity());
         let id = SessionId {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use tallyhouse_ledger::{Header, Lane, LoadOrigin, ProvenState, Rejection, StateReader, TableHead};
+use tallyhouse_ledger::{Header, Lane, ProvenState, Rejection, RowOrigin, StateReader, TableHead};
 use tallyhouse_rpc::messages::ingest::{GetReceipt, ReceiptProof};
 
 use crate::{ClientError, Session, session::CALL_TIMEOUT};
@@ -60,7 +60,7 @@ fn verify_receipt(
         let stored = state.get_session(table, writer, request.session);
         // A writer cannot compute the origin from its batches.
         SessionMark {
-            origin: LoadOrigin::Unknown,
+            origin: RowOrigin::Unknown,
             ..stored.unwrap_or(SessionMark::new(lane))
         }
     };

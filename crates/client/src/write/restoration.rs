@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use tallyhouse_ledger::{DayCounts, LoadOrigin, Retention, StateQuery, TableHead};
+use tallyhouse_ledger::{DayCounts, RowOrigin, Retention, StateQuery, TableHead};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_schema::RowBatch;
 use tallyhouse_sql::Datum;
@@ -32,8 +32,8 @@ pub struct MissingRows {
 }
 
 /// Returns the day before which the rows with `origin` have expired, unless that is unknown.
-fn find_first_live_day(retention: &Retention, origin: LoadOrigin) -> Option<i32> {
-    let LoadOrigin::Cohorts(first, last) = origin else {
+fn find_first_live_day(retention: &Retention, origin: RowOrigin) -> Option<i32> {
+    let RowOrigin::Cohorts(first, last) = origin else {
         return None;
     };
     // The ledger removes a cohort with its last row.

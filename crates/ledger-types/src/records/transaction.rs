@@ -264,7 +264,7 @@ pub enum Operation {
         #[serde(serialize_with = "Extension::<5>::serialize_variant")]
         table: TableId,
     },
-    /// Stores a [`LoadOrigin::Keyed`](crate::LoadOrigin::Keyed) under [`SessionId::for_keyed_load`], unless
+    /// Stores a [`RowOrigin::Keyed`](crate::RowOrigin::Keyed) under [`SessionId::for_keyed_load`], unless
     /// the signer has one. Needs INSERT.
     RecordKeyedLoad {
         #[serde(serialize_with = "Extension::<5>::serialize_variant")]

@@ -17,7 +17,7 @@ pub struct LoadFingerprint([u8; 12]);
 pub struct FinishedLoad {
     pub fingerprint: LoadFingerprint,
     #[serde(with = "Extension::<5>")]
-    pub origin: LoadOrigin,
+    pub origin: RowOrigin,
     pub row_count: u32,
     /// No row is later. It is `i32::MAX` if the load started before the table had a retention.
     pub last_day: i32,
@@ -25,7 +25,7 @@ pub struct FinishedLoad {
 
 /// What tells the rows of a load that have since expired or been deleted from those that it never saved.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LoadOrigin {
+pub enum RowOrigin {
     /// Rows were saved before format 5.
     #[default]
     Unknown,
@@ -59,7 +59,7 @@ impl LoadFingerprint {
     }
 }
 
-impl LoadOrigin {
+impl RowOrigin {
     /// Returns the origin of the rows of both `self` and `other`.
     pub fn union(self, other: Self) -> Self {
         match (self, other) {
@@ -72,7 +72,7 @@ impl LoadOrigin {
 }
 
 impl SessionId {
-    /// Returns the id under which the state has the [`LoadOrigin::Keyed`] of `load_id`.
+    /// Returns the id under which the state has the [`RowOrigin::Keyed`] of `load_id`.
     pub fn for_keyed_load(load_id: u64) -> Self {
         Self {
             expires_at_ms: Self::NEVER_EXPIRES,

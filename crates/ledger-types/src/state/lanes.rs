@@ -8,7 +8,7 @@ use tallyhouse_primitives::{
 };
 
 use crate::{
-    BatchInfo, FeedPosition, Genesis, LaneId, LoadOrigin, Membership, Placement, Rejection,
+    BatchInfo, FeedPosition, Genesis, LaneId, Membership, Placement, Rejection, RowOrigin,
     SegmentId, SessionTip, TableId,
 };
 
@@ -61,7 +61,7 @@ pub struct Session {
     pub next_sequence: u64,
     /// The ledger sets it for a resumable load.
     #[serde(with = "Extension::<5>")]
-    pub origin: LoadOrigin,
+    pub origin: RowOrigin,
     pub row_count: u64,
     /// A hash chain over the saved batches, which the writer can recompute with `advance`.
     pub batches_digest: Digest,
@@ -150,7 +150,7 @@ impl Session {
             lane,
             position: None,
             next_sequence: 0,
-            origin: LoadOrigin::Unknown,
+            origin: RowOrigin::Unknown,
             row_count: 0,
             batches_digest: Digest::default(),
         }

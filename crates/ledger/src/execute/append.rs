@@ -5,7 +5,7 @@ use tallyhouse_schema::CohortId;
 
 use super::{Executor, expiry::is_expired, runs::number_stream_segment};
 use crate::{
-    BatchInfo, Certificate, ChunkHeader, Lane, LaneId, LoadOrigin, Rejection, Retention, Revenue,
+    BatchInfo, Certificate, ChunkHeader, Lane, LaneId, Rejection, Retention, Revenue, RowOrigin,
     SESSION_RETENTION_MS, Session, SessionId, StateReader, TableId, Unit, ViewBackfill, ViewId,
     state::entry::{Contributions, Holders, Lanes, Revenues, RunAllocators, Sessions},
 };
@@ -166,7 +166,7 @@ impl Executor {
             && expires_at_ms == SessionId::NEVER_EXPIRES
             && batch.feed.is_none()
         {
-            let origin = LoadOrigin::Cohorts(cohort, cohort);
+            let origin = RowOrigin::Cohorts(cohort, cohort);
             session.origin = stored.map_or(origin, |x| x.origin.union(origin));
         }
         self.state

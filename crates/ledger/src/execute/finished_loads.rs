@@ -4,9 +4,9 @@ use tallyhouse_primitives::Identity;
 
 use super::Executor;
 use crate::{
-    CompletionCheck, FinishedLoad, Grantee, LaneId, LoadFingerprint, LoadOrigin, MAX_DAYS_AHEAD,
-    MILLISECONDS_PER_DAY, Privilege, Rejection, Reservation, Retention, RowId, SessionId,
-    StateReader, TableId, build_session_id, get_utc_day,
+    CompletionCheck, FinishedLoad, Grantee, LaneId, LoadFingerprint, MAX_DAYS_AHEAD,
+    MILLISECONDS_PER_DAY, Privilege, Rejection, Reservation, Retention, RowId, RowOrigin,
+    SessionId, StateReader, TableId, build_session_id, get_utc_day,
     internal::check_limit,
     state::entry::{
         Collection, Contributions, FinishedLoads, ReservationCounts, Reservations, Sessions,
@@ -145,7 +145,7 @@ impl Executor {
             sessions.filter_map(|x| Some(self.state.get_session(table, writer, x)?.origin));
         let load = FinishedLoad {
             fingerprint: LoadFingerprint::new(id),
-            origin: origins.reduce(LoadOrigin::union).unwrap_or_default(),
+            origin: origins.reduce(RowOrigin::union).unwrap_or_default(),
             row_count: count_rows(reservation),
             last_day: self.compute_last_day(
                 reservation
@@ -194,7 +194,7 @@ impl Executor {
         let lane = state.get_lane(table, LaneId::for_upserts(retention))?;
         let load = FinishedLoad {
             fingerprint: LoadFingerprint::new(id),
-            origin: LoadOrigin::Keyed(RowId::new(lane.id, lane.row_count)),
+            origin: RowOrigin::Keyed(RowId::new(lane.id, lane.row_count)),
             row_count: 0,
             last_day: self.compute_last_day(retention.is_some()),
         };

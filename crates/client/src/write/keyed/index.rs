@@ -43,7 +43,7 @@ pub(super) struct KeyState {
     pub update_privilege: Result<(), Rejection>,
     /// The ids that the earlier runs of a load may have had.
     pub load_ids: Vec<u64>,
-    /// That of the load's [`LoadOrigin::Keyed`](tallyhouse_ledger::LoadOrigin::Keyed).
+    /// That of the load's [`RowOrigin::Keyed`](tallyhouse_ledger::RowOrigin::Keyed).
     pub first_retraction: Option<RowId>,
 }
 

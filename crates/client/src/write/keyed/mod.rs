@@ -23,7 +23,7 @@ use std::{
 };
 
 use tallyhouse_ledger::{
-    FeedPosition, LaneId, LoadOrigin, Operation, PositionTag, Privilege, SessionId, StateQuery,
+    FeedPosition, LaneId, Operation, PositionTag, Privilege, RowOrigin, SessionId, StateQuery,
     StateReader, Table, TableName, UpsertInfo,
 };
 use tallyhouse_primitives::Digest;
@@ -602,8 +602,8 @@ impl KeyedWriter {
                 let mark = state.get_session(table, writer, session);
                 let history = state.get_contribution(table, writer).key_history;
                 let find_start = |id| match state.find_finished_load(table, writer, id)?.origin {
-                    LoadOrigin::Keyed(first_retraction) => Some(first_retraction),
-                    LoadOrigin::Unknown | LoadOrigin::Cohorts(..) => None,
+                    RowOrigin::Keyed(first_retraction) => Some(first_retraction),
+                    RowOrigin::Unknown | RowOrigin::Cohorts(..) => None,
                 };
                 (
                     list_segments(state, &snapshot.table),
