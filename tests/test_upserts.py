@@ -189,6 +189,17 @@ def test_a_repeated_load_restores_no_row_after_column_changes(
     assert writer.query_rows("SELECT id FROM retyped") == [[1]]
 
 
+def test_a_sibling_directory_restores_no_row(network: Network, tmp_path: Path) -> None:
+    create_table(network, "siblings")
+    (tmp_path / "run=2").mkdir()
+    path = write_rows(tmp_path / "run=2/output/rows.csv", [1, 2])
+    network.writer.run_command("load", "--ignore-extra-columns", "siblings", path)
+    network.writer.run_sql("DELETE FROM siblings WHERE id = 2")
+    (tmp_path / "run=1").mkdir()
+    network.writer.run_command("load", "--ignore-extra-columns", "siblings", path)
+    assert list_rows(network, "siblings") == [[1, "A", 1]]
+
+
 def test_a_repeated_load_names_the_rows_that_it_shared_with_a_deleted_load(
     network: Network, tmp_path: Path
 ) -> None:

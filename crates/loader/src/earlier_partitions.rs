@@ -10,7 +10,7 @@ use tallyhouse_schema::TableSchema;
 
 use crate::{
     CheckedFile, ReadOptions, columns::find_column, earlier_schemas::find_earlier_schema_load,
-    error::quote_text,
+    error::quote_text, partitions::PartitionKey,
 };
 
 /// Each doubles the look-ups.
@@ -58,12 +58,11 @@ async fn check_linked_keys(
     }
 }
 
-/// As [`find_earlier_schema_load`], under each set of keys that the id of `file` may have had.
-pub(crate) async fn find_partition_load(
-    history: &LoadHistory,
+/// Returns each set of keys that the id of `file` may have had.
+pub(crate) fn list_key_selections(
     schemas: &[TableSchema],
     file: &CheckedFile,
-) -> Result<Option<(usize, CheckedFile)>, ClientError> {
+) -> Vec<Vec<PartitionKey>> {
     let keys = &file.all_partition_keys;
     let is_optional = |index: &usize| {
         let lacks_column =
@@ -71,17 +70,30 @@ pub(crate) async fn find_partition_load(
         !keys[*index].is_adjacent && schemas.iter().any(lacks_column)
     };
     let optional = Vec::from_iter((0..keys.len()).filter(is_optional).take(MAX_OPTIONAL_KEYS));
-    if optional.is_empty() && !keys.iter().any(|key| key.is_from_link) {
-        return find_earlier_schema_load(history, schemas, file).await;
-    }
     // An id with more keys is shared by fewer files.
     let mut subsets = Vec::from_iter(0..1u32 << optional.len());
     subsets.sort_by_key(|subset| Reverse(subset.count_ones()));
-    for subset in subsets {
+    let select_keys = |subset: u32| {
         let mut selected = keys.clone();
         for (bit, index) in optional.iter().enumerate() {
             selected[*index].is_in_load_id = subset >> bit & 1 == 1;
         }
+        selected
+    };
+    subsets.into_iter().map(select_keys).collect()
+}
+
+/// As [`find_earlier_schema_load`], under each set of keys that the id of `file` may have had.
+pub(crate) async fn find_partition_load(
+    history: &LoadHistory,
+    schemas: &[TableSchema],
+    file: &CheckedFile,
+) -> Result<Option<(usize, CheckedFile)>, ClientError> {
+    let selections = list_key_selections(schemas, file);
+    if selections.len() == 1 && !file.all_partition_keys.iter().any(|key| key.is_from_link) {
+        return find_earlier_schema_load(history, schemas, file).await;
+    }
+    for selected in selections {
         let load = find_started_load(history, schemas, file.select_keys(selected.clone())).await?;
         // Of the equal files of several siblings, only the oldest can have been loaded without them.
         let belongs_to_sibling = || {

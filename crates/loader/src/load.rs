@@ -499,7 +499,7 @@ impl Loader {
                 WriteError {
                     cause,
                     saved_rows: Vec::new(),
-                    unconfirmed_rows: Vec::from_iter([0..report.row_count]),
+                    unconfirmed_rows: Vec::from_iter(std::iter::once(0..report.row_count)),
                 }
             })?;
         }

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use tallyhouse_ledger::{DayCounts, RowOrigin, Retention, StateQuery, TableHead};
+use tallyhouse_ledger::{DayCounts, Retention, RowOrigin, StateQuery, TableHead};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_schema::RowBatch;
 use tallyhouse_sql::Datum;
