@@ -6,6 +6,8 @@
 
 **Cause.** `INSERT`, `UPDATE`, `ON CONFLICT` and `COPY` map every invalid value to one `ConstraintViolation`.
 
-**Open.**
+**Fix.** All four use `check_column_value`, which has a code for each kind of violation. An assignment removes the spaces beyond a text's length.
 
-**Test.** `test_insert_has_the_sqlstate_of_postgres` in `tests/test_known_issues_clients.py`.
+**Cost.** A text that is too long and a number that is out of range are now of class 22, a driver's `DataError`, and no longer an `IntegrityError`.
+
+**Test.** `test_invalid_value_has_the_sqlstate_of_postgres` and `test_spaces_beyond_the_length_of_a_text_are_removed` in `tests/test_statement_results.py`.

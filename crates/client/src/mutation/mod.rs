@@ -143,9 +143,7 @@ impl<'a> MutationCatalog<'a> {
         let statement = statement.clone();
         let convert = move || {
             let schema = &selected.table.table.definition.schema;
-            selected.values = (rows.iter())
-                .map(|row| statement.convert_row(schema, row))
-                .collect::<Result<_, _>>()?;
+            selected.values = statement.convert_rows(schema, &rows)?;
             let fixed = is_fixed.then(|| FixedSelection::new(&selected, &plans, revision_count));
             Ok((selected, fixed))
         };

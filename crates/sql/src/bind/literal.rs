@@ -1,9 +1,9 @@
 //! Literals and casts.
 
-use sqlparser::ast::{self, CastKind, DateTimeField, Expr, UnaryOperator};
+use sqlparser::ast::{self, CastKind, DateTimeField, Expr, SelectItem, UnaryOperator};
 
 use super::{
-    Binder, bind_type,
+    Binder, ScopeColumn, bind_type,
     expression::strip_parentheses,
     parameter_only_types::{cast_real, round_to_real},
     type_name::{TypeName, is_real},
@@ -15,17 +15,6 @@ use crate::{
 };
 
 const MAX_PARAMETERS: usize = 65_535;
-
-/// Fails unless PostgreSQL has an assignment cast from `source` to a column of type `target`.
-pub(super) fn check_assignment(source: SqlType, target: SqlType) -> Result<()> {
-    if source.unify(target).is_none() && target != SqlType::Text {
-        bail!(
-            TypeMismatch,
-            "the column is of type {target} but the expression is of type {source}"
-        );
-    }
-    Ok(())
-}
 
 impl<'a> Binder<'a> {
     pub(super) fn bind_literal(&mut self, literal: &ast::Value) -> Result<Scalar> {
@@ -122,18 +111,57 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Binds a select item of a mutation's query, whose outermost cast stands for an assignment.
-    pub(super) fn bind_assigned_item(&mut self, syntax: &'a Expr) -> Result<Scalar> {
-        let Expr::Cast {
-            expr, data_type, ..
-        } = syntax
-        else {
-            return self.bind_expression(syntax);
+    /// Binds the select list of a mutation's query, where an outermost cast stands for an assignment.
+    /// As in PostgreSQL, all values are bound before their columns give parameters their types.
+    pub(super) fn bind_assigned_items(
+        &mut self,
+        items: &'a [SelectItem],
+    ) -> Result<Vec<ScopeColumn>> {
+        let mut values = Vec::new();
+        for item in items {
+            values.push(match item {
+                SelectItem::UnnamedExpr(Expr::Cast {
+                    expr, data_type, ..
+                }) => {
+                    let target = bind_type(data_type)?;
+                    (self.bind_cast_operand(expr, target.sql_type)?, Some(target))
+                }
+                SelectItem::UnnamedExpr(column) => (self.bind_expression(column)?, None),
+                _ => bail!(Internal, "the query of a mutation selects {item}"),
+            });
+        }
+        let assign_value = |(mut value, target): (Scalar, Option<TypeName>)| {
+            if let Some(target) = target {
+                self.check_assignment(&value, target.sql_type)?;
+                value = self.apply_cast(value, target)?;
+            }
+            Ok(ScopeColumn::new(String::new(), value))
         };
-        let target = bind_type(data_type)?;
-        let value = self.bind_cast_operand(expr, target.sql_type)?;
-        check_assignment(value.sql_type, target.sql_type)?;
-        self.apply_cast(value, target)
+        values.into_iter().map(assign_value).collect()
+    }
+
+    /// Fails unless PostgreSQL can assign `value` to a column of type `target`.
+    pub(super) fn check_assignment(&self, value: &Scalar, target: SqlType) -> Result<()> {
+        let source = value.sql_type;
+        if let (Operator::Parameter(index), SqlType::Unknown) = (&value.operator, source)
+            && let inferred = self.parameter_types[*index]
+            && ![SqlType::Unknown, target].contains(&inferred)
+            // No value changes on its way through an integer.
+            && !(inferred.is_integer() && target.is_number())
+        {
+            bail!(
+                AmbiguousParameter,
+                "parameter ${} is used as both {inferred} and {target}; use two parameters",
+                index + 1
+            );
+        }
+        if source.unify(target).is_none() && target != SqlType::Text {
+            bail!(
+                TypeMismatch,
+                "the column is of type {target} but the expression is of type {source}"
+            );
+        }
+        Ok(())
     }
 
     fn apply_cast(&mut self, value: Scalar, target: TypeName) -> Result<Scalar> {

@@ -193,19 +193,7 @@ impl<'a> Binder<'a> {
     /// Converts a value that is assigned to a column of type `data_type`.
     pub fn bind_assignment(&mut self, value: Scalar, data_type: DataType) -> Result<Scalar> {
         let target = SqlType::from(data_type);
-        if let (Operator::Parameter(index), SqlType::Unknown) = (&value.operator, value.sql_type)
-            && let inferred = self.parameter_types[*index]
-            && ![SqlType::Unknown, target].contains(&inferred)
-            // No value changes on its way through an integer.
-            && !(inferred.is_integer() && target.is_number())
-        {
-            bail!(
-                AmbiguousParameter,
-                "parameter ${} is used as both {inferred} and {target}; use two parameters",
-                index + 1
-            );
-        }
-        literal::check_assignment(value.sql_type, target)?;
+        self.check_assignment(&value, target)?;
         let mut value = self.convert(value, target)?;
         erase_types(&mut value)?;
         Ok(value)

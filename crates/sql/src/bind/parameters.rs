@@ -8,7 +8,7 @@ use sqlparser::ast::{self, Distinct, NamedWindowExpr, WindowType};
 
 use super::{Binder, ScopeColumn, Table};
 use crate::{
-    Description, OutputColumn, SqlType,
+    Description, MutationStatement, OutputColumn, SqlType,
     error::Result,
     logical::{Operator, Relation, Scalar},
 };
@@ -76,6 +76,12 @@ impl<'a> Binder<'a> {
         select: &'a ast::Select,
         order: &'a [ast::OrderByExpr],
     ) -> Result<Table> {
+        // PostgreSQL analyzes the `WHERE` of an `UPDATE` before its `SET`.
+        if let Some(predicate) = &select.selection
+            && MutationStatement::selects_target(select)
+        {
+            self.bind_predicate(predicate)?;
+        }
         let scope = self.get_scope();
         (scope.allows_aggregates, scope.allows_windows) = (true, true);
         let mut columns = self.bind_select_list(select)?;

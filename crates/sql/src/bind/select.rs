@@ -166,7 +166,9 @@ impl<'a> Binder<'a> {
     pub(super) fn bind_select_list(&mut self, select: &'a ast::Select) -> Result<Vec<ScopeColumn>> {
         let (items, mut outputs) = (select.projection.as_slice(), Vec::new());
         let bind_item = match std::ptr::eq(items, self.result_items) {
-            true if MutationStatement::selects_target(select) => Self::bind_assigned_item,
+            true if MutationStatement::selects_target(select) => {
+                return self.bind_assigned_items(items);
+            }
             true => Self::bind_result_item,
             false => Self::bind_expression,
         };

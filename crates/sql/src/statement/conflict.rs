@@ -8,7 +8,7 @@ use sqlparser::{
 };
 use tallyhouse_schema::{ColumnIndex, DataType, TableSchema, Value};
 
-use super::normalize_identifier;
+use super::{check_column_value, normalize_identifier};
 use crate::{
     Datum,
     bind::Binder,
@@ -102,9 +102,12 @@ impl ConflictClause {
             ),
         };
         let mut target: Vec<_> = self.target.iter().map(find_column).collect::<Result<_>>()?;
+        // The key is unique for each writer, so the catalogs list the writer_column as a part of it.
+        let has_target = !target.is_empty();
+        target.retain(|index| !schema.columns()[usize::from(*index)].holds_writer);
         target.sort_unstable();
         target.dedup();
-        if !schema.has_primary_key() || !target.is_empty() && target != schema.list_key_columns() {
+        if !schema.has_primary_key() || has_target && target != schema.list_key_columns() {
             bail!(
                 InvalidColumnReference,
                 "ON CONFLICT needs exactly the columns of the table's PRIMARY KEY"
@@ -114,27 +117,30 @@ impl ConflictClause {
             return Ok(ConflictAction::Nothing);
         }
         let ids = binder.define_rows(schema, &[&self.alias, &Ident::new("excluded")]);
-        let mut bind_value = |syntax, data_type| {
-            let value = binder.bind_expression(syntax)?;
+        // As in PostgreSQL, all values are bound before their columns give parameters their types.
+        let mut values = Vec::new();
+        for (name, syntax) in &self.assignments {
+            let index = find_column(name)?;
+            if values.iter().any(|(other, _)| *other == index) {
+                bail!(Syntax, "column {name} is assigned more than once");
+            }
+            let value = syntax.as_ref().map(|x| binder.bind_expression(x));
+            values.push((index, value.transpose()?));
+        }
+        let mut assign_value = |binder: &mut Binder, value, data_type| {
             let mut value = binder.bind_assignment(value, data_type)?;
             visit(&mut value).map(|()| value)
         };
         let mut assignments = Vec::new();
-        for (name, syntax) in &self.assignments {
-            let index = find_column(name)?;
-            if assignments.iter().any(|(other, _)| *other == index) {
-                bail!(Syntax, "column {name} is assigned more than once");
-            }
+        for (index, value) in values {
             let data_type = schema.columns()[usize::from(index)].data_type;
-            assignments.push((
-                index,
-                syntax
-                    .as_ref()
-                    .map(|x| bind_value(x, data_type))
-                    .transpose()?,
-            ));
+            let value = value.map(|value| assign_value(binder, value, data_type));
+            assignments.push((index, value.transpose()?));
         }
-        let condition = (self.condition.as_ref()).map(|x| bind_value(x, DataType::Boolean));
+        let condition = self.condition.as_ref().map(|syntax| {
+            let value = binder.bind_expression(syntax)?;
+            assign_value(binder, value, DataType::Boolean)
+        });
         Ok(ConflictAction::Update(ConflictUpdate {
             schema: schema.clone(),
             ids,
@@ -172,9 +178,7 @@ impl ConflictUpdate {
                     .to_value(column.data_type)?,
                 None => Value::Null,
             };
-            if let Err(reason) = column.validate_value(&value) {
-                bail!(ConstraintViolation, "column {:?}: {reason}", column.name);
-            }
+            check_column_value(column, &value)?;
             if (column.is_key || column.holds_writer) && value != *slot {
                 bail!(
                     Unsupported,

@@ -7,9 +7,12 @@ use sqlparser::{
 };
 use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema, Value};
 
-use super::{ConflictAction, conflict::ConflictClause, normalize_identifier, parser::parse_name};
+use super::{
+    ConflictAction, check_column_value, conflict::ConflictClause, normalize_identifier,
+    parser::parse_name,
+};
 use crate::{
-    Bindings, Description, SqlError, SqlState, SqlType, TableName,
+    Bindings, Description, SqlError, SqlType, TableName,
     bind::{Binder, Tables},
     error::{Result, bail},
     local::Evaluator,
@@ -136,9 +139,13 @@ impl Insert {
                 Ok(())
             },
         )?;
-        batch
-            .validate(schema)
-            .map_err(|error| SqlState::ConstraintViolation.with_message(error.to_string()))?;
+        for row in 0..self.rows.len() {
+            for (column, values) in schema.columns().iter().zip(&batch.columns) {
+                check_column_value(column, &values[row]).map_err(|error| {
+                    (error.state).with_message(format!("row {}, {error}", row + 1))
+                })?;
+            }
+        }
         Ok(batch)
     }
 

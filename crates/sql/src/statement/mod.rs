@@ -2,6 +2,7 @@
 
 mod alter_columns;
 mod conflict;
+mod constraints;
 mod create_table;
 mod dialect;
 mod grant;
@@ -22,6 +23,7 @@ use tallyhouse_schema::TableSchema;
 
 pub use alter_columns::ColumnChanges;
 pub use conflict::{ConflictAction, ConflictUpdate};
+pub use constraints::check_column_value;
 pub use grant::{GrantStatement, describe_options};
 pub use index::IndexDefinition;
 pub use insert::Insert;

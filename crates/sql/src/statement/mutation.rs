@@ -1,13 +1,15 @@
 //! `DELETE` and `UPDATE`. Each is evaluated as a query that selects the ids of its rows, and for an
 //! update their new values.
 
+use std::collections::BTreeMap;
+
 use sqlparser::{ast, keywords::Keyword, parser::Parser, tokenizer::Token};
 use tallyhouse_ledger::{Privilege, RowId};
-use tallyhouse_schema::{Column, DataType, Role, TableSchema, Value};
+use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema, Value};
 
 use super::{
-    Query, Statement, TextCursor, normalize_identifier, options::Options, parse_statement,
-    parse_table_name, parser::parse_name,
+    Query, Statement, TextCursor, check_column_value, normalize_identifier, options::Options,
+    parse_statement, parse_table_name, parser::parse_name,
 };
 use crate::{
     Access, Datum, SqlState, SqlType, TableInfo, TableName,
@@ -162,7 +164,18 @@ impl MutationStatement {
         })
     }
 
-    /// Returns the query whose rows [`Self::convert_row`] takes.
+    /// Returns the columns that the query selects after the row id. The assigned ones are in the order
+    /// of `SET`, which decides the types of parameters.
+    fn list_output_columns<'a>(&self, schema: &'a TableSchema) -> Vec<(ColumnIndex, &'a Column)> {
+        let columns = schema.iter_visible_columns().filter(|_| self.is_update());
+        let mut columns = Vec::from_iter(columns);
+        columns.sort_by_cached_key(|(_, column)| {
+            self.assignments.iter().position(|x| x.0 == column.name)
+        });
+        columns
+    }
+
+    /// Returns the query whose rows [`Self::convert_rows`] takes.
     pub fn to_query(&self, schema: &TableSchema) -> Result<Query> {
         for (name, _) in &self.assignments {
             match schema.find_column(name).and_then(|x| schema.get_column(x)) {
@@ -184,7 +197,7 @@ impl MutationStatement {
             }
         }
         let mut outputs = vec![quote_identifier(ROW_ID_COLUMN)];
-        for (_, column) in schema.iter_visible_columns().filter(|_| self.is_update()) {
+        for (_, column) in self.list_output_columns(schema) {
             outputs.push(match self.assignments.iter().find(|x| x.0 == column.name) {
                 Some((_, value)) => {
                     format!("CAST(({value}\n) AS {})", SqlType::from(column.data_type))
@@ -213,19 +226,27 @@ impl MutationStatement {
         }
     }
 
-    /// Returns the id in a `row` of the query, and for an update the new value of each column of `schema`.
-    pub fn convert_row(&self, schema: &TableSchema, row: &[Datum]) -> Result<(RowId, Vec<Value>)> {
-        let [Datum::Integer(id), outputs @ ..] = row else {
-            bail!(Internal, "a row of a mutation has no id");
-        };
-        let mut values = vec![Value::Null; schema.columns().len() * usize::from(self.is_update())];
-        for ((index, column), output) in schema.iter_visible_columns().zip(outputs) {
-            let value = output.to_value(column.data_type)?;
-            if let Err(reason) = column.validate_value(&value) {
-                bail!(ConstraintViolation, "column {:?}: {reason}", column.name);
+    /// Returns the id in each of the query's `rows`, and for an update the new value of each column of
+    /// `schema`.
+    pub fn convert_rows(
+        &self,
+        schema: &TableSchema,
+        rows: &[Vec<Datum>],
+    ) -> Result<BTreeMap<RowId, Vec<Value>>> {
+        let columns = self.list_output_columns(schema);
+        let value_count = schema.columns().len() * usize::from(self.is_update());
+        let convert_row = |row: &Vec<Datum>| {
+            let [Datum::Integer(id), outputs @ ..] = &row[..] else {
+                bail!(Internal, "a row of a mutation has no id");
+            };
+            let mut values = vec![Value::Null; value_count];
+            for ((index, column), output) in columns.iter().zip(outputs) {
+                let value = output.to_value(column.data_type)?;
+                check_column_value(column, &value)?;
+                values[usize::from(*index)] = value;
             }
-            values[usize::from(index)] = value;
-        }
-        Ok((RowId(*id as u64), values))
+            Ok((RowId(*id as u64), values))
+        };
+        rows.iter().map(convert_row).collect()
     }
 }

@@ -85,12 +85,24 @@ impl Datum {
     }
 
     /// Converts to a stored value, as an assignment to a column of type `data_type` does. Decimals
-    /// are rounded to the column's scale. The column's constraints are not checked.
+    /// are rounded to the column's scale, and a text loses the trailing spaces beyond its length. The
+    /// column's constraints are not checked.
     pub fn to_value(&self, data_type: DataType) -> Result<Value> {
         let scale = numeric::get_scale(data_type);
         let datum = match self.cast(data_type.into())? {
             Self::Null | Self::Withheld => return Ok(Value::Null),
-            Self::Text(text) => return Ok(Value::Text(text.to_string())),
+            Self::Text(text) => {
+                let mut text = &*text;
+                if let DataType::Varchar {
+                    max_length: Some(length),
+                } = data_type
+                    && let Some((offset, _)) = text.char_indices().nth(length as usize)
+                    && text[offset..].bytes().all(|byte| byte == b' ')
+                {
+                    text = &text[..offset];
+                }
+                return Ok(Value::Text(text.into()));
+            }
             Self::Numeric(number) => Self::Numeric(numeric::round(&number, scale.into())),
             datum => datum,
         };
