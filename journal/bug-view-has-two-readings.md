@@ -6,8 +6,10 @@
 
 **Cause.** The view's schema was found by the set of columns that its plan reads, and the count of a `NOT NULL` column reads none.
 
-**Fix.** A schema that gives exactly the stored plan is preferred.
+**Failed attempt.** Preferring a schema that gives exactly the stored plan. With `count(*)` before those counts, both schemas give the same plan.
 
-**Open.** With `count(*)` before those counts, both schemas give the same plan, and the newer one wins. Only a schema version in the view's definition can decide that, which needs a new format.
+**Fix.** The stored text ends in a comment with the table's schema version, and is bound to that schema. A field of the definition would have needed a new format, and left format 4 wrong; earlier clients skip the comment. The schema of an older view is still inferred. If two schemas give its plan, the view's row is computed in both from a group whose aggregates all differ, and the view is refused (`42P16`) unless the rows are equal.
 
-**Test.** `test_materialized_view_keeps_its_counts` in `tests/test_column_changes.py`.
+**Cost.** About 26 bytes of each definition. An older view with two readings must be created again.
+
+**Test.** `test_materialized_view_keeps_its_counts` in `tests/test_column_changes.py`; `a_view_without_a_schema_version_is_refused_only_if_it_has_two_readings` in `crates/sql/tests/sql/views.rs`.

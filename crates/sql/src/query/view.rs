@@ -3,13 +3,13 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use sqlparser::tokenizer::{Token, Whitespace};
-use tallyhouse_plan::{Aggregate, Expr, QueryPlan, ViewDefinition, ViewKind};
-use tallyhouse_primitives::Identity;
+use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan, ViewDefinition, ViewKind};
+use tallyhouse_primitives::{I256, Identity};
 use tallyhouse_schema::{ColumnIndex, TableSchema};
 
-use super::{Binding, Execution};
+use super::{AssumedResult, Binding, Execution};
 use crate::{
-    Access, Catalog, Query, SqlError, SqlState, TableInfo, TableName,
+    Access, Catalog, Datum, Query, SqlError, SqlState, TableInfo, TableName,
     bind::{Tables, View, Views},
     error::bail,
     explain,
@@ -22,6 +22,9 @@ use crate::{
 /// Ends a definition that is stored as it was written. Releases before 0.3.0 stored the printed
 /// syntax tree, which never ends in this.
 const VERBATIM_SUFFIX: char = ';';
+/// Enclose the schema version at the view's creation, in a comment that ends the definition. Earlier
+/// releases stored no such comment. The quotes keep the ledger from taking it for a column's name.
+const SCHEMA_VERSION_DELIMITERS: [&str; 2] = [" /* 'schema_version_", "' */;"];
 
 impl Query {
     /// Returns the table and the definition of the materialized view that this query defines. Its
@@ -30,13 +33,15 @@ impl Query {
         &self,
         catalog: &C,
     ) -> Result<(TableName, ViewDefinition), C::Error> {
-        let (table, plan) = plan_view(self.bind(catalog, &[]).await?)?;
+        let Request { table, plan, .. } = plan_view(&mut self.bind(catalog, &[]).await?)?;
+        let schema_version = catalog.list_earlier_schemas(&table).await?.len();
+        let [prefix, suffix] = SCHEMA_VERSION_DELIMITERS;
         let definition = ViewDefinition {
             has_implicit_columns: false,
             has_row_keys: false,
             kind: ViewKind::Materialized,
             is_merged: false,
-            sql: format!("{}{VERBATIM_SUFFIX}", self.sql),
+            sql: format!("{}{prefix}{schema_version}{suffix}", self.sql),
             plan,
         };
         Ok((table, definition))
@@ -60,16 +65,37 @@ struct ViewTable {
 }
 
 impl ViewTable {
-    fn plan_query(&self, query: &Query) -> Option<QueryPlan> {
+    fn prepare_query(&self, query: &Query) -> Option<(Execution, Request)> {
         let tables = Tables::from_iter([(self.name.clone(), self.info.clone().into())]);
-        match query.try_bind(&tables, &Views::new(), self.namespace, &[]) {
-            Ok(Binding::Complete(execution)) => plan_view(*execution).ok().map(|(_, plan)| plan),
-            _ => None,
-        }
+        let binding = query.try_bind(&tables, &Views::new(), self.namespace, &[]);
+        let Ok(Binding::Complete(mut execution)) = binding else {
+            return None;
+        };
+        let request = plan_view(&mut execution).ok()?;
+        Some((*execution, request))
     }
 
-    /// Returns the newest of `schemas` in which `query` has the `stored` plan, or else reads its columns.
-    /// The state does not record a view's schema, nor the format or release that planned it.
+    fn plan_query(&self, query: &Query) -> Option<QueryPlan> {
+        Some(self.prepare_query(query)?.1.plan)
+    }
+
+    /// Returns the view's row for a group whose aggregates all differ.
+    fn evaluate_sample(
+        &self,
+        mut execution: Execution,
+        request: &Request,
+    ) -> Option<Vec<Vec<Datum>>> {
+        let mut output = AssumedResult::SmallGroup.build_output(&self.info, &request.plan);
+        for (index, cell) in (1..).zip(&mut output.result.rows.first_mut()?.cells) {
+            *cell = Cell::Value(I256::new(index));
+        }
+        execution.results.push(request.decode_result(&output).ok()?);
+        Some(execution.evaluate_remainder().ok()?.rows)
+    }
+
+    /// Infers the schema of a view that does not record it: the newest of `schemas` in which `query`
+    /// has the `stored` plan, or else reads its columns. Returns `None` if two schemas give that plan
+    /// different meanings. The state does not record the format or release that planned a view.
     fn find_schema(
         mut self,
         query: &Query,
@@ -78,20 +104,32 @@ impl ViewTable {
     ) -> Option<TableSchema> {
         let (expected, mut fallback) = (list_plan_columns(stored), None);
         for format_version in (1..=self.info.format_version).rev() {
+            let mut matches = Vec::new();
             for schema in schemas.iter().rev() {
                 crate::check_cancellation().ok()?;
                 (self.info.format_version, self.info.schema) = (format_version, schema.clone());
-                match self.plan_query(query) {
-                    Some(plan) if plan == *stored => return Some(self.info.schema),
-                    Some(plan) if list_plan_columns(&plan) == expected => {
+                match self.prepare_query(query) {
+                    Some((execution, request)) if request.plan == *stored => {
+                        matches.push((schema, self.evaluate_sample(execution, &request)));
+                    }
+                    Some((_, request)) if list_plan_columns(&request.plan) == expected => {
                         fallback.get_or_insert(schema);
                     }
                     _ => {}
                 }
             }
+            if let [(newest, sample), others @ ..] = &matches[..] {
+                return (others.iter().all(|x| x.1 == *sample)).then(|| (*newest).clone());
+            }
         }
         fallback.cloned()
     }
+}
+
+fn parse_schema_version(sql: &str) -> Option<usize> {
+    let [prefix, suffix] = SCHEMA_VERSION_DELIMITERS;
+    let (_, version) = sql.strip_suffix(suffix)?.rsplit_once(prefix)?;
+    version.parse().ok()
 }
 
 fn list_plan_columns(plan: &QueryPlan) -> BTreeSet<ColumnIndex> {
@@ -144,7 +182,11 @@ pub(super) async fn parse_view<C: Catalog>(
     if !schemas.is_empty() {
         schemas.push(table.info.schema.clone());
         let (owned_table, plan) = (table.clone(), definition.plan.clone());
-        let find_schema = move || owned_table.find_schema(&query, &plan, schemas);
+        let schema_version = parse_schema_version(&definition.sql);
+        let find_schema = move || match schema_version {
+            Some(version) => schemas.into_iter().nth(version),
+            None => owned_table.find_schema(&query, &plan, schemas),
+        };
         // A column that was dropped while the view was being created has no values.
         let is_readable = |schema: &TableSchema| {
             let visible =
@@ -153,7 +195,7 @@ pub(super) async fn parse_view<C: Catalog>(
         };
         let Some(schema) = catalog.run_blocking(find_schema).await?.filter(is_readable) else {
             return Err(SqlState::InvalidDefinition.with_message(format!(
-                "the text of the materialized view {name} does not read its stored columns after ALTER TABLE; its owner must drop it and create it again"
+                "the text of the materialized view {name} does not identify its stored columns after ALTER TABLE; its owner must drop it and create it again"
             )).into());
         };
         view.schema = Some(schema.clone());
@@ -215,7 +257,7 @@ fn list_alternative_texts(sql: &str) -> Option<Vec<(usize, String)>> {
     Some(alternatives)
 }
 
-fn plan_view(mut execution: Execution) -> Result<(TableName, QueryPlan), SqlError> {
+fn plan_view(execution: &mut Execution) -> Result<Request, SqlError> {
     if execution.reads_views {
         bail!(
             Unsupported,
@@ -225,27 +267,21 @@ fn plan_view(mut execution: Execution) -> Result<(TableName, QueryPlan), SqlErro
     execution.prepare(None)?;
     check_view_shape(&execution.relation)?;
     let requests = execution.plan_round(true)?;
-    let Ok(
-        [
-            Request {
-                table, mut plan, ..
-            },
-        ],
-    ) = <[Request; 1]>::try_from(requests)
-    else {
+    let Ok([mut request]) = <[Request; 1]>::try_from(requests) else {
         bail!(Unsupported, "a materialized view cannot have subqueries");
     };
+    let Request { table, plan, .. } = &mut request;
     if plan.suppression.is_some() || explain::has_scans(&execution.relation) {
         bail!(
             Denied,
             "a materialized view needs SELECT access to {table}, and no other table"
         );
     }
-    check_view_plan(&plan)?;
+    check_view_plan(plan)?;
     if !plan.aggregates.contains(&Aggregate::COUNT_ROWS) {
         plan.aggregates.push(Aggregate::COUNT_ROWS);
     }
-    Ok((table, plan))
+    Ok(request)
 }
 
 fn check_view_shape(mut relation: &Relation) -> Result<(), SqlError> {

@@ -1,6 +1,14 @@
 //! Materialized views that are read by name.
 
-use tallyhouse_sql::parse_query_syntax;
+use std::sync::Arc;
+
+use futures::executor::block_on;
+use tallyhouse_plan::{QueryPlan, ViewDefinition};
+use tallyhouse_schema::{ColumnChange, TableSchema};
+use tallyhouse_sql::{
+    Catalog, NamedRelation, PlanOutput, Query, SqlError, SqlState, Statement, TableInfo, TableName,
+    parse_query_syntax, parse_statement,
+};
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
 /// Each definition, and whether its meaning follows from its printed syntax tree and its plan.
@@ -98,5 +106,78 @@ fn a_saved_answer_reads_a_printed_view_only_if_it_gives_the_stored_plan() {
         let expected = is_accepted.then(|| database.run_statement(User::Owner, sql).unwrap());
         let actual = database.run_statement(User::Owner, "SELECT * FROM totals");
         assert_eq!(actual.ok(), expected, "{sql}");
+    }
+}
+
+/// An empty table with each of its schemas, and the view `totals`.
+struct AlteredTable {
+    schemas: Vec<TableSchema>,
+    view: Option<ViewDefinition>,
+}
+
+impl Catalog for AlteredTable {
+    type Error = SqlError;
+
+    async fn get_table(&self, _: &TableName) -> Result<Arc<TableInfo>, SqlError> {
+        Ok(TableInfo::new(self.schemas.last().unwrap().clone()).into())
+    }
+
+    async fn get_relation(&self, name: &TableName) -> Result<NamedRelation, SqlError> {
+        match name.name.as_str() {
+            "totals" => Ok(NamedRelation::View(self.view.clone().unwrap())),
+            _ => self.get_table(name).await.map(NamedRelation::Table),
+        }
+    }
+
+    async fn list_earlier_schemas(&self, _: &TableName) -> Result<Vec<TableSchema>, SqlError> {
+        Ok(self.schemas[..self.schemas.len() - 1].to_vec())
+    }
+
+    async fn execute_plan(
+        &self,
+        _: &TableName,
+        _: &QueryPlan,
+    ) -> Result<Arc<PlanOutput>, SqlError> {
+        Ok(Arc::default())
+    }
+}
+
+fn parse_query(sql: &str) -> Query {
+    match parse_statement(sql).unwrap() {
+        Statement::Query(query) => query,
+        _ => panic!("{sql} is not a query"),
+    }
+}
+
+#[test]
+fn a_view_without_a_schema_version_is_refused_only_if_it_has_two_readings() {
+    let sql = "CREATE TABLE t (id INT NOT NULL, fee INT, teu INT NOT NULL)";
+    let Statement::CreateTable { schema, .. } = parse_statement(sql).unwrap() else {
+        panic!("{sql} creates no table");
+    };
+    let altered = schema
+        .apply_change(&ColumnChange::Drop { name: "id".into() })
+        .unwrap();
+    for (sql, expected) in [
+        (
+            "SELECT count(*), count(a) AS a, count(b) AS b FROM t AS x (a, b)",
+            Some(SqlState::InvalidDefinition),
+        ),
+        (
+            "SELECT count(a) AS a, count(b) AS b FROM t AS x (a, b)",
+            None,
+        ),
+        ("SELECT count(*), count(teu) AS a, avg(fee) FROM t", None),
+    ] {
+        let mut catalog = AlteredTable {
+            schemas: vec![schema.clone()],
+            view: None,
+        };
+        let (_, mut view) = block_on(parse_query(sql).define_view(&catalog)).unwrap();
+        view.sql = format!("{sql};");
+        catalog.view = Some(view);
+        catalog.schemas.push(altered.clone());
+        let result = block_on(parse_query("SELECT * FROM totals").describe(&catalog, &[]));
+        assert_eq!(result.err().map(|error| error.state), expected, "{sql}");
     }
 }
