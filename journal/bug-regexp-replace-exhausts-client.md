@@ -6,6 +6,8 @@
 
 **Cause.** `crates/sql/src/local/regex_match.rs` compiles an automaton for the rest of the pattern after each group. Each is kept, has no size limit and counts as only 1,000 steps.
 
-**Open.** The proxy and the Python package use the same evaluator.
+**Fix.** The evaluator owns all compiled patterns and automata, and evicts them beyond 64 MiB, also during a match. Compiling, and the growth of an automaton's cache, count as a step for each 8 bytes. `LIKE` and `~`, whose 64 cached patterns could have 10 MiB each, share that limit.
 
-**Test.** `test_short_regexp_replace_has_bounded_memory` in `tests/test_known_issues_clients.py`. It kills the client at 512 MiB.
+**Cost.** A pattern that exceeds the limit is compiled repeatedly, and can reach the limit on local evaluation.
+
+**Test.** `test_short_regexp_replace_has_bounded_memory` in `tests/test_statement_results.py`. It kills the client at 512 MiB.

@@ -6,6 +6,7 @@ mod incomplete;
 mod interpolation;
 mod join;
 mod margins;
+mod pattern_cache;
 mod regex_match;
 mod regex_replace;
 mod regex_syntax;
@@ -71,9 +72,7 @@ pub struct Evaluator<'a> {
     zone_rules: ZoneRules,
     partial_operation: OnceCell<PartialOperation>,
     step_count: Cell<u64>,
-    regexes: text::PatternCache<text::Pattern, regex::Regex>,
-    replace_patterns:
-        text::PatternCache<regex_replace::ReplacePattern, regex_replace::CompiledPattern>,
+    patterns: pattern_cache::PatternCache,
 }
 
 impl Rows {

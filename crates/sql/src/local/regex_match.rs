@@ -8,6 +8,7 @@ use std::{
     cell::RefCell,
     collections::{HashMap, VecDeque},
     ops::Range,
+    rc::{Rc, Weak},
 };
 
 use regex_automata::{
@@ -18,8 +19,9 @@ use regex_automata::{
 
 use super::{
     Evaluator,
+    pattern_cache::STEPS_PER_COMPILATION,
     regex_syntax::{Preference, Quantifier, Term, TermKind},
-    text::{BYTES_PER_STEP, STEPS_PER_COMPILATION},
+    text::BYTES_PER_STEP,
 };
 use crate::{
     SqlError, SqlState,
@@ -57,13 +59,13 @@ enum Structure {
     Repetition(Box<Subpattern>, Option<u32>),
 }
 
-type CompiledAutomaton = Box<(DFA, Cache)>;
+pub type SharedAutomaton = RefCell<(DFA, Cache)>;
 
 /// Lists all matches of a pattern that have a given start or end.
 struct Automaton {
     source: String,
-    /// One for each [`Direction`], compiled on first use.
-    compiled: [RefCell<Option<CompiledAutomaton>>; 2],
+    /// One for each [`Direction`], compiled on first use and after an eviction.
+    compiled: [RefCell<Weak<SharedAutomaton>>; 2],
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -115,6 +117,18 @@ impl Subpattern {
             subpattern_count: 0,
         };
         parser.parse_alternatives()
+    }
+
+    pub fn count_source_bytes(&self) -> usize {
+        let count_pair =
+            |(element, rest): &(Self, Automaton)| element.count_source_bytes() + rest.source.len();
+        let nested_byte_count = match &self.structure {
+            Structure::Opaque => 0,
+            Structure::Group(_, body) | Structure::Repetition(body, _) => body.count_source_bytes(),
+            Structure::Alternatives(list) => list.iter().map(Self::count_source_bytes).sum(),
+            Structure::Sequence(elements) => elements.iter().map(count_pair).sum(),
+        };
+        self.automaton.source.len() + nested_byte_count
     }
 
     fn new(source: String, traits: Traits, structure: Structure) -> Self {
@@ -254,7 +268,7 @@ impl Automaton {
         }
     }
 
-    fn compile(&self, direction: Direction) -> Result<CompiledAutomaton> {
+    fn compile(&self, direction: Direction) -> Result<DFA> {
         // Each search is anchored at a character boundary, so no empty match splits a character.
         let nfa_config = thompson::Config::new()
             .utf8(false)
@@ -262,11 +276,9 @@ impl Automaton {
         let config = DFA::config()
             .match_kind(MatchKind::All)
             .skip_cache_capacity_check(true);
-        let dfa = (DFA::builder().configure(config).thompson(nfa_config))
+        (DFA::builder().configure(config).thompson(nfa_config))
             .build(&self.source)
-            .map_err(convert_error)?;
-        let cache = dfa.create_cache();
-        Ok(Box::new((dfa, cache)))
+            .map_err(convert_error)
     }
 }
 
@@ -395,14 +407,9 @@ impl Matcher<'_> {
         span: Range<usize>,
         mut visit: impl FnMut(usize) -> bool,
     ) -> Result<()> {
-        let mut compiled = automaton.compiled[direction as usize].borrow_mut();
-        let (dfa, cache) = &mut **match &mut *compiled {
-            Some(pair) => pair,
-            empty => {
-                self.evaluator.count_steps(STEPS_PER_COMPILATION)?;
-                empty.insert(automaton.compile(direction)?)
-            }
-        };
+        let compiled = self.load_automaton(automaton, direction)?;
+        let (dfa, cache) = &mut *compiled.borrow_mut();
+        let previous_size = cache.memory_usage();
         let search = match direction {
             Direction::Forward => DFA::try_search_overlapping_fwd,
             Direction::Reverse => DFA::try_search_overlapping_rev,
@@ -418,8 +425,30 @@ impl Matcher<'_> {
             self.evaluator
                 .count_steps(1 + byte_count / BYTES_PER_STEP)?;
             if !state.get_match().is_some_and(|bound| visit(bound.offset())) {
-                return Ok(());
+                let growth = cache.memory_usage().saturating_sub(previous_size);
+                return self.evaluator.count_pattern_bytes(growth);
             }
         }
+    }
+
+    fn load_automaton(
+        &self,
+        automaton: &Automaton,
+        direction: Direction,
+    ) -> Result<Rc<SharedAutomaton>> {
+        let mut reference = automaton.compiled[direction as usize].borrow_mut();
+        if let Some(compiled) = reference.upgrade() {
+            return Ok(compiled);
+        }
+        self.evaluator.count_steps(STEPS_PER_COMPILATION)?;
+        let dfa = automaton.compile(direction)?;
+        let cache = dfa.create_cache();
+        let byte_count =
+            size_of::<SharedAutomaton>() + dfa.get_nfa().memory_usage() + cache.memory_usage();
+        self.evaluator.count_pattern_bytes(byte_count)?;
+        let compiled = Rc::new(RefCell::new((dfa, cache)));
+        *reference = Rc::downgrade(&compiled);
+        (self.evaluator.patterns.automata.borrow_mut()).push(compiled.clone());
+        Ok(compiled)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use regex::Regex;
+use regex_automata::{Input, meta::Regex};
 
 use super::{
     Evaluator,
@@ -48,7 +48,8 @@ impl Evaluator<'_> {
     ) -> Result<String> {
         let (arguments, parts) = (parse_arguments(rest)?, parse_replacement(replacement));
         let key = (pattern.clone(), arguments.options);
-        let compiled = self.compile_cached(&self.replace_patterns, key, compile_pattern)?;
+        let compiled =
+            self.compile_cached(&self.patterns.replace_patterns, key, compile_pattern)?;
         let reads_groups = (parts.iter()).any(|part| matches!(part, ReplacementPart::Group(1..)));
         let matcher = Matcher {
             evaluator: self,
@@ -56,7 +57,8 @@ impl Evaluator<'_> {
         };
         let (mut result, mut copied_length, mut match_count) = (String::new(), 0, 0);
         let mut offset = skip_characters(text, 0, arguments.start_index);
-        while let Some(found) = offset.and_then(|offset| compiled.regex.find_at(text, offset)) {
+        let find_match = |offset| compiled.regex.find(Input::new(text).range(offset..));
+        while let Some(found) = offset.and_then(find_match) {
             let (start, mut spans) = (found.start(), Spans::default());
             let end = matcher.find_end(&compiled.root, start)?;
             self.count_steps(found.len() + parts.len())?;
@@ -85,12 +87,12 @@ impl Evaluator<'_> {
     }
 }
 
-fn compile_pattern((pattern, options): &ReplacePattern) -> Result<CompiledPattern> {
+fn compile_pattern((pattern, options): &ReplacePattern) -> Result<(CompiledPattern, usize)> {
     let terms = translate_regex(pattern, *options)?;
-    Ok(CompiledPattern {
-        regex: compile_regex(&format_terms(&terms), pattern)?,
-        root: Subpattern::parse(&terms)?,
-    })
+    let regex = compile_regex(&format_terms(&terms), pattern)?;
+    let root = Subpattern::parse(&terms)?;
+    let byte_count = regex.memory_usage() + root.count_source_bytes();
+    Ok((CompiledPattern { regex, root }, byte_count))
 }
 
 /// Returns the byte offset that is `count` characters after `offset`, if `text` has that many.

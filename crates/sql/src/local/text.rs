@@ -1,8 +1,8 @@
 //! String functions, with collation C: only ASCII letters have a case.
 
-use std::{cell::RefCell, collections::HashMap, hash::Hash, rc::Rc, sync::Arc};
+use std::{error::Error, sync::Arc};
 
-use regex::Regex;
+use regex_automata::meta::Regex;
 
 use super::{
     Evaluator,
@@ -15,13 +15,8 @@ use crate::{
 };
 
 const MAX_TEXT_BYTES: usize = 1 << 20;
-const MAX_CACHED_REGEXES: usize = 64;
 /// Copying this many bytes counts as one evaluation step.
 pub(super) const BYTES_PER_STEP: usize = 8;
-/// Compiling a pattern takes about as long as this many steps.
-pub(super) const STEPS_PER_COMPILATION: usize = 1000;
-
-pub type PatternCache<K, V> = RefCell<HashMap<K, Rc<V>>>;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Pattern {
@@ -159,32 +154,13 @@ impl Evaluator<'_> {
     }
 
     fn match_pattern(&self, text: &str, pattern: Pattern) -> Result<Datum> {
-        let regex = self.compile_cached(&self.regexes, pattern, Pattern::compile)?;
+        let regex = self.compile_cached(&self.patterns.regexes, pattern, Pattern::compile)?;
         Ok(Datum::Boolean(regex.is_match(text)))
-    }
-
-    pub(super) fn compile_cached<K: Hash + Eq, V>(
-        &self,
-        cache: &PatternCache<K, V>,
-        pattern: K,
-        compile: impl FnOnce(&K) -> Result<V>,
-    ) -> Result<Rc<V>> {
-        let mut cache = cache.borrow_mut();
-        if let Some(compiled) = cache.get(&pattern) {
-            return Ok(compiled.clone());
-        }
-        self.count_steps(STEPS_PER_COMPILATION)?;
-        if cache.len() >= MAX_CACHED_REGEXES {
-            cache.clear();
-        }
-        let compiled = Rc::new(compile(&pattern)?);
-        cache.insert(pattern, compiled.clone());
-        Ok(compiled)
     }
 }
 
 impl Pattern {
-    fn compile(&self) -> Result<Regex> {
+    fn compile(&self) -> Result<(Regex, usize)> {
         let options = RegexOptions {
             ignores_case: self.ignores_case,
             ..RegexOptions::default()
@@ -193,7 +169,9 @@ impl Pattern {
             Some(escape) => self.translate_like(escape)?,
             None => format_terms(&translate_regex(&self.text, options)?),
         };
-        compile_regex(&source, &self.text)
+        let regex = compile_regex(&source, &self.text)?;
+        let byte_count = regex.memory_usage();
+        Ok((regex, byte_count))
     }
 
     fn translate_like(&self, escape: &str) -> Result<String> {
@@ -230,7 +208,10 @@ impl Pattern {
 pub(super) fn compile_regex(source: &str, pattern: &str) -> Result<Regex> {
     match Regex::new(source) {
         Ok(regex) => Ok(regex),
-        Err(error) => bail!(InvalidParameter, "invalid pattern {pattern:?}: {error}"),
+        Err(error) => {
+            let cause = error.source().unwrap_or(&error);
+            bail!(InvalidParameter, "invalid pattern {pattern:?}: {cause}")
+        }
     }
 }
 
