@@ -26,6 +26,30 @@ def test_timeout_has_the_units_of_postgresql(uri: str, value: str, expected: str
         assert connection.execute("SHOW statement_timeout").fetchall() == [(expected,)]
 
 
+@pytest.mark.parametrize(
+    "setting",
+    [
+        "search_path=reports",
+        'search_path="{identity}",public',
+        "client_encoding=LATIN1",
+        "standard_conforming_strings=off",
+        "transform_null_equals=on",
+    ],
+)
+def test_option_that_would_change_results_is_refused(owner: User, uri: str, setting: str) -> None:
+    options = f"-c {setting.format(identity=owner.get_identity())}"
+    with pytest.raises(psycopg.OperationalError, match="it is always"):
+        psycopg.connect(uri, options=options)
+
+
+@pytest.mark.parametrize(
+    "setting", ["search_path=reports,public", "client_encoding=SQL_ASCII", "DateStyle=German"]
+)
+def test_option_without_an_effect_is_accepted(uri: str, setting: str) -> None:
+    with psycopg.connect(uri, options=f"-c {setting}") as connection:
+        assert connection.execute("SELECT 'ż' FROM events LIMIT 0").fetchall() == []
+
+
 def test_pg_settings_agrees_with_show(uri: str) -> None:
     with psycopg.connect(uri) as connection:
         settings = connection.execute("SELECT name, setting FROM pg_settings").fetchall()

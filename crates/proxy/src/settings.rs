@@ -10,6 +10,7 @@ use tallyhouse_client::{
     ClientError,
     sql::{Datum, QueryOutput, SqlState, SqlType, WindowScope},
 };
+use tallyhouse_primitives::Identity;
 
 pub(crate) const SERVER_VERSION: &str = "18.0";
 const PARTIAL_RESULTS: &str = "partial_results";
@@ -20,8 +21,13 @@ const MAX_VALUE_BYTES: usize = 1_024;
 
 /// The settings that cannot change: the name, the value, and its other spellings in lower case
 /// without spaces.
-const FIXED_SETTINGS: [(&str, &str, &[&str]); 15] = [
-    ("client_encoding", "UTF8", &["utf-8", "unicode"]),
+const FIXED_SETTINGS: [(&str, &str, &[&str]); 18] = [
+    // PostgreSQL converts nothing for SQL_ASCII, which libpq chooses in the locale C.
+    (
+        "client_encoding",
+        "UTF8",
+        &["utf-8", "utf_8", "unicode", "sql_ascii"],
+    ),
     ("datestyle", "ISO, YMD", &["iso", "iso,mdy", "iso,dmy"]),
     ("default_table_access_method", "heap", &[]),
     ("default_transaction_isolation", "read committed", &[]),
@@ -29,11 +35,8 @@ const FIXED_SETTINGS: [(&str, &str, &[&str]); 15] = [
     ("intervalstyle", "postgres", &[]),
     ("max_identifier_length", "63", &[]),
     ("max_index_keys", "32", &[]),
-    (
-        "search_path",
-        "public",
-        &["$user,public", "pg_catalog,public", "public,pg_catalog"],
-    ),
+    ("quote_all_identifiers", "off", &["false"]),
+    ("search_path", "public", &[]),
     ("server_encoding", "UTF8", &[]),
     ("server_version", SERVER_VERSION, &[]),
     ("server_version_num", "180000", &[]),
@@ -57,7 +60,18 @@ const FIXED_SETTINGS: [(&str, &str, &[&str]); 15] = [
             "utc0",
         ],
     ),
+    ("timezone_abbreviations", "Default", &[]),
     ("transaction_isolation", "read committed", &[]),
+    ("transform_null_equals", "off", &["false"]),
+];
+/// The fixed settings whose other values are no error in a startup message. Drivers send the time zone
+/// and the styles unasked, and adopt those that the server reports. No isolation level has an effect.
+const TOLERATED_STARTUP_SETTINGS: [&str; 5] = [
+    "datestyle",
+    "default_transaction_isolation",
+    "intervalstyle",
+    "timezone",
+    "transaction_isolation",
 ];
 
 #[derive(Clone)]
@@ -106,6 +120,13 @@ fn parse_options(options: &str) -> Vec<(String, String)> {
         .collect()
 }
 
+/// Returns whether `path` finds a table in `public`. A schema that does not exist is skipped, as in
+/// PostgreSQL, but an identity is a namespace that may have a table of the same name.
+fn searches_public_schema(path: &str) -> bool {
+    let is_namespace = |schema: &&str| *schema == "public" || schema.parse::<Identity>().is_ok();
+    path.split(',').find(is_namespace) == Some("public")
+}
+
 impl Settings {
     pub fn new(default_timeout: Duration) -> Self {
         Self {
@@ -117,8 +138,6 @@ impl Settings {
         }
     }
 
-    /// Applies the parameters of a startup message. Drivers send values for fixed settings without
-    /// being asked to, and adopt those that the server reports, so these are no error.
     pub fn apply_startup_parameters(
         &mut self,
         parameters: &BTreeMap<String, String>,
@@ -133,8 +152,8 @@ impl Settings {
                     .then(|| value.as_str().into());
                 self.has_accepted_utc = false;
             }
-            let is_fixed = FIXED_SETTINGS.iter().any(|(fixed, ..)| *fixed == name);
-            if !is_fixed && !["user", "database", "options"].contains(&name.as_str()) {
+            let is_setting = !["user", "database", "options"].contains(&name.as_str());
+            if is_setting && !TOLERATED_STARTUP_SETTINGS.contains(&name.as_str()) {
                 self.set_value(&name, Some(&value))?;
             }
         }
@@ -264,9 +283,10 @@ impl Settings {
         if let Some((_, fixed, spellings)) =
             FIXED_SETTINGS.iter().find(|(fixed, ..)| *fixed == name)
         {
-            let normalize = |text: &str| text.to_ascii_lowercase().replace([' ', '"'], "");
+            let normalize = |text: &str| text.to_ascii_lowercase().replace([' ', '"', '\''], "");
             return match normalize(value) == normalize(fixed)
                 || spellings.contains(&normalize(value).as_str())
+                || name == "search_path" && searches_public_schema(&normalize(value))
             {
                 true => {
                     self.has_accepted_utc |= name == "timezone";
