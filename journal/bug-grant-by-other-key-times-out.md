@@ -6,6 +6,8 @@
 
 **Cause.** `prepare_noise_key` retries the nodes' denial as unavailability, and `grant_privileges` does not check the owner first.
 
-**Open.**
+**Fix.** Only the owner asks for a noise key. Another key's grant goes to the ledger, which denies it like any other.
 
-**Test.** `test_grant_with_noise_by_another_key_is_denied` in `tests/test_known_issues_statements.py`.
+**Cost.** None.
+
+**Test.** `test_grant_with_noise_by_another_key_is_denied` in `tests/test_statement_results.py`.

@@ -92,7 +92,11 @@ impl Client {
                 .await?;
             let (mut operations, notice) =
                 build_operations(statement, &table, &current, header.get_rules())?;
-            if table.head.noise_key.is_none() && operations.iter().any(grants_noise) {
+            // Nodes create a noise key only for the owner. The ledger denies another key's grant.
+            if table.head.noise_key.is_none()
+                && table.definition.get_owner() == session.identity()
+                && operations.iter().any(grants_noise)
+            {
                 operations.insert(
                     0,
                     self.prepare_noise_key(&table, header.height, deadline)
