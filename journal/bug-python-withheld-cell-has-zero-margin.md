@@ -6,6 +6,8 @@
 
 **Cause.** `Answer.margins` returns zeros for every answer without noise, unlike `QueryOutput::get_margin`.
 
-**Open.**
+**Fix.** The native module takes the margins from `get_margin` whenever a value is withheld.
 
-**Test.** `test_python_gives_a_withheld_cell_no_margin` in `tests/test_known_issues_clients.py`.
+**Cost.** Such an exact answer holds a margin for each cell.
+
+**Test.** `test_python_gives_a_withheld_cell_no_margin` in `tests/test_statement_results.py`.

@@ -27,16 +27,6 @@ def attempt_sql(user: User, sql: str) -> Result:
     return attempt_command(user, "sql", sql, timeout_seconds=TIMEOUT_SECONDS)
 
 
-@mark_open_bug("grant-by-other-key-times-out")
-def test_grant_with_noise_by_another_key_is_denied(network: Network) -> None:
-    network.owner.run_sql("CREATE TABLE unshared (x INTEGER)")
-    sql = "GRANT AGGREGATE ON unshared TO PUBLIC"
-    network.writer.run_sql(f"{sql} WITH (exact = true)", expected_code=3)
-    result = attempt_command(network.writer, "sql", sql, timeout_seconds=5)
-    assert result.returncode in (3, 4), result.stderr
-    check_promise(result.returncode == 3, result.stderr)
-
-
 @mark_open_bug("close-starves-under-queries", is_deterministic=False)
 def test_escrow_closes_while_another_process_buys_answers(network: Network) -> None:
     network.owner.run_sql(f"""

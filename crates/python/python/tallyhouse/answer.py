@@ -57,6 +57,7 @@ class _JsonCommitment(Commitment, dict[str, Any]):
 class Answer:
     """The rows of a statement, and the signed state against which they were verified.
 
+    `is_exact` is false if the statement read a table under a grant with noise.
     Only `verify` sets `now`, `requester` and `namespace`, to the values that the file chose.
     """
 
@@ -70,6 +71,7 @@ class Answer:
     has_suppressed_groups: bool
     has_withheld_values: bool
     is_partial: bool
+    is_exact: bool
     price: int
     proof_bytes: int
     verify_ms: float
@@ -87,13 +89,8 @@ class Answer:
         return list(zip(*(column.to_pylist() for column in self._table.columns), strict=True))
 
     @property
-    def is_exact(self) -> bool:
-        """False if the statement read a table under a grant with noise."""
-        return self._margins is None
-
-    @property
     def margins(self) -> list[tuple[float | None, ...]]:
-        """For each value of `rows`, a bound on its noise, or `None` if none is known."""
+        """For each value of `rows`, a bound on its noise; `None` if it is withheld or has none."""
         if self._margins is None:
             return [(0.0,) * self._table.num_columns] * int(self._table.num_rows)
         return list(map(tuple, self._margins))
@@ -174,6 +171,7 @@ def build_answer(fields: dict[str, Any]) -> Answer:
         has_suppressed_groups=fields["has_suppressed_groups"],
         has_withheld_values=fields["has_withheld_values"],
         is_partial=fields["is_partial"],
+        is_exact=fields["is_exact"],
         price=fields["price"],
         proof_bytes=fields["proof_bytes"],
         verify_ms=fields["verify_ms"],
