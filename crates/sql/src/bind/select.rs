@@ -165,10 +165,10 @@ impl<'a> Binder<'a> {
 
     pub(super) fn bind_select_list(&mut self, select: &'a ast::Select) -> Result<Vec<ScopeColumn>> {
         let (items, mut outputs) = (select.projection.as_slice(), Vec::new());
+        if MutationStatement::selects_target(select) {
+            return self.bind_assigned_items(items);
+        }
         let bind_item = match std::ptr::eq(items, self.result_items) {
-            true if MutationStatement::selects_target(select) => {
-                return self.bind_assigned_items(items);
-            }
             true => Self::bind_result_item,
             false => Self::bind_expression,
         };

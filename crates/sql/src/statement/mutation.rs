@@ -122,10 +122,13 @@ impl MutationStatement {
 
     /// Returns whether `select` is the outermost one of a result of [`Self::to_query`].
     pub(crate) fn selects_target(select: &ast::Select) -> bool {
-        select.from.iter().any(|item| {
-            matches!(&item.relation, ast::TableFactor::Table { name, .. }
+        let selects_id = matches!(select.projection.first(),
+            Some(ast::SelectItem::UnnamedExpr(ast::Expr::Identifier(name))) if name.value == ROW_ID_COLUMN);
+        selects_id
+            && select.from.iter().any(|item| {
+                matches!(&item.relation, ast::TableFactor::Table { name, .. }
                 if parse_table_name(name).is_ok_and(|name| Self::is_target(&name)))
-        })
+            })
     }
 
     /// Returns the statement's table, if `select` is as for [`Self::selects_target`] and the statement has no
