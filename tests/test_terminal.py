@@ -222,3 +222,12 @@ def test_interrupt_discards_the_lines_after_its_statement(network: Network, buye
         assert b"7007" not in terminal.wait_for_text("8008")
         terminal.wait_for_text(PROMPT)
         terminal.type_text(CONTROL_D)
+
+
+def test_terminated_shell_restores_the_terminal_mode(owner: User) -> None:
+    arguments = "sql", "--format", "json"
+    with run_on_terminal(owner, *arguments, expected_code=-signal.SIGTERM) as terminal:
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text(BLOCKING_QUERY)
+        terminal.wait_for_text('[["ab')
+        terminal.process.terminate()
