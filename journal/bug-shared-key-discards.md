@@ -12,4 +12,12 @@
 
 **Cost.** One more call for each free discard. While the windows stay full, each query takes one more attempt.
 
-**What remains.** Answers that killed processes fetched and never verified cannot be paid for, and must count in the window. Enough of them lock the key out. `answers_that_killed_processes_lost_do_not_lock_a_buyer_out` shows that, and is expected to fail.
+## Answers that killed processes lost
+
+Those that were fetched and never verified cannot be paid for, and count in the window. Enough of them lock the key out.
+
+**Partial fix.** Under a `query_budget` that lasted for good, because one count served both the budget and the window. The window now reopens each day, as it does without a budget, while the budget keeps counting. The split is not stored, so after a coordinator's restart the earlier answers fill its window until that day ends. `the_window_reopens_each_day_while_a_budget_counts_every_answer` tests it.
+
+**Cost.** Under a budget an operator risks 32 answers a day, as promised, instead of 32 in all.
+
+**Open.** The lock-out for the rest of the day. A coordinator cannot tell a lost answer from one that a changed client kept, and may deliver only 32 unpaid ones. The next delivery therefore needs a payment, and the buyer has no verified answer to pay for. Paying ahead would end the lock-out, but a faulty coordinator would keep that price for nothing. Fetching the lost answers again fails too: they expire with their header, and a later process lacks their plans. `answers_that_killed_processes_lost_do_not_lock_a_buyer_out` is expected to fail.

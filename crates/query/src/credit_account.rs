@@ -17,6 +17,11 @@ pub(crate) struct CreditAccount {
     day: u64,
     /// How much less than `unpaid_price` the unpaid answers cost in total. It is not stored.
     discount: u64,
+    /// The unpaid answers of earlier days that count against a query budget, and no longer against the
+    /// credit window. It is not stored, so after a restart they fill the window until the day ends.
+    earlier_count: u64,
+    /// The latest day on which the account was used since it was loaded.
+    window_day: Option<u64>,
 }
 
 /// The day of unpaid answers under a query budget, where every answer counts.
@@ -40,7 +45,7 @@ impl From<StoredAccount> for CreditAccount {
             applied_count,
             applied_amount,
             day,
-            discount: 0,
+            ..Self::default()
         }
     }
 }
@@ -68,6 +73,7 @@ impl CreditAccount {
             .unwrap_or(u64::MAX);
         let paid_count = (paid.answer_count.saturating_sub(self.applied_count)).min(funded_count);
         self.unpaid_count = self.unpaid_count.saturating_sub(paid_count);
+        self.earlier_count = self.earlier_count.min(self.unpaid_count);
         let shortfall = self
             .unpaid_price
             .saturating_mul(paid_count)
@@ -81,11 +87,20 @@ impl CreditAccount {
         (self.unpaid_price.saturating_mul(self.unpaid_count)).saturating_sub(self.discount)
     }
 
-    /// Forgets the unpaid answers of days before `today`.
+    /// Returns the unpaid answers that take a slot of the credit window.
+    pub fn count_window_answers(&self) -> u64 {
+        self.unpaid_count - self.earlier_count
+    }
+
+    /// Removes the unpaid answers of days before `today` from the credit window, and forgets them
+    /// unless they count against a query budget.
     pub fn expire_unpaid(&mut self, today: u64) {
         if self.day < today {
-            self.unpaid_count = 0;
+            (self.unpaid_count, self.earlier_count) = (0, 0);
+        } else if self.day == NO_EXPIRY && self.window_day.is_some_and(|day| day < today) {
+            self.earlier_count = self.unpaid_count;
         }
+        self.window_day = self.window_day.max(Some(today));
     }
 
     /// Lets unpaid answers expire again after `today`, once the grant has no query budget.
@@ -179,6 +194,32 @@ mod tests {
             account.expire_unpaid(today);
             assert_eq!(account.unpaid_count, expected);
             assert_eq!(codec::encode(&account).len(), stored.len());
+        }
+    }
+
+    #[test]
+    fn the_window_reopens_each_day_while_a_budget_counts_every_answer() {
+        let mut account = CreditAccount::default();
+        for day in 7..10 {
+            account.expire_unpaid(day);
+            assert_eq!(account.count_window_answers(), 0);
+            (0..32).for_each(|_| account.record_delivery(5, day, true));
+            // A clock that is set back opens no further window.
+            [day - 1, day]
+                .into_iter()
+                .for_each(|x| account.expire_unpaid(x));
+            assert_eq!(account.count_window_answers(), 32);
+        }
+        assert_eq!(account.unpaid_count, 96);
+        for (answer_count, expected) in [(2, (30, 94)), (40, (0, 56))] {
+            account.apply_payments(&Voucher {
+                table: TableId(0),
+                cluster: ClusterId(0),
+                answer_count,
+                amount: 5 * answer_count,
+            });
+            let counts = (account.count_window_answers(), account.unpaid_count);
+            assert_eq!(counts, expected);
         }
     }
 

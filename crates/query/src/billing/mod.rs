@@ -361,8 +361,12 @@ impl Billing {
         }
         buyer.account.expire_unpaid(today);
         let parameters = self.chain.genesis().parameters();
+        // The unpaid answers of earlier days count against a budget as paid ones do.
+        let window_count = buyer.account.count_window_answers();
+        paid.answer_count =
+            (paid.answer_count).saturating_add(buyer.account.unpaid_count - window_count);
         let (count, amount) = (
-            buyer.account.unpaid_count + buyer.count_other_streams(sale, today),
+            window_count + buyer.count_other_streams(sale, today),
             buyer.account.get_unpaid_amount(),
         );
         let result = escrow.check_admission(parameters, terms, &paid, count, amount);
