@@ -6,6 +6,8 @@
 
 **Cause.** `settle_vouchers` signs the newest totals in each attempt, and waits until the state has those.
 
-**Open.** It should wait for the totals at its start.
+**Fix.** It signs the totals once, and waits until the state has at least those.
 
-**Test.** `test_escrow_closes_while_another_process_buys_answers` in `tests/test_known_issues_statements.py`. It depends on timing.
+**Cost.** None. The other process pays for its later answers itself, and funds the escrows again.
+
+**Test.** `test_escrow_closes_while_another_process_buys_answers` in `tests/test_payments.py`. It buys ten times as often as the first version, which did not always fail.

@@ -184,6 +184,7 @@ impl Wallet {
     }
 
     /// Submits each voucher of `table` that is ahead of its escrow, until the state has them all.
+    /// It does not wait for the payments that other processes add meanwhile.
     pub async fn settle_vouchers(
         &self,
         table: TableId,
@@ -203,21 +204,22 @@ impl Wallet {
             self.reconcile_subtotals(table, node).await
         };
         join_all(nodes.map(reconcile_account)).await;
+        let mut vouchers = Vec::new();
+        for cluster in membership.list_clusters() {
+            if self.get_escrow(table, cluster).balance > 0 {
+                vouchers.push(self.sign_debt(table, cluster, None)?);
+            }
+        }
         let submit_unsettled = || async {
             self.read_funds(table, 0, deadline).await?;
             let mut unsettled_count = 0;
-            for cluster in membership.list_clusters() {
-                let escrow = self.get_escrow(table, cluster);
-                if escrow.balance == 0 {
-                    continue;
-                }
-                let signed = self.sign_debt(table, cluster, None)?;
-                if signed.message.amount > escrow.settled_amount {
+            for signed in &vouchers {
+                let escrow = self.get_escrow(table, signed.message.cluster);
+                if escrow.balance > 0 && signed.message.amount > escrow.settled_amount {
                     unsettled_count += 1;
                     // A refusal means that the operator settled it first. The next read decides.
-                    _ = session
-                        .submit_record(&SubmitRecord(Record::Settlement(signed)))
-                        .await;
+                    let settlement = SubmitRecord(Record::Settlement(signed.clone()));
+                    _ = session.submit_record(&settlement).await;
                 }
             }
             match unsettled_count {
