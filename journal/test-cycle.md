@@ -26,7 +26,7 @@ So the tests mostly wait for blocks and timeouts, and the build is two thirds of
 
 **Too many threads.** The first settings ran 20 networks at once, and a fresh clone took 10 minutes; the quick tier took 2. But on 32 cores a node has up to 280 threads, and `pid_max` was 32,768. Starting 24 more networks made nodes and commands fail with `EAGAIN`. Hence the limits on networks, with which the peak is 17,700 threads and a fresh clone takes about 14 minutes.
 
-**One failure without a confirmed cause.** With those settings, and a fault test's network beside them, the proxy closed a connection in `test_client_that_is_short_of_cpu_pays_only_for_returned_answers`, in one of seven runs. The test does not keep the proxy's standard error. A thread that could not start would explain it. The test then passed 48 of 48 runs under load, with nodes that had fewer threads.
+**One failure without a confirmed cause.** With those settings, and a fault test's network beside them, the proxy closed a connection in `test_client_that_is_short_of_cpu_pays_only_for_returned_answers`, in one of seven runs. The test did not keep the proxy's standard error, and now prints it. A thread that could not start would explain it. The test then passed 48 of 48 runs under load, with nodes that had fewer threads.
 
 **Builds side by side.** With the Kafka broker, `.ci/run` took 991 s. The broker and the wheel now build at a low priority beside the tests' build, and six Rust networks and seven Python files run at a time. One run in a fresh clone took 695 s: 300 s of builds and 395 s of tests.
 

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import sys
 import time
 import uuid
 from collections.abc import Iterator
@@ -14,6 +15,8 @@ from contextlib import contextmanager, suppress
 import psycopg
 import pytest
 
+import tallyhouse
+from known_issues import repeat_in_background
 from network import TIMEOUT_SECONDS, Network, User, run_command, run_network, wait_until
 
 COUNT_ROWS = "SELECT count(*) FROM cargo"
@@ -132,6 +135,37 @@ def test_client_that_is_short_of_cpu_pays_only_for_returned_answers(network: Net
             check_spent_credits(buyer, sum(counts))
         finally:
             proxy.kill()
+            print(proxy.communicate()[1], end="", file=sys.stderr)
+
+
+def test_escrow_closes_while_another_process_buys_answers(network: Network) -> None:
+    buyer = create_buyer(network, "price = 1")
+    with tallyhouse.connect(buyer.profile) as connection:
+
+        def buy_answer() -> None:
+            # A query that races with the closing is not the subject.
+            with suppress(tallyhouse.Error):
+                connection.query(COUNT_ROWS, timeout=TIMEOUT_SECONDS)
+
+        assert connection.query(COUNT_ROWS, timeout=TIMEOUT_SECONDS).rows == [(ROW_COUNT,)]
+        with repeat_in_background(buy_answer, 0.01):
+            buyer.run_command("credits", "close", "cargo", "--timeout", TIMEOUT_SECONDS // 5)
+
+
+def test_query_that_is_repeated_after_a_data_error_pays_for_one_run(network: Network) -> None:
+    buyer = create_buyer(network, "price = 5")
+    network.owner.run_sql(f"""
+        CREATE TABLE sizes (teu INTEGER) WITH (dimensions = 'teu');
+        INSERT INTO sizes VALUES {", ".join(["(0), (2)"] * 10)};
+        GRANT AGGREGATE ON sizes TO '{buyer.get_identity()}'
+            WITH (all_options = true, price = 5)""")
+    sql = "SELECT sum(40 / teu) FROM sizes GROUP BY teu HAVING teu ^ 2 = 4"
+    expected = 5 * buyer.run_sql(f"EXPLAIN {sql}").stdout.count("price 5")
+    path = buyer.profile.with_suffix(".answer")
+    result = json.loads(buyer.run_sql(sql, "--format=json", "--save-answer", path).stdout)
+    assert (result["rows"], result["price"]) == ([[200]], expected)
+    check_spent_credits(buyer, expected)
+    assert "200" in buyer.run_command("verify", path).stdout
 
 
 def test_small_balance_buys_every_answer_that_it_covers(network: Network) -> None:
@@ -220,7 +254,8 @@ def test_excluded_divisor_raises_no_error_for_a_buyer(network: Network) -> None:
     network.owner.run_sql(f"""
         CREATE TABLE sizes (teu INTEGER) WITH (dimensions = 'teu');
         INSERT INTO sizes VALUES {", ".join(["(0), (2)"] * 20)};
-        GRANT AGGREGATE ON sizes TO '{buyer.get_identity()}' WITH (all_options = true)""")
+        GRANT AGGREGATE ON sizes TO '{buyer.get_identity()}'
+            WITH (all_options = true)""")
     with connect_to_proxy(buyer) as connection:
         rows = connection.execute("SELECT sum(40 / teu) FROM sizes WHERE teu > 0").fetchall()
         assert rows == [(400,)]

@@ -161,6 +161,8 @@ impl Client {
             ..Attempt::new(self)?
         };
         let mut stale: Option<(QueryOutput, QueryRecord)> = None;
+        // An attempt's claim stands, so that a later attempt no longer notices it.
+        let notice = &Mutex::new(None);
         loop {
             let stale_record = stale.as_ref().map(|(_, record)| record);
             let execute = |catalog: Arc<RemoteCatalog<'a>>| async move {
@@ -168,6 +170,9 @@ impl Client {
                     Some(record) if has_equal_tables(&catalog, record).await? => Ok(None),
                     _ => {
                         let result = query.execute(catalog.as_ref(), bindings).await.map(Some);
+                        if let Some(text) = catalog.get_notice() {
+                            *notice.lock() = Some(text);
+                        }
                         catalog.complete_remedy(query, bindings, result).await
                     }
                 }
@@ -185,6 +190,7 @@ impl Client {
                 }
             };
             check_output(&output)?;
+            record.notice = notice.lock().clone();
             let mut response = QueryResponse::new(output, &record);
             let Some((first_table, _)) = record.tables.values().next() else {
                 return Ok(response);

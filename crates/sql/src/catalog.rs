@@ -54,6 +54,9 @@ pub trait Catalog: Sync {
     /// Called when the query does without a plan for which [`Self::can_execute_plan`] is false.
     fn record_missing_plan(&self) {}
 
+    /// Called before a query that has failed runs again. Its result depends only on later plans.
+    fn record_failed_run(&self) {}
+
     /// Returns whether `error` denies an answer because it exceeds the grant's `max_cells`.
     fn is_size_denial(&self, _error: &Self::Error) -> bool {
         false

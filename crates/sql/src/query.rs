@@ -90,13 +90,16 @@ impl Query {
         let mut result = outcome?;
         if result.as_ref().is_err_and(SqlError::is_data_error)
             && add_early_filters(&mut with_totals.relation)
-            && let Ok(output) = with_totals.clone().run(catalog, is_available).await?
         {
-            result = Ok(output);
+            catalog.record_failed_run();
+            if let Ok(output) = with_totals.clone().run(catalog, is_available).await? {
+                result = Ok(output);
+            }
         }
         if let Err(error) = &result
             && error.is_data_error()
         {
+            catalog.record_failed_run();
             result = with_totals
                 .run_without_empty_joins(catalog, error.clone())
                 .await?;

@@ -1,12 +1,12 @@
 //! A buyer subtracts its answers about a table of three dimensions, while rows stream in.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Once, thread, time::Duration};
 
-use tallyhouse_client::{ClientError, ErrorKind, retry_until};
+use tallyhouse_client::{ClientError, ErrorKind, Response, StatementOptions, retry_until};
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_query::messages::ProvePiece;
 use tallyhouse_rpc::ErrorCause;
-use tokio::time::Instant;
+use tokio::{task::block_in_place, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -289,4 +289,26 @@ mod slow_replies {
             "the notice is {notice:?}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_that_is_confirmed_at_a_newer_header_reports_its_choice_of_a_dimension() {
+    let fixture = start_with_three_dimensions().await;
+    let max_age_ms = fixture.network.genesis().parameters().max_header_age_ms;
+    let delay = Once::new();
+    let expire_header = |_: &_| {
+        delay.call_once(|| block_in_place(|| thread::sleep(Duration::from_millis(max_age_ms))));
+        Ok(())
+    };
+    let options = StatementOptions {
+        timeout: TIMEOUT,
+        ..StatementOptions::default()
+    };
+    let sql = format!("SELECT port, count(*) FROM calls {PAST_DAY} GROUP BY 1");
+    let response = (fixture.buyer).execute_with_check(&sql, &options, &expire_header);
+    let Response::Rows(response) = response.await.unwrap() else {
+        panic!("the query returned no rows");
+    };
+    let notice = response.notice.unwrap_or_default();
+    assert!(notice.contains("\"port\" is now unlimited"), "{notice}");
 }
