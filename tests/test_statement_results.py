@@ -10,7 +10,7 @@ import pytest
 import tallyhouse
 from known_issues import run_small_network
 from network import TIMEOUT_SECONDS, Network, User, wait_until
-from test_proxy_copy import Connection
+from test_proxy_copy import Connection, copy_bytes
 
 # The same statement needs under 100 MiB if its replacement reads no group.
 MAX_CLIENT_MIB = 512
@@ -96,6 +96,13 @@ def test_invalid_value_has_the_sqlstate_of_postgres(
     with pytest.raises(psycopg.DatabaseError) as raised:
         proxy.execute(sql.encode())
     assert raised.value.sqlstate == expected
+
+
+@pytest.mark.parametrize(("line", "expected"), [(b"2,,a", "23502"), (b"2,1,NLRTMX", "22001")])
+def test_invalid_copied_value_has_the_sqlstate_of_postgres(
+    proxy: Connection, line: bytes, expected: str
+) -> None:
+    assert copy_bytes(proxy, "COPY calls (id, teu, port) FROM STDIN CSV", line) == expected
 
 
 def test_spaces_beyond_the_length_of_a_text_are_removed(proxy: Connection) -> None:

@@ -10,7 +10,7 @@ use pgwire::{
 };
 use tallyhouse_client::{
     ClientError,
-    sql::{Datum, Description, SqlState, SqlType},
+    sql::{Datum, Description, SqlState, SqlType, check_column_value},
 };
 use tallyhouse_schema::{Column, DataType, TableSchema, Value};
 use tokio::{sync::mpsc, task::spawn_blocking};
@@ -106,6 +106,7 @@ impl RowParser {
                         })?;
             }
         }
+        (columns.iter().zip(&row)).try_for_each(|(column, x)| check_column_value(column, x))?;
         Ok(row)
     }
 
