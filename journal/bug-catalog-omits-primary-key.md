@@ -6,6 +6,12 @@
 
 **Cause.** `crates/proxy/src/catalog/relations.rs` builds no rows of `pg_constraint` or `pg_index`.
 
-**Open.**
+**Fix.** `catalog/keys.rs` describes each key in `pg_constraint`, `pg_index`, `pg_indexes`, `pg_class` and the information schema. The tools' queries also needed set-returning and lateral functions, `array_agg` as a `text[]`, and `string_agg`, which makes JDBC's `getSQLKeywords` work too.
 
-**Test.** `test_reflected_table_has_its_primary_key` in `tests/test_known_issues_clients.py`.
+The reported key ends in the `writer_column`, since the declared columns are unique only for each writer: an ORM would merge two writers' rows. `ON CONFLICT` therefore accepts that column in its target.
+
+**Failed attempt.** With only those rows, psql's `\d` failed. The interpreter relied on `pg_constraint` being empty to skip unimplemented functions, and JDBC's nine-way join for foreign keys. Each relation is now first filtered by the conditions that read only its columns.
+
+**Cost.** Another tool's query can now reach a function that is not implemented, and be refused, once a table has a key.
+
+**Test.** `tests/test_proxy_keys.py`, with psql, SQLAlchemy, JDBC, ADBC and asyncpg.

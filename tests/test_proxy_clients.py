@@ -23,13 +23,18 @@ def uri(buyer: User) -> Iterator[str]:
         yield proxy_uri
 
 
-def test_jdbc_reads_metadata_and_rows(uri: str) -> None:
+def run_jdbc(uri: str, *arguments: str) -> list[str]:
     address = urlsplit(uri)
     url = f"jdbc:postgresql://{address.hostname}:{address.port}/tallyhouse"
     url += f"?user={address.username}&password={address.password}"
     program = REPOSITORY / "tests/JdbcMetadata.java"
-    arguments = ["java", "--class-path", "/usr/share/java/postgresql.jar", str(program), url]
-    assert subprocess.check_output(arguments, text=True, timeout=TIMEOUT_SECONDS).splitlines() == [
+    command = ["java", "--class-path", "/usr/share/java/postgresql.jar", str(program), url]
+    output = subprocess.check_output([*command, *arguments], text=True, timeout=TIMEOUT_SECONDS)
+    return output.splitlines()
+
+
+def test_jdbc_reads_metadata_and_rows(uri: str) -> None:
+    assert run_jdbc(uri) == [
         "schema pg_catalog",
         "schema public",
         "catalog tallyhouse",

@@ -162,6 +162,7 @@ impl Listing {
         columns
             .iter()
             .map(|(name, sql_type)| OutputColumn {
+                is_array: false,
                 name: (*name).into(),
                 numeric_modifier: None,
                 sql_type: *sql_type,

@@ -197,6 +197,7 @@ pub(crate) fn check_prepared_columns(
 
 fn describe_setting(name: &str) -> Vec<OutputColumn> {
     vec![OutputColumn {
+        is_array: false,
         name: name.to_owned(),
         numeric_modifier: None,
         sql_type: SqlType::Text,

@@ -98,7 +98,10 @@ pub(crate) fn describe_columns(
     format_codes: &[i16],
 ) -> Result<Vec<FieldInfo>> {
     let describe_column = |(column, format): (&OutputColumn, _)| {
-        let (wire_type, size) = to_wire_type(column.sql_type);
+        let (wire_type, size) = match column.is_array {
+            true => (Type::TEXT_ARRAY, -1),
+            false => to_wire_type(column.sql_type),
+        };
         let modifier = column.numeric_modifier.map_or(-1, |(precision, scale)| {
             (precision << 16 | scale) as i32 + 4
         });

@@ -11,6 +11,8 @@ use pgwire::{
 use tallyhouse_client::sql::{Datum, SqlType};
 use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
+use crate::catalog::parse_array;
+
 /// PostgreSQL counts from 2000-01-01.
 pub(crate) const EPOCH_DAY: i32 = 10_957;
 pub(crate) const EPOCH_MICROSECONDS: i64 = EPOCH_DAY as i64 * MICROSECONDS_PER_DAY;
@@ -79,8 +81,27 @@ fn encode_binary(datum: &Datum, field: &FieldInfo) -> Vec<u8> {
             &interval.months.to_be_bytes(),
         ]
         .concat(),
+        _ if *field.datatype() == Type::TEXT_ARRAY => {
+            encode_text_array(&parse_array(datum).unwrap_or_default())
+        }
         _ => datum.to_string().into_bytes(),
     }
+}
+
+/// The header has the dimension count, a flag for NULLs, the element type, the length and the lower
+/// bound. The elements follow as in a row.
+fn encode_text_array(elements: &[Datum]) -> Vec<u8> {
+    let has_nulls = elements.iter().any(Datum::is_null);
+    let header = [
+        1,
+        has_nulls.into(),
+        Type::TEXT.oid(),
+        elements.len() as u32,
+        1,
+    ];
+    let field = FieldInfo::new(String::new(), None, None, Type::TEXT, FieldFormat::Text);
+    let row = encode_row(elements, &vec![field; elements.len()]);
+    [header.map(u32::to_be_bytes).as_flattened(), &row.data].concat()
 }
 
 /// The format is 16-bit words: the digit count, the first digit's weight, the sign, the scale, and

@@ -26,6 +26,8 @@ pub struct OutputColumn {
     pub sql_type: SqlType,
     /// The declared precision and scale of a `numeric`.
     pub numeric_modifier: Option<(u32, u32)>,
+    /// Whether each value is the text of a `text[]`, which only the catalog queries of the proxy return.
+    pub is_array: bool,
 }
 
 /// The types of a statement's parameters and result columns.

@@ -124,6 +124,7 @@ impl SqlSystem for Postgres {
             _ => sql,
         };
         let describe = |column: &postgres::Column| OutputColumn {
+            is_array: false,
             name: column.name().into(),
             numeric_modifier: u32::try_from(column.type_modifier() - 4)
                 .ok()

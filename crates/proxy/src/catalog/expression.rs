@@ -16,16 +16,17 @@ use tallyhouse_client::{
 
 use super::{
     Interpreter, Result,
-    array::{format_array, parse_array},
-    from::{Row, Scope},
+    aggregates::is_aggregate,
+    array::{format_array, get_lower_bound, parse_array},
+    from::Scope,
     functions::ObjectKind,
     inference::{build_sample, parse_parameter_index, select_common_sample},
+    kinds::ValueKind,
     report_unsupported,
+    set_functions::{is_set_function, read_field},
+    syntax::list_arguments,
 };
 use crate::{error::build_error, settings::Settings};
-
-#[rustfmt::skip]
-const AGGREGATES: [&str; 9] = ["array_agg", "bool_and", "bool_or", "count", "json_agg", "max", "min", "string_agg", "sum"];
 
 pub(super) fn get_last_name(name: &ObjectName) -> String {
     let last = name.0.last().and_then(|part| part.as_ident());
@@ -110,6 +111,9 @@ fn apply_operator(
         }
         _ if left.is_null() || right.is_null() => Datum::Null,
         And | Or => left.clone(),
+        BitwiseAnd if let [Datum::Integer(left), Datum::Integer(right)] = [left, right] => {
+            Datum::Integer(left & right)
+        }
         Eq => compare(Ordering::is_eq)?,
         NotEq => compare(Ordering::is_ne)?,
         Lt => compare(Ordering::is_lt)?,
@@ -154,25 +158,6 @@ impl Interpreter<'_> {
         }
     }
 
-    /// As [`Self::evaluate`], but a `regclass` or `regtype` is its name instead of its OID.
-    pub(super) fn evaluate_output(&self, syntax: &Expr, scope: &Scope) -> Result<Datum> {
-        let kind = match syntax {
-            Expr::Cast { data_type, .. } => ObjectKind::from_type_name(&data_type.to_string()),
-            Expr::Function(function) => get_last_name(&function.name)
-                .strip_prefix("to_")
-                .and_then(ObjectKind::from_type_name),
-            _ => None,
-        };
-        let value = self.evaluate(syntax, scope)?;
-        Ok(match (kind, value) {
-            (Some(kind), Datum::Integer(oid)) => self
-                .find_object_name(kind, oid)
-                .unwrap_or(oid.to_string())
-                .into(),
-            (_, value) => value,
-        })
-    }
-
     pub(super) fn evaluate_all<'e>(
         &self,
         list: impl IntoIterator<Item = &'e Expr>,
@@ -197,20 +182,22 @@ impl Interpreter<'_> {
     fn evaluate_node(&self, syntax: &Expr, scope: &Scope) -> Result<Datum> {
         let settings = &self.state.settings;
         let evaluate = |operand| self.evaluate(operand, scope);
-        let test_membership = |operand, elements: Vec<Datum>, is_negated| {
+        let test_membership = |operand, (elements, kind): (Vec<_>, Option<_>), is_negated| {
+            let kind = kind.or_else(|| self.find_kind(operand, scope));
+            let elements = (elements.into_iter()).map(|element| self.resolve_name(kind, element));
             compare_elements(
                 settings,
-                &evaluate(operand)?,
+                &self.resolve_name(kind, evaluate(operand)?)?,
                 &BinaryOperator::Eq,
-                &elements,
+                &elements.collect::<Result<Vec<_>>>()?,
                 false,
             )
             .map(|result| negate_if(is_negated, result))
         };
         Ok(match syntax {
             _ if let Some((table, name)) = split_column_name(syntax) => {
-                match scope.find_value(table.as_deref(), &name) {
-                    Some(value) => value,
+                match scope.find_column(table.as_deref(), &name) {
+                    Some((_, value)) => value.clone(),
                     None if name.starts_with("current_") => self.call_function(&name, &[])?,
                     None => {
                         return Err(ClientError::invalid(format!(
@@ -235,9 +222,15 @@ impl Interpreter<'_> {
                 op: UnaryOperator::Minus,
                 expr,
             } => call_function("-", &[Datum::Integer(0), evaluate(expr)?])?,
-            Expr::BinaryOp { left, op, right }
-                if self.is_sample && *op != BinaryOperator::StringConcat =>
-            {
+            Expr::BinaryOp {
+                left,
+                op: op @ BinaryOperator::StringConcat,
+                right,
+            } => {
+                let [left, right] = [left, right].map(|x| self.evaluate_output(x, scope));
+                apply_operator(settings, &left?, op, &right?)?
+            }
+            Expr::BinaryOp { left, op, right } if self.is_sample => {
                 let samples = self.sample_operands([&**left, right], scope)?;
                 apply_operator(settings, &samples[0], op, &samples[1])?
             }
@@ -246,15 +239,28 @@ impl Interpreter<'_> {
                 Datum::Boolean(true)
             }
             Expr::BinaryOp { left, op, right } => match (evaluate(left)?, op) {
-                (left @ Datum::Boolean(false), BinaryOperator::And)
-                | (left @ Datum::Boolean(true), BinaryOperator::Or) => left,
-                (left, _) => apply_operator(settings, &left, op, &evaluate(right)?)?,
+                (first @ Datum::Boolean(false), BinaryOperator::And)
+                | (first @ Datum::Boolean(true), BinaryOperator::Or) => first,
+                (first, _) => {
+                    let resolve_name =
+                        |name, other| self.resolve_name(self.find_kind(other, scope), name);
+                    let (first, second) = match (first, evaluate(right)?) {
+                        (oid @ Datum::Integer(_), name @ Datum::Text(_)) => {
+                            (oid, resolve_name(name, left)?)
+                        }
+                        (name @ Datum::Text(_), oid @ Datum::Integer(_)) => {
+                            (resolve_name(name, right)?, oid)
+                        }
+                        operands => operands,
+                    };
+                    apply_operator(settings, &first, op, &second)?
+                }
             },
             Expr::InList {
                 expr,
                 list,
                 negated,
-            } => test_membership(expr, self.evaluate_all(list, scope)?, *negated)?,
+            } => test_membership(expr, (self.evaluate_all(list, scope)?, None), *negated)?,
             Expr::InSubquery {
                 expr,
                 subquery,
@@ -355,22 +361,14 @@ impl Interpreter<'_> {
                 }
                 convert(else_result.as_deref().map_or(Ok(Datum::Null), evaluate)?)?
             }
-            Expr::Array(array) => format_array(self.evaluate_all(&array.elem, scope)?),
-            Expr::CompoundFieldAccess { root, access_chain }
-                if let [AccessExpr::Subscript(Subscript::Index { index })] = &access_chain[..] =>
-            {
-                let index = evaluate(index)?.cast(SqlType::Integer)?;
-                let mut elements = (1..)
-                    .map(Datum::Integer)
-                    .zip(parse_array(&evaluate(root)?)?);
-                elements
-                    .find(|element| element.0 == index)
-                    .map_or(Datum::Null, |element| element.1)
+            Expr::Array(array) => format_array(self.evaluate_outputs(&array.elem, scope)?),
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                self.evaluate_access(root, access_chain, scope)?
             }
             Expr::Exists { subquery, negated } => {
-                Datum::Boolean(self.list_values(subquery, scope)?.is_empty() == *negated)
+                Datum::Boolean(self.run_query(subquery, scope)?.rows.is_empty() == *negated)
             }
-            Expr::Subquery(query) => match &self.list_values(query, scope)?[..] {
+            Expr::Subquery(query) => match &self.list_outputs(query, scope)?[..] {
                 [] => Datum::Null,
                 [value] => value.clone(),
                 _ => {
@@ -380,11 +378,45 @@ impl Interpreter<'_> {
                     .with_sqlstate("21000"));
                 }
             },
-            Expr::Function(function) if function.over.is_none() && function.filter.is_none() => {
+            Expr::Function(function) if function.over.is_none() => {
                 self.evaluate_call(function, scope)?
             }
             _ => return Err(report_unsupported(syntax)),
         })
+    }
+
+    /// Evaluates a subscript or a field.
+    fn evaluate_access(&self, root: &Expr, chain: &[AccessExpr], scope: &Scope) -> Result<Datum> {
+        match (root, chain) {
+            // `table.column[index]`
+            (Expr::Identifier(table), [AccessExpr::Dot(Expr::Identifier(name)), rest @ ..]) => {
+                let column = Expr::CompoundIdentifier(vec![table.clone(), name.clone()]);
+                self.evaluate_access(&column, rest, scope)
+            }
+            (_, [AccessExpr::Subscript(Subscript::Index { index })]) => {
+                let index = self.evaluate(index, scope)?.cast(SqlType::Integer)?;
+                let array = self.evaluate(root, scope)?;
+                let mut elements = (get_lower_bound(&array)..)
+                    .map(Datum::Integer)
+                    .zip(self.list_elements(&array, root, scope)?);
+                let element = elements.find(|element| self.is_sample || element.0 == index);
+                Ok(element.map_or(Datum::Null, |element| element.1))
+            }
+            (_, [AccessExpr::Dot(Expr::Identifier(name))]) => {
+                read_field(&self.evaluate(root, scope)?, &normalize_identifier(name))
+            }
+            _ => Err(report_unsupported(format!(
+                "this subscript or field of {root}"
+            ))),
+        }
+    }
+
+    fn evaluate_outputs<'e>(
+        &self,
+        list: impl IntoIterator<Item = &'e Expr>,
+        scope: &Scope,
+    ) -> Result<Vec<Datum>> {
+        (list.into_iter().map(|x| self.evaluate_output(x, scope))).collect()
     }
 
     /// Converts `value`, the result of `CASE`, `coalesce` or `nullif`, to `timestamptz` if one of
@@ -437,16 +469,21 @@ impl Interpreter<'_> {
         Ok(value.cast(sql_type)?)
     }
 
-    /// Returns the first column of `query`.
-    fn list_values(&self, query: &ast::Query, scope: &Scope) -> Result<Vec<Datum>> {
-        if scope.skips_subqueries {
-            return Ok(Vec::new());
-        }
-        let rows = self.run_query(query, scope)?.rows;
-        Ok(rows
-            .iter()
-            .map(|row| row.first().cloned().unwrap_or(Datum::Null))
-            .collect())
+    /// Returns the first column of `query`, and its kind.
+    fn list_values(
+        &self,
+        query: &ast::Query,
+        scope: &Scope,
+    ) -> Result<(Vec<Datum>, Option<ValueKind>)> {
+        let frame = self.run_query(query, scope)?;
+        let values = (frame.rows.iter()).map(|row| row.first().cloned().unwrap_or(Datum::Null));
+        Ok((values.collect(), frame.columns.first().and_then(|x| x.kind)))
+    }
+
+    /// As [`Self::list_values`], with names instead of the OIDs of objects.
+    fn list_outputs(&self, query: &ast::Query, scope: &Scope) -> Result<Vec<Datum>> {
+        let (values, kind) = self.list_values(query, scope)?;
+        Ok((values.into_iter().map(|x| self.format_value(kind, x))).collect())
     }
 
     fn evaluate_cast(&self, operand: &Expr, target: &DataType, scope: &Scope) -> Result<Datum> {
@@ -541,55 +578,33 @@ impl Interpreter<'_> {
     fn evaluate_call(&self, function: &ast::Function, scope: &Scope) -> Result<Datum> {
         let name = get_last_name(&function.name);
         let list = match &function.args {
+            FunctionArguments::List(list) if is_aggregate(function) => {
+                return self.evaluate_aggregate(function, list, scope);
+            }
+            _ if function.filter.is_some() => return Err(report_unsupported(function)),
+            _ if is_set_function(function) => return self.evaluate_set_call(function, scope),
             FunctionArguments::None => return self.call_function(&name, &[]),
             FunctionArguments::Subquery(query) => {
-                return self.list_values(query, scope).map(format_array);
+                return self.list_outputs(query, scope).map(format_array);
             }
             FunctionArguments::List(list) => list,
         };
-        let Some((rows, is_aggregated)) =
-            scope.group.filter(|_| AGGREGATES.contains(&name.as_str()))
-        else {
-            let arguments = self.evaluate_arguments(&list.args, scope)?;
-            let value = self.call_function(&name, &arguments)?;
-            let branches = list.args.iter().filter_map(|argument| match argument {
-                FunctionArg::Unnamed(FunctionArgExpr::Expr(syntax)) => Some(syntax),
-                _ => None,
-            });
-            return match name.as_str() {
-                "coalesce" | "nullif" if self.is_sample => {
-                    let sample = select_common_sample(arguments);
-                    branches
-                        .for_each(|branch| self.infer_parameter_type(branch, sample.get_type()));
-                    Ok(sample)
-                }
-                "coalesce" | "nullif" => {
-                    self.convert_to_common_type(value, branches, &arguments, scope)
-                }
-                _ => Ok(value),
-            };
+        let branches = list_arguments(function).into_iter();
+        let arguments = match name.as_str() {
+            "concat" => self.evaluate_outputs(branches.clone(), scope)?,
+            _ => self.evaluate_arguments(&list.args, scope)?,
         };
-        is_aggregated.set(true);
-        let evaluate_row =
-            |row: &Row| self.evaluate_arguments(&list.args, &scope.with_row(scope.columns, row));
-        let mut values = rows
-            .iter()
-            .map(evaluate_row)
-            .collect::<Result<Vec<_>>>()?
-            .concat();
-        values.retain(|value| !value.is_null());
-        Ok(match (name.as_str(), values.split_first()) {
-            (_, Some(_)) if list.duplicate_treatment.is_some() => {
-                return Err(report_unsupported(function));
+        let value = self.call_function(&name, &arguments)?;
+        match name.as_str() {
+            "coalesce" | "nullif" if self.is_sample => {
+                let sample = select_common_sample(arguments);
+                branches.for_each(|branch| self.infer_parameter_type(branch, sample.get_type()));
+                Ok(sample)
             }
-            ("count", _) => Datum::Integer(values.len() as i64),
-            (_, None) => Datum::Null,
-            ("min", Some((first, rest))) => rest.iter().fold(first, Ord::min).clone(),
-            ("max", Some((first, rest))) => rest.iter().fold(first, Ord::max).clone(),
-            ("sum", Some((first, rest))) => rest.iter().try_fold(first.clone(), |sum, value| {
-                apply_operator(&self.state.settings, &sum, &BinaryOperator::Plus, value)
-            })?,
-            _ => return Err(report_unsupported(function)),
-        })
+            "coalesce" | "nullif" => {
+                self.convert_to_common_type(value, branches, &arguments, scope)
+            }
+            _ => Ok(value),
+        }
     }
 }

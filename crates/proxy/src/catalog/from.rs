@@ -1,6 +1,6 @@
 //! The `FROM` clauses of catalog queries, and the names that they define.
 
-use std::{cell::Cell, collections::HashMap, rc::Rc};
+use std::{collections::HashMap, rc::Rc};
 
 use sqlparser::ast::{self, BinaryOperator, Expr, JoinConstraint, JoinOperator, TableFactor};
 use tallyhouse_client::{
@@ -10,15 +10,16 @@ use tallyhouse_client::{
 
 use super::{
     Interpreter, Result, SYSTEM_SCHEMAS,
-    array::parse_array,
     expression::{get_last_name, split_column_name},
+    kinds::ValueKind,
     relation_names::is_system_relation,
     relations::build_relation,
     report_unsupported,
+    set_functions::TableFunction,
+    syntax::{has_subquery, iter_expressions, list_conjuncts},
 };
 
 const MAX_JOINED_VALUES: usize = 1 << 24;
-const MAX_SERIES_LENGTH: i64 = 1 << 16;
 /// The only column of a relation whose columns are unknown. It matches every name.
 const ANY_COLUMN: &str = "*";
 
@@ -28,6 +29,7 @@ pub(super) type Row = Rc<[Datum]>;
 pub(super) struct Column {
     pub table: String,
     pub name: String,
+    pub kind: Option<ValueKind>,
     /// Whether `USING` merged it with an earlier column, so that `*` omits it.
     pub is_merged: bool,
 }
@@ -43,11 +45,11 @@ pub(super) struct Frame {
 pub(super) struct Scope<'a> {
     pub columns: &'a [Column],
     pub row: &'a [Datum],
-    /// The rows that aggregates read, and a flag that they set.
-    pub group: Option<(&'a [Row], &'a Cell<bool>)>,
+    /// The rows that aggregates read.
+    pub group: Option<&'a [Row]>,
     pub common_tables: &'a [(String, Frame)],
-    /// Set to take every subquery for empty.
-    pub skips_subqueries: bool,
+    /// The row of its result that a set-returning function in the select list yields.
+    pub element_index: Option<usize>,
     pub outer: Option<&'a Scope<'a>>,
     /// The number of enclosing expressions and queries.
     pub depth: usize,
@@ -67,6 +69,7 @@ impl Frame {
         let columns = names.into_iter().map(|name| Column {
             table: String::new(),
             name: name.into(),
+            kind: None,
             is_merged: false,
         });
         Self {
@@ -92,6 +95,7 @@ impl<'a> Scope<'a> {
             columns,
             row,
             group: None,
+            element_index: None,
             outer: Some(self),
             ..*self
         }
@@ -111,10 +115,11 @@ impl<'a> Scope<'a> {
         }
     }
 
-    pub fn find_value(&self, table: Option<&str>, name: &str) -> Option<Datum> {
+    pub fn find_column(&self, table: Option<&str>, name: &str) -> Option<(&Column, &Datum)> {
         let scopes = || std::iter::successors(Some(self), |scope| scope.outer);
-        let find_in = |scope: &Scope, name| {
-            find_column(scope.columns, table, name).map(|index| scope.row[index].clone())
+        let find_in = |scope: &Self, name| {
+            let Self { columns, row, .. } = *scope;
+            find_column(columns, table, name).map(|index| (&columns[index], &row[index]))
         };
         match table {
             Some(_) => scopes()
@@ -177,18 +182,12 @@ fn list_sources(items: &[ast::TableWithJoins]) -> Result<Vec<Source<'_>>> {
 }
 
 /// Returns the indexes of a column of `left` and one of `right` that `condition` equates.
-fn find_join_key(condition: &Expr, left: &Frame, right: &Frame) -> Option<(usize, usize)> {
+fn find_join_key<'a>(condition: &'a Expr, left: &Frame, right: &Frame) -> Option<(usize, usize)> {
     let find_index = |frame: &Frame, operand| {
         let (table, name) = split_column_name(operand)?;
         find_column(&frame.columns, table.as_deref(), &name)
     };
-    match condition {
-        Expr::Nested(inner) => find_join_key(inner, left, right),
-        Expr::BinaryOp {
-            left: first,
-            op: BinaryOperator::And,
-            right: second,
-        } => find_join_key(first, left, right).or_else(|| find_join_key(second, left, right)),
+    let find_key = |conjunct: &'a Expr| match conjunct {
         Expr::BinaryOp {
             left: first,
             op: BinaryOperator::Eq,
@@ -197,6 +196,16 @@ fn find_join_key(condition: &Expr, left: &Frame, right: &Frame) -> Option<(usize
             .into_iter()
             .find_map(|(first, second)| find_index(left, first).zip(find_index(right, second))),
         _ => None,
+    };
+    list_conjuncts(condition).into_iter().find_map(find_key)
+}
+
+fn check_join_size(frame: &Frame) -> Result<()> {
+    match frame.rows.len() * frame.columns.len() {
+        ..=MAX_JOINED_VALUES => Ok(()),
+        _ => Err(report_unsupported(format!(
+            "a join of more than {MAX_JOINED_VALUES} values"
+        ))),
     }
 }
 
@@ -209,25 +218,40 @@ impl Interpreter<'_> {
         scope: &Scope,
     ) -> Result<Frame> {
         let sources = list_sources(items)?;
-        let frames = Vec::from_iter(
-            sources
-                .iter()
-                .map(|source| self.run_factor(source.factor, scope)),
-        );
-        let is_empty = (sources.iter().zip(&frames)).any(|(source, frame)| {
-            !source.is_outer && frame.as_ref().is_ok_and(|frame| frame.rows.is_empty())
-        });
+        let (mut frames, mut earlier_columns, mut is_empty) = (Vec::new(), Vec::new(), false);
+        for source in &sources {
+            let lateral = TableFunction::from_factor(source.factor)
+                .filter(|x| x.is_lateral() && !frames.is_empty() && source.shared_column.is_none());
+            let mut frame = match &lateral {
+                Some(function) => Ok(function.build_frame(Vec::new())),
+                None => self.run_factor(source.factor, scope),
+            };
+            if let Ok(frame) = &mut frame {
+                if !source.is_outer && lateral.is_none() {
+                    if let Some(filter) = filter {
+                        self.filter_before_join(frame, &earlier_columns, filter, scope);
+                    }
+                    is_empty |= frame.rows.is_empty();
+                }
+                earlier_columns.extend(frame.columns.iter().cloned());
+            }
+            frames.push((frame, lateral));
+        }
         let mut joined = Frame {
             columns: Vec::new(),
             rows: Vec::from_iter((!is_empty).then(Row::default)),
         };
-        for (source, frame) in sources.iter().zip(frames) {
+        for (source, (frame, lateral)) in sources.iter().zip(frames) {
             let mut frame = match frame {
                 Err(error) if self.is_sample || is_empty && !is_unknown_relation(&error) => {
                     self.build_empty_relation()
                 }
                 frame => frame?,
             };
+            if let Some(function) = &lateral {
+                joined = self.join_function(joined, function, source, scope)?;
+                continue;
+            }
             let mut key = source
                 .condition
                 .or(filter)
@@ -266,6 +290,54 @@ impl Interpreter<'_> {
         Ok(Frame { rows, ..joined })
     }
 
+    /// Removes the rows of `frame` that fail a conjunct of `filter` which reads only its columns.
+    /// Tools join many relations and select few rows of one, or none, so that no row reaches a
+    /// conjunct that is not implemented.
+    fn filter_before_join(
+        &self,
+        frame: &mut Frame,
+        earlier_columns: &[Column],
+        filter: &Expr,
+        scope: &Scope,
+    ) {
+        let Frame { columns, rows } = frame;
+        let is_own = |(table, name): (Option<String>, String)| {
+            find_column(columns, table.as_deref(), &name).is_some()
+                && find_column(earlier_columns, table.as_deref(), &name).is_none()
+        };
+        for conjunct in list_conjuncts(filter) {
+            let mut references = iter_expressions(conjunct).filter_map(split_column_name);
+            if !self.is_sample && !has_subquery(conjunct) && references.all(is_own) {
+                // An error is raised later, if the row is in the join.
+                let test_row =
+                    |row: &Row| self.accepts(Some(conjunct), &scope.with_row(columns, row));
+                rows.retain(|row| test_row(row).unwrap_or(true));
+            }
+        }
+    }
+
+    /// Joins each row of `left` with the result of `function` for that row.
+    fn join_function(
+        &self,
+        left: Frame,
+        function: &TableFunction,
+        source: &Source,
+        scope: &Scope,
+    ) -> Result<Frame> {
+        let mut joined = function.build_frame(Vec::new());
+        joined.columns.splice(..0, left.columns.clone());
+        for row in left.rows {
+            let right = self.run_function(function, &scope.with_row(&left.columns, &row))?;
+            let single = Frame {
+                columns: left.columns.clone(),
+                rows: vec![row],
+            };
+            (joined.rows).extend(self.join_frames(single, right, source, None, scope)?.rows);
+            check_join_size(&joined)?;
+        }
+        Ok(joined)
+    }
+
     fn join_frames(
         &self,
         left: Frame,
@@ -282,8 +354,12 @@ impl Interpreter<'_> {
                 .push(row);
         }
         let nulls = vec![Datum::Null; right.columns.len()];
-        let (columns, mut rows) = ([left.columns, right.columns].concat(), Vec::<Row>::new());
+        let mut result = Frame {
+            columns: [left.columns, right.columns].concat(),
+            rows: Vec::new(),
+        };
         for row in &left.rows {
+            let Frame { columns, rows } = &mut result;
             let previous_count = rows.len();
             for other in candidates
                 .get(&key.map(|key| row[key.0].to_string()))
@@ -295,20 +371,16 @@ impl Interpreter<'_> {
                 } else {
                     [&row[..], other].concat().into()
                 };
-                if self.accepts(source.condition, &scope.with_row(&columns, &joined))? {
+                if self.accepts(source.condition, &scope.with_row(columns, &joined))? {
                     rows.push(joined);
                 }
             }
             if source.is_outer && rows.len() == previous_count {
                 rows.push([&row[..], &nulls].concat().into());
             }
-            if rows.len() * columns.len() > MAX_JOINED_VALUES {
-                return Err(report_unsupported(format!(
-                    "a join of more than {MAX_JOINED_VALUES} values"
-                )));
-            }
+            check_join_size(&result)?;
         }
-        Ok(Frame { columns, rows })
+        Ok(result)
     }
 
     fn run_factor(&self, factor: &TableFactor, scope: &Scope) -> Result<Frame> {
@@ -320,35 +392,8 @@ impl Interpreter<'_> {
                 sample: None,
                 ..
             } => (self.read_relation(name, scope)?, get_last_name(name), alias),
-            TableFactor::Table {
-                name,
-                alias,
-                args: Some(arguments),
-                with_ordinality: false,
-                ..
-            } => {
-                let (name, arguments) = (
-                    get_last_name(name),
-                    self.evaluate_arguments(&arguments.args, scope)?,
-                );
-                let values = match (name.as_str(), arguments.as_slice()) {
-                    ("generate_series", [Datum::Integer(first), Datum::Integer(last)])
-                        if last.saturating_sub(*first) < MAX_SERIES_LENGTH =>
-                    {
-                        (*first..=*last).map(Datum::Integer).collect()
-                    }
-                    ("unnest", [array]) => parse_array(array)?,
-                    _ => vec![self.call_function(&name, &arguments)?],
-                };
-                let column = alias
-                    .as_ref()
-                    .map_or(name.clone(), |alias| normalize_identifier(&alias.name));
-                let row_count = if self.is_sample { 1 } else { values.len() };
-                let rows = values
-                    .into_iter()
-                    .take(row_count)
-                    .map(|value| Row::from([value]));
-                (Frame::new([column], rows.collect()), name, alias)
+            _ if let Some(function) = TableFunction::from_factor(factor) => {
+                return self.run_function(&function, scope);
             }
             TableFactor::Derived {
                 subquery,

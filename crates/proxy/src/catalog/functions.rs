@@ -9,8 +9,9 @@ use tallyhouse_client::{
 
 use super::{
     Interpreter, Result,
-    array::{format_array, parse_array},
+    array::{format_array, get_lower_bound, parse_array},
     expression::{call_sql_function, compare_values},
+    keys::list_keys,
     relations::{DATABASE_NAME, SCHEMA_NAME, format_type},
 };
 use crate::{settings::SERVER_VERSION, values::WIRE_TYPES};
@@ -22,7 +23,7 @@ pub(super) const SESSION_FUNCTIONS: [&str; 12] = [
     "pg_advisory_unlock_all", "pg_backend_pid", "pg_is_in_recovery", "session_user", "to_regclass", "version",
 ];
 /// The words that cannot name a table or column without quotes.
-const RESERVED_WORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between binary both case cast \
+pub(super) const RESERVED_WORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between binary both case cast \
     check collate collation column concurrently constraint create cross current_catalog current_date current_role current_schema \
     current_time current_timestamp current_user default deferrable desc distinct do else end except exists false fetch for foreign \
     freeze from full grant group having ilike in initially inner intersect interval into is isnull join lateral leading left like \
@@ -31,7 +32,7 @@ const RESERVED_WORDS: &str = "all analyse analyze and any array as asc asymmetri
     union unique user using values variadic verbose when where window with";
 
 /// What an OID alias type identifies.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum ObjectKind {
     Table,
     Type,
@@ -47,7 +48,7 @@ impl ObjectKind {
     }
 }
 
-fn quote_identifier(name: &str) -> String {
+pub(super) fn quote_identifier(name: &str) -> String {
     let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
         && name
             .bytes()
@@ -111,6 +112,22 @@ impl Interpreter<'_> {
                 | "pg_size_pretty",
                 _,
             ) => Null,
+            ("pg_get_constraintdef" | "pg_get_indexdef", [oid, rest @ ..]) => {
+                let (oid, mut keys) = (oid.cast(SqlType::BigInt)?, list_keys(&self.state.tables));
+                let definition = match (name, rest.first().map(|x| x.cast(SqlType::BigInt))) {
+                    ("pg_get_constraintdef", _) => keys
+                        .find(|key| Integer(key.get_constraint_oid()) == oid)
+                        .map(|key| key.format_constraint()),
+                    (_, number) => {
+                        keys.find(|key| Integer(key.get_index_oid()) == oid)
+                            .map(|key| match number {
+                                Some(Ok(Integer(number))) => key.format_index(number),
+                                _ => key.format_index(0),
+                            })
+                    }
+                };
+                definition.unwrap_or(Null)
+            }
             _ if name.starts_with("pg_get_") => Null,
             ("coalesce", _) => arguments
                 .iter()
@@ -131,6 +148,10 @@ impl Interpreter<'_> {
                     -1
                 };
                 format_type(*oid, modifier).unwrap_or("-".into()).into()
+            }
+            ("concat", [_, ..]) => {
+                let values = arguments.iter().filter(|value| !value.is_null());
+                String::from_iter(values.map(Datum::to_string)).into()
             }
             _ if arguments.contains(&Null) => Null,
             (_, [value])
@@ -159,14 +180,21 @@ impl Interpreter<'_> {
                 .into()
             }
             ("array_lower" | "array_upper" | "array_length", [array, Integer(1)]) => {
-                match parse_array(array)?.len() {
-                    0 => Null,
-                    _ if name == "array_lower" => Integer(1),
-                    length => Integer(length as i64),
+                match (parse_array(array)?.len() as i64, name) {
+                    (0, _) => Null,
+                    (_, "array_lower") => Integer(get_lower_bound(array)),
+                    (length, "array_upper") => Integer(get_lower_bound(array) + length - 1),
+                    (length, _) => Integer(length),
                 }
             }
             _ => call_sql_function(&self.state.settings, name, arguments)?,
         })
+    }
+
+    /// Returns the OID and the name of each table and index.
+    fn list_relation_names(&self) -> impl Iterator<Item = (i64, String)> {
+        let tables = self.state.tables.iter().map(|x| (x.oid, x.name.clone()));
+        tables.chain(list_keys(&self.state.tables).map(|key| (key.get_index_oid(), key.name)))
     }
 
     /// Returns the OID of the object whose name or OID is `value`. NULL stays NULL.
@@ -181,7 +209,7 @@ impl Interpreter<'_> {
             ObjectKind::Table => {
                 let (name, state) = (parse_table_name(&name).ok()?, self.state);
                 match name.namespace {
-                    None => state.tables.iter().find(|x| x.name == name.name)?.oid,
+                    None => self.list_relation_names().find(|x| x.1 == name.name)?.0,
                     Some(_) => state.qualified_tables.iter().find(|x| x.0 == name)?.1,
                 }
             }
@@ -203,11 +231,9 @@ impl Interpreter<'_> {
     pub(super) fn find_object_name(&self, kind: ObjectKind, oid: i64) -> Option<String> {
         match kind {
             ObjectKind::Table => self
-                .state
-                .tables
-                .iter()
-                .find(|table| table.oid == oid)
-                .map(|table| quote_identifier(&table.name))
+                .list_relation_names()
+                .find(|relation| relation.0 == oid)
+                .map(|(_, name)| quote_identifier(&name))
                 .or_else(|| {
                     let (table, _) = self.state.qualified_tables.iter().find(|x| x.1 == oid)?;
                     Some(format!(

@@ -11,6 +11,7 @@ use tallyhouse_client::{
 use super::{
     CatalogQuery, CatalogState, Interpreter, Result,
     from::{Column, Scope},
+    kinds::ValueKind,
     run_statement,
 };
 use crate::{error::build_error, settings::Settings};
@@ -106,6 +107,7 @@ impl CatalogQuery {
         let describe_column = |(index, column): (usize, &Column)| OutputColumn {
             name: column.name.clone(),
             numeric_modifier: None,
+            is_array: column.kind == Some(ValueKind::TextArray),
             sql_type: match frame.rows.first().map_or(&Datum::Null, |row| &row[index]) {
                 Datum::Integer(_) => SqlType::BigInt,
                 sample => resolve_unknown(sample.get_type()),

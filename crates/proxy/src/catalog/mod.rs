@@ -4,14 +4,19 @@
 //! functions. Most of that SQL concerns features that do not exist here, whose relations are empty.
 //! So this interpreter resolves names and types only when a row reaches an expression.
 
+mod aggregates;
 mod array;
 mod expression;
 mod from;
 mod functions;
 mod inference;
+mod keys;
+mod kinds;
 mod relation_names;
 mod relations;
 mod select;
+mod set_functions;
+mod syntax;
 mod table_references;
 
 use std::{
@@ -26,7 +31,7 @@ use tallyhouse_client::{
     sql::{Datum, OutputColumn, QueryOutput, SqlType, TableName, parse_query_syntax},
 };
 
-pub(crate) use self::relations::TableDescription;
+pub(crate) use self::{array::parse_array, relations::TableDescription};
 use self::{
     from::{Frame, Scope},
     functions::SESSION_FUNCTIONS,
@@ -39,13 +44,16 @@ const MAX_TOKENS: usize = 3_000;
 const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "tallyhouse"];
 /// The relations that clients name without a schema.
 #[rustfmt::skip]
-const UNQUALIFIED_RELATIONS: [&str; 17] = [
-    "pg_attribute", "pg_class", "pg_constraint", "pg_database", "pg_description", "pg_enum", "pg_extension", "pg_index", "pg_indexes",
-    "pg_matviews", "pg_namespace", "pg_proc", "pg_range", "pg_settings", "pg_tables", "pg_type", "pg_views",
+const UNQUALIFIED_RELATIONS: [&str; 18] = [
+    "pg_attribute", "pg_class", "pg_constraint", "pg_database", "pg_description", "pg_enum", "pg_extension", "pg_get_keywords",
+    "pg_index", "pg_indexes", "pg_matviews", "pg_namespace", "pg_proc", "pg_range", "pg_settings", "pg_tables", "pg_type", "pg_views",
 ];
 /// A query that has none of these words does not depend on the tables.
 #[rustfmt::skip]
-const TABLE_WORDS: [&str; 7] = ["columns", "pg_attribute", "pg_class", "pg_tables", "regclass", "tables", "to_regclass"];
+const TABLE_WORDS: [&str; 15] = [
+    "columns", "constraint_column_usage", "key_column_usage", "pg_attribute", "pg_class", "pg_constraint", "pg_get_constraintdef",
+    "pg_get_indexdef", "pg_index", "pg_indexes", "pg_tables", "regclass", "table_constraints", "tables", "to_regclass",
+];
 
 /// What a catalog query can read.
 pub(crate) struct CatalogState {
@@ -177,12 +185,19 @@ fn run_statement(
     state: &CatalogState,
     parameter_types: Option<&RefCell<Vec<SqlType>>>,
 ) -> Result<Frame> {
-    Interpreter {
+    let no_types = RefCell::default();
+    let interpreter = Interpreter {
         state,
         is_sample: parameter_types.is_some(),
-        parameter_types: parameter_types.unwrap_or(&RefCell::default()),
+        parameter_types: parameter_types.unwrap_or(&no_types),
         relations: RefCell::default(),
         now_microseconds: UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
+    };
+    let mut frame = interpreter.run_query(syntax, &Scope::default())?;
+    for row in &mut frame.rows {
+        let values = frame.columns.iter().zip(row.iter().cloned());
+        *row =
+            (values.map(|(column, value)| interpreter.format_value(column.kind, value))).collect();
     }
-    .run_query(syntax, &Scope::default())
+    Ok(frame)
 }

@@ -10,26 +10,33 @@ use tallyhouse_client::{
 use tallyhouse_ledger::Table;
 use tallyhouse_schema::{Column, DataType, Role};
 
-use super::{CatalogState, array::format_array, from::Frame};
+use super::{
+    CatalogState,
+    array::format_array,
+    from::Frame,
+    keys::{BTREE_OID, INTEGER_ARRAY_COLUMNS, list_keys},
+    kinds::ValueKind,
+};
 use crate::values::{WIRE_TYPES, to_wire_type};
 
 pub(super) const DATABASE_NAME: &str = "tallyhouse";
 pub(super) const SCHEMA_NAME: &str = "public";
-const SCHEMA_OID: i64 = 2_200;
+pub(super) const SCHEMA_OID: i64 = 2_200;
 const SYSTEM_SCHEMA_OID: i64 = 11;
 const FIRST_TABLE_OID: i64 = 16_384;
 /// PostgreSQL adds this to every length and precision in a type modifier.
 const MODIFIER_OFFSET: i64 = 4;
 
 /// One row of one relation. Each value has the names of the columns that hold it, separated by spaces.
-type Record = Vec<(&'static str, Datum)>;
+pub(super) type Record = Vec<(&'static str, Datum)>;
 
 pub(crate) struct TableDescription {
     pub oid: i64,
     pub name: String,
-    row_count: u64,
-    columns: Vec<Column>,
-    access_list: Datum,
+    pub(super) is_index: bool,
+    pub(super) row_count: u64,
+    pub(super) columns: Vec<Column>,
+    pub(super) access_list: Datum,
 }
 
 impl TableDescription {
@@ -55,6 +62,7 @@ impl TableDescription {
             |(grantee, letters)| format!("{grantee}={letters}/{DATABASE_NAME}").into();
         Self {
             oid: FIRST_TABLE_OID + table.id.0 as i64,
+            is_index: false,
             row_count: table.head.row_count,
             columns: Vec::from_iter(
                 table
@@ -78,8 +86,12 @@ impl TableDescription {
         Self {
             oid: 0,
             name: String::new(),
+            is_index: false,
             row_count: 0,
-            columns: vec![Column::new("", data_type, Role::Plain)],
+            columns: vec![Column {
+                is_key: true,
+                ..Column::new("", data_type, Role::Plain)
+            }],
             access_list: Null,
         }
     }
@@ -105,14 +117,22 @@ pub(super) fn build_relation(name: &str, state: &CatalogState, is_sample: bool) 
             .flat_map(|(names, value)| names.split(' ').map(|_| value.clone()))
             .collect()
     };
-    Some(Frame::new(names, records.into_iter().map(to_row).collect()))
+    let mut frame = Frame::new(names, records.into_iter().map(to_row).collect());
+    for column in &mut frame.columns {
+        column.kind = (INTEGER_ARRAY_COLUMNS.contains(&column.name.as_str()))
+            .then_some(ValueKind::IntegerArray);
+    }
+    Some(frame)
 }
 
 #[rustfmt::skip]
 fn list_records(name: &str, tables: &[TableDescription], state: &CatalogState) -> Option<Vec<Record>> {
-    let map_tables = |describe: fn(&TableDescription) -> Record| tables.iter().map(describe).collect();
+    let has_indexes = matches!(name, "pg_class" | "pg_attribute");
+    let indexes = Vec::from_iter(list_keys(tables).filter(|_| has_indexes).map(|key| key.to_relation()));
+    let relations = || tables.iter().chain(&indexes);
+    let map_tables = |describe: fn(&TableDescription) -> Record| relations().map(describe).collect();
     let map_columns = |describe: fn(&TableDescription, i64, &Column) -> Record| {
-        tables.iter().flat_map(|table| (1..).zip(&table.columns).map(move |(number, column)| describe(table, number, column))).collect()
+        relations().flat_map(|table| (1..).zip(&table.columns).map(move |(number, column)| describe(table, number, column))).collect()
     };
     let schemas = [(SYSTEM_SCHEMA_OID, "pg_catalog"), (SCHEMA_OID, SCHEMA_NAME)];
     Some(match name {
@@ -130,6 +150,10 @@ fn list_records(name: &str, tables: &[TableDescription], state: &CatalogState) -
         "tables" => map_tables(|table| [qualify_table(table), vec![("table_type", "BASE TABLE".into())]].concat()),
         "pg_attribute" => map_columns(describe_attribute),
         "columns" => map_columns(describe_column),
+        "pg_am" => vec![vec![("oid", Integer(BTREE_OID)), ("amname", "btree".into()), ("amhandler", "bthandler".into()), ("amtype", "i".into())]],
+        "pg_constraint" | "pg_index" | "pg_indexes" | "table_constraints" | "key_column_usage" | "constraint_column_usage" => {
+            list_keys(tables).flat_map(|key| key.list_records(name)).collect()
+        }
         "last_margins" => list_margins(&state.last_answer),
         "last_answer" => state.last_answer.commitments.iter().map(|commitment| describe_commitment(&state.last_answer, Some(commitment))).collect(),
         _ => return None,
@@ -193,9 +217,11 @@ fn describe_class(table: &TableDescription) -> Record {
     vec![
         ("oid", Integer(table.oid)), ("relname", table.name.as_str().into()), ("relnamespace", Integer(SCHEMA_OID)),
         ("reltuples", Integer(table.row_count as i64)), ("relnatts", Integer(table.columns.len() as i64)),
-        ("relkind", "r".into()), ("relpersistence", "p".into()), ("relreplident", "d".into()), ("relacl", table.access_list.clone()),
-        ("relowner relam relchecks relpages reltablespace reltype reloftype reltoastrelid", Integer(0)), ("reloptions relpartbound", Null),
-        ("relhasindex relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition", Boolean(false)),
+        ("relkind", if table.is_index { "i" } else { "r" }.into()), ("relam", Integer(if table.is_index { BTREE_OID } else { 0 })),
+        ("relhasindex", Boolean(!table.is_index && table.columns.iter().any(|column| column.is_key))),
+        ("relpersistence", "p".into()), ("relreplident", "d".into()), ("relacl", table.access_list.clone()),
+        ("relowner relchecks relpages reltablespace reltype reloftype reltoastrelid", Integer(0)), ("reloptions relpartbound", Null),
+        ("relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition", Boolean(false)),
     ]
 }
 
@@ -210,7 +236,7 @@ fn describe_attribute(table: &TableDescription, number: i64, column: &Column) ->
     ]
 }
 
-fn qualify_table(table: &TableDescription) -> Record {
+pub(super) fn qualify_table(table: &TableDescription) -> Record {
     vec![
         ("table_catalog", DATABASE_NAME.into()),
         ("table_schema", SCHEMA_NAME.into()),

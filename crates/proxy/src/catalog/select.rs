@@ -1,7 +1,6 @@
 //! The clauses of catalog queries other than `FROM`.
 
 use std::{
-    cell::Cell,
     cmp::Ordering,
     collections::{BTreeMap, HashMap, HashSet},
 };
@@ -14,10 +13,12 @@ use tallyhouse_client::sql::{Datum, SqlType, derive_column_name, normalize_ident
 
 use super::{
     Interpreter, Result,
+    aggregates::has_aggregate,
     expression::get_last_name,
     from::{Frame, Row, Scope},
     inference::select_common_sample,
     report_unsupported,
+    set_functions::list_set_calls,
 };
 
 /// The definition of an output column.
@@ -203,6 +204,9 @@ impl Interpreter<'_> {
                         "a UNION of different numbers of columns",
                     ));
                 }
+                for (column, other) in left.columns.iter_mut().zip(&right.columns) {
+                    column.kind = column.kind.or(other.kind);
+                }
                 left.rows.extend(right.rows);
                 if self.is_sample {
                     let select_sample = |index: usize| {
@@ -236,29 +240,18 @@ impl Interpreter<'_> {
         let (names, outputs): (Vec<_>, Vec<_>) = list_outputs(&select.projection, &input)?
             .into_iter()
             .unzip();
-        // Evaluating the outputs for an empty group shows whether one of them has an aggregate.
-        let (nulls, is_aggregated) = (
-            vec![Datum::Null; input.columns.len()],
-            Cell::new(select.having.is_some()),
-        );
-        let empty_group = Scope {
-            group: Some((&[], &is_aggregated)),
-            ..outer.with_row(&input.columns, &nulls)
-        };
-        for output in &outputs {
-            if let Output::Expression(syntax) = output {
-                drop(self.evaluate(
-                    syntax,
-                    &Scope {
-                        skips_subqueries: true,
-                        ..empty_group
-                    },
-                ));
-            }
-        }
+        let expressions = Vec::from_iter(outputs.iter().filter_map(|output| match output {
+            Output::Expression(syntax) => Some(*syntax),
+            Output::Input(_) | Output::RowNumber(_) => None,
+        }));
+        let sort_keys = order.iter().map(|key| &key.expr);
+        let is_aggregated = select.having.is_some()
+            || (expressions.iter().copied().chain(sort_keys)).any(has_aggregate);
+        let nulls = vec![Datum::Null; input.columns.len()];
+        let null_scope = outer.with_row(&input.columns, &nulls);
         let groups = match &select.group_by {
             GroupByExpr::Expressions(keys, _) if keys.is_empty() => {
-                is_aggregated.get().then(|| vec![input.rows.clone()])
+                is_aggregated.then(|| vec![input.rows.clone()])
             }
             GroupByExpr::Expressions(keys, _) => {
                 let keys = keys.iter().map(|key| {
@@ -286,8 +279,8 @@ impl Interpreter<'_> {
                 for rows in groups {
                     let scope = Scope {
                         row: rows.first().map_or(&nulls[..], |row| row),
-                        group: Some((rows, &is_aggregated)),
-                        ..empty_group
+                        group: Some(rows),
+                        ..null_scope
                     };
                     if self.accepts(select.having.as_ref(), &scope)? {
                         scopes.push(scope);
@@ -295,21 +288,34 @@ impl Interpreter<'_> {
                 }
             }
         }
+        let set_calls = Vec::from_iter(expressions.iter().flat_map(|x| list_set_calls(x)));
+        if let Some(call) = set_calls.first() {
+            if outputs.iter().any(|x| matches!(x, Output::RowNumber(_))) {
+                return Err(report_unsupported(format!("a window beside {call}")));
+            }
+            scopes = self.expand_scopes(&set_calls, scopes)?;
+        }
         let columns = outputs.iter().map(|output| match output {
             Output::Input(index) => Ok(scopes
                 .iter()
                 .map(|scope| scope.row[*index].clone())
                 .collect()),
-            Output::Expression(syntax) => scopes
-                .iter()
-                .map(|scope| self.evaluate_output(syntax, scope))
-                .collect(),
+            Output::Expression(syntax) => self.evaluate_column(syntax, &scopes),
             Output::RowNumber(window) => self.number_rows(window, &scopes),
         });
         let columns = columns.collect::<Result<Vec<Vec<Datum>>>>()?;
         let rows = (0..scopes.len())
             .map(|index| columns.iter().map(|column| column[index].clone()).collect());
         let mut frame = self.sort_frame(Frame::new(names, rows.collect()), order, &scopes)?;
+        for (column, output) in frame.columns.iter_mut().zip(&outputs) {
+            column.kind = match output {
+                Output::Input(index) => input.columns[*index].kind,
+                Output::Expression(syntax) => {
+                    self.find_kind(syntax, scopes.first().unwrap_or(&null_scope))
+                }
+                Output::RowNumber(_) => None,
+            };
+        }
         match &select.distinct {
             Some(Distinct::Distinct) => remove_duplicates(&mut frame),
             Some(syntax @ Distinct::On(_)) if frame.rows.len() > 1 => {
@@ -354,17 +360,15 @@ impl Interpreter<'_> {
         })
     }
 
+    /// Returns the indexes of `scopes` in the order of `keys`.
+    pub(super) fn sort_scopes(&self, keys: &[OrderByExpr], scopes: &[Scope]) -> Result<Vec<usize>> {
+        let values = (keys.iter()).map(|key| self.evaluate_column(&key.expr, scopes));
+        sort_indexes(scopes.len(), keys, &values.collect::<Result<Vec<_>>>()?)
+    }
+
     fn number_rows(&self, window: &ast::WindowSpec, scopes: &[Scope]) -> Result<Vec<Datum>> {
-        let values = window
-            .order_by
-            .iter()
-            .map(|key| self.evaluate_column(&key.expr, scopes));
         let (mut numbers, mut row_counts) = (vec![Datum::Null; scopes.len()], HashMap::new());
-        for index in sort_indexes(
-            scopes.len(),
-            &window.order_by,
-            &values.collect::<Result<Vec<_>>>()?,
-        )? {
+        for index in self.sort_scopes(&window.order_by, scopes)? {
             let row_count = row_counts
                 .entry(self.evaluate_all(&window.partition_by, &scopes[index])?)
                 .or_insert(0);

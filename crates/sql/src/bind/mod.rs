@@ -180,6 +180,7 @@ impl<'a> Binder<'a> {
         let Table { relation, columns } = self.erase_statement_types(table)?;
         let modifiers = infer_modifiers(&relation);
         let describe = |column: ScopeColumn| OutputColumn {
+            is_array: false,
             name: column.name[..column.name.floor_char_boundary(MAX_NAME_BYTES)].into(),
             sql_type: column.value.sql_type,
             numeric_modifier: column

@@ -313,12 +313,32 @@ pub fn correct_tokens(sql: &str, tokens: Vec<TokenWithSpan>) -> Result<Vec<Token
     let mut corrected = Vec::<TokenWithSpan>::with_capacity(tokens.len());
     let mut follows_block_comment = false;
     let has_vertical_tab = LazyCell::new(|| sql.replace(r"\\", "").contains(r"\v"));
+    let starts_sets = |x: &TokenWithSpan| {
+        ["cube", "rollup", "sets"]
+            .iter()
+            .any(|word| is_word(&x.token, word))
+    };
+    let may_have_grouping_sets = tokens.iter().any(starts_sets);
     for mut next in tokens {
         if let Token::Whitespace(space) = &next.token {
             follows_block_comment |= matches!(space, self::Whitespace::MultiLineComment(_));
             continue;
         }
         let can_continue = !std::mem::take(&mut follows_block_comment);
+        // This removes only repeated grouping sets.
+        if let [.., first, second] = &corrected[..]
+            && is_word(&next.token, "distinct")
+            && is_word(&first.token, "group")
+            && is_word(&second.token, "by")
+        {
+            if may_have_grouping_sets {
+                bail!(
+                    Unsupported,
+                    "GROUP BY DISTINCT is not supported with grouping sets"
+                );
+            }
+            continue;
+        }
         if let Some(previous) = corrected.last_mut() {
             match (&mut previous.token, &next.token) {
                 (SingleQuotedString(text), SingleQuotedString(more))

@@ -1,0 +1,115 @@
+//! The types that a [`Datum`] does not record. They follow from the syntax of an expression.
+
+use sqlparser::ast::{ArrayElemTypeDef, DataType, Expr};
+use tallyhouse_client::sql::{Datum, SqlType, bind_type};
+
+use super::{
+    Interpreter, Result,
+    array::parse_array,
+    expression::{get_last_name, split_column_name},
+    from::Scope,
+    functions::ObjectKind,
+    syntax::{has_subquery, list_arguments},
+};
+use crate::error::build_error;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ValueKind {
+    /// An OID, whose text is the object's name.
+    Object(ObjectKind),
+    IntegerArray,
+    /// The result of `array_agg`, which clients receive as a `text[]`.
+    TextArray,
+}
+
+impl Interpreter<'_> {
+    pub(super) fn find_kind(&self, syntax: &Expr, scope: &Scope) -> Option<ValueKind> {
+        let find_kind = |operand| self.find_kind(operand, scope);
+        let find_object = |name: &str| ObjectKind::from_type_name(name).map(ValueKind::Object);
+        match syntax {
+            _ if let Some((table, name)) = split_column_name(syntax) => {
+                scope.find_column(table.as_deref(), &name)?.0.kind
+            }
+            Expr::Nested(expr) | Expr::Collate { expr, .. } => find_kind(expr),
+            Expr::Cast {
+                data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)),
+                ..
+            } => {
+                use SqlType::{BigInt, Integer, SmallInt};
+                matches!(
+                    bind_type(element).ok()?.sql_type,
+                    SmallInt | Integer | BigInt
+                )
+                .then_some(ValueKind::IntegerArray)
+            }
+            Expr::Cast { data_type, .. } => find_object(&data_type.to_string()),
+            Expr::Case {
+                conditions,
+                else_result,
+                ..
+            } => (conditions.iter().map(|branch| &branch.result))
+                .chain(else_result.as_deref())
+                .find_map(find_kind),
+            Expr::Function(function) => {
+                let arguments = list_arguments(function);
+                match (get_last_name(&function.name).as_str(), &arguments[..]) {
+                    ("coalesce" | "nullif", _) => arguments.into_iter().find_map(find_kind),
+                    // Evaluating nested subqueries twice would take exponential time.
+                    ("array_agg", [element]) if !has_subquery(element) => {
+                        match self.evaluate_output(element, scope).ok()? {
+                            Datum::Integer(_) => Some(ValueKind::IntegerArray),
+                            Datum::Text(_) => Some(ValueKind::TextArray),
+                            _ => None,
+                        }
+                    }
+                    (name, _) => find_object(name.strip_prefix("to_")?),
+                }
+            }
+            _ => None,
+        }
+    }
+
+    /// Replaces the OID of an object by its name.
+    pub(super) fn format_value(&self, kind: Option<ValueKind>, value: Datum) -> Datum {
+        match (kind, value) {
+            (Some(ValueKind::Object(kind)), Datum::Integer(oid)) => self
+                .find_object_name(kind, oid)
+                .unwrap_or(oid.to_string())
+                .into(),
+            (_, value) => value,
+        }
+    }
+
+    /// As [`Self::evaluate`], but a `regclass` or `regtype` is its name instead of its OID.
+    pub(super) fn evaluate_output(&self, syntax: &Expr, scope: &Scope) -> Result<Datum> {
+        Ok(match self.evaluate(syntax, scope)? {
+            oid @ Datum::Integer(_) => self.format_value(self.find_kind(syntax, scope), oid),
+            value => value,
+        })
+    }
+
+    /// Replaces the name of an object by its OID, to compare it with a value of `kind`.
+    pub(super) fn resolve_name(&self, kind: Option<ValueKind>, value: Datum) -> Result<Datum> {
+        match (kind, &value) {
+            (Some(ValueKind::Object(kind)), Datum::Text(name)) => self
+                .find_oid(kind, &value)
+                .ok_or_else(|| build_error("42P01", format!("the object {name} does not exist"))),
+            _ => Ok(value),
+        }
+    }
+
+    /// Returns the elements of `array`, which is the value of `syntax`.
+    pub(super) fn list_elements(
+        &self,
+        array: &Datum,
+        syntax: &Expr,
+        scope: &Scope,
+    ) -> Result<Vec<Datum>> {
+        let sql_type = match self.find_kind(syntax, scope) {
+            Some(ValueKind::IntegerArray) => SqlType::BigInt,
+            _ => SqlType::Text,
+        };
+        let elements = parse_array(array)?.into_iter();
+        elements.map(|x| Ok(x.cast(sql_type)?)).collect()
+    }
+}

@@ -1,0 +1,147 @@
+"""Tools read a table's primary key from the catalogs, as they do from PostgreSQL's."""
+
+import asyncio
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import adbc_driver_postgresql.dbapi as adbc
+import asyncpg
+import psycopg
+import pytest
+import sqlalchemy
+from sqlalchemy.dialects.postgresql import insert
+
+from known_issues import run_small_network
+from network import TIMEOUT_SECONDS, Network, User
+from test_proxy import PSQL
+from test_proxy_clients import run_jdbc
+from test_proxy_copy import Connection
+from wire_protocol import run_postgres
+
+COLUMNS = 'firm VARCHAR, usd INTEGER, id BIGINT NOT NULL, "Lane" VARCHAR NOT NULL'
+KEY = ["id", "Lane", "firm"]
+ATTRIBUTES = "FROM pg_attribute WHERE attrelid = 'rates'::regclass AND attnum > 0"
+CONSTRAINT = "conrelid = 'rates'::regclass AND contype = 'p'"
+KEY_NAMES = f"""SELECT array_agg(attname::text ORDER BY n) FROM pg_constraint,
+    unnest(conkey) WITH ORDINALITY AS k (number, n), pg_attribute
+    WHERE {CONSTRAINT} AND attrelid = conrelid AND attnum = number"""
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    with run_small_network(tmp_path_factory.mktemp("keys")) as running_network:
+        running_network.owner.run_sql(f"""
+            CREATE TABLE rates (dropped INTEGER, {COLUMNS}, PRIMARY KEY (id, "Lane"))
+                WITH (mutable = true, writer_column = 'firm');
+            ALTER TABLE rates DROP dropped;
+            CREATE TABLE calls (id INTEGER)""")
+        yield running_network
+
+
+@pytest.fixture(scope="module")
+def uri(owner: User) -> Iterator[str]:
+    with owner.run_proxy("--timeout", TIMEOUT_SECONDS) as proxy_uri:
+        yield proxy_uri
+
+
+@pytest.fixture(scope="module")
+def postgres() -> Iterator[Connection]:
+    with run_postgres() as address:
+        directory = str(Path(str(address)).parent)
+        with psycopg.connect(host=directory, user="postgres", autocommit=True) as connection:
+            connection.execute(f"""CREATE TABLE rates ({COLUMNS}, PRIMARY KEY (id, "Lane", firm));
+                CREATE TABLE calls (id INTEGER)""")
+            yield connection
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT attrelid::regclass || '.', concat((attrelid::regclass), NULL) {ATTRIBUTES}",
+        f"SELECT (attrelid::regclass), coalesce(NULL, attrelid::regclass) {ATTRIBUTES}",
+        f"SELECT true OR count(*) > 3 {ATTRIBUTES}",
+        f"SELECT CASE WHEN true THEN 1 ELSE count(*) END {ATTRIBUTES}",
+        f"SELECT 1 {ATTRIBUTES} ORDER BY count(*)",
+        f"SELECT avg(attnum), count(*) FILTER (WHERE attnum > 1) {ATTRIBUTES} AND false",
+        f"SELECT count(DISTINCT atttypid), bool_or(attnum > 3), bool_and(attnum > 3) {ATTRIBUTES}",
+        f"SELECT string_agg(attname, '-' ORDER BY attnum DESC) {ATTRIBUTES}",
+        f"SELECT atttypid::regtype, count(*) {ATTRIBUTES} GROUP BY DISTINCT 1 ORDER BY 1",
+        """SELECT r, attname FROM (SELECT 'calls'::regclass AS r) t JOIN pg_attribute
+            ON t.r = attrelid WHERE attnum > 0 AND r = (SELECT 'calls'::regclass)
+            AND r IN ('rates', 'calls')""",
+        KEY_NAMES,
+        f"""SELECT conname, conkey[3], conindid::regclass, pg_get_constraintdef(oid)
+            FROM pg_constraint WHERE {CONSTRAINT}""",
+        """SELECT attname, i.indkey[0], indkey::text FROM pg_index i JOIN pg_attribute a
+            ON a.attrelid = i.indrelid AND a.attnum = ANY (i.indkey)
+            WHERE i.indrelid = 'rates'::regclass AND i.indisprimary ORDER BY 1""",
+        """SELECT unnest(indkey), generate_subscripts(indkey, 1), array_upper(indkey, 1)
+            FROM pg_index WHERE indexrelid = 'rates_pkey'::regclass""",
+        "SELECT indexname, indexdef FROM pg_indexes WHERE schemaname = 'public'",
+        """SELECT relname, relkind, relhasindex FROM pg_class
+            WHERE relname LIKE 'rates%' OR relname = 'calls' ORDER BY 1""",
+        """SELECT c.table_name, column_name, ordinal_position
+            FROM information_schema.table_constraints c
+            JOIN information_schema.key_column_usage k ON c.constraint_name = k.constraint_name
+            WHERE constraint_type = 'PRIMARY KEY' AND c.table_schema = 'public' ORDER BY 3""",
+    ],
+)
+def test_catalog_query_has_the_rows_of_postgres(uri: str, postgres: Connection, sql: str) -> None:
+    with psycopg.connect(uri) as proxy:
+        assert proxy.execute(sql.encode()).fetchall() == postgres.execute(sql.encode()).fetchall()
+
+
+def test_sqlalchemy_reflects_the_key_and_upserts_by_it(uri: str) -> None:
+    engine = sqlalchemy.create_engine(uri.replace("postgresql:", "postgresql+psycopg:"))
+    metadata = sqlalchemy.MetaData()
+    metadata.reflect(engine)
+    keys = {name: list(table.primary_key.columns.keys()) for name, table in metadata.tables.items()}
+    assert keys == {"calls": [], "rates": KEY}
+    table = metadata.tables["rates"]
+    with engine.begin() as connection:
+        for usd in (1, 2):
+            statement = insert(table).values(id=1, Lane="a", usd=usd, firm=None)
+            connection.execute(
+                statement.on_conflict_do_update(index_elements=KEY, set_={"usd": usd})
+            )
+        assert connection.execute(sqlalchemy.select(table.c.usd)).all() == [(2,)]
+    engine.dispose()
+
+
+def test_psql_describes_the_key(uri: str) -> None:
+    def run_psql(command: str) -> str:
+        return subprocess.check_output([PSQL, "--no-psqlrc", uri, "--command", command], text=True)
+
+    for command in (r"\d rates", r"\d+ rates"):
+        assert '"rates_pkey" PRIMARY KEY, btree (id, "Lane", firm)' in run_psql(command)
+    assert 'primary key, btree, for table "public.rates"' in run_psql(r"\d rates_pkey")
+    assert "rates_pkey" in run_psql(r"\di")
+    assert "rates_pkey" not in run_psql(r"\d")
+
+
+def test_asyncpg_reads_an_array_in_binary_format(uri: str) -> None:
+    async def fetch_names() -> object:
+        async with asyncpg.create_pool(uri, min_size=1, max_size=1) as pool:
+            return await pool.fetchval(KEY_NAMES)
+
+    assert asyncio.run(fetch_names()) == KEY
+
+
+def test_adbc_lists_the_key(uri: str) -> None:
+    with adbc.connect(uri) as connection:
+        objects = connection.adbc_get_objects(table_name_filter="rates").read_all().to_pylist()
+    [table] = objects[0]["catalog_db_schemas"][0]["db_schema_tables"]
+    [constraint] = table["table_constraints"]
+    assert sorted(constraint["constraint_column_names"]) == sorted(KEY)
+
+
+def test_jdbc_lists_the_key_and_the_keywords(uri: str) -> None:
+    *lines, keywords = run_jdbc(uri, "rates")
+    assert lines == [
+        *(f"key rates_pkey {number} {name}" for number, name in enumerate(KEY, 1)),
+        *(f"index rates_pkey {number} {name} A" for number, name in enumerate(KEY, 1)),
+        *(f"row identifier {name}" for name in ("firm", "id", "Lane")),
+    ]
+    assert "ilike" in keywords.split(",")
+    assert "select" not in keywords.split(",")
