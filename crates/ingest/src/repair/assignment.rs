@@ -64,6 +64,11 @@ impl Assignment {
         (self.holders.reports.iter()).any(|report| report.subject == node)
     }
 
+    /// Returns whether the cluster of `node` has itself reported that node's copy as lost.
+    pub fn is_self_reported(&self, node: NodeId) -> bool {
+        (self.holders.reports.iter()).any(|x| (x.voter, x.subject) == (node.cluster, node))
+    }
+
     /// Returns the other holders, and the other replicas where they are needed to sign chunks or to
     /// fill a deficit. A witness audits only reported nodes.
     pub fn list_audited_peers(&self, auditor: NodeId) -> Vec<NodeId> {

@@ -287,6 +287,9 @@ async fn audit_segment(
     seed: [u8; 32],
 ) -> Result<(), RpcError> {
     match find_duty(node, peer, segment) {
+        Some(duty) if duty.is_self_reported(peer) => Err(RpcError::internal(format!(
+            "node {peer} reports that it cannot repair its copy"
+        ))),
         Some(duty) if duty.holders.nodes.contains(&peer) && duty.is_assigned(node.context.node) => {
             check_sampled_section(node, peer, &duty.units, seed).await
         }

@@ -8,7 +8,9 @@ use std::{
     sync::{Arc, atomic::Ordering, mpsc},
 };
 
-use tallyhouse_ledger::{HolderAttestation, Record, SegmentId, State, StateReader, TableId};
+use tallyhouse_ledger::{
+    HolderAttestation, LossReport, Record, SegmentId, State, StateReader, TableId,
+};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_storage::Origin;
 
@@ -38,6 +40,10 @@ const ATTESTATION_LIFETIME_BLOCKS: u64 = 50;
 /// Doubles with each consecutive failure of a segment's download.
 const DOWNLOAD_RETRY_DELAY_MS: u64 = 1_000;
 const MAX_RETRY_DOUBLINGS: u32 = 4;
+/// A holder reports its own copy as lost once its disk has failed so many repairs of it.
+const MAX_FAILED_WRITES: u32 = 2;
+/// Spans two report intervals, and ends soon after a late repair.
+const OWN_REPORT_LIFETIME_BLOCKS: u64 = 120;
 
 pub(super) async fn maintain_copies(node: Arc<Node>) {
     let mut maintainer = Maintainer::new(node.clone());
@@ -57,6 +63,8 @@ struct Work {
     attest_at_ms: u64,
     download_at_ms: u64,
     failed_download_count: u32,
+    failed_write_count: u32,
+    report_at_ms: u64,
     garbage: Garbage,
 }
 
@@ -150,6 +158,7 @@ impl Maintainer {
                 let doubling_count = work.failed_download_count.min(MAX_RETRY_DOUBLINGS);
                 work.download_at_ms = now_ms + (DOWNLOAD_RETRY_DELAY_MS << doubling_count);
                 work.failed_download_count += 1;
+                work.failed_write_count += u32::from(node.check_writable().is_err());
             }
         }
         let expired = self
@@ -278,10 +287,28 @@ impl Maintainer {
         } else if needs_repair && !has_copy {
             self.queue_download(assignment, work, now_ms);
         }
+        if is_holder && !has_copy && work.failed_write_count >= MAX_FAILED_WRITES {
+            self.report_own_loss(state, *segment, work, now_ms);
+        }
         if !holders.reports.is_empty() {
             work.schedule_visit(now_ms + REPORT_POLL_INTERVAL_MS);
         }
         needs_repair || is_attestation_needed || !holders.reports.is_empty()
+    }
+
+    /// Makes the peers report the copy too. Their samples would rarely reach a single damaged section.
+    fn report_own_loss(&mut self, state: &State, segment: SegmentId, work: &mut Work, now_ms: u64) {
+        if now_ms >= work.report_at_ms && self.remaining_vote_count > 0 {
+            self.remaining_vote_count -= 1;
+            work.report_at_ms = now_ms + REPORT_POLL_INTERVAL_MS;
+            let report = LossReport {
+                segment,
+                node: self.node.context.node,
+                expires_at_height: state.header().height + OWN_REPORT_LIFETIME_BLOCKS,
+            };
+            self.node.submit_vote(Record::LossReport, report);
+        }
+        work.schedule_visit(work.report_at_ms.max(now_ms + ATTESTATION_INTERVAL_MS));
     }
 
     fn queue_download(&self, assignment: &Assignment, work: &mut Work, now_ms: u64) {

@@ -92,6 +92,26 @@ fn damage_that_is_found_during_a_pass_starts_another() {
 }
 
 #[test]
+fn a_copy_that_its_holder_cannot_rewrite_is_repaired_elsewhere() {
+    run_simulated(async {
+        let mut fixture = Fixture::start(5, 1, 1, 0).await;
+        fixture.load_segments(400).await;
+        fixture.wait_for_seconds(90).await;
+        let (segment, unit) = fixture.list_units().swap_remove(0);
+        let id = fixture.list_copies(segment, &unit)[0];
+        let node = &fixture.network.nodes[&id];
+        let (digest, _) = node.store.list_descendants(unit.content).pop().unwrap();
+        let byte_count = node.store.get_summary(digest).unwrap().byte_count;
+        (node.disk).corrupt_file(&digest.to_string(), byte_count as usize - 1);
+        node.disk.set_full(true);
+        let has_damage = |x: &Fixture| x.network.read_metric(id, "incomplete_segments") > 0;
+        (fixture.wait_until(Duration::from_secs(120), has_damage)).await;
+        fixture.wait_for_seconds(60).await;
+        assert!(fixture.is_repaired());
+    });
+}
+
+#[test]
 fn files_with_damaged_headers_are_replaced_or_deleted() {
     for is_dropped in [false, true] {
         run_simulated(async {
