@@ -8,13 +8,19 @@ use std::{
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tallyhouse_ledger::LaneId;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// Enough that completing a block in each streaming lane does not delay the checks of batches.
 const MIN_STREAM_THREADS: usize = 4;
 /// A streaming lane's job of fewer digits runs on one thread. Idle Rayon threads yield their core in
 /// a loop, so on a busy machine every parallel step would wait for other threads' time slices.
 const MIN_PARALLEL_DIGITS: usize = 1 << 20;
+
+/// The share of the memory budget for the unpacked rows of wide batches, in each kind of lane. Building
+/// their units takes as much again.
+const UNPACKED_ROWS_PERCENT: u64 = 20;
+/// Smaller jobs never wait for memory, since the threads bound their total.
+const MIN_RESERVED_MIB: usize = 16;
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -23,6 +29,9 @@ pub(crate) enum Executor {
     Threads {
         stream_pool: ThreadPool,
         serial_jobs: mpsc::Sender<Job>,
+        /// The free MiB for unpacked rows, of streaming and of bulk lanes.
+        unpacked_memory: [Arc<Semaphore>; 2],
+        max_unpacked_mib: usize,
     },
     /// Runs all work on the calling thread, with seeded randomness.
     #[cfg(feature = "testing")]
@@ -52,7 +61,7 @@ impl InlineExecutor {
 }
 
 impl Executor {
-    pub fn start_threads() -> anyhow::Result<Self> {
+    pub fn start_threads(memory_budget_bytes: u64) -> anyhow::Result<Self> {
         let stream_pool = ThreadPoolBuilder::new()
             .num_threads(rayon::current_num_threads().max(MIN_STREAM_THREADS))
             .thread_name(|index| format!("ingest-{index}"))
@@ -70,7 +79,10 @@ impl Executor {
                 .name("ingest".into())
                 .spawn(run_jobs)?;
         }
+        let max_unpacked_mib = ((memory_budget_bytes / 100 * UNPACKED_ROWS_PERCENT) >> 20) as usize;
         Ok(Self::Threads {
+            unpacked_memory: [(); 2].map(|()| Arc::new(Semaphore::new(max_unpacked_mib))),
+            max_unpacked_mib,
             stream_pool,
             serial_jobs,
         })
@@ -82,6 +94,30 @@ impl Executor {
             Self::Threads { .. } => UnwrapErr(SysRng).random(),
             #[cfg(feature = "testing")]
             Self::Inline(inline) => inline.rng.lock().random(),
+        }
+    }
+
+    /// Waits for the memory to unpack rows of `digit_count` digits, which may be thousands of times their
+    /// packed size. A job above the limit runs alone.
+    pub async fn reserve_unpacked_rows(
+        &self,
+        lane: LaneId,
+        digit_count: usize,
+    ) -> Option<OwnedSemaphorePermit> {
+        let size_mib = (digit_count * size_of::<u16>()) >> 20;
+        match self {
+            Self::Threads {
+                unpacked_memory,
+                max_unpacked_mib,
+                ..
+            } if size_mib >= MIN_RESERVED_MIB => {
+                let memory = unpacked_memory[usize::from(matches!(lane, LaneId::Bulk(_)))].clone();
+                (memory
+                    .acquire_many_owned(size_mib.min(*max_unpacked_mib) as u32)
+                    .await)
+                    .ok()
+            }
+            _ => None,
         }
     }
 
@@ -109,6 +145,7 @@ impl Executor {
             Self::Threads {
                 stream_pool,
                 serial_jobs,
+                ..
             } => {
                 let (sender, receiver) = oneshot::channel();
                 let job = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));

@@ -38,11 +38,7 @@ pub async fn start_service(
         move || Store::open_with_memory(Box::new(LocalDisk::open(&directory)?), &memory);
     let store = tokio::task::spawn_blocking(open_store).await?;
     let store = Arc::new(store.context(message)?);
-    Node::start(
-        context,
-        store.clone(),
-        Executor::start_threads()?,
-        count_incomplete_secrets,
-    );
+    let executor = Executor::start_threads(context.memory.budget_bytes())?;
+    Node::start(context, store.clone(), executor, count_incomplete_secrets);
     Ok(store)
 }

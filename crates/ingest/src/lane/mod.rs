@@ -233,11 +233,13 @@ pub(crate) async fn handle_submission(
         ));
     }
     let row_count = (reserved.iter()).map(|(_, batch)| batch.info.row_count as usize);
-    let digit_count =
-        clock::estimate_digit_count(&state, table, row_count.sum()) / CHECKS_PER_COMMITMENT;
+    let digit_count = clock::estimate_digit_count(&state, table, row_count.sum());
+    let start = Instant::now();
+    let unpacked_memory = node.executor.reserve_unpacked_rows(id, digit_count).await;
     let chain = node.context.chain.clone();
     let capacity = ChunkCapacity::for_chunk(&state, table, id, assigned_lane.row_count)?;
     let verify_batches = move || {
+        let _unpacked_memory = unpacked_memory;
         Vec::from_iter(reserved.into_iter().map(|(permit, batch)| {
             capacity.check_header_size(&batch.info)?;
             let retractions = Retractions::from_batch(
@@ -256,10 +258,9 @@ pub(crate) async fn handle_submission(
             ))
         }))
     };
-    let start = Instant::now();
     let verified = node
         .executor
-        .run_compute(id, digit_count, verify_batches)
+        .run_compute(id, digit_count / CHECKS_PER_COMMITMENT, verify_batches)
         .await;
     node.observations.raise_build_time(id, start.elapsed());
     let mut state = node.get_state();

@@ -300,7 +300,9 @@ pub(super) async fn sign_chunk(
     let revision_count = mutation_prefix.count_committed_rows(&state, &proposal);
     let digit_count = estimate_digit_count(&state, table, row_count + block_rows + revision_count);
     let (build_state, mutations) = (state.clone(), mutation_prefix.clone());
+    let unpacked_memory = node.executor.reserve_unpacked_rows(lane, digit_count).await;
     let build = move || {
+        let _unpacked_memory = unpacked_memory;
         build_chunk(
             &owner,
             &build_state,
