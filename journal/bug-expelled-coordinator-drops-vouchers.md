@@ -1,11 +1,13 @@
-# An expelled coordinator never settles its last vouchers
+# An expelled coordinator never settled its last vouchers
 
 **Found by** an independent tester of the operators' tools (a model).
 
-**How it shows.** A buyer runs 40 priced queries and exits, and the cluster that answered is expelled within 3 s. Those answers stay unsettled, so the writers lose their share, until the buyer runs `credits close`.
+**Symptom.** A buyer ran 40 priced queries and exited, and the cluster that had answered was expelled within 3 s. Those answers stayed unsettled, so the writers lost their share, until the buyer ran `credits close`.
 
-**Cause.** `settle_periodically` submits through the node's own submitter, whose `ForwardRecord` needs the key of an authorized node. The client treats an acknowledged voucher as delivered, and sends none to a former coordinator.
+**Cause.** A node submitted every record with `ForwardRecord`, which needs the key of an authorized node. The client treats an acknowledged voucher as delivered.
 
-**Open.**
+**Fix.** A node that has left submits users' records with `SubmitRecord`, as any user can.
 
-**Test.** `test_answers_of_an_expelled_coordinator_are_settled` in `tests/test_known_issues_nodes.py`. It depends on timing.
+**What remains.** If that node stops first, its vouchers wait for `credits close`.
+
+**Test.** `test_answers_of_an_expelled_coordinator_are_settled` in `tests/test_node_recovery.py`.

@@ -1,11 +1,11 @@
-# `localnet` omits a node that an operator has added
+# `localnet` omitted a node that an operator had added
 
 **Found by** an independent tester of the operators' tools (a model).
 
-**How it shows.** A node is added with `cluster add-node`, gets `nodes/0.1/` and is started by hand. `localnet down` exits with 0 and leaves it running. Once all nodes are stopped, `localnet up` does not start it.
+**Symptom.** A node was added with `cluster add-node`, got `nodes/0.1/` and was started by hand. `localnet down` exited with 0 and left it running. Once all nodes were stopped, `localnet up` did not start it.
 
-**Cause.** `list_all_nodes` uses the directory's stored membership. `down` never refreshes it, and `up` does so before it selects the nodes only if one is already running.
+**Cause.** Both selected the nodes by the directory's stored membership, which lacked it.
 
-**Open.** Starting the new node with `localnet up` avoids it.
+**Fix.** `down` stops the process of every directory in `nodes/`. `up` also starts the members of which it learns while it waits, and leaves a node that was started by hand running.
 
-**Test.** `test_localnet_down_stops_a_node_that_an_operator_added` in `tests/test_known_issues_nodes.py`.
+**Test.** `test_localnet_stops_and_starts_a_node_that_an_operator_added` in `tests/test_node_recovery.py`.

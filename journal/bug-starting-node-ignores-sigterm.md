@@ -1,11 +1,11 @@
-# A starting node ignores SIGTERM for up to 30 s
+# A starting node ignored SIGTERM for up to 30 s
 
 **Found by** an independent tester of the operators' tools (a model).
 
-**How it shows.** A node that was added after the genesis starts with an empty `data_dir`, and reaches no other node. It exits 27 s after SIGTERM, with code 2.
+**Symptom.** A node that was added after the genesis started with an empty `data_dir`, and reached no other node. It exited 27 s after SIGTERM, with code 2.
 
-**Cause.** `supervise_tasks` installs the signal handlers, and then awaits `start_tasks` without polling them, while `find_own_id` searches for `MEMBER_SEARCH_TIMEOUT`.
+**Cause.** `supervise_tasks` installed the signal handlers, and then awaited `start_tasks` without polling them.
 
-**Open.**
+**Fix.** The signals also cancel the start.
 
-**Test.** `test_sigterm_stops_a_node_that_searches_for_its_network` in `tests/test_known_issues_nodes.py`.
+**Test.** `test_sigterm_stops_a_node_that_searches_for_its_network` in `tests/test_node_recovery.py`.

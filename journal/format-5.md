@@ -5,6 +5,7 @@ Format 5 has only fixes. `FormatRules` names each, and a network that stays in f
 | Rule | Fixes | In format 4, this release |
 |---|---|---|
 | `has_row_keys` | [Equal noise for equal totals](row-keys.md) | Keeps the leak |
+| `has_serial_rotations` | [Overlapping key rotations](bug-overlapping-rotations-stop-chain.md) | Stops until those validators restart |
 | `has_committed_audit_witnesses` | Forged views that passed an audit | Lists them in `not_proved` |
 | `has_keyed_cohorts` | Lost rows after a keyed table's retention grew | Refuses those rows |
 | `has_expiry_epochs` | An `UPDATE` that raced with expiry | Keeps the bug |

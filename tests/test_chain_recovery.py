@@ -61,6 +61,7 @@ def test_transient_read_errors_of_all_validators_do_not_fork_the_chain(tmp_path:
         wait_until(lambda: all(network.read_endpoint(x, "/metrics") for x in network.clusters))
         time.sleep(5)
         assert not any(network.read_metric(x, "chain_height") for x in network.clusters)
+        assert "keep the files" in network.read_log(0)
         for index, path in enumerate(paths):
             (tmp_path / str(index)).replace(path)
         network.wait_until_voting()

@@ -1,8 +1,6 @@
 """`consume` in a network whose ledger has no source marks, and across its upgrade."""
 
-import json
 from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -11,7 +9,7 @@ from kafka_mock import MockCluster, run_mock_cluster
 from known_issues import create_user
 from network import User, wait_until
 from test_kafka_faults import Topic
-from validators import ValidatorNetwork, create_validators
+from validators import ValidatorNetwork, run_network_in_format
 
 DELETION_ERROR = "but this feed has only reached"
 
@@ -29,18 +27,9 @@ def start_nodes_with_format(network: ValidatorNetwork, version: int) -> None:
     wait_until(has_format)
 
 
-@contextmanager
-def run_format_4_network(directory: Path) -> Iterator[ValidatorNetwork]:
-    with create_validators(directory) as network:
-        path = network.directory / "genesis.json"
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"version": 4}))
-        start_nodes_with_format(network, 4)
-        yield network
-
-
 @pytest.fixture(scope="module")
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ValidatorNetwork]:
-    with run_format_4_network(tmp_path_factory.mktemp("format-4")) as format_4_network:
+    with run_network_in_format(tmp_path_factory.mktemp("format-4"), 4) as format_4_network:
         yield format_4_network
 
 
@@ -61,7 +50,7 @@ def copy_owner(network: ValidatorNetwork, name: str) -> User:
 
 
 def test_marks_move_to_the_ledger_at_an_upgrade(tmp_path: Path, cluster: MockCluster) -> None:
-    with run_format_4_network(tmp_path) as network:
+    with run_network_in_format(tmp_path, 4) as network:
         running, stopped = (Topic(network.owner, cluster, x) for x in ("running", "stopped"))
         for topic in (running, stopped):
             topic.send_numbers([0])

@@ -28,7 +28,7 @@ use std::{
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Genesis, ValidatorKey};
+use tallyhouse_ledger::{Genesis, MemberStatus, ValidatorKey};
 use tallyhouse_primitives::{NodeId, SigningKey};
 use tallyhouse_rpc::{
     Chain, Clock, MembershipTracker, MisbehaviorSwitch, Pool, Router,
@@ -165,12 +165,16 @@ impl Consensus {
             start_time,
             ..
         } = &*self.0;
-        replica
-            .wait_until(|header| {
-                header.timestamp_ms >= clock::convert_to_wall_time_ms(&replica.clock, *start_time)
-            })
-            .await
-            .clone()
+        let chain = replica.wait_until(|header| {
+            header.timestamp_ms >= clock::convert_to_wall_time_ms(&replica.clock, *start_time)
+        });
+        let chain = chain.await.clone();
+        // Its first heartbeat adds a joining validator to the quorum, so it must be able to vote by then.
+        let status = chain.get_membership().get_status(self.0.config.node);
+        if self.is_validator() && status == Some(MemberStatus::Joining) {
+            (replica.wait_until(|x| validator::is_notarized_after(&self.0, x, *start_time))).await;
+        }
+        chain
     }
 
     /// Lets [`NodeStatus::is_ready`] become true.

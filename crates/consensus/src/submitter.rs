@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
-use tallyhouse_ledger::Record;
+use tallyhouse_ledger::{Record, RecordSource};
 use tallyhouse_primitives::{NodeId, codec};
 use tallyhouse_rpc::{
     MembershipTracker, Pool, RecordSink, RpcError, compute_max_transfer_time,
-    messages::sync::ForwardRecord,
+    messages::{chain::SubmitRecord, sync::ForwardRecord},
 };
 
 use tokio::time::Instant;
@@ -57,6 +57,16 @@ impl Submitter {
 
     /// Another cluster's validator may accept a record and drop it, so it is chosen anew each time.
     async fn forward_record(&self, record: Record) -> Result<(), RpcError> {
+        // A node that has left the network still settles its vouchers, as any user can.
+        if matches!(record.get_source(), RecordSource::User(_))
+            && !self.tracker.get_membership().is_authorized(self.node)
+        {
+            let validator = choose_validator(&self.tracker, self.node.cluster);
+            return (self
+                .pool
+                .call(validator, &SubmitRecord(record), FIRST_CALL_TIMEOUT))
+            .await;
+        }
         let request = ForwardRecord(record);
         let transfer_time = compute_max_transfer_time(codec::encode(&request).len());
         let own_cluster = self.node.cluster;

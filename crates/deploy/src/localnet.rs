@@ -121,7 +121,7 @@ impl LocalNetwork {
         });
         let genesis = Arc::new(read_genesis_file(&directory.join(GENESIS_FILE))?);
         Ok(Self {
-            tracker: MembershipTracker::open(genesis, &directory),
+            tracker: MembershipTracker::open(genesis, &directory).accept_old_headers(),
             executable: executable.to_owned(),
             pids: pids.collect(),
             children: BTreeMap::new(),
@@ -209,18 +209,35 @@ impl LocalNetwork {
         pid.filter(|pid| is_node_process(*pid, &self.get_config_path(node)))
     }
 
+    /// Includes a process that was started by hand.
+    fn is_running(&self, node: NodeId) -> bool {
+        self.get_pid(node).is_some()
+            || !find_node_processes(&[get_node_directory(&self.directory, node)]).is_empty()
+    }
+
     /// Starts every node that is down, and waits until all are ready.
     pub async fn start_and_wait(&mut self, timeout: Duration) -> anyhow::Result<()> {
         // An operator may have added or removed a node with its own commands.
+        let (pool, clock) = (Pool::new(self.genesis().clone(), None), Clock::default());
         if self.pids.keys().any(|node| self.get_pid(*node).is_some()) {
-            let pool = Pool::new(self.genesis().clone(), None);
-            self.tracker
-                .find_fresh_membership(&pool, &Clock::default())
-                .await;
+            self.tracker.find_fresh_membership(&pool, &clock).await;
         }
-        let nodes = self.list_nodes();
-        self.start_nodes(&nodes)?;
-        self.wait_until_ready(&nodes, timeout).await
+        let mut memberships = self.tracker.subscribe();
+        loop {
+            let nodes = self.list_nodes();
+            self.start_nodes(&nodes)?;
+            let has_new_node = || self.list_nodes().iter().any(|x| !nodes.contains(x));
+            let wait_for_new_node =
+                async { while !has_new_node() && memberships.changed().await.is_ok() {} };
+            tokio::select! {
+                result = self.wait_until_ready(&nodes, timeout) => result?,
+                () = wait_for_new_node => continue,
+            }
+            self.tracker.find_fresh_membership(&pool, &clock).await;
+            if !has_new_node() {
+                return Ok(());
+            }
+        }
     }
 
     /// Starts those of `nodes` that are down, and updates `nodes.json`.
@@ -244,7 +261,7 @@ impl LocalNetwork {
     }
 
     fn start_node(&mut self, node: NodeId) -> anyhow::Result<()> {
-        if self.get_pid(node).is_some() {
+        if self.is_running(node) {
             return Ok(());
         }
         // A killed process loses its command line before it closes its sockets.
@@ -324,7 +341,7 @@ impl LocalNetwork {
             let Some(first) = waiting.first() else {
                 return Ok(());
             };
-            if let Some(node) = waiting.iter().find(|node| self.get_pid(**node).is_none()) {
+            if let Some(node) = waiting.iter().find(|node| !self.is_running(**node)) {
                 self.tracker
                     .find_fresh_membership(pool, &Clock::default())
                     .await;
@@ -395,7 +412,11 @@ impl LocalNetwork {
     /// Sends SIGTERM to every node, also if it is not in `nodes.json`, and SIGKILL to those that do
     /// not exit.
     pub fn stop_nodes(&mut self) -> anyhow::Result<()> {
-        self.stop_listed_nodes(self.list_all_nodes())
+        self.stop_listed_nodes(self.list_all_nodes())?;
+        // The stored membership lacks a node that an operator has added since.
+        let entries = fs::read_dir(self.directory.join("nodes"))?;
+        let directories = entries.map(|entry| Ok(entry?.path()));
+        self.stop_processes(&directories.collect::<anyhow::Result<Vec<_>>>()?)
     }
 
     fn stop_listed_nodes(&mut self, nodes: Vec<NodeId>) -> anyhow::Result<()> {
@@ -406,15 +427,16 @@ impl LocalNetwork {
         let directories = nodes
             .iter()
             .map(|x| get_node_directory(&self.directory, *x));
-        let directories = Vec::from_iter(directories);
+        self.stop_processes(&Vec::from_iter(directories))
+    }
+
+    fn stop_processes(&self, directories: &[PathBuf]) -> anyhow::Result<()> {
         let stop_remaining_nodes = |signal| {
-            for pid in find_node_processes(&directories) {
+            for pid in find_node_processes(directories) {
                 // The wait reports a failure.
                 _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
             }
-            wait_until(EXIT_TIMEOUT, || {
-                find_node_processes(&directories).is_empty()
-            })
+            wait_until(EXIT_TIMEOUT, || find_node_processes(directories).is_empty())
         };
         ensure!(
             stop_remaining_nodes(Signal::TERM) || stop_remaining_nodes(Signal::KILL),

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyhouse_consensus::{check_stored_network, read_stored_state};
-use tallyhouse_ledger::{Genesis, SegmentId, State};
+use tallyhouse_ledger::{CertificateError, Genesis, SegmentId, State};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::sync_parent_directory;
 
@@ -138,6 +138,14 @@ fn infer_owner(data_dir: &Path, genesis: &Arc<Genesis>, node: NodeId) -> anyhow:
     }
     let describe_failure = || format!("cannot read {}", chain_directory.display());
     let result = check_stored_network(&chain_directory, genesis).with_context(describe_failure)?;
+    if let Err(error @ CertificateError::UnknownEpoch { .. }) = result {
+        return Err(error).context(format!(
+            "cannot tell whether data_dir {} is of this network: its owner and membership files are \
+             damaged or missing, and no node has supplied the epoch of its chain. Start other nodes \
+             or publish the seeds. If the genesis file has changed, restore it",
+            data_dir.display()
+        ));
+    }
     if let Err(error) = result {
         bail!(
             "data_dir {} belongs to another network: network {} of the genesis file has not \

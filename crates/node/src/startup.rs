@@ -16,7 +16,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tallyhouse_commit::ProverKey;
 use tallyhouse_consensus::{Consensus, ConsensusConfig, EpochFile, ValidatorConfig};
 use tallyhouse_field::Backend;
-use tallyhouse_ledger::{Genesis, MemberStatus};
+use tallyhouse_ledger::{CertificateError, Genesis, MemberStatus};
 use tallyhouse_primitives::{Identity, NodeId, SigningKey};
 use tallyhouse_rpc::{
     Clock, MembershipTracker, MisbehaviorSwitch, Pool, Router, ServiceContext,
@@ -85,13 +85,17 @@ async fn supervise_tasks(
     let mut interrupt = signal(SignalKind::interrupt())?;
     let router = Router::new(memory);
     let mut tasks = JoinSet::new();
-    start_tasks(config, options, &router, &mut tasks).await?;
-    loop {
-        tokio::select! {
-            _ = terminate.recv() => break,
-            _ = interrupt.recv() => break,
-            Some(result) = tasks.join_next() => result??,
+    let run_tasks = async {
+        start_tasks(config, options, &router, &mut tasks).await?;
+        while let Some(result) = tasks.join_next().await {
+            result??;
         }
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        result = run_tasks => result?,
     }
     tracing::info!("shutting down");
     router.remove_handlers();
@@ -104,6 +108,27 @@ async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     listener.with_context(|| format!("cannot listen on {address}"))
 }
 
+/// Searches until `is_found` holds, for at most [`MEMBER_SEARCH_TIMEOUT`]. The other nodes may be
+/// starting too. Its argument says whether any has replied.
+async fn search_network(
+    tracker: &MembershipTracker,
+    pool: &Pool,
+    clock: &Clock,
+    is_found: impl Fn(bool) -> bool,
+) {
+    let (deadline, has_reply) = (
+        Instant::now() + MEMBER_SEARCH_TIMEOUT,
+        AtomicBool::new(false),
+    );
+    while !is_found(has_reply.load(Ordering::Relaxed)) && Instant::now() < deadline {
+        let search = tracker.search_network(pool, clock, |_| {
+            has_reply.store(true, Ordering::Relaxed);
+            is_found(false)
+        });
+        tokio::join!(search, tokio::time::sleep(MEMBER_SEARCH_INTERVAL));
+    }
+}
+
 /// Returns the id of the node with the key `identity`. It asks the network if no stored membership has it.
 async fn find_own_id(
     tracker: &MembershipTracker,
@@ -112,16 +137,10 @@ async fn find_own_id(
     identity: Identity,
 ) -> anyhow::Result<NodeId> {
     let find_node = || tracker.get_membership().find_any_node(&identity);
-    let deadline = Instant::now() + MEMBER_SEARCH_TIMEOUT;
-    // The other nodes may be starting too, so a search without any reply is repeated.
-    let has_reply = AtomicBool::new(false);
-    while find_node().is_none() && !has_reply.load(Ordering::Relaxed) && Instant::now() < deadline {
-        let search = tracker.search_network(pool, clock, |_| {
-            has_reply.store(true, Ordering::Relaxed);
-            find_node().is_some()
-        });
-        tokio::join!(search, tokio::time::sleep(MEMBER_SEARCH_INTERVAL));
-    }
+    search_network(tracker, pool, clock, |has_reply| {
+        has_reply || find_node().is_some()
+    })
+    .await;
     find_node().with_context(|| {
         format!(
             "the genesis file has no node {identity}, and neither has the membership that its nodes and seeds reported; add the node or rotate its key first"
@@ -183,14 +202,24 @@ async fn start_tasks(
     let genesis = Arc::new(read_genesis_file(&config.genesis)?);
     let key = read_key_file(&config.key)?;
     let chain_directory = config.data_dir.join(CHAIN_DIRECTORY);
-    let tracker = Arc::new(MembershipTracker::open(genesis.clone(), &chain_directory));
+    let tracker =
+        Arc::new(MembershipTracker::open(genesis.clone(), &chain_directory).accept_old_headers());
     let pool = Pool::new(genesis.clone(), Some(&key)).with_faults(misbehavior.clone());
     let node = find_own_id(&tracker, &pool, &clock, key.identity()).await?;
     let epoch_file = EpochFile::new(&config.get_state_directory(), &genesis, key.identity());
     check_retirement(&tracker, node, &epoch_file)?;
     let prover_key = ProverKey::load(&config.prover_key, &decode_verifier_key(&genesis)?);
     let prover_key = prover_key.with_context(|| config.prover_key.display().to_string())?;
-    bind_data_directory(&config.data_dir, &genesis, node)?;
+    let mut binding = bind_data_directory(&config.data_dir, &genesis, node);
+    if let Err(error) = &binding
+        && let Some(&CertificateError::UnknownEpoch { epoch, .. }) = error.downcast_ref()
+    {
+        let has_epoch = |_| tracker.get_epochs().latest().epoch() >= epoch;
+        search_network(&tracker, &pool, &clock, has_epoch).await;
+        check_retirement(&tracker, node, &epoch_file)?;
+        binding = bind_data_directory(&config.data_dir, &genesis, node);
+    }
+    binding?;
     let prover_key = map_key_copy(&config, prover_key);
     let listener = bind_listener(config.listen).await?;
     tracing::info!(%node, listen = %config.listen, network = %genesis.network_id(), %backend, "starting");
@@ -228,6 +257,7 @@ async fn start_tasks(
             "caught up; starting the services"
         );
         register_quota_reports(&router, &mut metrics.lock(), &chain);
+        let mut blocks = chain.subscribe();
         let context = ServiceContext {
             node,
             key,
@@ -242,6 +272,11 @@ async fn start_tasks(
             metrics,
         };
         start_services(context, config.joint_proving.unwrap_or_default()).await?;
+        // The next operator may rotate its key as soon as this node is ready.
+        (blocks
+            .wait_for(|block| !block.state.is_restart_pending(node))
+            .await)
+            .map(drop)?;
         consensus.mark_services_started();
         Ok(())
     });

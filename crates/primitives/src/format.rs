@@ -214,6 +214,8 @@ define_format_rules! {
         has_persistent_consent,
         /// The noise of a perturbed plan is seeded by a sum of keys that are hashes of its rows.
         has_row_keys,
+        /// An operator cannot replace its validator's key while too many others have yet to restart with theirs.
+        has_serial_rotations,
         /// A transaction can save a feed's source mark: what identifies its source, and the offsets that
         /// have no rows.
         has_source_marks,

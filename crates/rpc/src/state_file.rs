@@ -27,12 +27,15 @@ pub struct StateFile<T> {
 pub struct StateFileError {
     path: PathBuf,
     reason: String,
+    /// Whether the file was read and has no valid value. After any other error it may be intact.
+    pub is_damaged: bool,
 }
 
 fn report_error(path: &Path, error: impl Display) -> StateFileError {
     StateFileError {
         path: path.into(),
         reason: error.to_string(),
+        is_damaged: false,
     }
 }
 
@@ -63,13 +66,17 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
     }
 
     fn decode_value(path: &Path, bytes: &[u8]) -> Result<Option<T>, StateFileError> {
+        let report_error = |path, reason: String| StateFileError {
+            is_damaged: true,
+            ..report_error(path, reason)
+        };
         let value = match bytes.split_first() {
             None => None,
             Some((&FORMAT_VERSION, body)) => {
                 let (checksum, value) = codec::decode::<(Digest, T)>(body)
-                    .map_err(|error| report_error(path, error))?;
+                    .map_err(|error| report_error(path, error.to_string()))?;
                 if checksum != compute_checksum(&value) {
-                    return Err(report_error(path, "it fails its checksum"));
+                    return Err(report_error(path, "it fails its checksum".into()));
                 }
                 Some(value)
             }

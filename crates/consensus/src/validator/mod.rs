@@ -69,6 +69,7 @@ use crate::{Node, ValidatorConfig, run_blocking};
 pub use elector::elect_leader;
 pub use epoch_file::EpochFile;
 pub use equivocations::{Equivocation, verify_equivocation};
+pub(crate) use recovery::is_notarized_after;
 
 const WRITE_PROBE_BYTES: usize = 256 << 10;
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(600);
@@ -271,7 +272,7 @@ impl Validator {
         if !was_reported && !paths.is_empty() {
             tracing::error!(
                 ?paths,
-                "cannot vote until these files are readable or removed, or the rest of a quorum has read its own"
+                "cannot vote until these files are readable, or the rest of a quorum has read its own; repair the disk or its mount, and keep the files, which may have the only copy of confirmed blocks"
             );
         }
         Ok(())

@@ -43,7 +43,7 @@ pub(super) enum Resumption {
 }
 
 /// Returns whether the final `header` proves that no view after it had started at `start_time`.
-pub(super) fn is_notarized_after(node: &Node, header: &Header, start_time: Instant) -> bool {
+pub(crate) fn is_notarized_after(node: &Node, header: &Header, start_time: Instant) -> bool {
     // A header's timestamp is at most one skew ahead of its voters' clocks, which are at most one
     // skew ahead of this clock.
     let skew_ms = node.config.genesis.parameters().max_clock_skew_ms;

@@ -28,10 +28,18 @@ impl State {
         (self.get_liveness()).is_some_and(|liveness| liveness.inactive_nodes.contains(&node))
     }
 
+    /// Returns whether the validator `node` has sent no heartbeat since its key or release changed.
+    pub fn is_restart_pending(&self, node: NodeId) -> bool {
+        self.header.get_rules().has_serial_rotations
+            && node.index == 0
+            && (self.get::<NodeVersions>(&(), &node)).is_some_and(|x| x.memory_budget_mib.is_none())
+    }
+
     /// Returns whether a heartbeat that `node` signs at `height` would be accepted.
     pub fn is_heartbeat_due(&self, node: NodeId, height: u64) -> bool {
         let membership = self.membership();
         (membership.get_node(node)).is_some_and(|x| x.status == MemberStatus::Joining)
+            || self.is_restart_pending(node)
             || self.header.get_rules().has_heartbeats
                 && height
                     >= self.get_heartbeat_height(node) + membership.compute_heartbeat_interval()

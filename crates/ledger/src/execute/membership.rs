@@ -215,6 +215,15 @@ impl Executor {
         if node.index == 0 {
             self.record_replaced_key(&cluster.validator_key.key);
             cluster.validator_key = self.check_validator_key(&key.message)?;
+            if self.get_rules().has_serial_rotations {
+                // Only the new key can sign a heartbeat after this height.
+                let report = VersionReport {
+                    version: self.state.get_node_version(node),
+                    memory_budget_mib: None,
+                    height: self.height,
+                };
+                self.state.put::<NodeVersions>((), node, report);
+            }
         }
         Ok(())
     }

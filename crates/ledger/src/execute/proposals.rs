@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyhouse_primitives::{ClusterId, Digest, Identity, Signed};
+use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId, Signed};
 
 use super::Executor;
 use crate::{
@@ -111,8 +111,26 @@ impl Executor {
                 ));
             }
             cluster.next_rotation_at_ms = now_ms + VALIDATOR_ROTATION_INTERVAL_MS;
+            self.check_remaining_quorum(id)?;
         }
         self.execute_change(membership, change)
+    }
+
+    /// Fails if the chain would stop without the validator of `rotating` and those that have yet to restart.
+    fn check_remaining_quorum(&self, rotating: ClusterId) -> Result<(), Rejection> {
+        let membership = self.state.membership();
+        let others = (membership.list_voting_clusters()).filter(|(id, _)| *id != rotating);
+        let (pending, running): (Vec<_>, Vec<_>) = others
+            .map(|(cluster, _)| NodeId { cluster, index: 0 })
+            .partition(|node| self.state.is_restart_pending(*node));
+        match pending.first() {
+            Some(node) if running.len() < membership.compute_approval_quorum() => {
+                Err(Rejection::PolicyViolation(format!(
+                    "node {node} has yet to restart with its new key, so another rotation would stop the chain; wait until it is ready, or propose the change"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn find_voting_cluster(&self, operator: Identity) -> Result<ClusterId, Rejection> {

@@ -184,6 +184,40 @@ fn replaced_keys_lose_their_authority_and_never_return() {
 }
 
 #[test]
+fn rotations_leave_a_quorum_of_running_validators() {
+    let mut chain = TestChain::new(7, 1);
+    let rotate_keys = |chain: &mut TestChain, index: u16| {
+        let (cluster, node) = (ClusterId(index), get_node(index, 0));
+        let key = claim_key(chain, 100 + index, cluster);
+        // A second attempt finds the operator key replaced.
+        _ = chain.execute_as_operator(
+            cluster,
+            Apply(MembershipChange::RotateOperator { cluster, key }),
+        );
+        let key = claim_key(chain, 200 + index, cluster);
+        let action = Apply(MembershipChange::RotateNode { node, key });
+        let operator = derive_user_key((100 + index).into());
+        chain.execute_operation(&operator, Operation::Membership(action.into()))
+    };
+    rotate_keys(&mut chain, 0).unwrap();
+    rotate_keys(&mut chain, 1).unwrap();
+    assert_refused(rotate_keys(&mut chain, 2), "node 0.0 has yet to restart");
+    let report = VersionReport {
+        version: chain.state.header().version,
+        memory_budget_mib: Some(1 << 10),
+        height: chain.state.header().height,
+    };
+    let heartbeat = NodeSigned::sign(
+        &chain.genesis,
+        get_node(1, 0),
+        &derive_user_key(201),
+        report,
+    );
+    (chain.commit_record(Record::VersionReport(heartbeat))).unwrap();
+    rotate_keys(&mut chain, 2).unwrap();
+}
+
+#[test]
 fn a_proposal_needs_a_quorum_of_current_approvals() {
     let (mut chain, id) = (TestChain::new(7, 1), SET_DEPOSIT.compute_id());
     for cluster in [0, 1, 2, 3, 3].map(ClusterId) {

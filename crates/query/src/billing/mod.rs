@@ -7,6 +7,7 @@
 //! Each buyer's account is written to a file before an answer is returned. The file is not synced:
 //! vouchers are cumulative, so after a power loss the buyer's next one restores its payments.
 
+mod account_files;
 mod account_locks;
 mod budget;
 mod discards;
@@ -115,20 +116,6 @@ impl Billing {
     pub fn start(context: &ServiceContext) -> io::Result<Arc<Self>> {
         let directory = context.data_dir.join("buyers-v1");
         fs::create_dir_all(&directory)?;
-        let mut buyers = HashMap::new();
-        for entry in fs::read_dir(&directory)? {
-            let entry = entry?;
-            match StateFile::<(EscrowId, BuyerState)>::lock(
-                &directory,
-                &entry.file_name().to_string_lossy(),
-            ) {
-                Ok(file) => buyers.extend(file.value),
-                Err(error) => {
-                    tracing::warn!(%error, "discarded the account of a buyer");
-                    _ = fs::remove_file(entry.path());
-                }
-            }
-        }
         let ticket_lifetime_ms = context.genesis.parameters().max_header_age_ms;
         let capacity_bytes =
             MAX_PENDING_BYTES.min(context.memory.budget_bytes() / 100 * MAX_PENDING_PERCENT);
@@ -139,7 +126,7 @@ impl Billing {
             chain: context.chain.clone(),
             cluster: context.node.cluster,
             directory,
-            buyers: Mutex::new(buyers),
+            buyers: Mutex::default(),
             deliveries: Mutex::default(),
             locks: AccountLocks::default(),
             discards: DiscardLog::open(context.data_dir.join("discards-v1"))?,
@@ -153,6 +140,7 @@ impl Billing {
                 .time_to_live(TICKET_LIFETIME.max(Duration::from_millis(ticket_lifetime_ms)))
                 .build(),
         });
+        let unread_names = billing.load_accounts(billing.list_account_files()?);
         context.router.register_method(&billing, Self::lock_account);
         context
             .router
@@ -166,7 +154,7 @@ impl Billing {
         context
             .router
             .register_method(&billing, Self::exchange_subtotals);
-        tokio::spawn(billing.clone().settle_periodically());
+        tokio::spawn(billing.clone().settle_periodically(unread_names));
         Ok(billing)
     }
 
@@ -535,9 +523,10 @@ impl Billing {
         })
     }
 
-    async fn settle_periodically(self: Arc<Self>) {
+    async fn settle_periodically(self: Arc<Self>, mut unread_names: Vec<String>) {
         loop {
             tokio::time::sleep(SETTLEMENT_INTERVAL).await;
+            unread_names = self.load_accounts(unread_names);
             self.locks.remove_expired();
             self.tickets.run_pending_tasks();
             for record in self.list_settlements() {

@@ -97,7 +97,7 @@ impl MembershipTracker {
     /// `is_sufficient` accepts the header of a reply. It updates `pool`.
     ///
     /// Each address is asked without a pinned key, since members rotate theirs. The membership in such a
-    /// reply must be fresh. Members are also asked with their known keys.
+    /// reply must be fresh, except after [`Self::accept_old_headers`]. Members are also asked with their known keys.
     pub async fn search_network(
         &self,
         pool: &Pool,
@@ -106,9 +106,10 @@ impl MembershipTracker {
     ) {
         let (genesis, membership) = (&self.genesis, self.get_membership());
         pool.update_membership(&membership);
-        let min_timestamp_ms = clock
-            .now_ms()
-            .saturating_sub(genesis.parameters().max_header_age_ms);
+        let min_timestamp_ms = match self.accepts_old_headers {
+            true => 0,
+            false => (clock.now_ms()).saturating_sub(genesis.parameters().max_header_age_ms),
+        };
         let sources = {
             let rng = &mut rand::rng();
             let members = membership.list_nodes().sample(rng, SAMPLE_SIZE);

@@ -27,6 +27,7 @@ pub struct MembershipTracker {
     membership: watch::Sender<Arc<Membership>>,
     /// An epoch of which two different ends were fetched. No header is accepted once it is set.
     conflicting_epoch: OnceLock<u64>,
+    accepts_old_headers: bool,
     path: Option<PathBuf>,
     /// The epoch and the membership version that the file is known to have.
     saved_position: Mutex<(u64, u64)>,
@@ -39,6 +40,7 @@ impl MembershipTracker {
             epochs: Mutex::new(Arc::new(EpochHistory::new(&genesis))),
             membership: watch::Sender::new(genesis.initial_membership().clone()),
             conflicting_epoch: OnceLock::new(),
+            accepts_old_headers: false,
             path: None,
             saved_position: Mutex::default(),
             genesis,
@@ -61,6 +63,15 @@ impl MembershipTracker {
     /// Returns a tracker that never writes its file.
     pub fn into_read_only(self) -> Self {
         Self { path: None, ..self }
+    }
+
+    /// Returns a tracker whose searches adopt a later membership from a header of any age, since a stopped
+    /// chain has no fresh one. A node is then no worse off than with an old disk.
+    pub fn accept_old_headers(self) -> Self {
+        Self {
+            accepts_old_headers: true,
+            ..self
+        }
     }
 
     pub fn genesis(&self) -> &Arc<Genesis> {

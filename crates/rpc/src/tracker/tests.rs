@@ -112,6 +112,9 @@ async fn a_seed_with_an_old_header_supplies_epochs_but_no_addresses() {
     let tracker = MembershipTracker::new(start_seed(&chain).await);
     search_network(&tracker).await;
     assert_eq!(tracker.get_position(), (1, 0));
+    let node_tracker = tracker.accept_old_headers();
+    search_network(&node_tracker).await;
+    assert_eq!(node_tracker.get_membership(), *chain.state.membership());
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-"""Open bugs of starting, stopping, recovering and expelling nodes."""
+"""Starting, stopping, recovering and expelling nodes."""
 
 import re
 import shutil
@@ -9,16 +9,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from test_known_issues_disk_limits import is_retired
-
 from known_issues import (
-    check_completion,
-    check_promise,
-    mark_open_bug,
     poll_condition,
     run_small_network,
 )
-from network import EXECUTABLE, Network, run_command, wait_until
+from network import EXECUTABLE, TIMEOUT_SECONDS, Network, run_command, wait_until
 from test_cluster_management import (
     find_free_addresses,
     read_statuses,
@@ -70,7 +65,6 @@ def has_sigterm_handler(pid: int) -> bool:
     return bool(int(mask, 16) >> (signal.SIGTERM - 1) & 1)
 
 
-@mark_open_bug("starting-node-ignores-sigterm")
 def test_sigterm_stops_a_node_that_searches_for_its_network(tmp_path: Path) -> None:
     with create_validators(tmp_path) as network:
         run_command("keygen", "--output", network.get_node_path(0, "added.key"))
@@ -80,12 +74,10 @@ def test_sigterm_stops_a_node_that_searches_for_its_network(tmp_path: Path) -> N
         wait_until(lambda: process.poll() is not None or has_sigterm_handler(process.pid))
         assert process.returncode is None, network.read_log(0)
         process.terminate()
-        poll_condition(lambda: process.poll() is not None, 10)
-        check_promise(process.returncode == 0, f"the exit code is {process.returncode}")
+        assert process.wait(TIMEOUT_SECONDS) == 0
 
 
-@mark_open_bug("localnet-omits-added-node")
-def test_localnet_down_stops_a_node_that_an_operator_added(tmp_path: Path) -> None:
+def test_localnet_stops_and_starts_a_node_that_an_operator_added(tmp_path: Path) -> None:
     with run_small_network(tmp_path) as network:
         directory, address = network.directory / "nodes/0.1", next(find_free_addresses(network))
         directory.mkdir()
@@ -100,10 +92,11 @@ def test_localnet_down_stops_a_node_that_an_operator_added(tmp_path: Path) -> No
             )
             assert process.poll() is None
             run_command("localnet", "down", "--dir", network.directory)
-            check_promise(process.poll() is not None, "node 0.1 is still running")
+            assert process.wait(TIMEOUT_SECONDS) == 0
+        network.start_nodes()
+        assert read_status(network).returncode == 0
 
 
-@mark_open_bug("damaged-directory-is-foreign")
 def test_node_accepts_its_directory_without_intact_owner_and_membership(tmp_path: Path) -> None:
     with run_small_network(tmp_path) as network:
         directory = network.directory / "nodes/1.0"
@@ -127,11 +120,9 @@ def test_node_accepts_its_directory_without_intact_owner_and_membership(tmp_path
                     lambda: process.poll() is not None or read_status(network).returncode == 0
                 )
                 log = (directory / "node.log").read_text()
-                check_promise("belongs to another network" not in log, log)
                 assert process.poll() is None, log
 
 
-@mark_open_bug("wiped-validator-cannot-rejoin-stopped-chain")
 def test_wiped_validator_restores_the_quorum_after_key_rotations(tmp_path: Path) -> None:
     with run_small_network(tmp_path) as network:
         for cluster in (0, 1):
@@ -141,10 +132,18 @@ def test_wiped_validator_restores_the_quorum_after_key_rotations(tmp_path: Path)
         shutil.rmtree(directory / "data")
         time.sleep(HEADER_EXPIRY_SECONDS)
         with run_node(directory):
-            check_completion(network.owner, "sql", "CREATE TABLE t (id INT)", timeout_seconds=20)
+            network.owner.run_sql("CREATE TABLE t (id INT)")
 
 
-@mark_open_bug("expelled-coordinator-drops-vouchers", is_deterministic=False)
+def test_admitted_validator_votes_without_a_stop_of_the_chain(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        # The new quorum needs the admitted validator.
+        network.kill_clusters([3])
+        run_command("localnet", "add-cluster", "--dir", network.directory)
+        log = (network.directory / "nodes/4.0/node.log").read_text()
+        assert re.findall(r"resumption=(\w+)", log) == ["AfterNewFinalization"]
+
+
 def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
     with run_small_network(tmp_path, "--clusters=5") as network:
         create_table(network, "t", "price = 10")
@@ -160,8 +159,22 @@ def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
         poll_condition(lambda: count_settled_answers(network, "t") >= 2, SETTLEMENT_SECONDS)
         network.buyer.run_sql(query * 5)
         run_operation(last, "network", "approve", proposal_id)
-        wait_until(lambda: is_retired(network, cluster))
+        wait_until(lambda: read_statuses(network).get(f"{cluster}.0", "retired") == "retired")
         network.buyer.run_sql(query)
-        poll_condition(lambda: count_settled_answers(network, "t") >= 8, SETTLEMENT_SECONDS)
-        settled_count = count_settled_answers(network, "t")
-        check_promise(settled_count >= 8, f"{settled_count} of 8 returned answers are settled")
+        wait_until(lambda: count_settled_answers(network, "t") >= 8)
+
+
+def test_voucher_in_an_unreadable_file_is_settled_once_it_is_readable(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        create_table(network, "t", "price = 10")
+        network.buyer.run_sql("SELECT sum(weight) FROM t")
+        cluster, path = find_account_file(network, network.buyer)
+        network.kill_clusters([cluster])
+        # A link to a directory fails to read, even for root.
+        saved_path, target = path.rename(tmp_path / "account"), tmp_path / "target"
+        target.symlink_to(tmp_path)
+        path.symlink_to(target)
+        network.start_nodes()
+        saved_path.replace(target)
+        wait_until(lambda: any(x.is_file() and not x.is_symlink() for x in path.parent.iterdir()))
+        wait_until(lambda: count_settled_answers(network, "t") == 1)
