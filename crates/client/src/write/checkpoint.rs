@@ -91,6 +91,11 @@ impl Checkpoint {
         self.offset == other.offset && self.value_digest == other.value_digest
     }
 
+    /// Returns whether its records had no texts, as Parquet rows had none in release 0.4.
+    pub fn lacks_texts(&self) -> bool {
+        self.offset > 0 && self.text_digest == self.value_digest
+    }
+
     pub fn has_last_record(&self, offset: u64, text_hash: u64) -> bool {
         offset + 1 == self.offset && text_hash as u32 == self.last_text_hash
     }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use tallyhouse_schema::{RowBatch, TableSchema, Value};
+use tallyhouse_schema::{Column, RowBatch, TableSchema, Value};
 
 use super::checkpoint::{Checkpoint, LanePosition, hash_record};
 use crate::ClientError;
@@ -47,6 +47,24 @@ pub(super) struct FeedCursor {
     context_hash: u64,
     /// See [`super::FeedWriter::require_same_context`]. It is emptied at the first value in one of them.
     pub shifted_columns: Option<Vec<usize>>,
+    /// For each earlier schema: the current index of each of its columns, and `current` in those columns.
+    earlier_values: Vec<(Vec<usize>, Checkpoint)>,
+}
+
+/// Returns the hash of the values of `columns` at `index`. `bytes` is a buffer.
+fn hash_values<'a>(
+    columns: impl Iterator<Item = &'a Vec<Value>>,
+    index: usize,
+    bytes: &mut Vec<u8>,
+) -> u64 {
+    bytes.clear();
+    for (column, values) in columns.enumerate() {
+        if values[index] != Value::Null {
+            bytes.push(column as u8);
+            values[index].append_digest_input(bytes);
+        }
+    }
+    hash_record(bytes)
 }
 
 fn report_difference(offset: u64) -> ClientError {
@@ -119,6 +137,25 @@ impl FeedRecords {
 }
 
 impl FeedCursor {
+    /// `schemas` are all that the table has had, the current one last.
+    pub fn new(schemas: &[TableSchema]) -> Self {
+        let (current, earlier) = schemas.split_last().expect("a table has a schema");
+        // The field of a dropped column may now fill a new column of that name.
+        let find_column = |(index, column): (usize, &Column)| {
+            let is_replacement = |x: &Column| x.name == column.name && !x.history.is_dropped;
+            let is_dropped =
+                current.columns()[index].history.is_dropped && !column.history.is_dropped;
+            let replacement = current.columns().iter().position(is_replacement);
+            replacement.filter(|_| is_dropped).unwrap_or(index)
+        };
+        let indexes = (earlier.iter())
+            .map(|x| Vec::from_iter(x.columns().iter().enumerate().map(find_column)));
+        Self {
+            earlier_values: indexes.map(|x| (x, Checkpoint::default())).collect(),
+            ..Self::default()
+        }
+    }
+
     pub fn get_resume_offset(&self) -> u64 {
         self.resume.offset
     }
@@ -145,6 +182,7 @@ impl FeedCursor {
         positions: [LanePosition; 2],
     ) -> Result<(), ClientError> {
         (self.current, self.positions) = (start, positions);
+        (self.earlier_values.iter_mut()).for_each(|(_, checkpoint)| *checkpoint = start);
         for checkpoint in positions.iter().flat_map(|x| [x.base, x.end]) {
             let is_complete = (0..2)
                 .all(|lane| checkpoint.routing.row_counts[lane] <= self.count_saved_rows(lane));
@@ -276,6 +314,7 @@ impl FeedCursor {
                 // The positions of release 0.4 have no context.
                 None => {
                     has_same_values
+                        || (self.earlier_values.iter()).any(|(_, x)| x.has_same_values(saved))
                         || (self.current.remove_context(self.context_hash)).has_same_texts(saved)
                 }
             }
@@ -304,14 +343,7 @@ impl FeedCursor {
         let columns = &records.rows.columns;
         let (mut lanes, mut bytes) = ([Vec::new(), Vec::new()], Vec::new());
         for (index, &offset) in records.offsets.iter().enumerate() {
-            bytes.clear();
-            for (column, values) in columns.iter().enumerate() {
-                if values[index] != Value::Null {
-                    bytes.push(column as u8);
-                    values[index].append_digest_input(&mut bytes);
-                }
-            }
-            let value_hash = hash_record(&bytes);
+            let value_hash = hash_values(columns.iter(), index, &mut bytes);
             let text_hash = records
                 .text_hashes
                 .get(index)
@@ -333,6 +365,12 @@ impl FeedCursor {
                 shifted.clear();
             }
             self.current.add_record(offset, text_hash, value_hash);
+            if self.unverified.iter().any(Checkpoint::lacks_texts) {
+                for (indexes, checkpoint) in &mut self.earlier_values {
+                    let hash = hash_values(indexes.iter().map(|x| &columns[*x]), index, &mut bytes);
+                    checkpoint.add_record(offset, hash, hash);
+                }
+            }
             if self.is_routed(&records, offset) {
                 let lane = self.current.routing.route_row(read_day(index));
                 if self.current.routing.row_counts[lane] > self.count_saved_rows(lane) {
@@ -356,7 +394,7 @@ impl FeedCursor {
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
-    use tallyhouse_schema::{Column, DataType, Role};
+    use tallyhouse_schema::{DataType, Role};
 
     use super::*;
 
@@ -436,6 +474,38 @@ mod tests {
             assert!(save_counts.iter().all(|count| *count <= 1), "seed {seed}");
             let is_saved = |(offset, _): &(u64, i128)| save_counts[*offset as usize] == 1;
             assert!(source.iter().all(is_saved), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_position_without_texts_matches_its_values_in_an_earlier_schema() {
+        let build_column = |name| Column::new(name, DataType::Integer, Role::Plain);
+        let mut columns = vec![build_column("n"), build_column("v")];
+        let earlier = TableSchema::new(columns.clone()).unwrap();
+        columns[1].history.is_dropped = true;
+        columns.extend([build_column("skipped"), build_column("v")]);
+        let schemas = [earlier, TableSchema::new(columns).unwrap()];
+        let build_records = |values: &[Option<i128>], text_hashes| FeedRecords {
+            rows: RowBatch {
+                columns: Vec::from_iter(
+                    values
+                        .iter()
+                        .map(|x| vec![x.map_or(Value::Null, Value::Integer)]),
+                ),
+            },
+            offsets: vec![0],
+            text_hashes,
+            ..FeedRecords::default()
+        };
+        let saved = build_records(&[Some(1), Some(2)], Vec::new());
+        let saved = FeedCursor::default().plan_records(saved, &schemas[0]);
+        let (base, end) = (Checkpoint::default(), saved.unwrap().end);
+        for value in [2, 3] {
+            let mut cursor = FeedCursor::new(&schemas);
+            let positions = [LanePosition { base, end }, LanePosition::default()];
+            cursor.restart_at(base, positions).unwrap();
+            let replay = build_records(&[Some(1), None, Some(7), Some(value)], vec![99]);
+            assert_eq!(cursor.plan_records(replay, &schemas[1]).is_ok(), value == 2);
         }
     }
 
