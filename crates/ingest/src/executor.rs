@@ -188,3 +188,25 @@ impl Executor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn wide_batches_are_unpacked_one_at_a_time_under_a_small_budget() {
+        let executor = Executor::start_threads(512 << 20).unwrap();
+        let try_reserve =
+            |lane, digit_count| (executor.reserve_unpacked_rows(lane, digit_count)).now_or_never();
+        // 16,384 rows of 256 texts.
+        let wide_count = 64 << 20;
+        let first = try_reserve(LaneId::Stream(0), wide_count).unwrap();
+        assert!(try_reserve(LaneId::Late, wide_count).is_none());
+        assert!(try_reserve(LaneId::Late, 1 << 20).is_some());
+        assert!(try_reserve(LaneId::Bulk(0), wide_count).is_some());
+        drop(first);
+        assert!(try_reserve(LaneId::Late, wide_count).is_some());
+    }
+}
