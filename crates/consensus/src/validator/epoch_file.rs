@@ -10,7 +10,7 @@ use std::{
 
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::Identity;
-use tallyhouse_rpc::state_file::StateFile;
+use tallyhouse_rpc::state_file::{StateFile, StateFileError};
 
 use crate::{Node, run_blocking};
 
@@ -36,18 +36,25 @@ impl EpochFile {
     }
 
     /// Returns `None` if the file is missing or damaged.
-    pub(super) fn read_epoch(&self) -> Option<u64> {
-        let epoch = StateFile::read_value(&self.directory, &self.name);
-        (epoch.inspect_err(|error| tracing::error!(%error, "cannot read the latest epoch"))).ok()?
+    pub(super) fn read_epoch(&self) -> Result<Option<u64>, StateFileError> {
+        match StateFile::read_value(&self.directory, &self.name) {
+            Err(error) if error.is_damaged => {
+                tracing::error!(%error, "cannot read the latest epoch");
+                Ok(None)
+            }
+            result => result,
+        }
     }
 
     /// Returns once the file has `epoch` or a later one on stable storage.
     pub fn raise_epoch(&self, epoch: u64) -> anyhow::Result<()> {
         let lock_file = || StateFile::<u64>::lock(&self.directory, &self.name);
-        let mut file = lock_file().or_else(|error| {
-            // The file is damaged, unless it cannot be removed either.
-            fs::remove_file(self.get_path()).map_or(Err(error), |()| lock_file())
-        })?;
+        let mut file = match lock_file() {
+            Err(error) if error.is_damaged && fs::remove_file(self.get_path()).is_ok() => {
+                lock_file()?
+            }
+            result => result?,
+        };
         if file.value < Some(epoch) {
             file.write_value(&epoch)?;
             file.sync_value()?;
@@ -75,5 +82,30 @@ impl EpochFile {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn only_a_damaged_file_is_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, name) = (directory.path().join("epoch"), "epoch".into());
+        let file = EpochFile {
+            directory: directory.path().into(),
+            name,
+        };
+        // A directory fails every read.
+        symlink(directory.path(), &path).unwrap();
+        assert!(file.raise_epoch(1).is_err() && file.read_epoch().is_err());
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, [7; 40]).unwrap();
+        assert_eq!(file.read_epoch().unwrap(), None);
+        file.raise_epoch(1).unwrap();
+        assert_eq!(file.read_epoch().unwrap(), Some(1));
     }
 }

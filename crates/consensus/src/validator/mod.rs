@@ -330,7 +330,14 @@ impl Validator {
             if resumption == Resumption::AfterStoppedChain {
                 found_epoch = found_epoch.max(recovery::find_latest_epoch(&self.node).await);
             }
-            let known_epoch = found_epoch.max(epoch_file.read_epoch());
+            let known_epoch = match epoch_file.read_epoch() {
+                Err(error) if resumption == Resumption::AfterStoppedChain => {
+                    tracing::error!(%error, "cannot resume a stopped chain until the latest epoch is readable");
+                    tokio::time::sleep(RESTART_DELAY).await;
+                    continue;
+                }
+                stored_epoch => found_epoch.max(stored_epoch.ok().flatten()),
+            };
             let has_block = self.node.replica.get_header().height > 0;
             if has_block.then_some(validators.epoch()) >= known_epoch {
                 return Ok((Arc::new(committee), resumption, votes));
