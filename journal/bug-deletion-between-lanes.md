@@ -11,8 +11,11 @@
 | Rejected | Why |
 |---|---|
 | Continue only if all those records are deleted | The first fix. Compaction never deletes all |
+| Always wait | A tester's backlog of 300 days took 124 s instead of 3 s |
 | Try every current day between both positions | Up to 15 rows can stay ambiguous, and a guess repeats or loses them |
 
-**Cost.** A consumer waits for its unconfirmed rows when the current day changes beside a late row. A feed that the previous release left in that state, across such a change, still stops until those records are deleted or skipped.
+**Cost.** A consumer waits for its unconfirmed rows when the current day changes beside a late row, at most 8 times and then once in 10 s.
 
-**Test.** `interrupted_runs_save_each_remaining_record_once_despite_deletions` in `crates/client/src/write/feed_cursor.rs`.
+**What remains.** A faster backlog is sent without waiting, as the previous release sent everything. If such a run is killed between its lanes and only some of those records are deleted, the feed stops until all are deleted or skipped. It saves nothing wrong.
+
+**Test.** `interrupted_runs_save_each_remaining_record_once_despite_deletions` in `crates/client/src/write/feed_cursor.rs`. The next test there is the expected failure.

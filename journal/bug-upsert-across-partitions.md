@@ -6,7 +6,7 @@
 
 **Cause.** Partitions were read and saved independently.
 
-**Fix.** An upsert merges the partitions by the timestamps of their next messages. After each fetch it reads every partition's end, and a message waits while a partition has only unread ones. The last row of a key in a merge is sent only after its rows in other partitions are confirmed, so no kill can leave an older row to be replayed over it.
+**Fix.** An upsert merges the partitions by the timestamps of their next messages. After a fetch it reads every partition's end, and the fetched messages wait for the unread ones before those ends. The last row of a key in a merge is sent only after its rows in other partitions are confirmed, so no kill can leave an older row to be replayed over it.
 
 | Rejected | Why |
 |---|---|
@@ -14,9 +14,12 @@
 | Omit the replaced rows | After a kill, one is replayed if its partition's position has not passed it |
 | Confirm each row of a key before its next | A hot key without a fixed partition would take a round trip through consensus for each message |
 | Store the timestamp with the row | It needs a column |
+| Save the last values in place of the replaced ones, and read earlier messages at a restart | A second process that has not fetched the last message would still save the older row |
+
+**Faults of the first fix.** An independent tester of it (a model) found two. Every flush replaced the ends, so a busy partition with older timestamps starved the others. And the ends stopped at an open transaction, which hid older rows. The merge now has rounds with fixed ends, and those include open transactions.
 
 **What remains.** Kafka has no order between messages of different partitions whose timestamps are equal, or contradict the order within a partition.
 
-**Cost.** With `--upsert` and several partitions: a request to each leader for each flush, up to 128 MiB of waiting messages, and no progress while one partition is unreachable. Keys that alternate between partitions are saved in many small batches.
+**Cost.** With `--upsert` and several partitions: a request to each leader for each flush, up to 128 MiB of waiting messages, and no progress while one partition is unreachable or has an open transaction. Each key whose last two rows are close together in different partitions costs a round trip through consensus: 300 such keys took 135 s instead of 3 s, with wrong rows before. Only one position for all partitions would avoid that. Producers should set the message's key.
 
-**Tests.** `test_upsert_keeps_the_last_row_of_a_key_that_changes_its_partition` and the next in `tests/test_kafka_faults.py`.
+**Tests.** `test_upsert_keeps_the_last_row_of_a_key_that_changes_its_partition` and the next two in `tests/test_kafka_faults.py`, and those of `crates/kafka/src/merger.rs`. Only the tester's script has an open transaction, since librdkafka's mock does not hide one.

@@ -14,6 +14,7 @@ import pytest
 from confluent_kafka import Producer
 
 from kafka_mock import FETCH_API, FIND_COORDINATOR_API, MockCluster, run_mock_cluster
+from known_issues import repeat_in_background
 from network import TIMEOUT_SECONDS, User, wait_until
 
 NOT_LEADER_OR_FOLLOWER = 6
@@ -355,6 +356,23 @@ def test_upsert_keeps_the_last_row_of_a_key_that_changes_its_partition(owner: Us
             wait_until(lambda: not has_last_rows(100))
         topic.consume_messages("--upsert")
         assert has_last_rows(200)
+
+
+def test_upsert_reaches_its_end_beside_a_busy_partition_with_older_timestamps(
+    owner: User, cluster: MockCluster
+) -> None:
+    topic = create_keyed_topic(owner, cluster, "backfilled", 2)
+    send_revisions(topic, [(0, 0, 1_000)])
+    producer = Producer({"bootstrap.servers": cluster.brokers, "linger.ms": 0})
+    # This makes each end offset newer than the fetch before it.
+    cluster.call_function("broker_set_rtt", 1, 100)
+
+    def send_old_message() -> None:
+        producer.produce(topic.name, '{"id": 1, "n": 1}', partition=1, timestamp=1)
+
+    with repeat_in_background(send_old_message, 0.01):
+        topic.consume_messages("--upsert")
+    assert 1_000 in topic.read_numbers()
 
 
 def test_upsert_saves_no_later_row_before_an_invalid_message(

@@ -61,7 +61,13 @@ impl Dispatcher<'_> {
         unread: &[Range<u64>],
     ) -> Result<ReadEnd, ClientError> {
         let brokers = &self.client.brokers;
-        let mut merger = self.key_order.is_some().then(|| Merger::new(unread));
+        let mut merger = match self.key_order {
+            Some(_) => Some((
+                Merger::new(unread),
+                self.client.connect_uncommitted().await?,
+            )),
+            None => None,
+        };
         let (mut check_time, mut merge_time) = (Instant::now(), Instant::now());
         let mut next_offsets = Vec::from_iter(unread.iter().map(|x| x.start));
         loop {
@@ -94,22 +100,25 @@ impl Dispatcher<'_> {
             {
                 return Ok(ReadEnd::Changed);
             }
-            if let Some(merger) = &mut merger {
-                let end_offsets = match has_messages {
-                    true => self.client.fetch_end_offsets(unread.len()).await?,
-                    false => Vec::new(),
-                };
-                merger.add_flush(flush, end_offsets);
+            if let Some((merger, end_client)) = &mut merger {
+                merger.add_flush(flush);
+                if merger.needs_round() {
+                    merger.start_round(end_client.fetch_end_offsets(unread.len()).await?);
+                }
                 let (flush, order) = merger.take_messages();
                 for (partition, is_paused) in merger.update_pauses() {
                     reader.set_paused(partition, is_paused)?;
                 }
                 self.send_flush(flush, &order).await?;
-                if !order.is_empty() || !merger.waits_for_empty_offsets() {
-                    merge_time = Instant::now();
-                } else if merge_time.elapsed() >= CHECK_INTERVAL {
-                    // The library does not tell at which offset a fetch has reached the end.
-                    return Ok(ReadEnd::Changed);
+                match merger.find_stalled_partition().filter(|_| order.is_empty()) {
+                    Some(stalled) if is_check_due && merge_time.elapsed() >= CHECK_INTERVAL => {
+                        // The library does not tell at which offset a fetch has reached the end.
+                        if !self.check_open_transaction(stalled, merge_time).await? {
+                            return Ok(ReadEnd::Changed);
+                        }
+                    }
+                    Some(_) => {}
+                    None => merge_time = Instant::now(),
                 }
             } else {
                 for read in flush {
@@ -127,6 +136,22 @@ impl Dispatcher<'_> {
                 check_time = Instant::now();
             }
         }
+    }
+
+    /// Returns whether an open transaction hides the messages of `partition` from `next_offset` on.
+    async fn check_open_transaction(
+        &self,
+        (partition, next_offset): (usize, u64),
+        start_time: Instant,
+    ) -> Result<bool, ClientError> {
+        let is_open = self.client.fetch_offsets(partition).await?.end <= next_offset;
+        let timeout = self.client.brokers.timeout;
+        if is_open && self.client.brokers.options.stops_at_end && start_time.elapsed() >= timeout {
+            return Err(ClientError::unavailable(format!(
+                "partition {partition}: a transaction at offset {next_offset} has been open for {timeout:?}, and may hide earlier rows of the remaining keys"
+            )));
+        }
+        Ok(is_open)
     }
 
     /// Returns the rows of `messages` before the first invalid one, and that one's offset and error.

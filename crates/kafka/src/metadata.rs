@@ -22,7 +22,7 @@ use crate::{
 
 /// It has its own connections, because a broker answers in order, and holds a fetch until it has messages.
 pub(crate) struct MetadataClient {
-    pub brokers: Brokers,
+    pub brokers: Arc<Brokers>,
     consumer: BaseConsumer,
     /// The last one is asked until it fails.
     broker_ids: Mutex<Vec<i32>>,
@@ -33,8 +33,27 @@ impl MetadataClient {
         Ok(Arc::new(Self {
             consumer: brokers.create_client(false, &[])?,
             broker_ids: Mutex::default(),
-            brokers,
+            brokers: brokers.into(),
         }))
+    }
+
+    /// Returns a client whose end offsets include open transactions, and the messages behind them.
+    pub async fn connect_uncommitted(self: &Arc<Self>) -> Result<Arc<Self>, ClientError> {
+        let addresses = self.list_addresses().await?;
+        let properties = [
+            ("bootstrap.servers", &*addresses),
+            ("isolation.level", "read_uncommitted"),
+        ];
+        Ok(Arc::new(Self {
+            consumer: self.brokers.create_client(false, &properties)?,
+            broker_ids: Mutex::default(),
+            brokers: self.brokers.clone(),
+        }))
+    }
+
+    /// Events about connections would accumulate.
+    fn discard_events(&self) {
+        while self.consumer.poll(Duration::ZERO).is_some() {}
     }
 
     /// If the topic `is_known` to have existed, a broker that lacks it may only be lagging.
@@ -49,8 +68,7 @@ impl MetadataClient {
     }
 
     fn request_description(&self, timeout: Duration) -> KafkaResult<TopicDescription> {
-        // Events about connections would accumulate.
-        while self.consumer.poll(Duration::ZERO).is_some() {}
+        self.discard_events();
         let topic = &self.brokers.options.topic;
         let mut broker_ids = self.broker_ids.lock().expect("no request panics");
         if broker_ids.is_empty() {
@@ -90,6 +108,7 @@ impl MetadataClient {
     ) -> Result<Vec<u64>, ClientError> {
         let client = self.clone();
         let request = move |timeout| {
+            client.discard_events();
             let mut partitions = TopicPartitionList::new();
             let topic = &client.brokers.options.topic;
             partitions.add_partition_range(topic, 0, partition_count as i32 - 1);

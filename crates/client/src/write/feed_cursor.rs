@@ -241,7 +241,7 @@ impl FeedCursor {
         let lane = usize::from(self.positions[1].end.offset < end.offset);
         if !records.offsets.is_empty() && !start.routing.has_independent_rows(&end.routing) {
             return Err(ClientError::invalid(format!(
-                "an earlier release was interrupted while it saved the offsets {} to {}, and some of those have been deleted, so the saved ones cannot be identified; the feed continues once all are deleted or skipped",
+                "a run was interrupted while it saved several days in the offsets {} to {}, and some of those have been deleted, so the saved ones cannot be identified; the feed continues once all are deleted or skipped",
                 start.offset,
                 end.offset - 1
             )));
@@ -475,6 +475,21 @@ mod tests {
             let is_saved = |(offset, _): &(u64, i128)| save_counts[*offset as usize] == 1;
             assert!(source.iter().all(is_saved), "seed {seed}");
         }
+    }
+
+    /// An open bug: see `journal/bug-deletion-between-lanes.md`.
+    #[test]
+    #[should_panic(expected = "the saved ones cannot be identified")]
+    fn a_feed_continues_after_a_deletion_between_lanes_that_are_days_apart() {
+        let source = Source::from_iter((0..).zip([20, 10, 21, 10, 22]));
+        let (base, parts) = (
+            Checkpoint::default(),
+            plan_source(Default::default(), &source),
+        );
+        let end = parts[parts.len() - 1].1.end;
+        let positions = [LanePosition { base, end }, LanePosition::default()];
+        let parts = plan_source(positions, &source[2..].to_vec());
+        assert_eq!(parts[0].1.lanes.each_ref().map(Vec::len), [0, 1]);
     }
 
     #[test]
