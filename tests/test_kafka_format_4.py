@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from kafka_mock import MockCluster, run_mock_cluster
-from known_issues import create_user
 from network import User, wait_until
 from test_kafka_faults import Topic
 from validators import ValidatorNetwork, run_network_in_format
@@ -46,7 +45,10 @@ def replace_topic(topic: Topic) -> None:
 
 def copy_owner(network: ValidatorNetwork, name: str) -> User:
     """Return the owner with an empty `state_dir`."""
-    return create_user(network, name, "owner")
+    original = network.owner.profile
+    profile = original.with_stem(name)
+    profile.write_text(f'{original.read_text()}state_dir = "{name}-state"\n')
+    return User(profile)
 
 
 def test_marks_move_to_the_ledger_at_an_upgrade(tmp_path: Path, cluster: MockCluster) -> None:
