@@ -27,3 +27,5 @@ A fix needs a final step that several nodes prove over secret shares, which is a
 **Tests.** `crates/cli/tests/warehouse/partial_results.rs`. The test in `known_issues.rs` uses a second key, and is expected to panic.
 
 **Cost.** An operator that buys answers has one coordinator fewer.
+
+**Review.** An independent reviewer (a model) checked this argument against the promises and the code, by reading. It holds while one node proves the final step. It does not show that no fix exists: the final step over secret shares was never tried. Two further changes fail. Noise that each worker adds would grow with the number of pieces, and break the margin of a count. A final prover that may already read all the rows does not exist for a large table. The entry overstates who can do it: `check_access` accepts only a coordinator of the table, or of either table of a join. The threat model excludes such an operator, but the brief does not.

@@ -19,3 +19,5 @@
 Grants to named keys are not affected.
 
 **Test.** `test_new_key_does_not_renew_the_budget_of_a_public_grant`, which is expected to fail.
+
+**Review.** An independent reviewer (a model) checked this argument against the promises and the code, by reading. It holds: a key's first answer must precede its payment, and `check_admission` asks only for an escrow, which the buyer gets back. The table omits two changes. Validators could release the payment once they have verified an encrypted answer, which pays no faulty coordinator. But a buyer would then pay for an answer that it had cancelled or got too late. A window of one answer for keys that have never paid would only make each free answer cost a new key, and would end an honest buyer's 16 free discards. The test shows the budget, which the manual promises only for each key. The half that breaks the brief, never paying, has no test.

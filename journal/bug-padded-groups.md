@@ -24,3 +24,5 @@ An independent tester (a model) then [showed](bug-sign-column-withholds-large-gr
 [Differencing](bug-differencing.md) gives the same rows with two answers.
 
 **Tests.** `test_rows_with_a_zero_measure_do_not_disclose_another_row` and `test_corrections_do_not_disclose_a_group_of_one_row`.
+
+**Review.** An independent reviewer (a model) checked this argument against the promises and the code, by reading. It holds for exact grants. A sum over `k` non-NULL rows must be shown, and no rule can tell which of them a buyer knows. For corrections the entry omits a remedy that format 4 added: the rows that an `UPDATE` replaces in a [mutable table](../docs/lifecycle.md#delete-and-update) count toward no threshold. That helps only new tables, so the recipe with a `sign` keeps the bug.

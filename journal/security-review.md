@@ -27,9 +27,9 @@ The second review found two errors in the proxy: see [library-assumptions.md](li
 |---|---|
 | Differencing recovers a row's measures and one dimension under the default grant | [differencing.md](differencing.md) |
 | A coordinator that holds a grant gets unsuppressed partial results from the workers, unpaid | Inherent in a final step that one node proves |
-| Free keys under a `PUBLIC` grant can fill a coordinator's table of 2^20 buyers, which all tables share | It needs a deposit for each buyer |
+| Free keys under a `PUBLIC` grant can fill a coordinator's table of 2^20 buyers, which all tables share | [Since fixed](bug-idle-buyers-accumulate.md) |
 | A result above `max_cells` is refused after it is proved, free of charge | The number of shown groups is known only then |
-| A replica's check of a sequencer's commitments errs with probability 2^-63, not 2^-120 | Its weights are secret, so each attempt costs a request |
+| A replica's check of a sequencer's commitments errs with probability about 2^-62, not 2^-120 | Its weights are secret, so each attempt costs a request |
 | Page ranges, and the classes of plans that need an opt-in, depend on withheld rows | Listed as public in `docs/security.md` |
 
 ## Checked and found sound
