@@ -8,6 +8,8 @@
 
 **Fix.** The encoder clears every column that it knows to be dropped, when it packs a batch and again before it signs it. A registration first reads the table if the last read is over a second old. A rule of the ledger would not help, since a rejected transaction is in its block too. A load's id still covers the valid values, so earlier loads are recognized.
 
-**Cost.** A resumed load no longer has the bytes of its saved batches. On a table with a dropped column it compares only their row counts. A write that was already running at the drop can still send values to the replicas, which clear them, unless it reads a pipe or a topic.
+**Cost.** A resumed load no longer has the bytes of its saved batches. On a table with a dropped column it compares only their row counts.
 
-**Test.** `test_no_node_gets_a_value_of_a_dropped_dimension` in `tests/test_column_changes.py`. Two tests in `crates/client/tests/statements/column_changes.rs`. One in `crates/client/src/write/draft.rs`.
+**A running load** kept sending the values, because it packs up to 2 GiB ahead and never read its table again. It now reads the table's definition once a second, and clears a batch when the congestion window admits it. Feeds of files and keyed loads do so when they pack a batch. That costs one look-up a second. A signed batch cannot change, so those from up to a second after the drop still reach the replicas, which clear them. So do those of an open `TableWriter` that registers no value.
+
+**Test.** `test_no_node_gets_a_value_of_a_dropped_dimension` in `tests/test_column_changes.py`. Three tests in `crates/client/tests/statements/column_changes.rs`. One in `crates/client/src/write/draft.rs`.

@@ -94,6 +94,16 @@ impl DraftBatch {
         })
     }
 
+    /// `packed` has rows of `schema`, whose values `snapshot` has registered.
+    pub fn from_packed(packed: PackedBatch, schema: TableSchema, snapshot: &TableSnapshot) -> Self {
+        Self {
+            packed,
+            schema: Arc::new(schema),
+            dictionaries: Dictionaries::clone(&snapshot.dictionaries),
+            provisional_columns: Vec::new(),
+        }
+    }
+
     pub fn row_count(&self) -> usize {
         self.packed.row_count as usize
     }

@@ -56,6 +56,8 @@ pub(super) struct TableEncoder {
     snapshot: Mutex<Arc<TableSnapshot>>,
     /// When the table was last read.
     snapshot_time: Mutex<Instant>,
+    /// See [`Self::refresh_drops`].
+    pub drop_check_time: tokio::sync::Mutex<Instant>,
     /// Shared by the drafts since the last registration.
     pub provisional_dictionaries: Mutex<Dictionaries>,
     pub registration: tokio::sync::Mutex<Registration>,
@@ -131,6 +133,7 @@ impl TableEncoder {
             timeout,
             snapshot: Mutex::new(snapshot),
             snapshot_time: Mutex::new(Instant::now()),
+            drop_check_time: tokio::sync::Mutex::new(Instant::now()),
             provisional_dictionaries: Mutex::default(),
             registration: tokio::sync::Mutex::new(Registration::new()),
             waiting_values: Mutex::default(),
@@ -242,6 +245,7 @@ impl TableEncoder {
     ) -> Result<PackedBatch, ClientError> {
         self.register_values(self.list_new_values(&draft).await?, &[&draft])
             .await?;
+        self.refresh_drops().await?;
         self.finalize_batch(draft).await
     }
 

@@ -5,6 +5,7 @@
 mod checkpoint;
 mod dimensions;
 mod draft;
+mod dropped_values;
 mod encoder;
 mod feed;
 mod feed_cursor;

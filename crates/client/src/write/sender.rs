@@ -12,7 +12,7 @@ use std::{
 
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, abortable},
+    future::{BoxFuture, OptionFuture, abortable},
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
@@ -160,8 +160,12 @@ impl SenderConfig {
     }
 }
 
+/// Returns the rows that replace those of a batch, if any.
+type Revision = BoxFuture<'static, Result<Option<PackedBatch>, ClientError>>;
+
 struct Request {
     batch: PackedBatch,
+    revision: Option<Revision>,
     reply: oneshot::Sender<BatchOutcome>,
     permit: OwnedSemaphorePermit,
 }
@@ -231,11 +235,22 @@ impl BatchSender {
         batch: PackedBatch,
         permit: OwnedSemaphorePermit,
     ) -> impl Future<Output = BatchOutcome> + use<> {
+        self.queue_batch(batch, None, permit)
+    }
+
+    /// As [`Self::send_batch`]. A load runs `revision` once its window has room for the batch.
+    pub fn queue_batch(
+        &self,
+        batch: PackedBatch,
+        revision: Option<Revision>,
+        permit: OwnedSemaphorePermit,
+    ) -> impl Future<Output = BatchOutcome> + use<> {
         let (reply, outcome) = oneshot::channel();
         let is_queued = self
             .requests
             .send(Request {
                 batch,
+                revision,
                 reply,
                 permit,
             })
@@ -292,8 +307,8 @@ struct Acceptance {
 }
 
 enum Event {
-    /// The congestion window has room for the `waiting` request.
-    Slot(WindowSlot),
+    /// The congestion window has room for the `waiting` request, whose revision has this result.
+    Slot(WindowSlot, Result<Option<PackedBatch>, ClientError>),
     /// A receipt, after those of the blocks that it skips.
     Receipt(Result<(Vec<ProvenSession>, Box<ProvenSession>), ClientError>),
     /// Whether `node`, the recipient in `epoch`, has answered with a recent header.
@@ -504,13 +519,19 @@ impl SessionTask {
         }
     }
 
-    fn admit_request(&mut self, request: Request) {
+    fn admit_request(&mut self, mut request: Request) {
         let Some(window) = self.config.window.clone() else {
             return self.sign_batch(request, None);
         };
+        let revision = request.revision.take();
         self.waiting = Some(request);
-        self.calls
-            .push(window.acquire_slot().map(Event::Slot).boxed());
+        let wait_for_slot = async {
+            let mut slot = window.acquire_slot().await;
+            let result = OptionFuture::from(revision).await.unwrap_or(Ok(None));
+            slot.restart_timer();
+            Event::Slot(slot, result)
+        };
+        self.calls.push(wait_for_slot.boxed());
     }
 
     fn sign_batch(
@@ -519,6 +540,7 @@ impl SessionTask {
             batch,
             reply,
             permit,
+            ..
         }: Request,
         slot: Option<WindowSlot>,
     ) {
@@ -878,8 +900,12 @@ impl SessionTask {
     fn handle_event(&mut self, event: Event) -> Result<(), ClientError> {
         let current_epoch = self.proven.as_ref().map(|proven| proven.lane.epoch);
         match event {
-            Event::Slot(slot) => {
-                if let Some(request) = self.waiting.take() {
+            Event::Slot(slot, revised_batch) => {
+                let revised_batch = revised_batch?;
+                if let Some(mut request) = self.waiting.take() {
+                    // Another process of the load may have saved the earlier rows.
+                    self.config.compares_content &= revised_batch.is_none();
+                    request.batch = revised_batch.unwrap_or(request.batch);
                     self.sign_batch(request, Some(slot));
                 }
             }

@@ -1,0 +1,61 @@
+//! Keeps the values of a column from the nodes if `DROP COLUMN` runs during a long write.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyhouse_ledger::{StateQuery, StateReader};
+use tallyhouse_schema::TableSchema;
+use tokio::time::Instant;
+
+use super::{
+    draft::DraftBatch,
+    encoder::{PackedBatch, TableEncoder},
+};
+use crate::{ClientError, retry_until};
+
+const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl TableEncoder {
+    /// Returns the encoder's schema, without the columns that it knows to be dropped.
+    pub fn apply_known_drops(&self) -> TableSchema {
+        (self.schema()).apply_drops(&self.get_snapshot().table.definition.schema)
+    }
+
+    /// Learns of dropped columns, unless the table was read within [`DROP_CHECK_INTERVAL`].
+    pub async fn refresh_drops(&self) -> Result<(), ClientError> {
+        let mut check_time = self.drop_check_time.lock().await;
+        let snapshot = self.get_snapshot();
+        if check_time.elapsed().min(self.get_snapshot_age()) <= DROP_CHECK_INTERVAL
+            || !snapshot.header().get_rules().has_column_changes
+        {
+            return Ok(());
+        }
+        let (id, deadline) = (self.table.id, Instant::now() + self.timeout);
+        let read_definition = || {
+            let header = (self.client).choose_recent_header(false, snapshot.header().height);
+            (self.client).read_state(header, vec![StateQuery::TableById(id)], move |state| {
+                state.get_table(id).map(|table| table.definition)
+            })
+        };
+        let definition = retry_until(deadline, read_definition).await?.value;
+        if definition.is_some_and(|x| x.schema != snapshot.table.definition.schema) {
+            self.read_current_snapshot(deadline).await?;
+        }
+        *check_time = Instant::now();
+        Ok(())
+    }
+
+    /// Returns `batch`, which has no value of the columns that are dropped in `schema`, without those of
+    /// the columns that were dropped since. Returns `None` if there is no such column.
+    pub async fn clear_later_drops(
+        self: Arc<Self>,
+        batch: PackedBatch,
+        schema: TableSchema,
+    ) -> Result<Option<PackedBatch>, ClientError> {
+        self.refresh_drops().await?;
+        if self.apply_known_drops() == schema {
+            return Ok(None);
+        }
+        let draft = DraftBatch::from_packed(batch, schema, &self.get_snapshot());
+        self.finalize_batch(draft).await.map(Some)
+    }
+}
