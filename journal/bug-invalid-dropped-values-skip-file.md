@@ -6,8 +6,8 @@
 
 **Cause.** Each invalid value of a dropped column became NULL before the load's id was computed.
 
-**Fix.** The id covers the text of such a value. The rows that are sent still have NULL.
+**Fix.** The id covers the text of such a value. It also covers a dropped Parquet column of a type that no column can hold, such as a list. The rows that are sent still have NULL.
 
-**Limits.** A dropped Parquet column of a type that no column can hold is not read, like a skipped one. A feed's comparison with its saved rows ignores invalid dropped values.
+**Limits.** A feed's comparison with its saved rows ignores invalid dropped values.
 
-**Test.** `test_invalid_dropped_values_identify_a_file` in `tests/test_column_changes.py`.
+**Test.** `test_invalid_dropped_values_identify_a_file` and `test_dropped_nested_values_identify_a_file` in `tests/test_column_changes.py`.

@@ -1,13 +1,13 @@
-# An open pipe still checks a dropped column
+# An open pipe still checked a dropped column
 
 **Found by** an independent tester of the fixes of column changes (a model).
 
-**How it shows.** After `DROP COLUMN email`, which was `NOT NULL`, a running pipe stopped at a row without it, and advised skipping that row.
+**Symptom.** After `DROP COLUMN email`, which was `NOT NULL`, a running pipe stopped at a row without it.
 
-**Cause.** Its parser keeps the schema of its start.
+**Cause.** Its parser keeps the schema of its start, and runs ahead on other threads.
 
-**Fix.** The error names the change, and no longer advises skipping. A restart continues with that row.
+**Fix.** A stream's parser records an invalid value, and reads the rest of its row. Before the pipe stops there, it looks up whether that column has been dropped. Writers accept NULL in a column that they know to be dropped.
 
-**Open.** The pipe should continue. Its parser runs ahead on other threads, and keeps no text to read again.
+**Earlier attempt.** An error that named the change lost no row, but still needed a restart.
 
-**Test.** `test_pipe_loses_no_row_without_a_dropped_value` in `tests/test_column_changes.py`.
+**Test.** `test_running_pipe_checks_no_dropped_column` in `tests/test_column_changes.py`.

@@ -86,23 +86,6 @@ pub(crate) fn list_shifted_columns(
     }
 }
 
-/// Returns the error for a pipe's invalid value in the column `name` of `schema`, if the `current`
-/// definition has dropped that column.
-pub(crate) fn report_dropped_column(
-    name: &str,
-    schema: &TableSchema,
-    current: &TableDefinition,
-) -> Option<InputError> {
-    let column = current.schema.get_column(schema.find_column(name)?)?;
-    column.history.is_dropped.then(|| {
-        InputError::new(format!(
-            "ALTER TABLE ({}) ran during the load, which still checks the column {}; a new load does not, so keep the next row as it is",
-            schema.describe_changes(&current.schema),
-            quote_text(name)
-        ))
-    })
-}
-
 /// Fails if one of the fields `names`, which were read with `schema` and `options`, belongs to another
 /// existing column in the `current` definition.
 pub(crate) fn check_field_columns<'a>(

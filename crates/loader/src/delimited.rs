@@ -238,6 +238,7 @@ impl CsvParser {
     pub fn parse_block(&self, block: &Block) -> ParsedRows {
         let (text, encoding_error) = block.decode_text();
         let mut rows = ParsedRows::new(self.parsers.len());
+        rows.defers_value_errors = self.pass == Pass::Resume;
         let (mut fields, mut offset) = (Vec::new(), 0);
         let mut lines = LineCounter::new(block);
         let names = self.header.iter().flat_map(|header| &header.fields);
@@ -287,6 +288,7 @@ impl CsvParser {
                         }
                     }
                 }
+                rows.locate_value_errors(|| lines.advance_to(offset));
                 if self.options.is_feed {
                     rows.record_row_text(record);
                 }
@@ -424,7 +426,7 @@ impl CsvParser {
             };
             let handle_error =
                 |error| parser.handle_error(error, || text.to_owned(), &self.options);
-            rows.push_value(target, parse_field().or_else(handle_error)?);
+            rows.push_value(target, parse_field().or_else(handle_error))?;
         }
         rows.end_row(&self.parsers, self.pass)
     }

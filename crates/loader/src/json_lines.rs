@@ -132,6 +132,7 @@ impl JsonParser {
     pub fn parse_block(&self, block: &Block) -> ParsedRows {
         let (text, encoding_error) = block.decode_text();
         let (mut rows, mut targets) = (ParsedRows::new(self.parsers.len()), HashMap::new());
+        rows.defers_value_errors = self.pass == Pass::Resume;
         let mut lines = LineCounter::new(block);
         for (offset, line) in split_lines(text) {
             if let Err(error) = self.parse_line(line, &mut targets, &mut rows) {
@@ -141,6 +142,7 @@ impl JsonParser {
                     _ => return rows.finish(Some(error)),
                 }
             }
+            rows.locate_value_errors(|| lines.advance_to(offset));
             if self.options.is_feed {
                 rows.record_row_text(line);
             }
@@ -182,9 +184,8 @@ impl JsonParser {
                     let parser = &self.parsers[target];
                     let value = self.parse_value(json.get(), parser, &mut rows.notes);
                     let get_text = || json.get().trim_matches('"').to_owned();
-                    let value =
-                        value.or_else(|x| parser.handle_error(x, get_text, &self.options))?;
-                    rows.push_value(target, value);
+                    let value = value.or_else(|x| parser.handle_error(x, get_text, &self.options));
+                    rows.push_value(target, value)?;
                     has_column = true;
                 }
                 None => {

@@ -24,7 +24,7 @@ use crate::{
     columns::{build_name_key, list_column_names, map_columns, report_extra_column},
     number::format_written_number,
     parquet_footer::check_schema_depth,
-    parquet_hashes::{format_first_value, hash_rows},
+    parquet_hashes::{format_first_value, hash_rows, hash_values},
     parquet_metadata::{RangeIndex, WriterMetadata},
     parquet_pages::measure_row_bytes,
     parquet_types::ParquetColumn,
@@ -131,7 +131,9 @@ impl ParquetFile {
             let column = &self.columns[index];
             let is_dropped = target.is_some_and(|x| parsers[x].column.history.is_dropped);
             match (target, &column.unsupported_type) {
-                (_, Some(_)) if is_dropped => {}
+                (Some(target), Some(_)) if is_dropped => {
+                    selection.extend(options.keeps_invalid_texts.then_some((index, target)));
+                }
                 (Some(target), None)
                     if column.has_converted_booleans
                         && !is_dropped
@@ -297,7 +299,7 @@ impl ParquetFile {
                 parse: Box::new(move || {
                     let text_hashes = converter.options.is_feed.then(|| hash_rows(&batch));
                     let batch = selected;
-                    let mut rows = match converter.convert_batch(&batch, first_row) {
+                    let mut rows = match converter.convert_batch(&batch, first_row, None) {
                         Err(_) if pass == Pass::Resume => {
                             converter.convert_each_row(&batch, first_row)
                         }
@@ -386,7 +388,12 @@ impl BatchConverter {
     fn convert_each_row(&self, batch: &RecordBatch, first_row: u64) -> ParsedRows {
         let mut rows = ParsedRows::new(self.parsers.len());
         for index in 0..batch.num_rows() {
-            match self.convert_batch(&batch.slice(index, 1), first_row + index as u64) {
+            let mut errors = Vec::new();
+            let (row, row_index) = (batch.slice(index, 1), first_row + index as u64);
+            let result = self.convert_batch(&row, row_index, Some(&mut errors));
+            let errors = errors.into_iter().map(|(column, x)| (index, column, x));
+            rows.notes.invalid_values.extend(errors);
+            match result {
                 Ok(row) => rows.append_rows(row),
                 Err(error) if error.location.is_some() => rows.record_invalid_row(error),
                 // The error is in a column's type.
@@ -403,6 +410,10 @@ impl BatchConverter {
         array: &ArrayRef,
         first_row: u64,
     ) -> Result<Vec<Value>, InputError> {
+        // Only the digest of a file reads such a column, once it is dropped.
+        if column.unsupported_type.is_some() {
+            return hash_values(array);
+        }
         // This precedes the conversion, which copies the text.
         if let Some((row, length)) =
             measure_texts(array).find(|(_, length)| *length > MAX_TEXT_BYTES)
@@ -436,8 +447,14 @@ impl BatchConverter {
         Ok(values)
     }
 
-    /// `first_row` is the index of the batch's first row in its input.
-    fn convert_batch(&self, batch: &RecordBatch, first_row: u64) -> Result<RowBatch, InputError> {
+    /// `first_row` is the index of the batch's first row in its input. With `value_errors`, a column with an
+    /// invalid value is NULL, and its index and error are added there.
+    fn convert_batch(
+        &self,
+        batch: &RecordBatch,
+        first_row: u64,
+        mut value_errors: Option<&mut Vec<(usize, InputError)>>,
+    ) -> Result<RowBatch, InputError> {
         let mut columns = vec![Vec::new(); self.parsers.len()];
         let build_converter = |target: usize| ColumnConverter {
             parser: &self.parsers[target],
@@ -469,6 +486,13 @@ impl BatchConverter {
                     (0..array.len())
                         .map(convert_row)
                         .collect::<Result<_, _>>()?
+                }
+                Err(error)
+                    if let Some(errors) =
+                        value_errors.as_mut().filter(|_| error.location.is_some()) =>
+                {
+                    errors.push((*target, error));
+                    vec![Value::Null; array.len()]
                 }
                 result => result?,
             };

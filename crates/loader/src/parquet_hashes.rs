@@ -4,8 +4,10 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     compute::cast,
     datatypes::DataType as ArrowType,
+    util::display::{ArrayFormatter, FormatOptions},
 };
 use tallyhouse_client::hash_record;
+use tallyhouse_schema::Value;
 
 use crate::{InputError, columns::build_name_key};
 
@@ -45,6 +47,17 @@ pub(crate) fn hash_rows(batch: &RecordBatch) -> Vec<u64> {
         hash_record(&bytes)
     };
     (0..batch.num_rows()).map(hash_row).collect()
+}
+
+/// Returns a hash of each value of `array`, which may be nested, as a text.
+pub(crate) fn hash_values(array: &ArrayRef) -> Result<Vec<Value>, InputError> {
+    let options = (FormatOptions::new().with_null("NULL")).with_quoted_strings(true);
+    let formatter = ArrayFormatter::try_new(array, &options).map_err(InputError::new)?;
+    let hash_value = |row| match array.is_null(row) {
+        true => Value::Null,
+        false => Value::Text(blake3::hash(formatter.value(row).to_string().as_bytes()).to_string()),
+    };
+    Ok((0..array.len()).map(hash_value).collect())
 }
 
 /// Returns the text of the first value of `array`, or an empty one if its type has none.

@@ -150,17 +150,22 @@ fn measure_chunk(
         }
         check_expansion(&page, chunk.compression(), declared_size)?;
     }
-    if value_count != row_count {
+    let is_repeated = chunk.column_descr().max_rep_level() > 0;
+    if value_count < row_count || value_count > row_count && !is_repeated {
         return Err(InputError::new(format!(
             "the file is damaged: a row group of {row_count} rows has {value_count} values"
         )));
     }
     let fixed_length = chunk.column_descr().type_length().max(0) as u64;
-    size.max_row_bytes += fixed_length + size.dictionary_bytes / row_count.max(1);
-    Ok(Some(size))
+    size.max_row_bytes += fixed_length + size.dictionary_bytes / value_count.max(1);
+    if is_repeated {
+        let list_length = value_count.div_ceil(row_count.max(1));
+        size.max_row_bytes = (size.max_row_bytes + ENTRY_BYTES).saturating_mul(list_length);
+    }
+    Ok(Some(size).filter(|size| !is_repeated || size.max_row_bytes <= available_bytes))
 }
 
-/// Checks the checksums, value counts and sizes of the pages of the flat columns `leaves`, and
+/// Checks the checksums, value counts and sizes of the pages of the columns `leaves`, and
 /// returns an estimate of the memory for each decoded row.
 pub(crate) fn measure_row_bytes(
     file: &File,

@@ -13,7 +13,8 @@ use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio::sync::mpsc;
 
 use crate::{
-    InputError, error::quote_text, source::Pass, text::ValueParser, totals::is_total_label,
+    InputError, Location, error::quote_text, source::Pass, text::ValueParser,
+    totals::is_total_label,
 };
 
 const MAX_QUEUED_TASKS: usize = 24;
@@ -30,6 +31,8 @@ pub(crate) struct ParsedRows {
     pub row_count: usize,
     error: Option<InputError>,
     pub notes: RowNotes,
+    /// Whether an invalid value goes to [`RowNotes::invalid_values`], instead of ending its row.
+    pub defers_value_errors: bool,
 }
 
 /// What the values of some rows do not show.
@@ -55,6 +58,9 @@ pub(crate) struct RowNotes {
     pub placeholder_rows: Vec<usize>,
     /// The index and the error of each invalid row, which has only NULLs.
     pub invalid_rows: Vec<(usize, InputError)>,
+    /// The indexes of the row and the column, and the error, of each invalid value, which is NULL. Its row
+    /// is valid if the column has been dropped meanwhile.
+    pub invalid_values: Vec<(usize, usize, InputError)>,
     /// For each blank record that a flag would make a row: the index of the next row, and that flag.
     pub optional_rows: Vec<(usize, &'static str)>,
     /// In a feed, the hash of each row's text.
@@ -96,6 +102,7 @@ impl ParsedRows {
             row_count: 0,
             error: None,
             notes: RowNotes::default(),
+            defers_value_errors: false,
         }
     }
 
@@ -104,8 +111,7 @@ impl ParsedRows {
             Ok(rows) => Self {
                 row_count: rows.row_count(),
                 rows,
-                error: None,
-                notes: RowNotes::default(),
+                ..Self::new(0)
             },
             Err(error) => Self::new(0).finish(Some(error)),
         }
@@ -124,8 +130,28 @@ impl ParsedRows {
     }
 
     #[inline]
-    pub fn push_value(&mut self, column: usize, value: Value) {
+    pub fn push_value(
+        &mut self,
+        column: usize,
+        result: Result<Value, InputError>,
+    ) -> Result<(), InputError> {
+        let value = match result {
+            Err(error) if self.defers_value_errors => {
+                (self.notes.invalid_values).push((self.row_count, column, error));
+                Value::Null
+            }
+            result => result?,
+        };
         self.rows.columns[column].push(value);
+        Ok(())
+    }
+
+    /// Sets the line of the invalid values of the record that was just read.
+    pub fn locate_value_errors(&mut self, mut get_line: impl FnMut() -> u64) {
+        let errors = self.notes.invalid_values.iter_mut().rev().map(|x| &mut x.2);
+        for error in errors.take_while(|error| error.location.is_none()) {
+            error.location = Some(Location::Line(get_line()));
+        }
     }
 
     /// Records `text`, which the current row has in a skipped column.
@@ -152,9 +178,10 @@ impl ParsedRows {
 
     /// Completes the current row with the values of partition keys and with NULLs.
     pub fn end_row(&mut self, parsers: &[ValueParser], pass: Pass) -> Result<(), InputError> {
-        for (values, parser) in self.rows.columns.iter_mut().zip(parsers) {
+        for (column, parser) in parsers.iter().enumerate() {
+            let values = &mut self.rows.columns[column];
             match (values.get(self.row_count), &parser.partition) {
-                (None, None) => values.push(parser.validate_value(Value::Null)?),
+                (None, None) => self.push_value(column, parser.validate_value(Value::Null))?,
                 (None, Some(partition)) => {
                     values.push(partition.value.clone());
                     self.notes.has_added_columns = true;
@@ -229,6 +256,23 @@ pub struct Batch<T = RowBatch> {
     pub(crate) notes: RowNotes,
 }
 
+impl Batch {
+    /// Makes each row with an invalid value an invalid row, unless `schema` has dropped that column.
+    pub(crate) fn reject_invalid_values(&mut self, schema: &TableSchema) {
+        let mut invalid_rows = Vec::new();
+        for (row, column, error) in std::mem::take(&mut self.notes.invalid_values) {
+            if !schema.columns()[column].history.is_dropped {
+                (self.content.columns.iter_mut()).for_each(|values| values[row] = Value::Null);
+                invalid_rows.push((row, error));
+            }
+        }
+        invalid_rows.append(&mut self.notes.invalid_rows);
+        invalid_rows.sort_by_key(|(row, _)| *row);
+        invalid_rows.dedup_by_key(|(row, _)| *row);
+        self.notes.invalid_rows = invalid_rows;
+    }
+}
+
 type TaskOutput<T> = (Option<Batch<T>>, Option<InputError>);
 
 /// The batches of an input that have rows or notes. All rows before an error in text come before it.
@@ -271,6 +315,7 @@ impl<T: Send + 'static> Batches<T> {
                     row_count,
                     error,
                     notes,
+                    ..
                 } = parsed.unwrap_or_else(|error| ParsedRows::from_result(Err(error)));
                 let has_notes = !notes.optional_rows.is_empty()
                     || !notes.skipped_lines.is_empty()

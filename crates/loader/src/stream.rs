@@ -17,13 +17,8 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Batches, InputError, Loader, ReadOptions, SkippedLine, Source,
-    column_changes::{check_field_columns, report_dropped_column},
-    columns::build_name_key,
-    load::report_interrupt,
-    name_symbols::InputNames,
-    pipeline::RowNotes,
-    source::Pass,
-    totals::ColumnTotals,
+    column_changes::check_field_columns, columns::build_name_key, load::report_interrupt,
+    name_symbols::InputNames, pipeline::RowNotes, source::Pass, totals::ColumnTotals,
 };
 
 /// The longest that a row waits for others before it is sent.
@@ -34,6 +29,8 @@ const MAX_PENDING_LOOKUPS: usize = 4;
 
 /// How the input ended, if it did.
 type InputEnd = Option<Result<(), ClientError>>;
+
+type Lookup = Result<Arc<TableDefinition>, ClientError>;
 
 /// Rows that are sent together.
 pub(crate) struct Flush {
@@ -51,8 +48,8 @@ pub(crate) struct RowCollector<'a> {
     /// Of `rows`, if they are a feed's and have texts.
     text_hashes: Vec<u64>,
     context_hash: u64,
-    /// The column of the invalid value that ended the input.
-    invalid_column: Option<String>,
+    /// `schema` with the drops that a pipe has found since its start.
+    current_schema: TableSchema,
     /// The index of the first of `rows` in the input.
     first_row: u64,
     flush_time: Option<Instant>,
@@ -86,7 +83,7 @@ impl<'a> RowCollector<'a> {
             },
             text_hashes: Vec::new(),
             context_hash: 0,
-            invalid_column: None,
+            current_schema: schema.clone(),
             first_row: 0,
             flush_time: None,
             totals: ColumnTotals::default(),
@@ -101,14 +98,14 @@ impl<'a> RowCollector<'a> {
 
     /// Returns the flushes up to the end of the input. The rows of a pipe may be newer than the schema, so
     /// each of its flushes is compared with the result of a later call of `read_definition`.
-    pub fn read_flushes<F: Future<Output = Result<Arc<TableDefinition>, ClientError>>>(
+    pub fn read_flushes<F: Future<Output = Lookup>>(
         self,
-        read_definition: impl Fn() -> F,
+        read_definition: impl Fn() -> F + Copy,
     ) -> impl Stream<Item = Flush> {
         let (binding, is_pipe) = ((self.schema, self.options), self.source.is_stream());
-        let flushes = stream::unfold(Some(self), |collector| async {
+        let flushes = stream::unfold(Some(self), move |collector| async move {
             let mut collector = collector?;
-            let flush = collector.read_flush().await;
+            let flush = collector.read_flush(read_definition).await;
             let mut names = collector.field_names.clone();
             names.extend(
                 collector
@@ -120,43 +117,36 @@ impl<'a> RowCollector<'a> {
             if collector.rows.row_count() == 0 {
                 collector.field_names.clear();
             }
-            let invalid_column = collector.invalid_column.take();
             let next = flush.end.is_none().then_some(collector);
-            Some(((flush, names, invalid_column), next))
+            Some(((flush, names), next))
         });
-        let check_flush =
-            move |(flush, names, invalid_column): (Flush, BTreeSet<String>, Option<String>)| {
-                let definition = (is_pipe && !names.is_empty()).then(&read_definition);
-                async move {
-                    let Some(definition) = definition else {
-                        return flush;
-                    };
-                    let check = |current: Arc<TableDefinition>| {
-                        check_field_columns(&names, binding, &current)?;
-                        Ok(invalid_column
-                            .and_then(|name| report_dropped_column(&name, binding.0, &current)))
-                    };
-                    match definition.await.and_then(check) {
-                        Ok(None) => flush,
-                        Ok(Some(error)) => Flush {
-                            end: Some(Err(error.into())),
-                            ..flush
+        let check_flush = move |(flush, names): (Flush, BTreeSet<String>)| {
+            let definition = (is_pipe && !names.is_empty()).then(read_definition);
+            async move {
+                let Some(definition) = definition else {
+                    return flush;
+                };
+                let check = |current: Arc<_>| Ok(check_field_columns(&names, binding, &current)?);
+                match definition.await.and_then(check) {
+                    Ok(()) => flush,
+                    Err(error) => Flush {
+                        records: FeedRecords {
+                            rows: flush.records.rows.copy_rows(0..0),
+                            ..FeedRecords::default()
                         },
-                        Err(error) => Flush {
-                            records: FeedRecords {
-                                rows: flush.records.rows.copy_rows(0..0),
-                                ..FeedRecords::default()
-                            },
-                            end: Some(Err(error)),
-                        },
-                    }
+                        end: Some(Err(error)),
+                    },
                 }
-            };
+            }
+        };
         flushes.map(check_flush).buffered(MAX_PENDING_LOOKUPS)
     }
 
-    async fn read_flush(&mut self) -> Flush {
-        let mut end = self.collect_rows().await;
+    async fn read_flush<F: Future<Output = Lookup>>(
+        &mut self,
+        read_definition: impl Fn() -> F,
+    ) -> Flush {
+        let mut end = self.collect_rows(read_definition).await;
         let (first_row, rows) = (self.first_row, self.take_rows(&mut end));
         let (indexes, hash_count) = (
             first_row..self.first_row,
@@ -176,7 +166,10 @@ impl<'a> RowCollector<'a> {
     }
 
     /// Collects rows until the flush interval ends.
-    async fn collect_rows(&mut self) -> InputEnd {
+    async fn collect_rows<F: Future<Output = Lookup>>(
+        &mut self,
+        read_definition: impl Fn() -> F,
+    ) -> InputEnd {
         while (self.flush_time)
             .is_none_or(|time| Instant::now() < time && self.rows.row_count() < MAX_BATCH_ROWS)
         {
@@ -206,6 +199,17 @@ impl<'a> RowCollector<'a> {
                 let row = first_row + *row as u64;
                 insert_range(&mut self.skipped_rows, row..row + 1);
             }
+            let ends_input = |(row, column, _): &(usize, usize, _)| {
+                !self.current_schema.columns()[*column].history.is_dropped
+                    && !is_skipped_row(first_row + *row as u64, &self.skipped_rows)
+            };
+            if self.source.is_stream() && batch.notes.invalid_values.iter().any(ends_input) {
+                match read_definition().await {
+                    Ok(current) => self.current_schema = self.schema.apply_drops(&current.schema),
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+            batch.reject_invalid_values(&self.current_schema);
             let invalid_row = (batch.notes.invalid_rows.iter())
                 .find(|(row, _)| !is_skipped_row(first_row + *row as u64, &self.skipped_rows))
                 .cloned()
@@ -233,7 +237,6 @@ impl<'a> RowCollector<'a> {
             self.flush_time
                 .get_or_insert_with(|| Instant::now() + FLUSH_INTERVAL);
             if let Some((_, error)) = invalid_row {
-                self.invalid_column.clone_from(&error.column);
                 return Some(Err(self.explain_renumbering(error).into()));
             }
         }

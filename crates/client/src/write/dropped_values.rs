@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{StateQuery, StateReader};
-use tallyhouse_schema::TableSchema;
+use tallyhouse_schema::{BatchError, RowBatch, TableSchema};
 use tokio::time::Instant;
 
 use super::{
@@ -18,6 +18,11 @@ impl TableEncoder {
     /// Returns the encoder's schema, without the columns that it knows to be dropped.
     pub fn apply_known_drops(&self) -> TableSchema {
         (self.schema()).apply_drops(&self.get_snapshot().table.definition.schema)
+    }
+
+    /// Checks each value of `rows`. A column that has been dropped since the encoder was opened may be NULL.
+    pub fn validate_rows(&self, rows: &RowBatch) -> Result<(), BatchError> {
+        (rows.validate(self.schema())).or_else(|_| rows.validate(&self.apply_known_drops()))
     }
 
     /// Learns of dropped columns, unless the table was read within [`DROP_CHECK_INTERVAL`].

@@ -327,7 +327,7 @@ impl TableWriter {
     /// Validates `rows`, and returns for each whether it goes to the late lane.
     fn classify_rows(&self, rows: &RowBatch) -> Result<Vec<bool>, ClientError> {
         let schema = self.encoder.schema();
-        rows.validate(schema)
+        (self.encoder.validate_rows(rows))
             .and_then(|()| self.encoder.count_expired_rows(rows))
             .map_err(|error| convert_batch_error(error, 0))?;
         let Some((index, column)) = schema.find_time_column() else {

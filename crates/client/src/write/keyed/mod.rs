@@ -289,7 +289,7 @@ impl KeyedWriter {
         if rows.columns.len() == encoder.schema().columns().len() {
             encoder.fill_writer_column(rows).map_err(convert_error)?;
         }
-        rows.validate(encoder.schema()).map_err(convert_error)?;
+        encoder.validate_rows(rows).map_err(convert_error)?;
         encoder.count_expired_rows(rows).map_err(convert_error)?;
         Ok(())
     }
