@@ -182,3 +182,21 @@ def test_feed_reads_nothing_of_an_incomplete_record(
     owner.run_command(*command)
     rows = owner.query_rows(f"SELECT id, day + 1 FROM {table} ORDER BY 1")
     assert rows == [[1, "2026-01-02"], [2, "2026-01-03"]]
+
+
+@pytest.mark.parametrize("table", ["tried_plain", "tried_keyed"])
+def test_dry_run_of_a_feed_agrees_with_the_feed(owner: User, table: str) -> None:
+    [(_, day), _] = create_expiring_table(owner, table, 1)
+    first = f"id,day\n1,{day}\n2,{day}\n"
+    owner.run_command("load", "--feed=log", table, "-", stdin=first)
+    for text, flags, code in [
+        (f"id,day\n1,{day}\n", [], 2),
+        (first.replace("1,", "7,"), [], 2),
+        (f"{first}3,{day}", [], 2),
+        (f"{first}3,{FUTURE_DAY}\n", [], 2),
+        (f"{first}x,x\n2,{day}\n", ["--skip-ranges=3"], 2 * table.endswith("keyed")),
+    ]:
+        for mode in (["--dry-run"], []):
+            assert count_rows(owner, table) == 2
+            arguments = ["load", "--feed=log", *mode, *flags, table, "-"]
+            owner.run_command(*arguments, stdin=text, expected_code=code)

@@ -2,8 +2,12 @@
 
 use std::{ops::Range, pin::pin};
 
-use futures::{StreamExt, stream};
-use tallyhouse_client::{ClientError, ErrorKind, Feed, LoadReport};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tallyhouse_client::{
+    ClientError, DimensionValues, ErrorKind, Feed, FeedRecords, FeedWriter, KeyedWriter,
+    LoadReport, OnConflict,
+};
+use tallyhouse_schema::TableSchema;
 
 use crate::{
     Loader, ReadOptions, SkippedLine, Source,
@@ -36,6 +40,55 @@ impl Loader {
     pub async fn load_feed(
         &self,
         input: FeedInput<'_>,
+        report_progress: impl Fn(u64),
+        report_skipped_line: impl Fn(&SkippedLine) + Sync,
+    ) -> Result<LoadReport, ClientError> {
+        self.run_feed(input, false, report_progress, report_skipped_line)
+            .await
+    }
+
+    /// Applies the checks of [`Self::load_feed`] to `input`, and saves nothing.
+    pub async fn check_feed(
+        &self,
+        input: FeedInput<'_>,
+        report_skipped_line: impl Fn(&SkippedLine) + Sync,
+    ) -> Result<LoadReport, ClientError> {
+        self.run_feed(input, true, |_| {}, report_skipped_line)
+            .await
+    }
+
+    async fn check_records(
+        &self,
+        mut writer: FeedWriter,
+        schema: &TableSchema,
+        records: impl Stream<Item = Result<FeedRecords, ClientError>>,
+    ) -> Result<LoadReport, ClientError> {
+        let (mut report, mut values) = (LoadReport::default(), DimensionValues::default());
+        let batches = records.map(|records| {
+            let records = records?;
+            let record_count = records.offsets.len() as u64;
+            let rows = writer.select_unsaved_rows(records)?;
+            report.row_count += record_count;
+            report.skipped_row_count += record_count - rows.row_count() as u64;
+            values.merge_values(DimensionValues::from_rows(schema, &rows));
+            Ok(rows)
+        });
+        if schema.has_primary_key() && !self.is_upsert {
+            let keyed = KeyedWriter::open(&self.session, &self.table, self.timeout).await?;
+            let mut check = keyed.start_check(OnConflict::Fail).await;
+            check.check_input(batches).await?;
+        } else {
+            batches.try_for_each(|_| async { Ok(()) }).await?;
+        }
+        writer.check_input_end()?;
+        (values.check_table(&self.session, &self.table, self.timeout)).await?;
+        Ok(report)
+    }
+
+    async fn run_feed(
+        &self,
+        input: FeedInput<'_>,
+        is_dry_run: bool,
         report_progress: impl Fn(u64),
         report_skipped_line: impl Fn(&SkippedLine) + Sync,
     ) -> Result<LoadReport, ClientError> {
@@ -87,7 +140,10 @@ impl Loader {
             writer.require_same_context(list_shifted_columns(input.source, schema, &options));
         }
         let changes = changes.filter(|_| writer.get_position() > 0);
-        let result = writer.save_records(records, report_progress).await;
+        let result = match is_dry_run {
+            true => Box::pin(self.check_records(writer, schema, records)).await,
+            false => writer.save_records(records, report_progress).await,
+        };
         result.map_err(|mut error| {
             if let Some(changes) = changes.filter(|_| error.kind == ErrorKind::Invalid) {
                 error.message += &format!(

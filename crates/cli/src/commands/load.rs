@@ -1,6 +1,7 @@
 //! `tallyhouse load`.
 
 use std::{
+    fmt::Display,
     fs::File,
     io::{self, Write},
     ops::Range,
@@ -88,6 +89,17 @@ struct Input {
     /// The copy of a stream that has to be read more than once. It has no name, so no exit leaves it.
     copy: Option<File>,
     is_from_directory: bool,
+}
+
+impl Input {
+    fn print_note(&self, note: impl Display) {
+        print_note(format!("{}: {note}", self.name));
+    }
+
+    fn print_checked_rows(&self, row_count: u64) {
+        let rows = format_count(row_count, "row");
+        self.print_note(format!("{rows} checked, none saved"));
+    }
 }
 
 /// Returns the data files of `directory`, and prints which entries it skips.
@@ -211,11 +223,14 @@ impl Arguments {
             // The load goes on if standard output is closed.
             let _ = writeln!(io::stdout(), "{create_statement}");
         }
+        if self.dry_run && !is_new_table && self.feed.is_some() {
+            return self.check_feed(&client, &inputs[0], &options).await;
+        }
         let (mut checked_files, mut file_set) = (Vec::new(), FileSet::default());
         for input in &inputs {
             let check = self.check_input(input, &schema, &options, &mut file_set);
             let is_streamed = self.feed.is_some() || !self.list_skipped_rows().is_empty();
-            let needs_check = !is_streamed || self.dry_run || is_new_table;
+            let needs_check = !is_streamed || is_new_table;
             checked_files.push(if needs_check { check.await? } else { None });
         }
         // Saving a file checks it too, but neither the later files nor a table yet to be created.
@@ -225,14 +240,13 @@ impl Arguments {
                 .check_dimensions(&client, &checked_files, new_schema)
                 .await;
             result.map_err(WriteError::from)?;
-            if !is_new_table && self.feed.is_none() {
+            if !is_new_table {
                 self.check_rows(&client, &inputs, &checked_files).await?;
             }
         }
         if self.dry_run {
             for (input, file) in inputs.iter().zip(checked_files.iter().flatten()) {
-                let row_count = format_count(file.row_count, "row");
-                print_note(format!("{}: {row_count} checked, none saved", input.name));
+                input.print_checked_rows(file.row_count);
             }
             return Ok(());
         }
@@ -346,13 +360,44 @@ impl Arguments {
             .context(input.name.clone())?;
         drop(bar);
         for line in &file.skipped_lines {
-            print_note(format!("{}: {line}", input.name));
+            input.print_note(line);
         }
         if let count @ 1.. = file.skipped_line_count - file.skipped_lines.len() {
             let lines = format_count(count as u64, "more line");
             print_note(format!("{}: skipped {lines}", input.name));
         }
         Ok(Some(file))
+    }
+
+    fn build_feed_input<'a>(
+        &'a self,
+        input: &'a Input,
+        options: &'a ReadOptions,
+        skipped_rows: &'a [Range<u64>],
+    ) -> FeedInput<'a> {
+        FeedInput {
+            name: self.feed.as_deref().unwrap_or_default(),
+            source: &input.source,
+            options,
+            first_row: None,
+            skipped_rows,
+        }
+    }
+
+    async fn check_feed(
+        &self,
+        client: &Client,
+        input: &Input,
+        options: &ReadOptions,
+    ) -> anyhow::Result<()> {
+        let (loader, skipped_rows) = (
+            self.create_loader(client, CancellationToken::new())?,
+            self.list_skipped_rows(),
+        );
+        let feed_input = self.build_feed_input(input, options, &skipped_rows);
+        let check = loader.check_feed(feed_input, |line| input.print_note(line));
+        input.print_checked_rows(check.await.context(input.name.clone())?.row_count);
+        Ok(())
     }
 
     /// Checks that the dimension values of all `files` fit together.
@@ -441,18 +486,12 @@ impl Arguments {
                 details,
             )?;
             let report_progress = |row_count| bar.set_position(row_count);
-            let report_line = |line: &SkippedLine| print_note(format!("{}: {line}", input.name));
+            let report_line = |line: &SkippedLine| input.print_note(line);
             let explain_failure = |error| self.explain_failure(error, inputs, index, file.as_ref());
             let (source, skipped_rows) = (&input.source, &self.list_skipped_rows());
             let report = match (&self.feed, &file) {
-                (Some(name), _) => {
-                    let input = FeedInput {
-                        name,
-                        source,
-                        options,
-                        first_row: None,
-                        skipped_rows,
-                    };
+                (Some(_), _) => {
+                    let input = self.build_feed_input(input, options, skipped_rows);
                     let load = loader.load_feed(input, report_progress, report_line);
                     load.await.map_err(explain_feed_failure)
                 }

@@ -17,7 +17,7 @@ use tallyhouse_ledger::{
     TableName, build_session_id,
 };
 use tallyhouse_primitives::{Digest, FormatRules};
-use tallyhouse_schema::{BatchError, Value};
+use tallyhouse_schema::{RowBatch, Value};
 use tokio::{
     sync::{Semaphore, watch},
     time::Instant,
@@ -28,7 +28,6 @@ use super::{
     checkpoint::{Checkpoint, FEED_LANES, LanePosition, PositionCipher},
     encoder::{BatchCutter, PackedBatch, TableEncoder},
     feed_cursor::{FeedCursor, FeedRecords, PlannedRecords},
-    find_invalid_writer,
     keyed::{Atomicity, FeedSession, KeyedWrite, KeyedWriter, OnConflict, report_missing_key},
     outcome::{BatchFailure, BatchOutcome},
     receipt::SessionMark,
@@ -283,6 +282,23 @@ impl FeedWriter {
         })
     }
 
+    /// Checks `records` as [`Self::save_records`] does, and returns their missing rows instead of saving
+    /// them. Call [`Self::check_input_end`] after the last ones.
+    pub fn select_unsaved_rows(
+        &mut self,
+        mut records: FeedRecords,
+    ) -> Result<RowBatch, ClientError> {
+        self.remove_invalid_records(&mut records)?;
+        let planned = (self.cursor).plan_records(records, self.feed.encoder.schema())?;
+        let indexes = planned.lanes.iter().flatten().map(|row| row.index);
+        Ok(planned.records.select_rows(indexes))
+    }
+
+    /// Fails if the records so far end before the saved ones.
+    pub fn check_input_end(&self) -> Result<(), ClientError> {
+        self.cursor.check_input_end()
+    }
+
     /// Continues both sessions from a state of at least `min_height`, and the cursor from `confirmed`.
     async fn read_positions(&mut self, min_height: u64) -> Result<(), ClientError> {
         let encoder = &self.feed.encoder;
@@ -486,16 +502,7 @@ impl FeedWriter {
             true => &records.rows,
             false => &records.select_rows(indexes.iter().copied()),
         };
-        let invalid_day = match encoder.count_expired_rows(rows) {
-            Err(BatchError::InvalidValue {
-                row,
-                column,
-                reason,
-            }) => Some((row, format!("column {column:?}: {reason}"))),
-            _ => None,
-        };
-        let invalid_writer = find_invalid_writer(encoder.schema(), rows, encoder.client.identity());
-        let Some((row, cause)) = invalid_day.into_iter().chain(invalid_writer).min() else {
+        let Some((row, cause)) = encoder.find_invalid_row(rows) else {
             return Ok(());
         };
         let offset = records.offsets[indexes[row]];
