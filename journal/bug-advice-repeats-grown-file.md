@@ -1,7 +1,17 @@
-# The manual's advice for a grown file added its rows again
+# A grown file was added in full again
 
 **Found by** an independent tester of daily work with the clients (a model).
 
-**Cause.** The manual said that loading a grown file as a feed adds only its new rows. A feed starts at row 0, so that holds only if the first load was the feed too.
+**Symptom.** `load` of a file that had grown repeated its earlier rows, with exit code 0. So did the manual's advice to load it as a feed.
 
-**Fix.** The sentence says so. A feed still does not recognize an earlier plain load, and this has no test.
+**Cause.** A load's id is the digest of all its rows, and a feed starts at row 0.
+
+**Fix.** The `state_dir` records the length at which each path was loaded. If the ledger has a load of that many bytes of the file, `load` is refused with the advice to use a feed. A feed finishes that load, and skips its rows. A last row that was incomplete then is added again, in its complete form. `--allow-duplicates` turns both off.
+
+**Rejected.** The ledger alone cannot find the load of a prefix: it lists no loads, and each length has another id. Adding the new rows as a plain load would give them an id that no other machine can derive, so the same file would be added again there.
+
+**Limits.** Without the record, a grown file is still added in full: on another machine, under another path, after a load by 0.4.0, or after one of 262,144 slots was taken by another path. An edited file, a pipe and a data frame have no identity but their rows. Rows that were deleted stay skipped.
+
+**Cost.** A longer file under a loaded path is read once more, up to the earlier length. The record is a sparse file of at most 6 MiB.
+
+**Tests.** `test_grown_file_repeats_no_row` and `test_replaced_file_is_added_in_full` in `tests/test_load_checks.py`.

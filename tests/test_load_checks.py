@@ -200,3 +200,36 @@ def test_dry_run_of_a_feed_agrees_with_the_feed(owner: User, table: str) -> None
             assert count_rows(owner, table) == 2
             arguments = ["load", "--feed=log", *mode, *flags, table, "-"]
             owner.run_command(*arguments, stdin=text, expected_code=code)
+
+
+@pytest.mark.parametrize(
+    ("table", "text", "expected"),
+    [
+        ("grown_lines", "id,a\n--,-\n1,x\n2,x\n|3,x\n", [1, 2, 3, 4]),
+        ("grown_break", "id,a\n1,x\n2,x|\n3,x\n", [1, 2, 3, 4]),
+        ("grown_value", "a,id\nx,1\nx,2|2\n", [1, 2, 4, 22]),
+    ],
+)
+def test_grown_file_repeats_no_row(
+    owner: User, tmp_path: Path, table: str, text: str, expected: list[int]
+) -> None:
+    (path := tmp_path / "events.csv").write_text(text.split("|")[0])
+    owner.run_sql(f"CREATE TABLE {table} (id INT, a TEXT)")
+    owner.run_command("load", table, path)
+    path.write_text(text := text.replace("|", ""))
+    for flags in ([], ["--dry-run"]):
+        assert (
+            "--feed NAME" in owner.run_command("load", *flags, table, path, expected_code=2).stderr
+        )
+    owner.run_command("load", "--feed=log", table, path)
+    path.write_text(text + "4,4\n")
+    owner.run_command("load", "--feed=log", table, path)
+    assert owner.query_rows(f"SELECT id FROM {table} ORDER BY 1") == [[x] for x in expected]
+
+
+def test_replaced_file_is_added_in_full(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE replaced (id INT)")
+    for text, flags in [("1", []), ("12", []), ("3\n4\n", []), ("3\n4\n5\n", ["--feed=all"])]:
+        (path := tmp_path / "today.csv").write_text(f"id\n{text}")
+        owner.run_command("load", *flags, *["--allow-duplicates"] * len(flags), "replaced", path)
+    assert owner.query_rows("SELECT count(*), sum(id) FROM replaced") == [[7, 32]]

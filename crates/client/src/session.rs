@@ -143,6 +143,11 @@ impl Session {
         &self.key
     }
 
+    /// The part of the `state_dir` that belongs to this network.
+    pub fn state_directory(&self) -> &Path {
+        &self.state_directory
+    }
+
     pub fn identity(&self) -> Identity {
         self.key.identity()
     }

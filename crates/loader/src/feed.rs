@@ -109,7 +109,23 @@ impl Loader {
             is_feed: true,
             ..input.options.apply_renames(&feed.table().definition)?
         };
-        let (schema, skipped_rows) = (&feed.table().definition.schema, merge_ranges(&skipped_rows));
+        let (schema, mut added_count) = (&feed.table().definition.schema, 0);
+        let find_prefix = Box::pin(self.find_loaded_prefix(
+            input.source,
+            schema,
+            &options,
+            writer.get_position(),
+        ));
+        let prefix = self.interrupt.run_until_cancelled(find_prefix).await;
+        if let Some((prefix, _)) = prefix.ok_or_else(report_interrupt)?? {
+            // That load may have been interrupted.
+            if !is_dry_run {
+                let report = Box::pin(self.load_file(&prefix.file, |_| {})).await?;
+                added_count = report.row_count - report.skipped_row_count;
+            }
+            skipped_rows.push(prefix.get_stream_rows());
+        }
+        let skipped_rows = merge_ranges(&skipped_rows);
         let collector = RowCollector::new(
             input.source,
             schema,
@@ -144,6 +160,10 @@ impl Loader {
             true => Box::pin(self.check_records(writer, schema, records)).await,
             false => writer.save_records(records, report_progress).await,
         };
+        let result = result.map(|report| LoadReport {
+            skipped_row_count: report.skipped_row_count.saturating_sub(added_count),
+            ..report
+        });
         result.map_err(|mut error| {
             if let Some(changes) = changes.filter(|_| error.kind == ErrorKind::Invalid) {
                 error.message += &format!(

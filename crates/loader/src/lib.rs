@@ -14,6 +14,7 @@ mod earlier_schemas;
 mod error;
 mod feed;
 mod file_set;
+mod grown_files;
 mod header;
 mod header_evidence;
 mod header_inference;

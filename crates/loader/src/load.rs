@@ -196,12 +196,17 @@ impl CheckedFile {
         file
     }
 
+    /// Returns the number of skipped records before the index `row` that a stream counts as rows.
+    pub(crate) fn count_skipped_records(&self, row: u64) -> usize {
+        self.skipped_records.partition_point(|x| *x <= row)
+    }
+
     /// Returns `error`, which lists rows of this file, with the numbers that they have in a stream.
     pub fn number_as_stream(&self, mut error: WriteError) -> WriteError {
         for ranges in [&mut error.saved_rows, &mut error.unconfirmed_rows] {
             for mut rows in std::mem::take(ranges) {
                 while !rows.is_empty() {
-                    let count = self.skipped_records.partition_point(|x| *x <= rows.start);
+                    let count = self.count_skipped_records(rows.start);
                     let end =
                         (self.skipped_records.get(count)).map_or(rows.end, |x| rows.end.min(*x));
                     ranges.push(rows.start + count as u64..end + count as u64);
@@ -387,6 +392,17 @@ impl Loader {
             true => Ok(()),
             false => self.find_reading(history, file).await.map(drop),
         }
+    }
+
+    /// Returns whether [`Self::load_file`] would continue an earlier load. Fails if it would refuse `file`.
+    pub(crate) async fn has_started(
+        &self,
+        history: &LoadHistory,
+        file: &CheckedFile,
+    ) -> Result<bool, ClientError> {
+        let (version, file) = self.find_reading(history, file).await?;
+        let id = file.derive_load_id(file.rows_digest, version);
+        Ok(history.find_load(id).await?.is_some())
     }
 
     fn is_keyed(&self, file: &CheckedFile) -> bool {

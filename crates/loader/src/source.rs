@@ -59,7 +59,9 @@ pub struct Source {
     /// `None` is standard input.
     pub(crate) path: Option<PathBuf>,
     /// `None` for a stream.
-    byte_count: Option<u64>,
+    pub(crate) byte_count: Option<u64>,
+    /// Whether the input ends after `byte_count`, even if the file is longer.
+    is_prefix: bool,
     pub(crate) partition_keys: Vec<PartitionKey>,
 }
 
@@ -164,6 +166,7 @@ impl Source {
             return Ok(Self {
                 path: None,
                 byte_count: None,
+                is_prefix: false,
                 partition_keys: Vec::new(),
             });
         }
@@ -174,6 +177,7 @@ impl Source {
         Ok(Self {
             path: Some(path.to_owned()),
             byte_count: metadata.is_file().then_some(metadata.len()),
+            is_prefix: false,
             partition_keys: Vec::new(),
         })
     }
@@ -210,9 +214,21 @@ impl Source {
         Ok((source, file))
     }
 
+    /// Returns the first `byte_count` bytes of this file.
+    pub(crate) fn select_prefix(&self, byte_count: u64) -> Self {
+        Self {
+            is_prefix: true,
+            byte_count: Some(byte_count),
+            ..self.clone()
+        }
+    }
+
     fn open_bytes(&self) -> io::Result<Box<dyn Read + Send>> {
         Ok(match &self.path {
-            Some(path) => Box::new(File::open(path)?),
+            Some(path) => {
+                let limit = self.byte_count.filter(|_| self.is_prefix);
+                Box::new(File::open(path)?.take(limit.unwrap_or(u64::MAX)))
+            }
             None => Box::new(io::stdin()),
         })
     }
@@ -243,7 +259,7 @@ impl Source {
             let file = match self
                 .path
                 .as_ref()
-                .filter(|_| !is_compressed && !self.is_stream())
+                .filter(|_| !is_compressed && !self.is_stream() && !self.is_prefix)
             {
                 Some(path) => File::open(path)?,
                 None => {

@@ -65,7 +65,7 @@ pub struct Arguments {
     #[arg(long, conflicts_with_all = ["allow_duplicates", "create"])]
     upsert: bool,
     /// Save the input's position with its rows. A replay of the pipe or the grown file then adds only the missing rows
-    #[arg(long, value_name = "NAME", conflicts_with = "allow_duplicates")]
+    #[arg(long, value_name = "NAME")]
     feed: Option<String>,
     /// Do not read directories such as port=NLRTM as columns of the files in them
     #[arg(long)]
@@ -242,6 +242,13 @@ impl Arguments {
             result.map_err(WriteError::from)?;
             if !is_new_table {
                 self.check_rows(&client, &inputs, &checked_files).await?;
+            }
+        }
+        let loader = self.create_loader(&client, CancellationToken::new())?;
+        for (input, file) in inputs.iter().zip(&checked_files) {
+            if let Some(file) = file.as_ref().filter(|_| !is_new_table) {
+                let result = loader.check_growth(file).await.map_err(WriteError::from);
+                result.context(input.name.clone())?;
             }
         }
         if self.dry_run {
@@ -495,10 +502,13 @@ impl Arguments {
                     let load = loader.load_feed(input, report_progress, report_line);
                     load.await.map_err(explain_feed_failure)
                 }
-                (None, Some(file)) => loader
-                    .load_file(file, report_progress)
-                    .await
-                    .map_err(explain_failure),
+                (None, Some(file)) => {
+                    if let Err(error) = loader.record_length(file) {
+                        input.print_note(format!("state_dir cannot record its length: {error}"));
+                    }
+                    let load = loader.load_file(file, report_progress);
+                    load.await.map_err(explain_failure)
+                }
                 (None, None) => {
                     // An earlier input may have lasted beyond an `ALTER TABLE`.
                     let options = ReadOptions {

@@ -93,7 +93,7 @@ pub fn build_advice(
     advice += &match kinds[failed_index] {
         _ if !has_rows => String::new(),
         InputKind::ResumableFile => format!(
-            ". {} again adds only the missing rows, if the input stays unchanged: one that has grown or was edited is added in full",
+            ". {} again adds only the missing rows, if the input stays unchanged: one that was edited is added in full",
             if can_repeat {
                 "Running the same command"
             } else {
