@@ -5,6 +5,7 @@ import re
 import signal
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -233,3 +234,35 @@ def test_replaced_file_is_added_in_full(owner: User, tmp_path: Path) -> None:
         (path := tmp_path / "today.csv").write_text(f"id\n{text}")
         owner.run_command("load", *flags, *["--allow-duplicates"] * len(flags), "replaced", path)
     assert owner.query_rows("SELECT count(*), sum(id) FROM replaced") == [[7, 32]]
+
+
+@pytest.mark.parametrize(
+    ("table", "constraint", "row_count"),
+    [("cancelled_keyed", "PRIMARY KEY", 10_000), ("cancelled_large", "", 40_000)],
+)
+def test_cancelled_copy_lists_its_rows(
+    owner: User, uri: str, table: str, constraint: str, row_count: int
+) -> None:
+    owner.run_sql(f"""
+        CREATE TABLE {table} (id INT {constraint}, note TEXT, firm TEXT)
+          WITH (writer_column = 'firm', mutable = true)""")
+    text = "".join(f"{row}\t{'x' * 500}\n" for row in range(1, row_count + 1))
+    with psycopg.connect(uri, autocommit=True) as connection, ThreadPoolExecutor() as pool:
+
+        def copy_rows() -> None:
+            with connection.cursor().copy(f"COPY {table} (id, note) FROM STDIN".encode()) as copy:
+                copy.write(text)
+
+        future = pool.submit(copy_rows)
+        wait_until(lambda: future.done() or count_rows(owner, table))
+        connection.cancel_safe()
+        error = str(future.exception() or f"(1-{row_count}) were saved")
+    saved, listed = (
+        {
+            row
+            for first, last in re.findall(r"(\d+)-(\d+)", part)
+            for row in range(int(first), int(last) + 1)
+        }
+        for part in (error.rpartition("were saved")[0], error)
+    )
+    assert saved <= {row for [row] in owner.query_rows(f"SELECT id FROM {table}")} <= listed, error

@@ -17,12 +17,13 @@ use tallyhouse_client::{
     },
 };
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     catalog::{CatalogQuery, CatalogState, TableDescription},
     command::parse_session_command,
     copy::{CopyFormat, CopyStatement, CopyTarget, RowSpool, parse_copy},
-    error::{build_error, build_warning},
+    error::{build_error, build_warning, report_cancellation},
     prepared::Cleanup,
     saved_writes::SavedWrites,
     settings::Settings,
@@ -91,6 +92,8 @@ pub(crate) struct Connection {
     client: Arc<Client>,
     state: Mutex<State>,
     buffer: tokio::sync::Mutex<InsertBuffer>,
+    /// Held while the rows of a `COPY` are being saved.
+    copy_lock: tokio::sync::Mutex<()>,
 }
 
 struct State {
@@ -106,6 +109,8 @@ struct State {
     /// Whether a prepared query has returned other columns than its description. Later ones are then
     /// described again before they run, because only a few discarded answers are free.
     has_stale_statement: bool,
+    /// That of the latest `COPY`.
+    copy_interrupt: CancellationToken,
     /// Those of the current pipeline or script.
     saved_writes: SavedWrites,
     /// Those of the successful pipelines directly before it, since the last statement of another kind.
@@ -213,6 +218,7 @@ impl Connection {
             is_buffering: false,
             is_writing: false,
             has_stale_statement: false,
+            copy_interrupt: CancellationToken::new(),
             saved_writes: SavedWrites::default(),
             earlier_writes: SavedWrites::default(),
         };
@@ -220,6 +226,7 @@ impl Connection {
             client,
             state: Mutex::new(state),
             buffer: Default::default(),
+            copy_lock: Default::default(),
         }
     }
 
@@ -363,9 +370,7 @@ impl Connection {
             let has_started = std::mem::take(&mut *buffer).get_row_count() < row_count;
             Err(WriteError {
                 unconfirmed_rows: Vec::from_iter(has_started.then_some(0..row_count as u64)),
-                ..ClientError::invalid("canceling statement due to user request")
-                    .with_sqlstate("57014")
-                    .into()
+                ..report_cancellation().into()
             })
         });
         let mut state = self.state.lock();
@@ -566,12 +571,18 @@ impl Connection {
         Ok((outcome, warning))
     }
 
+    /// Stops a `COPY` that is saving its rows, and waits until it can list them.
+    pub async fn interrupt_copy(&self) {
+        self.state.lock().copy_interrupt.cancel();
+        drop(self.copy_lock.lock().await);
+    }
+
     pub async fn save_copied_rows(&self, spool: RowSpool) -> Result<(), ClientError> {
         let (row_count, timeout) = (spool.row_count, self.get_settings().get_timeout());
-        self.state.lock().is_writing = true;
-        let result = spool.save_rows(timeout).await;
+        let (_guard, interrupt) = (self.copy_lock.lock().await, CancellationToken::new());
+        self.state.lock().copy_interrupt = interrupt.clone();
+        let result = Box::pin(spool.save_rows(timeout, &interrupt)).await;
         let mut state = self.state.lock();
-        state.is_writing = false;
         let may_have_written = match &result {
             Ok(()) => row_count > 0,
             Err(error) => !error.saved_rows.is_empty() || !error.unconfirmed_rows.is_empty(),

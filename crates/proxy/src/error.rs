@@ -31,3 +31,7 @@ pub(crate) fn convert_error(error: impl Into<ClientError>) -> PgWireError {
         (error.message == CHANGED_COLUMNS_ERROR).then(|| "RevalidateCachedQuery".to_owned());
     PgWireError::UserError(Box::new(info))
 }
+
+pub(crate) fn report_cancellation() -> ClientError {
+    ClientError::invalid("canceling statement due to user request").with_sqlstate("57014")
+}

@@ -218,9 +218,14 @@ impl MessageLoop {
                 if let Message::Query(_) | Message::Parse(Parse { name: None, .. }) = message {
                     self.handlers.queries.objects.close_statement("");
                 }
+                let request = listen_for_cancellation(&self.socket);
+                let cancellation = async {
+                    request.await;
+                    connection.interrupt_copy().await;
+                };
                 tokio::select! {
                     biased;
-                    () = listen_for_cancellation(&self.socket) => Err(PgWireError::QueryCanceled),
+                    () = cancellation => Err(PgWireError::QueryCanceled),
                     result = self.dispatch_message(message) => result,
                 }
             }

@@ -3,12 +3,13 @@
 use std::{
     fs::File,
     io::{Read, Seek, Write},
+    ops::Range,
     pin::pin,
     sync::Arc,
     time::Duration,
 };
 
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tallyhouse_client::{
     ClientError, DimensionValues, KeyedWriter, Load, LoadOptions, OnConflict, Session, TableWriter,
     WriteError, count_expired_rows, find_invalid_writer, sql::SqlState,
@@ -17,9 +18,14 @@ use tallyhouse_ledger::Table;
 use tallyhouse_primitives::codec;
 use tallyhouse_schema::{BatchError, RowBatch, TableSchema, Value};
 use tokio::task::spawn_blocking;
+use tokio_util::sync::CancellationToken;
+
+use crate::error::report_cancellation;
 
 /// Fewer rows stay in memory, and are saved through the stream lanes, which is faster for them.
 const MAX_PENDING_BYTES: usize = 16 << 20;
+/// How long a cancelled `COPY` waits for the outcome of the rows that it has sent.
+const MAX_CANCELLATION_DELAY: Duration = Duration::from_secs(5);
 
 pub(crate) struct RowSpool {
     session: Arc<Session>,
@@ -130,35 +136,70 @@ impl RowSpool {
         }
     }
 
-    /// Fails if the network saves nothing for `timeout`.
-    pub async fn save_rows(mut self, timeout: Duration) -> Result<(), WriteError> {
-        let name = &self.table.definition.name;
+    /// Fails if the network saves nothing for `timeout`. After `interrupt`, it sends no further rows.
+    pub async fn save_rows(
+        self,
+        timeout: Duration,
+        interrupt: &CancellationToken,
+    ) -> Result<(), WriteError> {
+        let mut started_rows = 0..0;
+        let give_up = async {
+            interrupt.cancelled().await;
+            tokio::time::sleep(MAX_CANCELLATION_DELAY).await;
+        };
+        tokio::select! {
+            result = self.send_rows(timeout, interrupt, &mut started_rows) => return result,
+            () = give_up => {}
+        }
+        let unconfirmed = Some(0..started_rows.end - started_rows.start);
+        let error = WriteError {
+            unconfirmed_rows: Vec::from_iter(unconfirmed.filter(|rows| !rows.is_empty())),
+            ..report_cancellation().into()
+        };
+        Err(error.prepend_saved_rows(started_rows.start))
+    }
+
+    /// The rows before `started_rows` are saved, and those after it have not been sent.
+    async fn send_rows(
+        mut self,
+        timeout: Duration,
+        interrupt: &CancellationToken,
+        started_rows: &mut Range<u64>,
+    ) -> Result<(), WriteError> {
+        let (session, name) = (self.session.clone(), self.table.definition.name.clone());
         if self.schema().has_primary_key() {
-            let writer = KeyedWriter::open(&self.session, name, timeout).await?;
-            return self.save_keyed_rows(&writer).await;
+            let open = KeyedWriter::open(&session, &name, timeout);
+            let writer = run_until_cancelled(interrupt, open).await?;
+            run_until_cancelled(interrupt, self.check_keyed_rows(&writer)).await?;
+            return self.save_keyed_rows(&writer, interrupt, started_rows).await;
         }
         if self.batch_lengths.is_empty() {
-            let writer = TableWriter::open(&self.session, name, timeout).await?;
+            let open = TableWriter::open(&session, &name, timeout);
+            let writer = run_until_cancelled(interrupt, open).await?;
             self.check_table(writer.table())?;
+            started_rows.end = self.row_count;
             return writer.write_rows(self.pending).await.map(drop);
         }
         let options = LoadOptions {
             timeout,
             ..LoadOptions::default()
         };
-        let mut load = Load::start(&self.session, name, options).await?;
+        let mut load =
+            run_until_cancelled(interrupt, Load::start(&session, &name, options)).await?;
         self.check_table(load.table())?;
-        self.record_pending_values();
-        load.check_dimensions(self.dimension_values).await?;
-        self.file.rewind().map_err(report_file_error)?;
-        for length in self.batch_lengths {
-            match spawn_read(self.file.clone(), length).await {
-                Ok(rows) => load.write_rows(rows).await?,
-                Err(cause) => return Err(load.abort(cause).await),
+        let send = async {
+            load.check_dimensions(self.take_dimension_values()).await?;
+            let mut batches = pin!(self.read_batches()?);
+            while let Some(rows) = batches.try_next().await? {
+                started_rows.end += rows.row_count() as u64;
+                load.write_rows(rows).await.map_err(|error| error.cause)?;
             }
+            load.flush_batches().await
+        };
+        match run_until_cancelled(interrupt, send).await {
+            Ok(()) => load.finish().await.map(drop),
+            Err(cause) => Err(load.abort(cause).await),
         }
-        load.write_rows(self.pending).await?;
-        load.finish().await.map(drop)
     }
 
     /// Returns all rows, from the first.
@@ -171,21 +212,50 @@ impl RowSpool {
         Ok(spooled.chain(stream::iter([Ok(self.pending.clone())])))
     }
 
-    async fn save_keyed_rows(mut self, writer: &KeyedWriter) -> Result<(), WriteError> {
-        self.check_table(writer.table())?;
+    fn take_dimension_values(&mut self) -> DimensionValues {
         self.record_pending_values();
-        let values = std::mem::take(&mut self.dimension_values);
-        writer.check_dimensions(values).await?;
-        let mut check = writer.start_check(OnConflict::Fail).await;
-        check.check_input(self.read_batches()?).await?;
-        drop(check);
-        let (mut batches, mut saved_count) = (pin!(self.read_batches()?), 0);
-        while let Some(rows) = batches.next().await {
-            let save = async { writer.save_rows(rows?, OnConflict::Fail).await };
-            saved_count += (save.await.map_err(|x| x.prepend_saved_rows(saved_count))?).row_count;
-        }
-        Ok(())
+        std::mem::take(&mut self.dimension_values)
     }
+
+    async fn check_keyed_rows(&mut self, writer: &KeyedWriter) -> Result<(), ClientError> {
+        self.check_table(writer.table())?;
+        (writer.check_dimensions(self.take_dimension_values())).await?;
+        let mut check = writer.start_check(OnConflict::Fail).await;
+        check.check_input(self.read_batches()?).await
+    }
+
+    async fn save_keyed_rows(
+        mut self,
+        writer: &KeyedWriter,
+        interrupt: &CancellationToken,
+        started_rows: &mut Range<u64>,
+    ) -> Result<(), WriteError> {
+        let (mut batches, batch_rows) = (pin!(self.read_batches()?), writer.get_batch_rows());
+        let save = async {
+            while let Some(rows) = batches.try_next().await? {
+                for first_row in (0..rows.row_count()).step_by(batch_rows) {
+                    if interrupt.is_cancelled() {
+                        return Err(report_cancellation().into());
+                    }
+                    let rows = rows.copy_rows(first_row..first_row + batch_rows);
+                    started_rows.end += rows.row_count() as u64;
+                    writer.save_rows(rows, OnConflict::Fail).await?;
+                    started_rows.start = started_rows.end;
+                }
+            }
+            Ok::<_, WriteError>(())
+        };
+        let result = save.await;
+        result.map_err(|error| error.prepend_saved_rows(started_rows.start))
+    }
+}
+
+async fn run_until_cancelled<T>(
+    interrupt: &CancellationToken,
+    step: impl Future<Output = Result<T, ClientError>>,
+) -> Result<T, ClientError> {
+    let result = interrupt.run_until_cancelled(step).await;
+    result.unwrap_or_else(|| Err(report_cancellation()))
 }
 
 async fn spawn_read(file: Arc<File>, length: usize) -> Result<RowBatch, ClientError> {
