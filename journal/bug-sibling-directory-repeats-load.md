@@ -6,7 +6,11 @@
 
 **Cause.** A `key=value` directory above a plain one counts only if it has a sibling, and the keys that count are hashed into the load's id.
 
-**Fix.** A load is looked up with and without each such key, so the ids of 0.4.0 stay. An id without the key also fits an equal file of a new sibling. Only the oldest of such copies takes it, and the others get their own.
+**Fix.** A load is looked up with and without each such key, so the ids of 0.4.0 stay. An id without the key also fits an equal file of a new sibling. Only the oldest of the directories can have been without siblings, so only its files take that id.
+
+**Failed attempt.** A file took the id unless a sibling had an older file of the same bytes. An independent tester of that fix (a model) had a new partition skipped, once because gzip's header differed and once because the first partition had been deleted.
+
+**Limit.** A copy of the tree can change which directory is the oldest. The file is then refused, or added again if it has further keys.
 
 **Rejected.** With every key in the id, a copy of `/home/user=ann/exports/rows.csv` elsewhere would be added again. With none, equal files of two partitions would be one load. Refusing the file would block its whole directory from then on.
 

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import threading
 from collections.abc import Iterator
@@ -108,13 +109,17 @@ def test_sibling_directory_does_not_change_a_load(owner: User, tmp_path: Path, t
     write_files(tmp_path, {"a/run=2/out/port=A/0.csv": "id\n1\n", "b/run=2/out/0.json": '{"id":2}'})
     (tmp_path / "b/run=1").mkdir()
     assert load_directory("") == 2
-    (tmp_path / "b/run=1").rename(tmp_path / "a/run=1")
+    (tmp_path / "b/run=1").rmdir()
+    (tmp_path / "a/run=1").mkdir()
     if table == "altered":
         owner.run_sql("ALTER TABLE altered ADD teu INT")
     assert load_directory("") == 2
     owner.run_command("load", table, tmp_path / "b")
-    write_files(tmp_path, {"a/run=1/out/port=A/1.csv": "id\n1\n"})
+    write_files(tmp_path, {"a/run=1/out/port=A/1.json": '{"id": 1}'})
     assert [load_directory("a/run=1"), load_directory("")] == [3, 3]
+    shutil.rmtree(tmp_path / "a/run=2")
+    write_files(tmp_path, {"a/run=3/out/port=A/0.csv": "id\n1\n"})
+    assert load_directory("a") == 4
 
 
 def test_table_from_a_named_pipe_has_its_partition_column(owner: User, tmp_path: Path) -> None:

@@ -94,13 +94,11 @@ pub(crate) async fn find_partition_load(
         return find_earlier_schema_load(history, schemas, file).await;
     }
     for selected in selections {
-        let load = find_started_load(history, schemas, file.select_keys(selected.clone())).await?;
-        // Of the equal files of several siblings, only the oldest can have been loaded without them.
-        let belongs_to_sibling = || {
-            (selected.iter().zip(file.source.path.iter().cycle()))
-                .any(|(key, path)| !key.is_in_load_id && key.has_older_copy(path))
-        };
-        if load.is_some() && !belongs_to_sibling() {
+        // An id without the key also fits the equal files of later partitions.
+        if (selected.iter()).all(|key| key.is_in_load_id || key.is_oldest_sibling())
+            && let load @ Some(_) =
+                find_started_load(history, schemas, file.select_keys(selected)).await?
+        {
             return Ok(load);
         }
     }

@@ -2,7 +2,6 @@
 
 use std::{
     env,
-    fs::File,
     os::unix::ffi::OsStrExt,
     path::{self, Component, Path, PathBuf},
 };
@@ -27,9 +26,7 @@ pub(crate) struct PartitionKey {
     pub text: Option<String>,
     pub directory_name: String,
     directory: PathBuf,
-    /// The directories between it and the file.
-    inner_path: PathBuf,
-    /// Whether all of those are keys too.
+    /// Whether all directories between it and the file are keys too.
     pub is_adjacent: bool,
     /// Whether the directory shows no sign of a dataset, as in `/home/user=ann/exports/rows.csv`:
     /// it is not adjacent, and no sibling has its key.
@@ -61,7 +58,6 @@ impl PartitionKey {
                 text: (text != NULL_PARTITION).then(|| text.into_owned()),
                 directory_name,
                 directory: PathBuf::new(),
-                inner_path: PathBuf::new(),
                 is_adjacent: true,
                 is_isolated: false,
                 is_in_load_id: true,
@@ -88,33 +84,16 @@ impl PartitionKey {
         })
     }
 
-    /// Returns whether a sibling has, in the same subdirectory, an older file with the bytes of the one at
-    /// `file_path`.
-    pub fn has_older_copy(&self, file_path: &Path) -> bool {
-        let read_metadata = |path: &Path| {
-            let metadata = path.metadata().ok()?;
-            Some((metadata.len(), metadata.modified().ok()?))
+    /// Returns whether the directory was created before all of its siblings, and so may once have had none.
+    pub fn is_oldest_sibling(&self) -> bool {
+        let read_age = |path: PathBuf| {
+            let time = path
+                .metadata()
+                .and_then(|x| x.created().or_else(|_| x.modified()));
+            (time.ok(), path)
         };
-        let hash_file = |path: &Path| {
-            let mut hasher = blake3::Hasher::new();
-            Some(
-                hasher
-                    .update_reader(File::open(path).ok()?)
-                    .ok()?
-                    .finalize(),
-            )
-        };
-        let Some((length, time)) = read_metadata(file_path) else {
-            return false;
-        };
-        self.iter_siblings().any(|sibling| {
-            let entries = sibling.join(&self.inner_path).read_dir();
-            entries.into_iter().flatten().flatten().any(|entry| {
-                read_metadata(&entry.path()).is_some_and(|(other_length, other_time)| {
-                    other_length == length && (other_time, &sibling) < (time, &self.directory)
-                }) && hash_file(&entry.path()) == hash_file(file_path)
-            })
-        })
+        let age = read_age(self.directory.clone());
+        self.iter_siblings().all(|sibling| age < read_age(sibling))
     }
 
     pub fn parse_value(
@@ -170,19 +149,18 @@ fn normalize_path(path: &Path) -> PathBuf {
 
 /// `file_path` is absolute and normal.
 fn parse_path_keys(file_path: &Path) -> Result<Vec<PartitionKey>, InputError> {
-    let (mut keys, mut is_adjacent, mut inner_path) = (Vec::new(), true, PathBuf::new());
+    let (mut keys, mut is_adjacent) = (Vec::new(), true);
     for directory in file_path.ancestors().skip(1) {
         let name = directory.file_name().unwrap_or_default();
         match PartitionKey::parse(name.as_bytes()).transpose()? {
             Some(mut key) => {
-                (key.directory, key.inner_path) = (directory.to_owned(), inner_path.clone());
+                key.directory = directory.to_owned();
                 key.is_isolated = !is_adjacent && key.iter_siblings().next().is_none();
                 (key.is_adjacent, key.is_in_load_id) = (is_adjacent, !key.is_isolated);
                 keys.insert(0, key);
             }
             None => is_adjacent = false,
         }
-        inner_path = Path::new(name).join(inner_path);
     }
     Ok(keys)
 }
