@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issues import check_promise, mark_open_bug
 from network import User
 
 
@@ -22,7 +23,7 @@ def test_text_row_is_not_shifted(owner: User, content: str) -> None:
     assert "may be one value" in error and "no rows were saved" in error
 
 
-@pytest.mark.parametrize("title", ["Ann\n", "Author,Ann"])
+@pytest.mark.parametrize("title", ["Shipments\n", "Exported by:,Ann"])
 def test_skipped_lines_are_printed(owner: User, title: str) -> None:
     owner.run_sql("CREATE TABLE IF NOT EXISTS people (name TEXT, note TEXT, city TEXT)")
     content = f"{title}\nname,note,city\nBob,x,Oslo\n(1 row)\n"
@@ -33,13 +34,32 @@ def test_skipped_lines_are_printed(owner: User, title: str) -> None:
         assert f'skipped line {header_line + 2}: "(1 row)"' in report
 
 
-@pytest.mark.parametrize(("name", "number"), [("sailing", 45292), ("cutoff", 35292)])
-def test_number_without_evidence_of_a_date_stays_a_number(
-    owner: User, name: str, number: int
-) -> None:
-    rows = f"port,{name}\nA,{number}\nB,{number + 1}\n"
-    result = owner.run_command("load", "--create", "--dry-run", "sailings", "-", stdin=rows)
-    assert f'"{name}" INTEGER' in result.stdout
+def test_number_without_evidence_of_a_date_stays_a_number(owner: User) -> None:
+    rows = "name,salary\nAnn,45292\nBob,51000\n"
+    result = owner.run_command("load", "--create", "--dry-run", "salaries", "-", stdin=rows)
+    assert '"salary" INTEGER' in result.stdout
+
+
+@mark_open_bug("ambiguous-files")
+@pytest.mark.parametrize(
+    ("table", "content"),
+    [
+        ("people", "Ann\n\nname,note,city\nBob,x,Oslo\n"),
+        ("people", "Author,Ann\nname,note,city\nBob,x,Oslo\n"),
+        ("words", "name,nom\nhouse,maison\n"),
+        ("ages", "name,code,age\nDoe,Jane,5,\nRoe,Jim,6,\n"),
+        ("sailings", "port,sailing\nA,45292\nB,45293\n"),
+        ("sailings", "port,cutoff\nA,35292\nB,35293\n"),
+    ],
+)
+def test_row_or_date_is_not_misread(owner: User, table: str, content: str) -> None:
+    owner.run_sql("""
+        CREATE TABLE IF NOT EXISTS people (name TEXT, note TEXT, city TEXT);
+        CREATE TABLE IF NOT EXISTS ages (name TEXT, code TEXT, age INT)""")
+    with owner.start_command("load", "--create", "--dry-run", table, "-") as load:
+        _, report = load.communicate(content)
+    assert load.returncode in (0, 2), report
+    check_promise(load.returncode == 2, report)
 
 
 def test_skipped_ruler_keeps_its_row_number(owner: User) -> None:

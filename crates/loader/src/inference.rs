@@ -16,7 +16,7 @@ use crate::{
     error::quote_text,
     header_inference::{infer_column_names, parse_year},
     json_lines::{parse_members, split_lines},
-    number::{Decimal, NumberError, parse_written_number},
+    number::{Decimal, NumberError, parse_written_number, strip_accounting_sign},
     serial_dates::may_be_serial_dates,
     source::{Content, Pass},
     text::is_null_spelling,
@@ -25,6 +25,7 @@ use crate::{
 /// Numbers with more fractional digits are taken for floating-point values, which need `--round`.
 const MAX_PROPOSED_SCALE: i32 = 18;
 const MAX_DIMENSION_VALUES: usize = 2_000;
+const AMOUNT_SYMBOLS: [char; 7] = ['$', '€', '£', '¥', '%', '(', ')'];
 const TEXT_TYPE: DataType = DataType::Varchar { max_length: None };
 
 /// Numeric columns are measures, and the first date or timestamp is the time column. No column is
@@ -34,6 +35,8 @@ pub struct SchemaProposal {
     pub columns: Vec<Column>,
     /// The text and boolean columns that have few distinct values.
     pub dimension_candidates: Vec<String>,
+    /// For each text column whose values mostly resemble numbers or dates, the value that rules those out.
+    pub notes: Vec<String>,
 }
 
 /// The narrowest kind of a set of values.
@@ -60,6 +63,8 @@ struct Profile {
     ambiguity: Option<String>,
     /// Stops growing above [`MAX_DIMENSION_VALUES`].
     distinct_texts: HashSet<String>,
+    /// The first value that has no other type.
+    first_text: Option<String>,
     has_long_text: bool,
     /// Whether a value is like `12E3`. Programs write that number as `1.2E4` or `12E+3`.
     has_exponent_code: bool,
@@ -132,7 +137,9 @@ impl Profile {
         if is_null_spelling(text) {
             return Kind::Null;
         }
-        if text.len() > MAX_DICTIONARY_TEXT_BYTES {
+        // `(1)` is as often a footnote, and `12-` a code.
+        let may_be_label = strip_accounting_sign(text).is_some_and(|x| !x.contains(['.', ',']));
+        if text.len() > MAX_DICTIONARY_TEXT_BYTES || may_be_label {
             return Kind::Text;
         }
         if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") {
@@ -203,9 +210,9 @@ impl Profile {
         for value in values {
             let Value::Text(text) = value else { continue };
             if profile.kind != Kind::Text && !profile.distinct_texts.contains(&text) {
-                profile.kind = profile
-                    .classify_text(text.trim(), options)
-                    .merge(profile.kind);
+                let kind = profile.classify_text(text.trim(), options);
+                profile.first_text = (kind == Kind::Text).then(|| text.clone());
+                profile.kind = kind.merge(profile.kind);
             }
             profile.has_long_text |= text.len() > MAX_DICTIONARY_TEXT_BYTES;
             if !profile.has_long_text && profile.distinct_texts.len() <= MAX_DIMENSION_VALUES {
@@ -235,9 +242,27 @@ impl Profile {
         Ok(())
     }
 
+    /// Returns the value that makes a column text, if most of the others resemble numbers or dates.
+    fn find_stray_text(&self, options: &ReadOptions) -> Option<&str> {
+        let resembles_value = |text: &&String| {
+            let amount = text.replace(AMOUNT_SYMBOLS, "");
+            is_typed_value(amount.trim(), options)
+                || !amount.is_ascii()
+                    && amount.starts_with(char::is_numeric)
+                    && amount.ends_with(char::is_numeric)
+        };
+        // A number with a leading zero is a code.
+        (self.first_text.as_deref()).filter(|text| {
+            Decimal::parse(text.trim()).is_err()
+                && 2 * self.distinct_texts.iter().filter(resembles_value).count()
+                    > self.distinct_texts.len()
+        })
+    }
+
     fn merge(&mut self, other: Self) {
         self.kind = self.kind.merge(other.kind);
         self.ambiguity = self.ambiguity.take().or(other.ambiguity);
+        self.first_text = self.first_text.take().or(other.first_text);
         self.has_exponent_code |= other.has_exponent_code;
         self.has_long_text |= other.has_long_text;
         if self.distinct_texts.len() <= MAX_DIMENSION_VALUES {
@@ -398,6 +423,7 @@ pub fn propose_schema(
     let mut proposal = SchemaProposal {
         columns: text_schema.into(),
         dimension_candidates: Vec::new(),
+        notes: Vec::new(),
     };
     let mut has_time_column = false;
     for ((column, (_, declared_type)), mut profile) in
@@ -409,6 +435,13 @@ pub fn propose_schema(
         column.data_type = declared_type.unwrap_or(profile.kind.to_data_type());
         if declared_type.is_none() {
             profile.check_serial_dates(&column.name, options)?;
+            proposal.notes.extend(profile.find_stray_text(options).map(|text| {
+                format!(
+                    "column {:?} is VARCHAR because of {}, although most of its values resemble numbers or dates; for another type, correct such values or use --null",
+                    column.name,
+                    quote_text(text)
+                )
+            }));
         }
         if let Some(cause) = profile.ambiguity.filter(|_| column.data_type != TEXT_TYPE) {
             return Err(InputError::new(cause).in_column(&column.name));

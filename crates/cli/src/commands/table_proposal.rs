@@ -24,6 +24,9 @@ pub fn infer_table_schema(
             .with_context(|| format!("--dimensions names {name:?}, expected one of {names}"))?
             .role = Role::Dimension;
     }
+    for note in &proposal.notes {
+        print_note(format!("note: {note}"));
+    }
     if dimensions.is_empty() && !proposal.dimension_candidates.is_empty() {
         print_note(format!(
             "note: the table has no dimensions. --dimensions {} would let buyers group and filter by these columns, and make their distinct values public",
