@@ -2,7 +2,8 @@
 
 import itertools
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -329,22 +330,44 @@ def test_python_upserts_a_frame(network: Network) -> None:
     assert list_rows(network, "frames") == [[1, "B", 2], [2, "B", 2]]
 
 
-def test_large_upsert_succeeds_beside_its_writers_stream(owner: User) -> None:
-    owner.run_sql("""
-        CREATE TABLE keyed (id BIGINT PRIMARY KEY, amount INTEGER, firm VARCHAR)
-            WITH (writer_column = 'firm', mutable = true)""")
-    lines = itertools.chain(["id,amount"], (f"0,{amount}" for amount in itertools.count()))
-    flags = "--upsert", "--timeout", TIMEOUT_SECONDS
-    with owner.start_command("load", *flags, "keyed", "-") as stream:
-        try:
-            with repeat_in_background(
-                lambda: print(next(lines), file=stream.stdin, flush=True), 0.02
-            ):
-                wait_until(lambda: owner.query_rows("SELECT count(*) FROM keyed") == [[1]])
-                for amount in range(3):
-                    rows = ",".join(f"({key},{amount})" for key in range(1, 10_000))
-                    sql = f"""INSERT INTO keyed (id, amount) VALUES {rows}
-                        ON CONFLICT (id) DO UPDATE SET amount = excluded.amount"""
-                    owner.run_command("sql", "--timeout", 60, sql)
-        finally:
-            stream.kill()
+@contextmanager
+def stream_upserts(user: User, table: str) -> Iterator[None]:
+    """Replace the row with id 0 fifty times a second."""
+    lines = itertools.chain(["id,port,amount"], (f"0,A,{amount}" for amount in itertools.count()))
+    with user.start_command("load", "--upsert", "--timeout", TIMEOUT_SECONDS, table, "-") as stream:
+        with repeat_in_background(lambda: print(next(lines), file=stream.stdin, flush=True), 0.02):
+            wait_until(lambda: user.query_rows(f"SELECT id FROM {table} WHERE id = 0") == [[0]])
+            yield
+        _, error = stream.communicate()
+    assert stream.returncode == 0, error
+
+
+def test_large_upsert_succeeds_beside_its_writers_stream(network: Network) -> None:
+    create_table(network, "streamed")
+    with stream_upserts(network.writer, "streamed"):
+        for amount in range(3):
+            rows = ",".join(f"({key},{amount})" for key in range(1, 10_000))
+            sql = UPSERT.format("streamed", rows, "amount = excluded.amount")
+            network.writer.run_command("sql", "--timeout", 60, sql)
+
+
+def test_delete_succeeds_beside_a_stream_of_its_rows(network: Network) -> None:
+    create_table(network, "contended")
+    with stream_upserts(network.writer, "contended"):
+        for user in (network.owner, network.writer):
+            rows = ",".join(f"({key})" for key in range(1, 500))
+            network.writer.run_sql(f"INSERT INTO contended VALUES {rows}")
+            user.run_command("sql", "--timeout", 60, "DELETE FROM contended")
+            assert user.query_rows("SELECT count(*) FROM contended WHERE id > 0") == [[0]]
+
+
+def test_an_upsert_without_an_update_grant_saves_no_row(network: Network, tmp_path: Path) -> None:
+    create_table(network, "ungranted")
+    writer, ids = network.writer, range(70_000)
+    network.owner.run_sql(f"REVOKE UPDATE ON ungranted FROM '{writer.get_identity()}'")
+    writer.run_command("load", "--upsert", "ungranted", write_rows(tmp_path / "a.csv", [-1, -1]))
+    for last_line in ("-1,B,2\n", "5,B,2\n"):
+        path = write_rows(tmp_path / "b.csv", ids, last_line)
+        for flags in (["--dry-run"], []):
+            writer.run_command("load", "--upsert", *flags, "ungranted", path, expected_code=3)
+    assert list_rows(network, "ungranted") == [[-1, "A", 1]]

@@ -125,3 +125,27 @@ def test_stream_continues_after_many_added_columns(tmp_path: Path) -> None:
             _, error = stream.communicate("1\n" * 15_500)
         assert stream.returncode == 0, error
         assert owner.query_rows(count_query) == [[15_501]]
+
+
+def test_resumed_delete_keeps_rows_that_an_update_took_out_of_it(
+    network: Network, tmp_path: Path
+) -> None:
+    owner, row_count = network.owner, 20_000
+    owner.run_sql("""CREATE TABLE drafts (id INT NOT NULL, status VARCHAR NOT NULL, firm VARCHAR)
+        WITH (dimensions = 'status', writer_column = 'firm', mutable = true)""")
+    path = tmp_path / "rows.csv"
+    path.write_text("id,status\n" + "".join(f"{x},draft\n" for x in range(row_count)))
+    owner.run_command("load", "drafts", path)
+    # The first term holds for the whole dictionary, so no plan has it.
+    sql = "DELETE FROM drafts WHERE status <> 'final' AND id > (SELECT min(id) FROM drafts)"
+    with owner.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as deletion:
+        wait_until(lambda: owner.query_rows("SELECT count(*) FROM drafts") != [[row_count]])
+        sql = "UPDATE drafts SET status = 'final' WHERE id % 1000 = 999 AND id > 15000"
+        update = attempt_command(owner, "sql", sql, timeout_seconds=TIMEOUT_SECONDS)
+        _, error = deletion.communicate()
+    assert deletion.returncode == 0 or "new versions were not deleted" in error, error
+    assert update.returncode == 0 or "another statement" in update.stderr, update.stderr
+    updated_count = int(update.stderr.split()[-1]) if update.returncode == 0 else 0
+    assert owner.query_rows("SELECT count(*) FROM drafts WHERE status = 'final'") == [
+        [updated_count]
+    ]

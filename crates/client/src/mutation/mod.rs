@@ -28,10 +28,12 @@ use self::{holders::RowIds, remainder::FixedSelection, search::RowFinder};
 use crate::{
     Client, ClientError, Response, TableSnapshot,
     query::{Attempt, RemoteCatalog},
-    write::save_mutation,
+    write::{LeaseHolder, LeaseScope, save_mutation},
 };
 
 const SERIALIZATION_FAILURE_SQLSTATE: &str = "40001";
+/// After this many, a `DELETE` pauses the upserts of its rows' writers.
+const MAX_CONFLICTS: usize = 2;
 
 /// The live rows that a statement affects.
 pub(crate) struct SelectedRows {
@@ -144,7 +146,9 @@ impl<'a> MutationCatalog<'a> {
         let convert = move || {
             let schema = &selected.table.table.definition.schema;
             selected.values = statement.convert_rows(schema, &rows)?;
-            let fixed = is_fixed.then(|| FixedSelection::new(&selected, &plans, revision_count));
+            let columns = statement.list_condition_columns(schema);
+            let fixed =
+                is_fixed.then(|| FixedSelection::new(&selected, columns, &plans, revision_count));
             Ok((selected, fixed))
         };
         self.remote.run_blocking(convert).await?
@@ -188,6 +192,10 @@ impl Catalog for MutationCatalog<'_> {
 
     fn record_missing_plan(&self) {
         self.remote.record_missing_plan();
+    }
+
+    fn record_failed_run(&self) {
+        self.remote.record_failed_run();
     }
 
     fn is_size_denial(&self, error: &ClientError) -> bool {
@@ -293,7 +301,9 @@ impl Client {
     ) -> Result<Response, ClientError> {
         let (is_update, mut saved_count) = (statement.is_update(), 0);
         let mut fixed: Option<FixedSelection> = None;
+        let (mut lease, mut conflict_count) = (None, 0);
         let result = loop {
+            let start = Instant::now();
             // Until a batch is saved, no state has the statement's own deletions.
             let earlier = fixed.as_ref().filter(|_| saved_count > 0);
             let rows;
@@ -301,7 +311,7 @@ impl Client {
                 Ok(selection) => selection,
                 Err(error) => break Err(error),
             };
-            let mut saved_ids = RowIds::default();
+            let (mut saved_ids, snapshot) = (RowIds::default(), rows.table.clone());
             let result =
                 save_mutation(self.session(), rows, is_update, deadline, &mut saved_ids).await;
             saved_count += saved_ids.len() as u64;
@@ -316,7 +326,26 @@ impl Client {
                 },
                 result => break result,
             }
+            // A stream of upserts replaces its rows faster than they can be selected again.
+            conflict_count += 1;
+            if conflict_count >= MAX_CONFLICTS && snapshot.table.definition.schema.has_primary_key()
+            {
+                let scope = match snapshot.access.is_owner {
+                    true => LeaseScope::Table,
+                    false => LeaseScope::OwnKey,
+                };
+                let lease = lease.get_or_insert_with(|| LeaseHolder::new(snapshot.table.id, scope));
+                if let Err(error) = lease
+                    .acquire(self.session(), start.elapsed(), deadline)
+                    .await
+                {
+                    break Err(error);
+                }
+            }
         };
+        if let Some(lease) = lease {
+            lease.release(self.session(), deadline).await;
+        }
         let check_selection = |()| {
             fixed
                 .as_ref()

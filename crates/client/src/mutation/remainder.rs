@@ -38,15 +38,21 @@ pub(super) struct FixedSelection {
 }
 
 impl FixedSelection {
-    /// `plans` are those that have read the rows of `selected`.
-    pub fn new(selected: &SelectedRows, plans: &[QueryPlan], revision_count: u64) -> Self {
+    /// `plans` are those that have read the rows of `selected`. They can lack some of the `columns` of the
+    /// statement's condition, because the planner omits a term that holds for all current rows.
+    pub fn new(
+        selected: &SelectedRows,
+        mut columns: BTreeSet<ColumnIndex>,
+        plans: &[QueryPlan],
+        revision_count: u64,
+    ) -> Self {
         let table = &selected.table.table;
         let (schema, layout) = (
             &table.definition.schema,
             Layout::new(&table.definition.schema),
         );
         let expressions = plans.iter().flat_map(QueryPlan::iter_expressions);
-        let mut columns = BTreeSet::from_iter(expressions.flat_map(Expr::list_columns));
+        columns.extend(expressions.flat_map(Expr::list_columns));
         columns.retain(|column| schema.get_column(*column).is_some());
         columns.extend(schema.list_key_columns());
         columns.extend(schema.find_writer_column().map(|(index, _)| index));

@@ -181,6 +181,22 @@ fn expired_rows_leave_the_shares_at_once_and_the_state_with_their_units() {
     assert_eq!(fixture.chain.state.list_segments(fixture.table).count(), 1);
 }
 
+/// An open bug: journal/bug-future-row-keeps-expired-rows.md.
+#[test]
+#[should_panic(expected = "expired rows are still stored")]
+fn a_future_row_from_before_the_retention_keeps_no_expired_row() {
+    let mut fixture = Fixture::with_dated_table(build_genesis_config(4, 1));
+    fixture.append_aged_rows(1, 30, 0);
+    fixture.append_aged_rows(1, 1, -10_000);
+    fixture.set_retention(2);
+    fixture.give_consent(1, 2);
+    fixture.advance_time(30 * MILLISECONDS_PER_DAY);
+    assert!(
+        fixture.get_head().count_stored_rows() <= 1,
+        "expired rows are still stored"
+    );
+}
+
 #[test]
 fn earlier_rows_expire_only_with_the_consent_of_all_their_writers() {
     for initial_days in [None, Some(100)] {

@@ -1,15 +1,22 @@
 //! `DELETE` and `UPDATE`. Each is evaluated as a query that selects the ids of its rows, and for an
 //! update their new values.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use sqlparser::{ast, keywords::Keyword, parser::Parser, tokenizer::Token};
+use sqlparser::{
+    ast,
+    keywords::Keyword,
+    parser::Parser,
+    tokenizer::{Token, TokenWithSpan},
+};
 use tallyhouse_ledger::{Privilege, RowId};
 use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema, Value};
 
 use super::{
-    Query, Statement, TextCursor, check_column_value, normalize_identifier, options::Options,
-    parse_statement, parse_table_name, parser::parse_name,
+    Query, Statement, TextCursor, check_column_value, normalize_identifier,
+    options::Options,
+    parse_statement, parse_table_name,
+    parser::{parse_name, tokenize},
 };
 use crate::{
     Access, Datum, SqlState, SqlType, TableInfo, TableName,
@@ -106,6 +113,20 @@ impl MutationStatement {
 
     pub fn is_update(&self) -> bool {
         !self.assignments.is_empty()
+    }
+
+    /// Returns at least the columns of `schema` that the condition reads: all whose names it has.
+    pub fn list_condition_columns(&self, schema: &TableSchema) -> BTreeSet<ColumnIndex> {
+        let Ok(tokens) = tokenize(&self.condition) else {
+            return schema.iter_columns().map(|(index, _)| index).collect();
+        };
+        let find_column = |token: TokenWithSpan| match token.token {
+            Token::Word(word) => {
+                schema.find_column(&normalize_identifier(&word.into_ident(token.span)))
+            }
+            _ => None,
+        };
+        tokens.into_iter().filter_map(find_column).collect()
     }
 
     pub fn get_privilege(&self) -> Privilege {

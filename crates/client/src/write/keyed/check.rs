@@ -20,6 +20,7 @@ use crate::{
     ClientError, retry_until,
     write::{
         encoder::run_encoding,
+        lease::{LeaseHolder, LeaseScope},
         retention::{get_first_day, get_row_day},
     },
 };
@@ -35,6 +36,8 @@ pub struct KeyCheck<'a> {
     pub on_conflict: OnConflict,
     /// The rows of the earlier inputs that will be live.
     earlier_rows: FirstRows,
+    /// Whether the writer is known to have `UPDATE`, without which an upsert has conflicts too.
+    can_update: bool,
 }
 
 /// What is known about one input after some of its batches.
@@ -52,13 +55,14 @@ impl KeyedWriter {
             state: self.state.lock().await,
             on_conflict,
             earlier_rows: FirstRows::default(),
+            can_update: false,
         }
     }
 }
 
 impl KeyCheck<'_> {
     /// Fails if `batches` have an invalid row, or a duplicate key: among themselves, with an earlier input or
-    /// with a live row.
+    /// with a live row. An upsert fails instead if it would replace a row without `UPDATE`.
     pub async fn check_input(
         &mut self,
         batches: impl Stream<Item = Result<RowBatch, ClientError>>,
@@ -85,8 +89,7 @@ impl KeyCheck<'_> {
         let (writer, first_row) = (self.writer, input.row_count);
         writer.prepare_rows(&mut rows, first_row)?;
         input.row_count += rows.row_count() as u64;
-        // An upsert has no conflicts.
-        if self.on_conflict.can_replace() {
+        if self.on_conflict.can_replace() && self.can_update {
             return Ok(());
         }
         let (encoder, rows) = (&writer.encoder, Arc::new(rows));
@@ -99,7 +102,7 @@ impl KeyCheck<'_> {
             min_height: client.get_write_height()?,
             needs_barrier: false,
             sent: Vec::new(),
-            lease: None,
+            lease: LeaseHolder::new(encoder.table.id, LeaseScope::OwnKey),
         };
         let first_day = get_first_day(&encoder.get_snapshot().table.head);
         let get_values = |row: usize| rows.columns.iter().map(move |values| &values[row]);
@@ -114,32 +117,49 @@ impl KeyCheck<'_> {
         let (index, on_conflict) = (Mutex::new(&mut self.state.index), &self.on_conflict);
         let look_up = || async {
             let state = writer.read_state(&attempts, on_conflict).await?;
+            if on_conflict.can_replace() && state.update_privilege.is_ok() {
+                return Ok(None);
+            }
             let mut index = index.lock().await;
             let found = index.find_keys(client, &state, &rows, &keys).await?;
             let parts = state.fetch_rows(client, &found.ids).await?;
-            Ok((state, found, parts))
+            Ok(Some((state, found, parts)))
         };
-        let (state, found, parts) = retry_until(attempts.deadline, look_up).await?;
+        let Some((state, found, parts)) = retry_until(attempts.deadline, look_up).await? else {
+            self.can_update = true;
+            return Ok(());
+        };
         if let Some(load_id) = found.load_id {
             writer.load_id.store(load_id, Ordering::Relaxed);
         }
         let skips_equal_rows = matches!(on_conflict, OnConflict::SkipEqual(_));
+        // An upsert keeps the last row of a key within one batch, without replacing any.
+        let mut batch_rows = FirstRows::default();
         for (row, key) in keys.iter().enumerate() {
             let digest = hash_values(get_values(row));
             let is_omitted = found.outcomes.contains_key(key)
                 || get_row_day(schema, &rows, row).is_some_and(|day| day < first_day);
+            let batch_row = batch_rows.get(key).filter(|_| !on_conflict.can_replace());
             let earlier_row =
                 (self.earlier_rows.get(key)).filter(|_| !(skips_equal_rows && is_omitted));
-            let is_conflict = |other: &(KeyHash, bool)| !skips_equal_rows || other.0 != digest;
-            if input.rows.get(key).or(earlier_row).is_some_and(is_conflict) {
-                return Err(report_duplicate(row));
+            let other = batch_row.or(input.rows.get(key)).or(earlier_row);
+            match (on_conflict.can_replace(), other) {
+                (true, Some(&(other, false))) if other != digest => {
+                    state.update_privilege.clone()?
+                }
+                (false, Some(&(other, _))) if other != digest || !skips_equal_rows => {
+                    return Err(report_duplicate(row));
+                }
+                _ => {}
             }
-            input.rows.insert(*key, (digest, is_omitted));
+            batch_rows.insert(*key, (digest, is_omitted));
         }
+        input.rows.extend(batch_rows);
         if parts.is_empty() && found.outcomes.is_empty() {
             return Ok(());
         }
         let (encoder, on_conflict) = (encoder.clone(), self.on_conflict.clone());
+        let update_privilege = state.update_privilege.clone();
         let resolution = run_encoding(keys.len(), move || {
             let (stored, now_ms) = (
                 (&*state.table, parts, &found.outcomes),
@@ -147,6 +167,10 @@ impl KeyCheck<'_> {
             );
             on_conflict.resolve_rows(stored, (encoder.schema(), &*rows), &keys, false, now_ms)
         });
-        resolution.await??.error.map_or(Ok(()), Err)
+        let resolution = resolution.await??;
+        if !resolution.parts.is_empty() {
+            update_privilege?;
+        }
+        resolution.error.map_or(Ok(()), Err)
     }
 }

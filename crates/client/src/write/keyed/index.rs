@@ -15,7 +15,6 @@ use tallyhouse_storage::VerifiedRows;
 
 use super::{
     earlier_runs::{EarlierOutcome, EarlierOutcomes, KeyRetractions},
-    lease::StoredLease,
     rows::{KeyHash, RowDecoder},
 };
 use crate::{
@@ -39,7 +38,8 @@ pub(super) struct KeyState {
     pub segments: Vec<Segment>,
     pub history: KeyHistory,
     pub mark: SessionMark,
-    pub lease: StoredLease,
+    /// Whether another write has a lease.
+    pub is_paused: bool,
     pub update_privilege: Result<(), Rejection>,
     /// The ids that the earlier runs of a load may have had.
     pub load_ids: Vec<u64>,

@@ -10,7 +10,6 @@
 mod check;
 mod earlier_runs;
 mod index;
-mod lease;
 mod queue;
 mod rows;
 
@@ -39,12 +38,12 @@ pub(super) use self::queue::WriteQueue;
 pub use self::{check::KeyCheck, rows::OnConflict};
 use self::{
     index::{KeyIndex, KeyState},
-    lease::{Lease, StoredLease, get_lease_id},
     rows::{Resolution, RowCounts, hash_keys},
 };
 use super::{
     DimensionValues, LoadReport, WriteError,
     encoder::{PackedBatch, TableEncoder, convert_batch_error, run_encoding},
+    lease::{LeaseHolder, LeaseScope, build_lease_queries},
     mutation::build_mutation,
     outcome::{BatchFailure, BatchOutcome, BatchReceipt},
     receipt::SessionMark,
@@ -62,8 +61,6 @@ use crate::{
 const MAX_LARGE_BATCH_LOSSES: usize = 2;
 const MAX_SMALL_BATCH_LOSSES: usize = 8;
 const MIN_LARGE_BATCH_ROWS: usize = 256;
-/// A lease lasts this long, plus twice the last attempt. Its release waits at most as long.
-const LEASE_MARGIN: Duration = Duration::from_secs(3);
 
 /// Saves rows in a table with a primary key, one batch at a time. Keep it open: it has the key index.
 pub struct KeyedWriter {
@@ -198,8 +195,7 @@ struct Attempts {
     needs_barrier: bool,
     /// For each sent attempt: the mark after it, and its effect.
     sent: Vec<(SessionMark, RowCounts)>,
-    /// The lease that they have taken.
-    lease: Option<StoredLease>,
+    lease: LeaseHolder,
 }
 
 impl KeyedWriter {
@@ -322,14 +318,13 @@ impl KeyedWriter {
                 min_height: encoder.client.get_write_height()?,
                 needs_barrier: state.expects_skipped_rows && write.get_deadline().is_none(),
                 sent: Vec::new(),
-                lease: None,
+                lease: LeaseHolder::new(encoder.table.id, LeaseScope::OwnKey),
             };
             let result = self.save_batch(&mut state, write, &mut attempts).await;
-            if let Some(lease) = attempts.lease {
-                // Otherwise it expires.
-                let deadline = attempts.deadline.min(Instant::now() + LEASE_MARGIN);
-                _ = lease.replace(encoder, Lease::default(), deadline).await;
-            }
+            attempts
+                .lease
+                .release(&encoder.client, attempts.deadline)
+                .await;
             state.session = write.unconfirmed.is_none().then_some(session);
             result?;
         }
@@ -415,11 +410,7 @@ impl KeyedWriter {
                 write.record_rows(counts);
                 return self.record_state(&mut write.report, &state).await;
             }
-            let Lease {
-                holder,
-                expires_at_ms,
-            } = state.lease.lease;
-            if holder != attempts.nonce && state.table.header().timestamp_ms < expires_at_ms {
+            if state.is_paused {
                 attempts.min_height = height + 1;
                 continue;
             }
@@ -490,20 +481,12 @@ impl KeyedWriter {
                 true => MAX_LARGE_BATCH_LOSSES,
                 false => MAX_SMALL_BATCH_LOSSES,
             };
-            if attempts.sent.len() >= max_loss_count
-                && state.table.header().get_rules().has_source_marks
-            {
-                let duration =
-                    (2 * start.elapsed() + LEASE_MARGIN).min(attempts.deadline - Instant::now());
-                let lease = Lease {
-                    holder: attempts.nonce,
-                    expires_at_ms: encoder.client.clock().now_ms() + duration.as_millis() as u64,
-                };
-                let (height, lease) = state
-                    .lease
-                    .replace(encoder, lease, attempts.deadline)
-                    .await?;
-                (attempts.min_height, attempts.lease) = (height, lease);
+            if attempts.sent.len() >= max_loss_count {
+                let height =
+                    attempts
+                        .lease
+                        .acquire(&encoder.client, start.elapsed(), attempts.deadline);
+                attempts.min_height = height.await?.max(attempts.min_height);
             }
         }
     }
@@ -576,12 +559,11 @@ impl KeyedWriter {
                 session,
             },
         ]);
-        let has_lease = snapshot.header().get_rules().has_source_marks;
-        queries.extend(has_lease.then(|| StateQuery::Session {
-            table,
+        queries.extend(build_lease_queries(
+            snapshot.header(),
+            &snapshot.table,
             writer,
-            session: get_lease_id(),
-        }));
+        ));
         let load_ids = Vec::from_iter(
             on_conflict
                 .get_input_ids()
@@ -610,20 +592,20 @@ impl KeyedWriter {
                     origin_ids.clone().filter_map(find_start).min(),
                     history,
                     mark,
-                    has_lease.then(|| state.get_session(table, writer, get_lease_id())?.position),
+                    (attempts.lease).is_paused((state, snapshot.header()), &snapshot.table, writer),
                     state.check_privilege(table, writer, Privilege::Update),
                 )
             },
         );
         let read = read.await?;
-        let (segments, first_retraction, history, mark, lease, update_privilege) = read.value;
+        let (segments, first_retraction, history, mark, is_paused, update_privilege) = read.value;
         Ok(KeyState {
             table: snapshot,
             evidence: read.evidence,
             segments,
             history,
             mark: mark.unwrap_or(SessionMark::new(lane)),
-            lease: StoredLease::decrypt(client, lease.flatten())?,
+            is_paused,
             update_privilege,
             load_ids,
             first_retraction,
