@@ -6,7 +6,7 @@
 
 **Cause.** An upsert's keys were not checked, and `UPDATE` is needed only by a batch that replaces a row.
 
-**Fix.** If the writer lacks `UPDATE`, `KeyCheck` looks the keys up, and denies a file that would replace a row of the table, of an earlier batch or of an earlier file.
+**Fix.** If the writer lacks `UPDATE`, `KeyCheck` looks the keys up, and denies a file that would replace a row of the table, of an earlier batch or of an earlier file. A failed check also exited with 2 whatever its cause, because the command did not look at a `WriteError`'s kind.
 
 **Cost.** One read of the state for each upserted file.
 

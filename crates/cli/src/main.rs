@@ -7,7 +7,7 @@ mod output;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tallyhouse_client::ClientError;
+use tallyhouse_client::{ClientError, WriteError};
 use tallyhouse_field::Backend;
 use tallyhouse_rpc::RpcError;
 
@@ -24,6 +24,9 @@ struct Arguments {
 fn find_exit_code(error: &anyhow::Error) -> u8 {
     if let Some(error) = error.downcast_ref::<ClientError>() {
         return error.kind.to_exit_code();
+    }
+    if let Some(error) = error.downcast_ref::<WriteError>() {
+        return error.cause.kind.to_exit_code();
     }
     if let Some(error) = error.downcast_ref::<RpcError>() {
         return error.kind.to_exit_code();

@@ -179,24 +179,22 @@ impl Client {
         .await
     }
 
-    /// Runs `try_drop`. If `if_exists` is set and `name` is unknown, it also excludes that an
-    /// interrupted `CREATE` takes effect later.
-    async fn drop_relation<F: Future<Output = Result<(), ClientError>>>(
+    /// Runs `attempt`. If `name` is unknown, it also excludes that an interrupted statement creates or
+    /// drops it later.
+    async fn run_on_relation<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
         name: &TableName,
-        if_exists: bool,
         deadline: Instant,
-        try_drop: impl Fn() -> F,
-    ) -> Result<(), ClientError> {
-        match try_drop().await {
-            Err(error) if if_exists && error.sqlstate == UNKNOWN_TABLE_SQLSTATE => {
+        attempt: impl Fn() -> F,
+    ) -> Result<T, ClientError> {
+        match attempt().await {
+            Err(error) if error.sqlstate == UNKNOWN_TABLE_SQLSTATE => {
                 let scope = StatementScope::Name(&name.name);
-                (self
-                    .session()
-                    .execute_statement(scope, Vec::new(), deadline))
-                .await?;
-                // The `CREATE` may have executed since the first attempt.
-                ignore_error(try_drop().await, UNKNOWN_TABLE_SQLSTATE, true)
+                self.session()
+                    .execute_statement(scope, Vec::new(), deadline)
+                    .await?;
+                // That statement may have executed since the first attempt.
+                attempt().await
             }
             result => result,
         }
@@ -320,7 +318,8 @@ impl Client {
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let try_drop = || self.try_drop_table(name, deadline);
-        (self.drop_relation(name, if_exists, deadline, try_drop)).await?;
+        let result = self.run_on_relation(name, deadline, try_drop).await;
+        ignore_error(result, UNKNOWN_TABLE_SQLSTATE, if_exists)?;
         Ok(Response::from_tag("DROP TABLE"))
     }
 
@@ -557,7 +556,8 @@ impl Client {
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let try_drop = || self.try_drop_view(kind, view, deadline);
-        (self.drop_relation(view, if_exists, deadline, try_drop)).await?;
+        let result = self.run_on_relation(view, deadline, try_drop).await;
+        ignore_error(result, UNKNOWN_TABLE_SQLSTATE, if_exists)?;
         Ok(Response::from_tag(match kind {
             ViewKind::Materialized | ViewKind::Automatic => "DROP MATERIALIZED VIEW",
             ViewKind::Index => "DROP INDEX",

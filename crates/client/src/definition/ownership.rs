@@ -87,7 +87,10 @@ impl Client {
         selector: &DroppedTableSelector,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let (header, tables) = self.select_dropped_tables(selector, deadline).await?;
+        let select = || self.select_dropped_tables(selector, deadline);
+        let (header, tables) = self
+            .run_on_relation(&selector.name, deadline, select)
+            .await?;
         let scope = StatementScope::Name(&selector.name.name);
         let operations = vec![Operation::UndropTable { table: tables[0] }];
         self.execute_operations(header, scope, operations, deadline)
@@ -100,7 +103,10 @@ impl Client {
         selector: &DroppedTableSelector,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let (header, tables) = self.select_dropped_tables(selector, deadline).await?;
+        let select = || self.select_dropped_tables(selector, deadline);
+        let (header, tables) = self
+            .run_on_relation(&selector.name, deadline, select)
+            .await?;
         let [table] = tables[..] else {
             let ids = Vec::from_iter(tables.iter().map(TableId::to_string));
             return Err(ClientError::invalid(format!(

@@ -86,6 +86,27 @@ async fn an_interrupted_statement_does_not_override_a_later_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_interrupted_statement_does_not_follow_one_that_found_no_table() {
+    let fixture = &mut Fixture::start().await;
+    let clients = [(); 2].map(|()| fixture.open_client(0, 0));
+    for (interrupted_sql, later_sql) in [
+        ("DROP TABLE calls", "UNDROP TABLE calls"),
+        ("CREATE TABLE ports (code INT)", "DROP TABLE ports"),
+    ] {
+        let signed = interrupt_statement(fixture, execute_sql(&clients[0], interrupted_sql)).await;
+        let later = fixture
+            .network
+            .run_until(execute_sql(&clients[1], later_sql));
+        assert_eq!(later.await.unwrap_err().sqlstate, "42P01");
+        assert_eq!(
+            execute_transaction(fixture, signed),
+            Err(Rejection::Superseded),
+            "{later_sql}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_interrupted_change_of_an_address_does_not_override_a_later_one() {
     let fixture = &mut Fixture::start().await;
     let node = NodeId {
