@@ -123,7 +123,8 @@ impl MutableFixture {
             sequence: 0,
             feed: None,
             upsert: None,
-            fence_count: 0,
+            // No fence hides another reason for a refusal.
+            fence_count: u64::MAX,
             content_digest: Batch::compute_content_digest(&[0; 32], &rows),
             row_count: mutation.parts.iter().map(|x| x.offsets.len() as u32).sum(),
         };
