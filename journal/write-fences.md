@@ -24,6 +24,8 @@ A client needs a fence only if a write has ended without an outcome. A session w
 
 A load that skips equal rows relies on rows that it does not write, and is rare, so it always sends a fence. That also covers other machines.
 
+An independent tester of this fix (a model) showed that its first version noticed only the cancellation of a write with a deadline, and so not that of a `COPY`. `test_cancelled_copy_does_not_follow_a_delete` covers it.
+
 ## Cost
 
 A session creates and removes one file each time that its queue fills and empties, and each statement lists one directory. A fence takes one block. If it hits a signed chunk, the lane changes its sequencer. None of this was timed.

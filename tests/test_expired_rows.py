@@ -1,5 +1,6 @@
 """What statements and writes report about rows that a retention removes."""
 
+import re
 from collections.abc import Iterator
 from datetime import UTC, date, datetime, timedelta
 from pathlib import Path
@@ -76,6 +77,29 @@ def test_repeated_load_restores_rows_that_expired_too_early(owner: User, tmp_pat
         assert count_rows(owner, "reloaded") == row_count
 
 
+@pytest.mark.parametrize("is_mutable", [False, True])
+def test_restored_rows_are_restored_again(owner: User, tmp_path: Path, is_mutable: bool) -> None:
+    table, path = (
+        f"restored_{is_mutable}".lower(),
+        write_file(tmp_path / "a.csv", *range(1, 200, 10)),
+    )
+    create_table(owner, table, is_mutable=is_mutable)
+    owner.run_command("load", table, path)
+    set_retention(owner, table, 105)
+    owner.run_command("load", table, path)
+    assert count_rows(owner, table) == 11
+    set_retention(owner, table, 45)
+    owner.run_sql(f"ALTER TABLE {table} CONSENT TO (retention_days = 45)")
+    wait_until(lambda: count_rows(owner, table) == 5)
+    set_retention(owner, table, 365)
+    for _ in range(2):
+        report = owner.run_command("load", table, path).stderr
+        assert count_rows(owner, table) == 20
+    for load_id in re.findall(r"load_id = '\w+'", report):
+        assert "DELETE 20" in owner.run_sql(f"DELETE FROM {table} WITH ({load_id})").stderr
+        assert "20 skipped" in owner.run_command("load", table, path).stderr
+
+
 def expire_first_rows(owner: User, table: str, path: Path) -> None:
     """Load `path`, and expire all but its one row of the last 30 days before their time."""
     owner.run_sql(f"CREATE TABLE {table} (day DATE NOT NULL) WITH (time_column = 'day')")
@@ -105,6 +129,8 @@ def check_mutable_load(owner: User, tmp_path: Path) -> None:
     error = owner.run_command("load", "mutable_reloaded", old, expected_code=2).stderr
     assert f" to {get_day(100)} expired" in error
     assert count_rows(owner, "mutable_reloaded") == 0
+    owner.run_command("load", "mutable_reloaded", old, "--allow-duplicates")
+    assert "1 skipped" in owner.run_command("load", "mutable_reloaded", old).stderr
 
 
 def test_load_of_a_mutable_table_names_expired_rows(owner: User, tmp_path: Path) -> None:
@@ -115,6 +141,14 @@ def test_format_4_names_the_rows_that_it_cannot_save(tmp_path: Path) -> None:
     with run_network_in_format(tmp_path, 4) as network:
         owner, path = network.owner, write_file(tmp_path / "days.csv", 100, 40, 1)
         check_mutable_load(owner, tmp_path)
+        create_table(owner, "shortened", is_mutable=True)
+        owner.run_sql(f"INSERT INTO shortened VALUES ('{get_day(50)}')")
+        set_retention(owner, "shortened", 10)
+        owner.run_sql("ALTER TABLE shortened CONSENT TO (retention_days = 10)")
+        owner.run_command("load", "shortened", tmp_path / "new.csv")
+        owner.run_sql("DELETE FROM shortened")
+        assert "1 skipped" in owner.run_command("load", "shortened", tmp_path / "new.csv").stderr
+
         expire_first_rows(owner, "aged", path)
         error = owner.run_command("load", "aged", path, expected_code=2).stderr
         assert f" to {get_day(40)} expired" in error

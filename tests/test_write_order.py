@@ -1,10 +1,12 @@
 """The order of one key's writes, and lanes whose queued batches can no longer be saved."""
 
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from known_issues import attempt_command, create_user, run_small_network
@@ -78,6 +80,23 @@ def test_timed_out_insert_does_not_follow_a_delete(network: Network) -> None:
         time_out_statement(network.owner, "INSERT INTO erased VALUES (3, 30)")
         assert "DELETE 0" in network.owner.run_sql("DELETE FROM erased WHERE id = 3").stderr
     assert list_final_rows(network, "erased") == [[1, 10], [2, 20]]
+
+
+def test_cancelled_copy_does_not_follow_a_delete(network: Network) -> None:
+    create_table(network, "copied")
+    with (
+        network.owner.run_proxy("--timeout", TIMEOUT_SECONDS) as uri,
+        psycopg.connect(uri, autocommit=True) as connection,
+    ):
+        with hold_batches(network):
+            threading.Timer(QUEUE_SECONDS, connection.cancel).start()
+            with (
+                pytest.raises(psycopg.errors.QueryCanceled),
+                connection.cursor().copy("COPY copied (id) FROM STDIN") as copy,
+            ):
+                copy.write("3\n")
+            assert connection.execute("DELETE FROM copied WHERE id = 3").rowcount == 0
+        assert list_final_rows(network, "copied") == [[1, 10], [2, 20]]
 
 
 def test_query_voids_a_killed_pipe_but_not_a_running_one(network: Network) -> None:

@@ -503,20 +503,17 @@ impl Loader {
         let send = self
             .interrupt
             .run_until_cancelled(send_rows(&file, &mut load, report_progress));
-        let (mut report, mut missing) = match send.await.unwrap_or_else(|| Err(report_interrupt()))
-        {
+        let (mut report, missing) = match send.await.unwrap_or_else(|| Err(report_interrupt())) {
             Ok(()) => load.finish_partially().await?,
             Err(cause) => return Err(load.abort(cause).await),
         };
-        while !missing.is_empty() {
+        if !missing.is_empty() {
             let restore = Box::pin(missing.restore_rows(file.read_checked_rows(), &mut report));
             let result = self.interrupt.run_until_cancelled(restore).await;
-            missing = (result.unwrap_or_else(|| Err(report_interrupt()))).map_err(|cause| {
-                WriteError {
-                    cause,
-                    saved_rows: Vec::new(),
-                    unconfirmed_rows: Vec::from_iter(std::iter::once(0..report.row_count)),
-                }
+            (result.unwrap_or_else(|| Err(report_interrupt()))).map_err(|cause| WriteError {
+                cause,
+                saved_rows: Vec::new(),
+                unconfirmed_rows: Vec::from_iter(std::iter::once(0..report.row_count)),
             })?;
         }
         Ok(report)

@@ -153,7 +153,7 @@ impl Load {
             .max_buffered_bytes
             .clamp(2 * MAX_HELD_BYTES, Semaphore::MAX_PERMITS);
         let placer = LoadPlacer::new(encoder.clone(), options.id);
-        let load_id = placer.derive_load_id().map(|id| format!("{id:016x}"));
+        let load_id = placer.get_load_id().map(|id| format!("{id:016x}"));
         Self {
             placer,
             segment_rows: encoder
@@ -257,16 +257,13 @@ impl Load {
     }
 
     async fn find_missing_rows(&mut self) -> Result<MissingRows, ClientError> {
-        let mut missing = MissingRows::new(self.encoder.clone());
-        if let (Some(day_counts), Some(state), 1..) = (
-            &self.day_counts,
-            &self.report.state,
-            self.report.skipped_row_count,
-        ) {
-            let load = (&self.placer, self.options.first_segment);
-            missing.add_load(load, day_counts, state).await?;
+        let day_counts = (self.day_counts.as_ref()).filter(|_| self.report.skipped_row_count > 0);
+        match day_counts.zip(self.report.state.as_ref()) {
+            Some((counts, state)) => {
+                MissingRows::find(&self.placer, self.options.first_segment, counts, state).await
+            }
+            None => Ok(MissingRows::default()),
         }
-        Ok(missing)
     }
 
     /// Ends the load because of `cause`, such as a parse error, and returns exactly what is saved.

@@ -1,10 +1,10 @@
 //! The lanes and sessions to which a load sends each segment of its input.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{
-    LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, ReservationRequest, RowOrigin,
-    SessionId, StateQuery, StateReader, Table, TableHead, TableName,
+    LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, Reservation, ReservationRequest,
+    RowOrigin, SessionId, StateQuery, StateReader, Table, TableHead, TableName,
 };
 use tallyhouse_primitives::{Digest, FormatRules};
 use tallyhouse_rpc::messages::ingest::build_session_id;
@@ -12,7 +12,7 @@ use tallyhouse_schema::{DayRange, RowBatch, TableSchema, Value};
 use tokio::time::Instant;
 
 use super::{Load, LoadOptions, encoder::TableEncoder};
-use crate::{ClientError, Session, retry_until};
+use crate::{ClientError, HeaderChoice, Session, retry_until};
 
 const SESSION_LIFETIME_MS: u64 = 86_400_000;
 const DAY_SAMPLE_STRIDE: usize = 61;
@@ -31,15 +31,24 @@ pub(super) enum SegmentPlacement {
     /// height and a head that have those rows.
     Finished {
         row_count: u32,
-        origin: RowOrigin,
         state: Box<(u64, TableHead)>,
     },
 }
 
+/// What the ledger has of one segment of a load.
+pub(super) struct SavedSegment {
+    /// The reserved rows.
+    pub row_count: u64,
+    pub saved_count: u64,
+    pub origin: RowOrigin,
+}
+
 #[derive(Clone)]
 pub(super) struct LoadPlacer {
-    encoder: Arc<TableEncoder>,
+    pub encoder: Arc<TableEncoder>,
     id: Digest,
+    /// Set if the table is mutable.
+    load_id: Option<u64>,
     is_resumable: bool,
     /// Whether `id` names the schema, so that the load begins only while that is the current one.
     pub requires_current_schema: bool,
@@ -92,10 +101,13 @@ impl DaySample {
 
 impl LoadPlacer {
     pub fn new(encoder: Arc<TableEncoder>, id: Option<Digest>) -> Self {
+        let (is_resumable, id) = (id.is_some(), id.unwrap_or_else(|| Digest(rand::random())));
         Self {
+            load_id: (encoder.table.definition.is_mutable)
+                .then(|| encoder.client.derive_load_id(id)),
             encoder,
-            id: id.unwrap_or_else(|| Digest(rand::random())),
-            is_resumable: id.is_some(),
+            id,
+            is_resumable,
             requires_current_schema: false,
         }
     }
@@ -181,7 +193,7 @@ impl LoadPlacer {
         let find_finished = |state: &ProvenState<'_>| {
             let finished = (rules.has_finished_loads)
                 .then(|| state.find_finished_load(table, writer, id))??;
-            Some((finished, state.get_table_head(table)?.clone()))
+            Some((finished.row_count, state.get_table_head(table)?.clone()))
         };
         let find_parts = |state: &ProvenState<'_>| {
             let reserved = state.get_reservation(table, writer, id).map(|x| x.parts);
@@ -202,10 +214,9 @@ impl LoadPlacer {
             ));
         }
         let (height, (finished, parts)) = (read.header().height, read.value);
-        if let Some((load, head)) = finished {
+        if let Some((row_count, head)) = finished {
             return Ok(Some(SegmentPlacement::Finished {
-                row_count: load.row_count,
-                origin: load.origin,
+                row_count,
                 state: (height, head).into(),
             }));
         }
@@ -221,12 +232,12 @@ impl LoadPlacer {
         }))
     }
 
-    /// Returns the origin of the rows of `segment` of a resumable load, which are saved at `min_height`.
-    pub async fn read_origin(
+    /// Returns what a state of at least `min_height` has of `segment` of a resumable load.
+    pub async fn read_segment(
         &self,
         segment: u64,
         min_height: u64,
-    ) -> Result<RowOrigin, ClientError> {
+    ) -> Result<Option<SavedSegment>, ClientError> {
         let client = &self.encoder.client;
         let (table, writer) = (self.encoder.table.id, client.identity());
         let id = SessionId {
@@ -234,37 +245,63 @@ impl LoadPlacer {
             nonce: self.derive_nonce(segment),
         };
         let read = || async {
-            let parts = match self.read_parts(segment, id, min_height).await? {
-                Some(SegmentPlacement::Finished { origin, .. }) => return Ok(origin),
-                Some(SegmentPlacement::Parts(parts)) => parts,
-                None => Vec::new(),
+            let (header, query) = (
+                client.choose_recent_header(false, min_height),
+                StateQuery::Reservation { table, writer, id },
+            );
+            let read = client.read_state(header, vec![query], |state| {
+                (
+                    state.find_finished_load(table, writer, id),
+                    state.get_reservation(table, writer, id),
+                )
+            });
+            let read = read.await?;
+            let (header, (finished, reservation)) =
+                (HeaderChoice::AtHeight(read.header().height), read.value);
+            let Some(Reservation { parts, .. }) = reservation else {
+                return Ok(finished.map(|load| SavedSegment {
+                    row_count: load.row_count.into(),
+                    saved_count: load.row_count.into(),
+                    origin: load.origin,
+                }));
             };
-            let sessions = parts.iter().map(|part| part.session);
-            let queries = sessions.clone().map(|session| StateQuery::Session {
+            let ids = BTreeSet::from_iter(
+                parts
+                    .iter()
+                    .map(|(lane, _)| build_session_id(*lane, id.expires_at_ms, id.nonce)),
+            );
+            let queries = ids.iter().map(|&session| StateQuery::Session {
                 table,
                 writer,
                 session,
             });
-            let read = client.read_state(
-                client.choose_recent_header(false, min_height),
-                queries.collect(),
-                |state| {
-                    let origins = sessions
-                        .clone()
-                        .filter_map(|x| Some(state.get_session(table, writer, x)?.origin));
-                    origins
-                        .reduce(|left, right| left.union(right))
-                        .unwrap_or_default()
-                },
-            );
-            Ok(read.await?.value)
+            let read = client.read_state(header, queries.collect(), |state| {
+                Vec::from_iter(
+                    ids.iter()
+                        .filter_map(|id| state.get_session(table, writer, *id)),
+                )
+            });
+            let sessions = read.await?.value;
+            Ok(Some(SavedSegment {
+                row_count: parts.iter().map(|(_, count)| u64::from(*count)).sum(),
+                saved_count: sessions.iter().map(|x| x.row_count).sum(),
+                origin: sessions
+                    .iter()
+                    .map(|x| x.origin)
+                    .reduce(RowOrigin::union)
+                    .unwrap_or_default(),
+            }))
         };
         retry_until(Instant::now() + self.encoder.timeout, read).await
     }
 
-    /// Returns the id of the load that saves the expired rows of `segment` again.
-    pub fn derive_restoration_id(&self, segment: u64) -> Digest {
-        Digest::hash_value("tallyhouse/restored-rows/v5", &(self.id, segment))
+    /// Returns the placer of the load with `index` among those that save expired rows of `segment` again.
+    pub fn create_restoration(&self, segment: u64, index: u64) -> Self {
+        Self {
+            id: Digest::hash_value("tallyhouse/restored-rows/v5", &(self.id, segment, index)),
+            requires_current_schema: false,
+            ..self.clone()
+        }
     }
 
     fn compute_expiry_ms(&self, lifetime_ms: u64) -> u64 {
@@ -279,16 +316,15 @@ impl LoadPlacer {
         let seed = self.encoder.client.key().to_seed();
         let digest = Digest::hash_value("tallyhouse/load-session/v1", &(seed, self.id, segment));
         let mut nonce: [u8; 16] = std::array::from_fn(|index| digest.0[index]);
-        if let Some(id) = self.derive_load_id() {
+        if let Some(id) = self.load_id {
             nonce[8..].copy_from_slice(&id.to_be_bytes());
         }
         nonce
     }
 
     /// Returns the [id](SessionId::get_load_id) of all sessions of the load, if the table is mutable.
-    pub fn derive_load_id(&self) -> Option<u64> {
-        let id = self.encoder.client.derive_load_id(self.id);
-        self.encoder.table.definition.is_mutable.then_some(id)
+    pub fn get_load_id(&self) -> Option<u64> {
+        self.load_id
     }
 
     /// Returns the lanes in which a load of format 1, which had no reservations, may have saved

@@ -1,34 +1,55 @@
 //! The rows that a load skips as saved, although they expired under a shorter retention than today's. See
 //! `journal/bug-expired-load-is-skipped.md`.
 //!
-//! Such rows of one segment are saved by a load of their own, whose id follows from the first one's. They
-//! are those before their cohort's first day, which does not change while that is within the retention.
+//! Further loads, with consecutive indexes, save such rows of one segment again. Each has the segment's rows
+//! before some day, so its row count identifies them.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    pin::pin,
+};
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use tallyhouse_ledger::{DayCounts, Retention, RowOrigin, StateQuery, TableHead};
-use tallyhouse_primitives::{Digest, Level};
-use tallyhouse_schema::RowBatch;
+use tallyhouse_ledger::{
+    DayCounts, LaneId, Retention, RowOrigin, StateQuery, StateReader, TableHead,
+};
+use tallyhouse_primitives::Level;
+use tallyhouse_schema::{CohortId, RowBatch};
 use tallyhouse_sql::Datum;
 use tokio::time::Instant;
 
 use super::{
     Load, LoadOptions, LoadReport,
-    encoder::TableEncoder,
     placement::LoadPlacer,
     retention::{find_last_missing_day, get_first_day, get_row_day},
 };
 use crate::{ClientError, retry_until};
 
 const MAX_CONCURRENT_READS: usize = 16;
+const MAX_READ_LANES: usize = 1_024;
 
-/// Rows of an input that are within the retention, but that no query counts.
+/// Rows of an input that are within the retention, but that no query counts. It has, by the index of a
+/// segment in the input, the load of its rows before a day, and that day.
 #[must_use]
-pub struct MissingRows {
-    encoder: Arc<TableEncoder>,
-    /// By the index of a segment in the input: the id of the load of its rows before a day, and that day.
-    segments: BTreeMap<u64, (Digest, i32)>,
+#[derive(Default)]
+pub struct MissingRows(BTreeMap<u64, (LoadPlacer, i32)>);
+
+enum SegmentStatus {
+    /// The load of its rows before the day is missing or incomplete.
+    Restorable(LoadPlacer, i32),
+    /// Rows of these days may have expired too early. None is known to have.
+    Undecided(DayCounts),
+}
+
+/// The loads of one input, in one state.
+struct LoadRecords<'a> {
+    placer: &'a LoadPlacer,
+    height: u64,
+    retention: &'a Retention,
+    /// The first day within the retention.
+    first_day: i32,
+    /// The cohorts from which no row has been deleted or updated, if the table is mutable.
+    unchanged_cohorts: Option<BTreeSet<CohortId>>,
 }
 
 /// Returns the day before which the rows with `origin` have expired, unless that is unknown.
@@ -43,103 +64,197 @@ fn find_first_live_day(retention: &Retention, origin: RowOrigin) -> Option<i32> 
         .then(|| get_day(last))
 }
 
-impl MissingRows {
-    pub(super) fn new(encoder: Arc<TableEncoder>) -> Self {
-        Self {
-            encoder,
-            segments: BTreeMap::new(),
-        }
+impl LoadRecords<'_> {
+    async fn read_unchanged_cohorts(
+        &self,
+        last: CohortId,
+    ) -> Result<BTreeSet<CohortId>, ClientError> {
+        let encoder = &self.placer.encoder;
+        let (session, table) = (&encoder.client, encoder.table.id);
+        let lanes =
+            ((1..=last).rev().take(MAX_READ_LANES)).map(|id| (id, LaneId::Retraction(id as u16)));
+        let read = || {
+            let queries = lanes
+                .clone()
+                .map(|(_, lane)| StateQuery::Lane { table, lane });
+            session.read_state(
+                session.choose_recent_header(false, self.height),
+                queries.collect(),
+                |state| {
+                    let is_empty = |lane| {
+                        state
+                            .find_lane(table, lane)
+                            .is_some_and(|x| x.row_count == 0)
+                    };
+                    BTreeSet::from_iter(
+                        lanes
+                            .clone()
+                            .filter_map(|(id, lane)| is_empty(lane).then_some(id)),
+                    )
+                },
+            )
+        };
+        Ok(retry_until(Instant::now() + encoder.timeout, read)
+            .await?
+            .value)
     }
 
-    /// Adds those of a load whose segments have `day_counts`, and are saved in `state`. Fails if some
-    /// may be missing but cannot be restored.
-    pub(super) async fn add_load(
-        &mut self,
-        (placer, first_segment): (&LoadPlacer, u64),
-        day_counts: &BTreeMap<u64, DayCounts>,
-        (height, head): &(u64, TableHead),
-    ) -> Result<(), ClientError> {
-        // The first retention has cohort 1, so only a later one can be longer.
-        let Some(retention) =
-            (head.retention.as_ref()).filter(|x| x.cohorts.range(2..).next().is_some())
-        else {
-            return Ok(());
+    fn may_have_deletions(&self, origin: RowOrigin) -> bool {
+        let (first, last) = match origin {
+            RowOrigin::Cohorts(first, last) => (first, last),
+            RowOrigin::Unknown | RowOrigin::Keyed(_) => (
+                1,
+                self.retention.get_current_cohort().map_or(1, |(id, _)| id),
+            ),
         };
-        let read_origin = async |index: u64| {
-            placer
-                .read_origin(first_segment.wrapping_add(index), *height)
-                .await
+        (self.unchanged_cohorts.as_ref())
+            .is_some_and(|ids| (first..=last).any(|id| !ids.contains(&id)))
+    }
+
+    /// Returns the status of a segment that has `counts`, and was saved with an unknown origin.
+    fn select_undecided_days(&self, counts: &DayCounts) -> SegmentStatus {
+        // A deletion also explains missing rows, so only those count that a stored cohort has expired.
+        let end_day = match self.may_have_deletions(RowOrigin::Unknown) {
+            true => self.retention.cohorts.values().map(|x| x.first_day).max(),
+            false => None,
         };
-        let reads = stream::iter(Vec::from_iter(day_counts.keys().copied().map(read_origin)));
-        let origins: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).try_collect().await?;
-        let (first_day, mut unknown_counts) = (get_first_day(head), DayCounts::new());
-        for ((index, counts), origin) in day_counts.iter().zip(origins) {
-            let Some(end_day) = find_first_live_day(retention, origin) else {
-                for (day, count) in counts {
-                    *unknown_counts.entry(*day).or_default() += count;
-                }
-                continue;
-            };
-            if let Some((last_day, _)) = counts.range(first_day..end_day.max(first_day)).next_back()
-            {
+        self.select_days(counts, end_day.unwrap_or(i32::MAX))
+    }
+
+    fn select_days(&self, counts: &DayCounts, end_day: i32) -> SegmentStatus {
+        let days = counts.range(self.first_day..end_day.max(self.first_day));
+        SegmentStatus::Undecided(days.map(|(day, count)| (*day, *count)).collect())
+    }
+
+    async fn read_status(
+        &self,
+        segment: u64,
+        counts: &DayCounts,
+    ) -> Result<SegmentStatus, ClientError> {
+        let count_rows = |end_day: i32| counts.range(..end_day).map(|(_, x)| x).sum::<u64>();
+        let saved = self.placer.read_segment(segment, self.height).await?;
+        let origin = saved.map(|x| x.origin).unwrap_or_default();
+        // No row before this day is live.
+        let Some(mut end_day) = find_first_live_day(self.retention, origin) else {
+            return Ok(self.select_undecided_days(counts));
+        };
+        let (mut may_have_deletions, mut index) = (self.may_have_deletions(origin), 0);
+        while count_rows(end_day) > count_rows(self.first_day) {
+            let placer = self.placer.create_restoration(segment, index);
+            index += 1;
+            let Some(saved) = placer.read_segment(0, self.height).await? else {
                 // A deleted row must not return.
-                if self.encoder.table.definition.is_mutable {
-                    return Err(self.report_days(first_day, *last_day));
+                match may_have_deletions {
+                    true => break,
+                    false => return Ok(SegmentStatus::Restorable(placer, end_day)),
                 }
-                let id = placer.derive_restoration_id(first_segment.wrapping_add(*index));
-                self.segments.insert(*index, (id, end_day));
+            };
+            let has_same_rows = saved.row_count == count_rows(end_day);
+            if has_same_rows && saved.saved_count < saved.row_count {
+                return Ok(SegmentStatus::Restorable(placer, end_day));
+            }
+            match find_first_live_day(self.retention, saved.origin) {
+                _ if saved.saved_count == 0 => continue,
+                Some(day) if has_same_rows => end_day = end_day.min(day),
+                // All of its rows have expired again.
+                Some(day) if count_rows(day) >= saved.row_count => {}
+                _ => break,
+            }
+            may_have_deletions |= self.may_have_deletions(saved.origin);
+        }
+        Ok(self.select_days(counts, end_day))
+    }
+}
+
+impl MissingRows {
+    /// Returns those of a load whose segments have `day_counts`, and are saved in the table `head`. Fails
+    /// if rows that it cannot restore are missing.
+    pub(super) async fn find(
+        placer: &LoadPlacer,
+        first_segment: u64,
+        day_counts: &BTreeMap<u64, DayCounts>,
+        &(height, ref head): &(u64, TableHead),
+    ) -> Result<Self, ClientError> {
+        let (session, table) = (&placer.encoder.client, &placer.encoder.table);
+        let current = (head.retention.as_ref()).and_then(|x| Some((x, x.get_current_cohort()?.0)));
+        // The first retention has cohort 1, so only a later one can be longer.
+        let Some((retention, cohort @ 2..)) = current else {
+            return Ok(Self::default());
+        };
+        let mut records = LoadRecords {
+            placer,
+            height,
+            retention,
+            first_day: get_first_day(head),
+            unchanged_cohorts: None,
+        };
+        if table.definition.is_mutable {
+            records.unchanged_cohorts = Some(records.read_unchanged_cohorts(cohort).await?);
+        }
+        let reads = (day_counts.iter())
+            .map(|(index, counts)| records.read_status(first_segment.wrapping_add(*index), counts));
+        let statuses: Vec<_> = stream::iter(Vec::from_iter(reads))
+            .buffered(MAX_CONCURRENT_READS)
+            .try_collect()
+            .await?;
+        let (mut missing, mut undecided) = (Self::default(), DayCounts::new());
+        for (index, status) in day_counts.keys().zip(statuses) {
+            match status {
+                SegmentStatus::Restorable(placer, day) => {
+                    _ = missing.0.insert(*index, (placer, day))
+                }
+                SegmentStatus::Undecided(counts) => {
+                    for (day, count) in counts {
+                        *undecided.entry(day).or_default() += count;
+                    }
+                }
             }
         }
-        if unknown_counts.is_empty() {
-            return Ok(());
-        }
-        let (session, table) = (&self.encoder.client, &self.encoder.table);
+        let Some((&first_day, _)) = undecided.first_key_value() else {
+            return Ok(missing);
+        };
         let read = || {
-            let header = session.choose_recent_header(false, *height);
+            let header = session.choose_recent_header(false, height);
             session.read_state(header, vec![StateQuery::Cohorts(table.id)], |state| {
-                find_last_missing_day(state, table, session.identity(), &unknown_counts)
+                find_last_missing_day(state, table.id, session.identity(), &undecided)
             })
         };
-        let last_day = retry_until(Instant::now() + self.encoder.timeout, read)
-            .await?
-            .value;
-        last_day.map_or(Ok(()), |day| Err(self.report_days(first_day.min(day), day)))
-    }
-
-    fn report_days(&self, first_day: i32, last_day: i32) -> ClientError {
-        let alternative = match self.encoder.table.definition.is_mutable {
-            true => " or were deleted",
-            false => "",
+        let deadline = Instant::now() + placer.encoder.timeout;
+        let Some(last_day) = retry_until(deadline, read).await?.value else {
+            return Ok(missing);
         };
-        ClientError::invalid(format!(
-            "an earlier load saved this input, but its rows from {} to {} expired before retention_days was lengthened{alternative}; to restore them, load an input that has only those rows and allow duplicates, or else leave this input out",
+        Err(ClientError::invalid(format!(
+            "an earlier load saved this input, but its rows from {} to {} expired before retention_days was lengthened{}; to restore them, load an input that has only those rows and allow duplicates, or else leave this input out",
             Datum::Date(first_day),
-            Datum::Date(last_day)
-        ))
+            Datum::Date(last_day),
+            if table.definition.is_mutable {
+                ", or were deleted"
+            } else {
+                ""
+            },
+        )))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.segments.is_empty()
+        self.0.is_empty()
     }
 
     /// Saves them from `batches`, the whole input, and subtracts them from the skipped rows of `report`.
-    /// Returns those that an earlier call saved, and that have expired again.
     pub async fn restore_rows(
         self,
         batches: impl Stream<Item = Result<RowBatch, ClientError>>,
         report: &mut LoadReport,
-    ) -> Result<Self, ClientError> {
-        let (encoder, mut batches) = (&self.encoder, pin!(batches));
-        let bits = encoder.client.genesis().geometry().row_bits(Level::Segment);
-        let (mut remaining, mut pending, mut first_row) =
-            (Self::new(encoder.clone()), RowBatch::default(), 0);
-        for (&index, &(id, end_day)) in &self.segments {
+    ) -> Result<(), ClientError> {
+        let (mut batches, mut pending, mut first_row) = (pin!(batches), RowBatch::default(), 0);
+        for (index, (placer, end_day)) in self.0 {
+            let encoder = placer.encoder.clone();
+            let bits = encoder.client.genesis().geometry().row_bits(Level::Segment);
             let options = LoadOptions {
-                id: Some(id),
                 timeout: encoder.timeout,
                 ..LoadOptions::default()
             };
             let mut load = Load::from_encoder(encoder.clone(), options);
+            load.placer = placer;
             loop {
                 let rows = (0..pending.row_count()).filter(|row| {
                     (first_row + *row as u64) >> bits == index
@@ -158,15 +273,13 @@ impl MissingRows {
                 };
                 (pending, first_row) = (rows, end_row);
             }
-            let (restored, missing) = load.finish_partially().await.map_err(|error| error.cause)?;
+            let restored = load.finish().await.map_err(|error| error.cause)?;
             let saved_count = restored.row_count - restored.skipped_row_count;
             report.skipped_row_count = report.skipped_row_count.saturating_sub(saved_count);
             if let Some((height, head)) = restored.state {
                 report.record_state(height, head);
             }
-            let segments = missing.segments.into_values();
-            (remaining.segments).extend(segments.map(|(id, day)| (index, (id, day.min(end_day)))));
         }
-        Ok(remaining)
+        Ok(())
     }
 }

@@ -1,6 +1,8 @@
 //! What a table's retention means for the rows of a write.
 
-use tallyhouse_ledger::{DayCounts, Retention, StateReader, Table, TableHead, get_utc_day};
+use tallyhouse_ledger::{
+    DayCounts, Retention, StateReader, Table, TableHead, TableId, get_utc_day,
+};
 use tallyhouse_primitives::Identity;
 use tallyhouse_schema::{BatchError, RowBatch, TableSchema, Value};
 
@@ -87,16 +89,16 @@ pub(super) fn get_first_day(head: &TableHead) -> i32 {
 }
 
 /// Returns the last day within the retention of `table` on which `writer` has fewer live rows than the
-/// `saved_counts` of one of its loads, unless only a deletion can explain that.
+/// `saved_counts` of one of its loads.
 pub(super) fn find_last_missing_day(
     state: &impl StateReader,
-    table: &Table,
+    table: TableId,
     writer: Identity,
     saved_counts: &DayCounts,
 ) -> Option<i32> {
-    let head = state.get_table_head(table.id)?;
+    let head = state.get_table_head(table)?;
     let retention = head.retention.as_ref()?;
-    let mut cohorts = state.list_cohort_writers(table.id);
+    let mut cohorts = state.list_cohort_writers(table);
     cohorts.retain(|((_, x), _)| *x == writer);
     // An undated row can be of any day that its cohort retains.
     let count_live_rows = |day: &i32| -> u64 {
@@ -106,15 +108,7 @@ pub(super) fn find_last_missing_day(
         .map(|(_, x)| x.undated_live_count + x.day_counts.get(day).unwrap_or(&0))
         .sum()
     };
-    let (current_id, _) = retention.get_current_cohort()?;
-    let may_have_expired = |day: i32| {
-        (1..current_id).any(|id| match retention.cohorts.get(&id) {
-            Some(cohort) => day < cohort.first_day,
-            None => retention.removed_row_count > 0,
-        })
-    };
     (saved_counts.range(get_first_day(head)..))
-        .filter(|(day, _)| !table.definition.is_mutable || may_have_expired(**day))
         .rfind(|(day, count)| count_live_rows(day) < **count)
         .map(|(day, _)| *day)
 }

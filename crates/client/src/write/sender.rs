@@ -179,7 +179,7 @@ pub(super) struct BatchSender {
     abandonment: Arc<Abandonment>,
 }
 
-/// Whether a statement has ended while its batch is still queued in a session.
+/// Whether a write has ended while its batch is still queued in a session.
 struct Abandonment {
     client: Arc<crate::Session>,
     table: TableId,
@@ -189,10 +189,17 @@ struct Abandonment {
 /// Abandons a batch if it is dropped before the batch has an outcome.
 struct AbandonmentGuard(Option<Arc<Abandonment>>);
 
+impl AbandonmentGuard {
+    fn disarm(mut self) {
+        self.0 = None;
+    }
+}
+
 impl Drop for AbandonmentGuard {
     fn drop(&mut self) {
-        if let Some(abandonment) = &self.0 {
-            abandonment.is_abandoned.store(true, Ordering::SeqCst);
+        if let Some(abandonment) = &self.0
+            && !abandonment.is_abandoned.swap(true, Ordering::SeqCst)
+        {
             // The session's own marker stays locked while its task runs.
             _ = WriteMarker::create(&abandonment.client, abandonment.table);
         }
@@ -229,7 +236,7 @@ impl BatchSender {
     }
 
     /// Queues `batch` as the session's next. `permit` bounds the queue: it is held until the
-    /// batch is saved or has failed.
+    /// batch is saved or has failed. If the future is dropped, the writer's next fence voids the batch.
     pub fn send_batch(
         &self,
         batch: PackedBatch,
@@ -255,7 +262,9 @@ impl BatchSender {
                 permit,
             })
             .is_ok();
+        let guard = AbandonmentGuard(Some(self.abandonment.clone()));
         outcome.map(move |outcome| {
+            guard.disarm();
             outcome.unwrap_or_else(|_| {
                 Err(BatchFailure {
                     cause: ClientError::unavailable("the write session has ended"),
@@ -266,8 +275,7 @@ impl BatchSender {
         })
     }
 
-    /// As [`Self::send_batch`]. At `deadline` the batch is reported as unconfirmed. It stays queued until
-    /// the writer's next fence.
+    /// As [`Self::send_batch`]. At `deadline` the batch is reported as unconfirmed.
     pub fn send_batch_until(
         &self,
         batch: PackedBatch,
@@ -276,10 +284,7 @@ impl BatchSender {
     ) -> impl Future<Output = BatchOutcome> + use<> {
         let last_errors = self.last_errors.clone();
         let timeout = Duration::from_millis((deadline - Instant::now()).as_millis() as u64);
-        let guard = AbandonmentGuard(Some(self.abandonment.clone()));
         timeout_at(deadline, self.send_batch(batch, permit)).map(move |outcome| {
-            let mut guard = guard;
-            guard.0.take_if(|_| outcome.is_ok());
             outcome.unwrap_or_else(|_| {
                 Err(BatchFailure {
                     cause: last_errors.lock().report_timeout(timeout),
@@ -625,13 +630,13 @@ impl SessionTask {
         Ok(())
     }
 
-    /// Signs the unsaved batches again if a fence has voided them, unless their statement has ended.
+    /// Signs the unsaved batches again if a fence has voided them, unless a write has abandoned one.
     fn renew_signatures(&mut self, fence_count: u64) -> Result<(), ClientError> {
         for UnsavedBatch { batch, .. } in &mut self.unsaved {
             if batch.info.fence_count < fence_count {
                 if self.abandonment.is_abandoned.load(Ordering::SeqCst) {
                     return Err(ClientError::unavailable(
-                        "an earlier write of the same session has timed out",
+                        "an earlier write of the same session has timed out or was cancelled",
                     ));
                 }
                 batch.info.fence_count = fence_count;

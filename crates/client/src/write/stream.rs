@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    mem::take,
     ops::Range,
     sync::{
         Arc, OnceLock,
@@ -10,13 +11,17 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
 use tallyhouse_ledger::{DayCounts, LaneId, SessionId, Table, TableDefinition, TableId, TableName};
 use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{MICROSECONDS_PER_DAY, RowBatch, Value};
 use tokio::{
+    runtime::Handle,
     sync::Semaphore,
     time::{Instant, timeout_at},
 };
@@ -224,10 +229,9 @@ impl TableWriter {
         if let Some(keyed) = &self.keyed {
             let queue = (self.keyed_queue)
                 .get_or_init(|| WriteQueue::start(keyed.clone(), self.on_conflict.clone()));
-            return Ok(PendingWrite {
-                keyed_outcome: Some(queue.submit_rows(rows).await),
-                ..self.start_write()
-            });
+            let mut pending = self.start_write();
+            pending.keyed_outcome = Some(queue.submit_rows(rows).await);
+            return Ok(pending);
         }
         let mut parts = [false, true].map(|is_late| LaneRows {
             is_late,
@@ -463,20 +467,34 @@ impl TableWriter {
     }
 }
 
+impl Drop for PendingWrite {
+    fn drop(&mut self) {
+        if let Ok(runtime) = Handle::try_current()
+            && !self.outcomes.is_empty()
+        {
+            runtime.spawn(join_all(take(&mut self.outcomes)));
+        }
+    }
+}
+
 impl PendingWrite {
     pub fn parts(&self) -> &[WritePart] {
         &self.parts
     }
 
     /// Waits until every part is saved or has failed, and returns the receipts in part order.
-    pub async fn wait_for_receipts(self) -> Result<Vec<BatchReceipt>, WriteError> {
-        if let Some(outcome) = self.keyed_outcome {
+    /// Cancelling it lets the key's next statement void them.
+    pub async fn wait_for_receipts(mut self) -> Result<Vec<BatchReceipt>, WriteError> {
+        if let Some(outcome) = self.keyed_outcome.take() {
             return outcome.await;
         }
         let (mut receipts, mut saved_rows, mut unconfirmed_rows) =
             (Vec::new(), Vec::new(), Vec::new());
         let mut first_cause = None;
-        for (part, outcome) in self.parts.into_iter().zip(self.outcomes) {
+        for (part, outcome) in take(&mut self.parts)
+            .into_iter()
+            .zip(take(&mut self.outcomes))
+        {
             let ranges = match outcome.await {
                 Ok(receipt) => {
                     self.newest_day
