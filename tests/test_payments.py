@@ -155,11 +155,11 @@ def test_escrow_closes_while_another_process_buys_answers(network: Network) -> N
 def test_query_that_is_repeated_after_a_data_error_pays_for_one_run(network: Network) -> None:
     buyer = create_buyer(network, "price = 5")
     network.owner.run_sql(f"""
-        CREATE TABLE sizes (teu INTEGER) WITH (dimensions = 'teu');
-        INSERT INTO sizes VALUES {", ".join(["(0), (2)"] * 10)};
-        GRANT AGGREGATE ON sizes TO '{buyer.get_identity()}'
+        CREATE TABLE boxes (teu INTEGER) WITH (dimensions = 'teu');
+        INSERT INTO boxes VALUES {", ".join(["(0), (2)"] * 10)};
+        GRANT AGGREGATE ON boxes TO '{buyer.get_identity()}'
             WITH (all_options = true, price = 5)""")
-    sql = "SELECT sum(40 / teu) FROM sizes GROUP BY teu HAVING teu ^ 2 = 4"
+    sql = "SELECT sum(40 / teu) FROM boxes GROUP BY teu HAVING teu ^ 2 = 4"
     expected = 5 * buyer.run_sql(f"EXPLAIN {sql}").stdout.count("price 5")
     path = buyer.profile.with_suffix(".answer")
     result = json.loads(buyer.run_sql(sql, "--format=json", "--save-answer", path).stdout)
