@@ -6,7 +6,7 @@
 
 **Cause.** The proxy evaluates catalog queries with its own interpreter (`crates/proxy/src/catalog`). By the symptoms, a `regclass` is concatenated as its number, and an aggregate is noticed only if it is evaluated. Queries of tables do not use this interpreter.
 
-**Fix.** Aggregates are found in the syntax of the select list and of `ORDER BY`. A `regclass` or `regtype` stays an OID through parentheses, `CASE`, `coalesce` and derived tables, whose columns record that kind, and becomes a name in a text or in the result. That also repairs a join on such a column, which returned no rows. `concat` with a NULL returned NULL, and `avg` or `FILTER` over no rows returned no row. `GROUP BY DISTINCT` was a syntax error; without grouping sets it is now accepted in every query.
+**Fix.** Aggregates are found in the syntax of the select list and of `ORDER BY`. A `regclass` or `regtype` stays an OID through parentheses, `CASE`, `coalesce` and derived tables, whose columns record that kind, and becomes a name in a text or in the result. That also repairs a join on such a column, which returned no rows. `concat` with a NULL returned NULL, `avg` or `FILTER` over no rows returned no row, and `ANY` took a subquery for an array. `GROUP BY DISTINCT` was a syntax error; without grouping sets it is now accepted in every query.
 
 **Cost.** None.
 

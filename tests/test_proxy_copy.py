@@ -3,6 +3,7 @@
 import random
 import subprocess
 from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
@@ -30,12 +31,18 @@ def proxy(uri: str) -> Iterator[Connection]:
         yield connection
 
 
-@pytest.fixture(scope="module")
-def postgres() -> Iterator[Connection]:
+@contextmanager
+def connect_to_postgres() -> Iterator[Connection]:
     with run_postgres() as address:
         directory = str(Path(str(address)).parent)
         with psycopg.connect(host=directory, user="postgres", autocommit=True) as connection:
             yield connection
+
+
+@pytest.fixture(scope="module")
+def postgres() -> Iterator[Connection]:
+    with connect_to_postgres() as connection:
+        yield connection
 
 
 def copy_bytes(connection: Connection, sql: str, data: bytes) -> int | str | None:

@@ -3,7 +3,6 @@
 import asyncio
 import subprocess
 from collections.abc import Iterator
-from pathlib import Path
 
 import adbc_driver_postgresql.dbapi as adbc
 import asyncpg
@@ -16,8 +15,7 @@ from known_issues import run_small_network
 from network import TIMEOUT_SECONDS, Network, User
 from test_proxy import PSQL
 from test_proxy_clients import run_jdbc
-from test_proxy_copy import Connection
-from wire_protocol import run_postgres
+from test_proxy_copy import Connection, connect_to_postgres
 
 COLUMNS = 'firm VARCHAR, usd INTEGER, id BIGINT NOT NULL, "Lane" VARCHAR NOT NULL'
 KEY = ["id", "Lane", "firm"]
@@ -47,12 +45,10 @@ def uri(owner: User) -> Iterator[str]:
 
 @pytest.fixture(scope="module")
 def postgres() -> Iterator[Connection]:
-    with run_postgres() as address:
-        directory = str(Path(str(address)).parent)
-        with psycopg.connect(host=directory, user="postgres", autocommit=True) as connection:
-            connection.execute(f"""CREATE TABLE rates ({COLUMNS}, PRIMARY KEY (id, "Lane", firm));
-                CREATE TABLE calls (id INTEGER)""")
-            yield connection
+    with connect_to_postgres() as connection:
+        connection.execute(f"""CREATE TABLE rates ({COLUMNS}, PRIMARY KEY (id, "Lane", firm));
+            CREATE TABLE calls (id INTEGER)""")
+        yield connection
 
 
 @pytest.mark.parametrize(
@@ -70,7 +66,23 @@ def postgres() -> Iterator[Connection]:
         """SELECT r, attname FROM (SELECT 'calls'::regclass AS r) t JOIN pg_attribute
             ON t.r = attrelid WHERE attnum > 0 AND r = (SELECT 'calls'::regclass)
             AND r IN ('rates', 'calls')""",
+        f"""SELECT attname {ATTRIBUTES}
+            AND NOT attnum = ANY (SELECT indnatts FROM pg_index WHERE false)
+            AND attnum <= ALL (SELECT attnum {ATTRIBUTES} AND attnum > 1) ORDER BY 1""",
         KEY_NAMES,
+        f"""SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid
+            WHERE {CONSTRAINT} AND attnum = ANY (conkey) AND condeferrable IS NOT TRUE
+            ORDER BY array_position(conkey, attnum)""",
+        # As DuckDB, and the SQLAlchemy 1.4 of Superset, ask.
+        """SELECT relname, attname, NULL constraint_type, NULL constraint_key FROM pg_class
+            JOIN pg_attribute ON pg_class.oid = attrelid WHERE attnum > 0 AND relname = 'calls'
+            UNION ALL SELECT relname, NULL, contype::text, conkey::text FROM pg_class
+            JOIN pg_constraint ON pg_class.oid = conrelid
+            WHERE relnamespace = 2200 AND contype IN ('p', 'u') ORDER BY relname""",
+        """SELECT a.attname FROM pg_attribute a JOIN (
+                SELECT unnest(ix.indkey) attnum, generate_subscripts(ix.indkey, 1) ord
+                FROM pg_index ix WHERE ix.indrelid = 'rates'::regclass AND ix.indisprimary
+            ) k ON a.attnum = k.attnum WHERE a.attrelid = 'rates'::regclass ORDER BY k.ord""",
         f"""SELECT conname, conkey[3], conindid::regclass, pg_get_constraintdef(oid)
             FROM pg_constraint WHERE {CONSTRAINT}""",
         """SELECT attname, i.indkey[0], indkey::text FROM pg_index i JOIN pg_attribute a

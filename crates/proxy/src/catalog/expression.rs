@@ -214,6 +214,12 @@ impl Interpreter<'_> {
             } => self.evaluate_cast(expr, data_type, scope)?,
             Expr::IsNull(operand) => Datum::Boolean(evaluate(operand)?.is_null()),
             Expr::IsNotNull(operand) => Datum::Boolean(!evaluate(operand)?.is_null()),
+            Expr::IsTrue(operand) => Datum::Boolean(evaluate(operand)? == Datum::Boolean(true)),
+            Expr::IsNotTrue(operand) => Datum::Boolean(evaluate(operand)? != Datum::Boolean(true)),
+            Expr::IsFalse(operand) => Datum::Boolean(evaluate(operand)? == Datum::Boolean(false)),
+            Expr::IsNotFalse(operand) => {
+                Datum::Boolean(evaluate(operand)? != Datum::Boolean(false))
+            }
             Expr::UnaryOp {
                 op: UnaryOperator::Not,
                 expr,
@@ -277,9 +283,12 @@ impl Interpreter<'_> {
                 compare_op,
                 right,
             } => {
-                let elements = match evaluate(right)? {
-                    Datum::Null => vec![Datum::Null],
-                    array => parse_array(&array)?,
+                let elements = match &**right {
+                    Expr::Subquery(query) => self.list_values(query, scope)?.0,
+                    _ => match evaluate(right)? {
+                        Datum::Null => vec![Datum::Null],
+                        array => parse_array(&array)?,
+                    },
                 };
                 compare_elements(
                     settings,

@@ -179,6 +179,12 @@ impl Interpreter<'_> {
                 .join(separator)
                 .into()
             }
+            ("array_position", [array, value]) => {
+                let mut positions = (get_lower_bound(array)..).zip(parse_array(array)?);
+                let is_equal =
+                    |x: &Datum| !x.is_null() && compare_values(x, value).is_ok_and(|x| x.is_eq());
+                (positions.find(|x| is_equal(&x.1))).map_or(Null, |x| Integer(x.0))
+            }
             ("array_lower" | "array_upper" | "array_length", [array, Integer(1)]) => {
                 match (parse_array(array)?.len() as i64, name) {
                     (0, _) => Null,
