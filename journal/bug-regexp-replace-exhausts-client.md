@@ -6,7 +6,7 @@
 
 **Cause.** `crates/sql/src/local/regex_match.rs` compiles an automaton for the rest of the pattern after each group. Each is kept, has no size limit and counts as only 1,000 steps.
 
-**Fix.** The evaluator owns all compiled patterns and automata, and evicts them beyond 64 MiB, also during a match. Compiling, and the growth of an automaton's cache, count as a step for each 8 bytes. `LIKE` and `~`, whose 64 cached patterns could have 10 MiB each, share that limit.
+**Fix.** The evaluator owns all compiled patterns and automata, and evicts them beyond 64 MiB, also during a match. Compiling, and the growth of an automaton's cache, count as a step for each 8 bytes beyond 8,000. `LIKE` and `~`, whose 64 cached patterns could have 10 MiB each, share that limit.
 
 **Cost.** A pattern that exceeds the limit is compiled repeatedly, and can reach the limit on local evaluation.
 

@@ -45,7 +45,8 @@ impl Evaluator<'_> {
             cache.automata.take();
             cache.byte_count.set(byte_count);
         }
-        self.count_steps(byte_count / BYTES_PER_STEP)
+        // The steps of a compilation cover a small automaton.
+        self.count_steps((byte_count / BYTES_PER_STEP).saturating_sub(STEPS_PER_COMPILATION))
     }
 
     /// `compile` also returns the size of its result in bytes.
