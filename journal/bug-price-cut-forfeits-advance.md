@@ -13,3 +13,5 @@
 **Cost.** The audit counts fewer answers than were returned, for the right amount. A large difference takes days: the tester's case had spent 21,300 on its first day, and less than one price of it stays unused.
 
 `a_large_overpayment_is_offset_on_the_same_day` shows that, and is expected to fail.
+
+**Why the rest is open.** To offset the difference at once, the coordinator would have to count the dear answer as unpaid again, and accept vouchers without an amount for a hundred cheap ones. It keeps only totals and the latest price, so it cannot tell that from a buyer that underpays. With a history of prices, any buyer could turn each of its 32 unpaid answers into as many cheap ones as the cut allows. That was reasoned, and not built.

@@ -191,6 +191,30 @@ pub(super) mod tests {
         assert_eq!(sign_later_voucher(directory.path()), build_voucher(1));
     }
 
+    /// An open bug: journal/bug-payment-is-not-atomic.md.
+    #[test]
+    #[should_panic(expected = "the answer was not returned")]
+    fn a_process_that_is_killed_before_it_returns_an_answer_pays_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let wallet = open_wallet(directory.path());
+        (wallet.update_account(TABLE, NODE.cluster, |x| x.prepare_payment(5))).unwrap();
+        let voucher = sign_later_voucher(directory.path());
+        assert_eq!(voucher.amount, 0, "the answer was not returned");
+    }
+
+    /// An open bug: journal/bug-payment-is-not-atomic.md.
+    #[test]
+    #[should_panic(expected = "the answer was returned")]
+    fn an_answer_is_paid_although_the_state_directory_is_deleted_during_its_payment() {
+        let directory = tempfile::tempdir().unwrap();
+        let wallet = open_wallet(directory.path());
+        let _payment = wallet.prepare_payment(TABLE, NODE, 5).unwrap();
+        fs::remove_dir_all(directory.path()).unwrap();
+        (wallet.update_and_pay(TABLE, NODE, |x| x.commit_payment(5, 32))).unwrap();
+        let voucher = wallet.sign_debt(TABLE, NODE.cluster, None).unwrap().message;
+        assert_eq!(voucher.amount, 5, "the answer was returned");
+    }
+
     #[test]
     fn a_stored_debt_is_paid_once_whether_or_not_its_voucher_was_sent() {
         let directory = tempfile::tempdir().unwrap();

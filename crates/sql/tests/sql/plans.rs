@@ -27,7 +27,7 @@ fn create_database() -> ReferenceDatabase {
     database
 }
 
-fn parse_query(sql: &str) -> Query {
+pub fn parse_query(sql: &str) -> Query {
     let Ok(Statement::Query(query)) = parse_statement(sql) else {
         panic!("not a query: {sql}")
     };
@@ -300,4 +300,18 @@ fn moments_of_a_constant_quotient_cancel_in_every_format() {
             assert_eq!(rows, [[expected]], "{sql} in format {format_version}");
         }
     }
+}
+
+/// An open bug: journal/bug-sum-of-quotients.md.
+#[test]
+#[should_panic(expected = "the sums are equal")]
+fn sums_of_quotients_have_the_last_digits_of_postgresql() {
+    let mut database = ReferenceDatabase::default();
+    let mut run_sql = |sql| database.run_statement(User::Owner, sql).unwrap().rows;
+    run_sql("CREATE TABLE t (g INTEGER, x INTEGER) WITH (dimensions = 'g', measures = 'x')");
+    run_sql("INSERT INTO t VALUES (1, 1), (1, 1), (1, 1), (2, 3)");
+    let rows = run_sql("SELECT DISTINCT sum(round(x / 3.0, 20)) FROM t GROUP BY g");
+    assert_eq!(rows.len(), 2);
+    let rows = run_sql("SELECT DISTINCT sum(x / 3.0) FROM t GROUP BY g");
+    assert_eq!(rows.len(), 2, "the sums are equal");
 }

@@ -6,10 +6,12 @@ use futures::executor::block_on;
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_schema::{ColumnChange, TableSchema};
 use tallyhouse_sql::{
-    Catalog, NamedRelation, PlanOutput, Query, SqlError, SqlState, Statement, TableInfo, TableName,
+    Catalog, NamedRelation, PlanOutput, SqlError, SqlState, Statement, TableInfo, TableName,
     parse_query_syntax, parse_statement,
 };
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
+
+use crate::plans::parse_query;
 
 /// Each definition, and whether its meaning follows from its printed syntax tree and its plan.
 const DEFINITIONS: [(&str, bool); 9] = [
@@ -139,13 +141,6 @@ impl Catalog for AlteredTable {
         _: &QueryPlan,
     ) -> Result<Arc<PlanOutput>, SqlError> {
         Ok(Arc::default())
-    }
-}
-
-fn parse_query(sql: &str) -> Query {
-    match parse_statement(sql).unwrap() {
-        Statement::Query(query) => query,
-        _ => panic!("{sql} is not a query"),
     }
 }
 
