@@ -22,6 +22,7 @@ mod memory;
 mod parts;
 mod queue;
 mod reading;
+mod row_keys;
 mod row_list;
 mod rows;
 mod run_groups;

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use tallyhouse_commit::{ProverKey, UnitHint};
 use tallyhouse_ledger::{Unit, compute_inherited_root, extend_block_chain};
 use tallyhouse_plan::RowFacts;
-use tallyhouse_primitives::{Digest, Level};
+use tallyhouse_primitives::{Digest, IntVector, Level};
 use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_storage::{StorageError, Store, UnitVector, compute_block_commitments};
 use tallyhouse_verifier::Source;
@@ -18,6 +18,7 @@ use tallyhouse_views::{Cover, InheritedProof, PartFilter, PartId, RowFilter};
 use crate::{
     LoadedPart, PreparedView, UsableView, ViewFile, ViewStore,
     data::{PartRequest, RowSource, read_part_inputs, restore_order},
+    memory::count_vector_bytes,
     store::{SegmentBlocks, ShardOrigin},
 };
 
@@ -245,6 +246,23 @@ impl ViewReader<'_> {
         let rows = self.units.open_unit(content)?;
         let read_input = |x: &VectorIndex| Ok((rows.read_vector(*x)?, rows.read_hint(*x)?));
         vectors.iter().map(read_input).collect()
+    }
+
+    /// Returns the memory of the values that [`Self::read_vectors`] returns, without reading them.
+    pub fn count_value_bytes(
+        &self,
+        content: Digest,
+        vectors: impl IntoIterator<Item = VectorIndex>,
+    ) -> Result<u64, StorageError> {
+        let rows = self.units.open_unit(content)?;
+        let count_row_bytes = |vector| {
+            let (min, max) = rows.get_bounds(vector)?;
+            let sample =
+                IntVector::collect_in_range((min != max).then_some(max).into_iter(), min, max);
+            Ok(count_vector_bytes(&sample) as u64)
+        };
+        let row_bytes: Result<u64, StorageError> = vectors.into_iter().map(count_row_bytes).sum();
+        Ok(row_bytes? * u64::from(rows.info().row_count))
     }
 
     /// `file` is that of `view` for the unit or shard with this `content`.

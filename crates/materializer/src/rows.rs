@@ -16,6 +16,7 @@ use crate::{
     PreparedView,
     evaluation::{BATCH_ROW_COUNT, ColumnValues, evaluate_rows, list_step_factors},
     memory::MemoryLimit,
+    row_keys::RowKeyColumns,
     run_groups::Extreme,
 };
 
@@ -101,11 +102,13 @@ pub(crate) fn group_rows(
     memory: &MemoryLimit,
 ) -> Result<Option<Vec<IntVector>>, StorageError> {
     let get_column = |column: &ColumnIndex| &table.columns()[usize::from(*column)];
-    let summed_columns = BTreeSet::from_iter(rollup.summands.iter().flat_map(Expr::list_columns));
+    let mut row_keys = RowKeyColumns::default();
+    let summands = Vec::from_iter(rollup.summands.iter().map(|x| row_keys.replace_keys(x)));
+    let summed_columns = BTreeSet::from_iter(summands.iter().flat_map(Expr::list_columns));
     let copied_vectors = rollup.list_table_vectors(table);
-    let summed_vectors = summed_columns
-        .iter()
-        .flat_map(|x| get_column(x).list_vectors());
+    let summed_vectors = (summed_columns.iter())
+        .filter_map(|x| table.get_column(*x))
+        .flat_map(|x| x.list_vectors());
     let vectors = BTreeSet::from_iter(summed_vectors.chain(copied_vectors.iter().copied()));
     let read_vector = |vector: &VectorIndex| {
         Ok((
@@ -126,15 +129,19 @@ pub(crate) fn group_rows(
     if groups.sample_rows.len() > max_group_count {
         return Ok(None);
     }
+    row_keys.read_unit(unit, table, memory)?;
     let list_batches = || {
         let starts = (0..row_count).step_by(BATCH_ROW_COUNT);
         starts.map(|start| start..row_count.min(start + BATCH_ROW_COUNT))
     };
     let evaluate_batch = |expression: &Expr, rows: Range<usize>| {
         let read_column = |x| {
+            let read_stored = || ColumnValues::new(get_column(&x), get_vector, rows.clone());
             (
                 x,
-                ColumnValues::new(get_column(&x), get_vector, rows.clone()),
+                row_keys
+                    .read_column(x, rows.clone())
+                    .unwrap_or_else(read_stored),
             )
         };
         let columns = BTreeMap::from_iter(expression.list_columns().into_iter().map(read_column));
@@ -142,7 +149,7 @@ pub(crate) fn group_rows(
     };
     // Sums often share a condition that few batches pass, such as a time of exactly midnight.
     let mut passing_batches = HashMap::<&Expr, Vec<bool>>::new();
-    let conditions = Vec::from_iter(rollup.summands.iter().flat_map(list_step_factors));
+    let conditions = Vec::from_iter(summands.iter().flat_map(list_step_factors));
     for (index, condition) in conditions.iter().enumerate() {
         if conditions[..index].contains(condition) {
             let can_pass = |rows| evaluate_batch(condition, rows).iter().any(|x| *x != 0);
@@ -161,7 +168,7 @@ pub(crate) fn group_rows(
         }))
     };
     let copies = copied.par_iter().map(|values| groups.copy_rows(*values));
-    let vectors = copies.chain(rollup.summands.par_iter().map(compute_sums));
+    let vectors = copies.chain(summands.par_iter().map(compute_sums));
     let vectors = vectors.map(|vector| memory.add_vector(vector, GROUP_COPY_COUNT));
     vectors.collect::<Result<_, _>>().map(Some)
 }

@@ -28,6 +28,10 @@ use crate::{
 
 /// The share of its pages that a filter is assumed to select of a view that the node has for no unit.
 const DEFAULT_SELECTIVITY: f64 = 1.0 / 16.0;
+/// The blocks of a vector are unpacked, and then joined.
+const INPUT_COPY_COUNT: u64 = 2;
+/// The bytes of one row's inputs for which the estimate of a compact proof has room.
+const COVERED_INPUT_ROW_BYTES: u64 = 32;
 
 /// The views of a table that one requester's query may read.
 pub struct UsableViews {
@@ -328,6 +332,27 @@ impl QueryService {
                 }
                 error => RpcError::invalid(error),
             })
+    }
+
+    /// Returns the memory of the units' own vectors that [`Self::with_inputs`] reads, beyond what the estimate
+    /// of any proof has room for.
+    pub(crate) fn estimate_input_bytes(
+        &self,
+        piece: &PieceUnits,
+        chosen: &PieceSources,
+    ) -> Result<u64, RpcError> {
+        let (reader, mut byte_count) = (self.get_view_reader(), 0);
+        for (index, (unit, view)) in piece.units.iter().zip(&chosen.views).enumerate() {
+            let ids = chosen.statement.list_inputs().iter();
+            let ids = ids.filter(|id| chosen.sources[id.unit].unit == index);
+            let vectors = Vec::from_iter(ids.map(|id| id.vector));
+            if view.is_none() && !vectors.is_empty() {
+                let value_bytes = reader.count_value_bytes(unit.content, vectors);
+                byte_count += (INPUT_COPY_COUNT * value_bytes.map_err(RpcError::unavailable)?)
+                    .saturating_sub(COVERED_INPUT_ROW_BYTES * u64::from(unit.row_count));
+            }
+        }
+        Ok(byte_count)
     }
 
     /// Calls `prove` with the inputs of the chosen statement. Also returns the cover of each unit.

@@ -134,7 +134,7 @@ pub fn build_plan(filter: Expr, group_keys: Vec<Expr>, aggregates: Vec<Aggregate
 fn define_view(plan: QueryPlan) -> ViewDefinition {
     ViewDefinition {
         has_implicit_columns: false,
-        has_row_keys: false,
+        has_row_keys: plan.is_perturbed(),
         kind: ViewKind::Materialized,
         is_merged: false,
         sql: String::new(),

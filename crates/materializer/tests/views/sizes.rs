@@ -1,7 +1,7 @@
 //! Views that are too large for their unit, or for a node's memory.
 
 use tallyhouse_materializer::Derivation;
-use tallyhouse_plan::{Aggregate, Expr, QueryPlan};
+use tallyhouse_plan::{Aggregate, Expr, QueryPlan, Suppression};
 use tallyhouse_primitives::codec;
 
 use crate::fixture::*;
@@ -47,4 +47,29 @@ fn a_memory_limit_stops_a_derivation_or_leaves_its_result_unchanged() {
                 == derive(aggregate_count, usize::MAX).unwrap()
         );
     }
+}
+
+#[test]
+fn a_view_with_row_keys_does_not_hold_all_hashed_columns_at_once() {
+    let plan = QueryPlan {
+        suppression: Some(Suppression {
+            min_group_size: 1,
+            is_perturbed: true,
+            contributors: None,
+        }),
+        ..build_plan(
+            Expr::TRUE,
+            vec![Expr::Value(PORT)],
+            vec![Aggregate::COUNT_ROWS],
+        )
+    };
+    Fixture::new(false).with_derivation(plan, |derivation| {
+        let expected = codec::encode(&derivation.derive_view(None).unwrap());
+        // The sums of the keys' operands take 32 KiB.
+        let limited = Derivation {
+            max_vector_bytes: 48 << 10,
+            ..derivation
+        };
+        assert!(codec::encode(&limited.derive_view(None).unwrap()) == expected);
+    });
 }

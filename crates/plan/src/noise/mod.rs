@@ -13,7 +13,10 @@ pub(crate) use self::row_key::MAX_ROW_KEY_OPERANDS;
 pub use self::{
     draws::{Draw, NoiseGenerator, NoiseKey, list_seed_coefficients},
     inputs::{NoiseInputs, NoiseSeed, SumInputs},
-    row_key::{ROW_KEY_ROOT_BITS, build_row_key, compute_row_key, list_row_key_coefficients},
+    row_key::{
+        ROW_KEY_ROOT_BITS, build_row_key, compute_row_key, hash_weighted_sum,
+        list_row_key_coefficients,
+    },
 };
 use crate::{AggregateFunction, Cell, Suppression};
 

@@ -27,13 +27,17 @@ pub fn list_row_key_coefficients() -> &'static [u64] {
 }
 
 /// Returns the value of an [`Expr::RowKey`] whose operands have these values.
-///
-/// With `x` as their weighted sum, `x (2x + 1)` permutes the residues. The reduction keeps its power
-/// from being a polynomial, whose sums would be equal for sets with equal moments.
 pub fn compute_row_key(operands: impl IntoIterator<Item = I256>) -> I256 {
-    let sum = (operands.into_iter().zip(list_row_key_coefficients()))
-        .map(|(value, coefficient)| value.as_u64().wrapping_mul(*coefficient))
-        .fold(0, u64::wrapping_add);
+    let products = (operands.into_iter().zip(list_row_key_coefficients()))
+        .map(|(value, coefficient)| value.as_u64().wrapping_mul(*coefficient));
+    hash_weighted_sum(products.fold(0, u64::wrapping_add))
+}
+
+/// Returns the key whose operands, times their coefficients, have the wrapping `sum`.
+///
+/// With `x` as that sum, `x (2x + 1)` permutes the residues. The reduction keeps its power
+/// from being a polynomial, whose sums would be equal for sets with equal moments.
+pub fn hash_weighted_sum(sum: u64) -> I256 {
     let root = u128::from(sum.wrapping_mul(sum << 1 | 1) % (1 << ROW_KEY_ROOT_BITS));
     I256::from(root * root) * I256::from(root * root)
 }

@@ -24,6 +24,8 @@ const ROW_SUMCHECK_BYTES_PER_ROW: usize = 48;
 const SMALL_ROW_SUMCHECK_BYTES: usize = 8 << 20;
 /// Recomputing an input after more rounds would need too many integer registers.
 const MAX_FIRST_STORED_ROUND: usize = 5;
+/// The two factors of a product, and the linear term that is added to each.
+const INPUTS_PER_PRODUCT: usize = 4;
 /// Weights, chunk lists and the tables of the last rounds.
 const OVERHEAD_BYTES_PER_ROW: usize = 2;
 /// The same for each leaf of a compact tree: a row, a weight and an entry for each chunk.
@@ -140,9 +142,14 @@ pub fn estimate_lookup_bytes(row_count: usize, length: usize) -> usize {
 }
 
 /// Estimates the peak memory of a [`RowSumcheck`](super::RowSumcheck) over `table`, whose columns
-/// are zero from `row_count` on.
-pub fn estimate_row_sumcheck_bytes(table: &Table, row_count: usize) -> usize {
-    let input_bytes = table.nodes().len() * ELEMENT_BYTES;
+/// are zero from `row_count` on. `product_count` counts its products of non-constant expressions.
+pub fn estimate_row_sumcheck_bytes(table: &Table, product_count: usize, row_count: usize) -> usize {
+    let input_count = match TreeStorage::get_current() {
+        TreeStorage::Default => table.nodes().len(),
+        // A linear expression is one input, whatever its length. A compact proof has no room for a margin.
+        TreeStorage::Compact => (table.nodes().len()).min(INPUTS_PER_PRODUCT * (product_count + 1)),
+    };
+    let input_bytes = input_count * ELEMENT_BYTES;
     let row_bytes = ROW_SUMCHECK_BYTES_PER_ROW.max(input_bytes >> MAX_FIRST_STORED_ROUND)
         + OVERHEAD_BYTES_PER_ROW;
     let [unbound, bound] = [input_bytes, row_bytes].map(|bytes| row_count.saturating_mul(bytes));

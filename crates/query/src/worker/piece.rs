@@ -321,11 +321,16 @@ pub(super) fn choose_group_limit(
             true => max_bytes,
             false => u64::MAX,
         };
-        let (storage, cost) = choose_tree_storage(max_default_bytes, || {
+        let (storage, mut cost) = choose_tree_storage(max_default_bytes, || {
             let mut cost = sources.statement.estimate_bounded_cost(count)?;
             cost.memory_bytes = cost.memory_bytes.saturating_add(interval_bytes);
             Ok(cost)
         })?;
+        // Only the default estimate grows with the number of inputs.
+        if storage == TreeStorage::Compact {
+            let input_bytes = service.estimate_input_bytes(piece, sources)?;
+            cost.memory_bytes = cost.memory_bytes.saturating_add(input_bytes);
+        }
         if cost.memory_bytes <= limit_bytes {
             return Ok((count, storage, cost));
         }

@@ -1,10 +1,15 @@
 //! The row keys that seed the noise: their proof over every kind of column, and changes of the schema.
 
-use tallyhouse_circuit::CircuitError;
-use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan};
-use tallyhouse_schema::{Column, ColumnChange, DataType, Role, RowBatch, TableSchema, Value};
+use tallyhouse_circuit::{CircuitError, QueryCircuit};
+use tallyhouse_commit::Commitment;
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, RowFacts, RowSet};
+use tallyhouse_primitives::{Geometry, Level};
+use tallyhouse_schema::{
+    Column, ColumnChange, DataType, DayRange, MAX_COLUMNS, Role, RowBatch, TableSchema, Value,
+};
 
 use super::{fixture::*, noise::perturb_plan};
+use crate::{PieceStatementExt, TreeStorage};
 
 const ROW_COUNT: i128 = 60;
 const DAY: i128 = 86_400_000_000;
@@ -116,5 +121,49 @@ fn an_added_column_changes_only_the_noise_of_plans_that_select_by_it() {
         (before.format_version, after.format_version) = (format_version, format_version);
         let [first, second] = [&before, &after].map(|x| x.compile_query(&total).unwrap().sums);
         assert_eq!(first, second);
+    }
+}
+
+/// Returns the memory of a compact proof of grouped sums, over a segment with `column_count` further columns.
+fn estimate_scan_bytes(data_type: DataType, role: Role, column_count: usize) -> u64 {
+    let columns = (0..column_count).map(|index| Column::new(format!("c{index}"), data_type, role));
+    let site = Column::new("site", DataType::Integer, Role::Dimension);
+    let amount = Column::new("amount", DataType::BigInt, Role::Measure);
+    let schema = TableSchema::new([site, amount].into_iter().chain(columns).collect()).unwrap();
+    let mut plan = build_count_plan(vec![Expr::Value(0)]);
+    (plan.aggregates).push(Aggregate::from_column(AggregateFunction::Sum, 1));
+    let (first, last) = (20_000, 20_100);
+    let times = schema
+        .iter_columns()
+        .filter(|(_, x)| x.data_type == DataType::Timestamp);
+    let days = times
+        .map(|(index, _)| (index, DayRange { first, last }))
+        .collect();
+    let query = QueryCircuit::new(Geometry::DEFAULT, &plan, &schema, |_| 1_000, None).unwrap();
+    let segment = RowSet {
+        is_retraction: false,
+        level: Level::Segment,
+        row_count: Geometry::DEFAULT.row_capacity(Level::Segment),
+        facts: RowFacts {
+            days,
+            ..RowFacts::default()
+        },
+    };
+    let statement =
+        query.build_bounded_statement(&[segment], |_| None, |_, _| Some(Commitment::IDENTITY));
+    let cost = TreeStorage::Compact.run_scope(|| statement.unwrap().estimate_cost());
+    cost.unwrap().memory_bytes
+}
+
+#[test]
+fn the_row_keys_of_a_wide_segment_fit_the_job_of_a_node_with_one_thread() {
+    const JOB_BYTES: u64 = 409 << 20;
+    for (data_type, role, column_count) in [
+        (DataType::BigInt, Role::Measure, MAX_COLUMNS - 2),
+        (DataType::Integer, Role::Dimension, MAX_COLUMNS - 2),
+        (DataType::Timestamp, Role::Plain, 24),
+    ] {
+        let byte_count = estimate_scan_bytes(data_type, role, column_count);
+        assert!(byte_count <= JOB_BYTES, "{data_type:?}: {byte_count}");
     }
 }
