@@ -16,10 +16,10 @@
 | Otherwise, if its counts fall short by over four standard deviations | Is withheld |
 | Otherwise | Is shown, and the result is partial |
 
-The plans are unchanged, so this also applies in format 4.
+Format 4 still shows a sum only if the counts add up, and flags it in the same way. A first version changed its rows too, and a tester (a model) found that saved answers with such a sum in a subquery no longer verified.
 
 **Rejected.** A plan that sums the product lets a buyer weight one row a million times. Comparing the draws of the group and of its shown parts errs by chance, and needs a filter for each combination of parts.
 
 **Cost.** If a group lacks a currency that the table has, the proxy refuses the result until a `WHERE` condition excludes that currency, or `partial_results` is on. A factor that depends on a day is always partial.
 
-**Tests.** The four `a_sum_with_a_joined_factor_...` in `crates/sql/tests/sql/noise_functions.rs`.
+**Tests.** The `a_sum_with_a_joined_factor_...` in `crates/sql/tests/sql/noise_functions.rs`.

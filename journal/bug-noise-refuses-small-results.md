@@ -1,11 +1,15 @@
-# The default grant refuses 12 sums of 1,500 groups for memory
+# The default grant refused 12 sums of 1,500 groups for memory
 
 **Found by** an independent tester of limits (a model).
 
-**How it shows.** The result has a fifth of the default `max_cells`, but its final step needs 722 MiB, and a node with 1 GiB allows 409. With `exact = true` it takes 1 s.
+**Symptom.** The result has a fifth of the default `max_cells`, but its final step needed 722 MiB, and a node with 1 GiB allows 409. With `exact = true` it takes 1 s.
 
-**Cause.** Not confirmed. The estimate grows by about 58 MiB for each perturbed sum, and `plan_key_ranges` finds no division of fewer groups than a page has.
+Another tester (a model) found 16 sums of 300 rows refused on nodes with 4 GiB.
 
-**Open.**
+**Cause.** The estimate of the closing sumcheck counted 512 KiB for each witness, of which a perturbed sum has 100 to 200. The prover needs that only for each distinct point and length. Many groups do need much memory, and a key range, which reads whole pages of 4,096 groups, cannot lower it.
 
-**Test.** `test_default_grant_answers_twelve_sums_of_1500_groups` in `tests/test_known_issues_large_tables.py`.
+**Fix.** The estimate counts tables and lengths. After a refusal for memory, the client halves the plan's sums until the parts fit, and joins their cells. A draw depends on no other aggregate, so the result is the same. A saved answer holds the parts. A result that could exceed `max_cells` is not divided.
+
+**Cost.** Each part is an answer, with its price.
+
+**Tests.** `tests/test_noise_memory.py`.

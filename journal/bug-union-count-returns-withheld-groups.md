@@ -6,7 +6,7 @@
 
 **Cause.** [The rule for anti-joins](bug-anti-joins-under-noise.md) listed their forms.
 
-**Fix.** `local/incomplete.rs` follows every value that a withheld group can change: an aggregate, a window function, the padding of an outer join or a subquery over rows that lack such groups. An operator that selects rows by such a value is partial. The match over operators has no wildcard, and the same rules describe a plan's source and a correlated subquery before they have rows. Two exceptions are proved:
+**Fix.** `local/incomplete.rs` follows every value that a withheld group can change: an aggregate, a window function, the padding of an outer join or a subquery over rows that lack such groups. An operator that selects rows by such a value is partial, and so is `DISTINCT ON` over such rows. The match over operators has no wildcard, and the same rules describe a plan's source and a correlated subquery before they have rows. Two exceptions are proved:
 
 - `IN` or `EXISTS` below only `AND` and `OR` can only become true. Its output lacks rows, but has no false one.
 - A rank by `count(*) DESC` puts every withheld group last.

@@ -53,24 +53,6 @@ def test_rows_that_remain_after_a_large_delete_can_be_read(owner: User, tmp_path
     check_query_fits_in_memory(owner, "SELECT * FROM pruned")
 
 
-@mark_open_bug("noise-refuses-small-results")
-def test_default_grant_answers_twelve_sums_of_1500_groups(network: Network, tmp_path: Path) -> None:
-    owner, measures = network.owner, [f"m{index}" for index in range(12)]
-    owner.run_sql(f"""
-        CREATE TABLE lanes (lane INTEGER, {", ".join(f"{name} INTEGER" for name in measures)})
-            WITH (dimensions = 'lane', measures = '{", ".join(measures)}');
-        GRANT AGGREGATE ON lanes TO '{network.buyer.get_identity()}'""")
-    for name, *_ in owner.query_rows("SHOW VIEWS ON lanes"):
-        owner.run_sql(f"DROP INDEX {name}")
-    generator, lines = random.Random(1), [",".join(["lane", *measures])]
-    for index in range(20 * 1_500):
-        values = index % 1_500, *(generator.randrange(1_000) for _ in measures)
-        lines.append(",".join(map(str, values)))
-    load_lines(owner, tmp_path / "lanes.csv", lines)
-    sums = ", ".join(f"sum({name})" for name in measures)
-    check_query_fits_in_memory(network.buyer, f"SELECT lane, {sums} FROM lanes GROUP BY 1")
-
-
 @mark_open_bug("loads-starve-mutations", is_deterministic=False)
 def test_update_succeeds_while_other_tables_are_loaded(owner: User, tmp_path: Path) -> None:
     owner.run_sql("""

@@ -166,10 +166,11 @@ impl Evaluator<'_> {
                 output.columns.extend(calls.map(|(column, _)| *column));
             }
             Node::DistinctOn(keys) => {
+                let is_key = |id: &ColumnId| keys.iter().any(|x| x.as_column() == Some(*id));
+                let has_only_keys = inputs[0].columns.iter().all(|x| x.is_margin() || is_key(x));
                 output.lacks_rows = reads_incomplete_value;
-                if lacks_groups || reads_incomplete_value {
-                    let is_key = |id: &&ColumnId| keys.iter().any(|x| x.as_column() == Some(**id));
-                    (output.columns).extend(inputs[0].columns.iter().filter(|x| !is_key(x)));
+                if (lacks_groups || reads_incomplete_value) && !has_only_keys {
+                    self.record_partial_operation(PartialOperation::DistinctOn);
                 }
             }
             Node::Lookup { .. } | Node::Limit { .. } | Node::Repeat(_) => {

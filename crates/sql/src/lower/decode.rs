@@ -22,6 +22,8 @@ pub struct Request {
     pub is_plan_valid: bool,
     /// Plans with the groups of `plan` and consecutive runs of its aggregates, if it may be too large.
     pub parts: Vec<QueryPlan>,
+    /// Whether the plan is perturbed, and the grant allows its largest result as one answer.
+    pub may_split_sums: bool,
     pub(super) columns: Vec<ProvedColumn>,
     /// Set for the empty grouping set, which has a row even if no input row passes.
     pub(super) has_default_row: bool,
@@ -269,11 +271,11 @@ impl Request {
     }
 
     fn describe_suppressed_groups(&self) -> MissingRows {
-        // A group with too few contributors can have any number of rows.
+        // A group with too few contributors, or too few rows on one side of a join, can have any count.
         let Some(rule) = self
             .plan
             .suppression
-            .filter(|rule| rule.contributors.is_none())
+            .filter(|rule| rule.contributors.is_none() && self.plan.get_join().is_none())
         else {
             return MissingRows::default();
         };

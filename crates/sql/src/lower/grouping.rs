@@ -21,6 +21,8 @@ pub const MAX_FULL_READ_ROWS: u64 = 1 << 20;
 const MAX_FULL_READ_VALUES: u64 = 1 << 25;
 /// The largest conjunct under [`Strategy::EvaluateLocally`]. It cannot exceed a plan's depth.
 const MAX_SMALL_CONJUNCT_NODES: usize = 48;
+/// The most groups under [`Strategy::SumGuardedLookUp`], whose perturbed sums need much memory.
+const MAX_SUM_GUARDED_GROUPS: usize = 512;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Strategy {
@@ -28,6 +30,8 @@ enum Strategy {
     LookUp,
     /// The same, and functions are not evaluated for keys that the query leaves out.
     GuardedLookUp,
+    /// The same, with sums that detect a failing row for which noise leaves the counts equal.
+    SumGuardedLookUp,
     JoinLocally,
     /// Like `LookUp`, with the smallest forms: nested logic is lowered to truth codes, and calendar
     /// functions of distant dates to arithmetic.
@@ -131,6 +135,11 @@ impl SourcePlanner<'_> {
             && result.as_ref().is_err_and(SqlError::is_data_error)
         {
             result = self.plan_with_options(source.clone(), node, Strategy::GuardedLookUp);
+            if result.is_ok()
+                && let Some(planned) = self.plan_with_sum_guards(&source, node)
+            {
+                return Ok(planned);
+            }
         }
         if can_join_locally && is_too_large(&result) {
             result = self.plan_with_options(source.clone(), node, Strategy::JoinLocally);
@@ -139,6 +148,24 @@ impl SourcePlanner<'_> {
             result = self.plan_with_options(source, node, Strategy::TruthCodes);
         }
         result
+    }
+
+    /// Returns `None` unless the grant has noise with row keys, and allows the plan for any result.
+    fn plan_with_sum_guards(
+        &mut self,
+        source: &Source,
+        node: &Node,
+    ) -> Option<(Request, Relation)> {
+        let table = &source.scan.table;
+        let is_perturbed =
+            matches!(&table.access, Access::Aggregate(x) if x.suppression.is_perturbed);
+        if !is_perturbed || !table.get_rules().has_row_keys {
+            return None;
+        }
+        let planned = self.plan_with_options(source.clone(), node, Strategy::SumGuardedLookUp);
+        planned.ok().filter(|(request, _)| {
+            request.may_split_sums && request.max_group_count <= Some(MAX_SUM_GUARDED_GROUPS)
+        })
     }
 
     fn plan_with_options(
@@ -153,8 +180,12 @@ impl SourcePlanner<'_> {
         lowerer.uses_truth_codes = strategy == Strategy::TruthCodes;
         lowerer.uses_month_tables = strategy != Strategy::TruthCodes;
         lowerer.uses_interval_rounding = self.uses_interval_rounding;
-        let key_failures = match (strategy, node) {
-            (Strategy::GuardedLookUp, Node::Aggregate(_)) => lowerer.guard_join_keys(&mut source),
+        let is_guarded = matches!(
+            strategy,
+            Strategy::GuardedLookUp | Strategy::SumGuardedLookUp
+        );
+        let key_failures = match (is_guarded, node) {
+            (true, Node::Aggregate(_)) => lowerer.guard_join_keys(&mut source),
             _ => Vec::new(),
         };
         let is_local = strategy == Strategy::EvaluateLocally;
@@ -165,13 +196,12 @@ impl SourcePlanner<'_> {
             .then(|| source.attach_sides(&mut lowerer, self.allocator))
             .flatten();
         let (mut node, mut check) = (Cow::Borrowed(node), None);
-        if strategy == Strategy::GuardedLookUp
-            && let Node::Aggregate(grouping) = node.to_mut()
-        {
+        if is_guarded && let Node::Aggregate(grouping) = node.to_mut() {
             check = Some(lowerer.guard_expressions(
                 key_failures,
                 &mut source.conjuncts,
                 grouping,
+                strategy == Strategy::SumGuardedLookUp,
                 self.allocator,
             ));
         }
@@ -240,6 +270,10 @@ impl SourcePlanner<'_> {
                 })?;
             if request.plan.outer.is_none() {
                 request.max_group_count = lowerer.bound_group_count(&request.plan.group_keys);
+                request.may_split_sums = request.plan.is_perturbed()
+                    && (request.max_group_count).is_some_and(|count| {
+                        policy.check_result_size(&request.plan, count).is_ok()
+                    });
             }
         }
         let columns = request.columns.iter().map(|column| column.id).collect();

@@ -5,8 +5,11 @@
 //! becomes NULL where it fails, and one more aggregate counts the rows that raise no error. In a
 //! group without a failing row, that count excludes no row, so it is shown and equals `count(*)`.
 //! A group key cannot do this: suppression would remove a part of the query's group.
+//!
+//! Two perturbed counts can be equal by chance, so two sums of a measure are compared in the same way.
 
 use tallyhouse_plan::noise::COUNT_MARGIN;
+use tallyhouse_schema::Role;
 
 use super::{Lowerer, domain::Domain, source::Source};
 use crate::{
@@ -95,6 +98,29 @@ impl Lowerer<'_> {
         Scalar::any([is_withheld, row_count.compare(comparison, success_count)])
     }
 
+    /// Returns the sums that have equal values for equal rows, and rarely for any others.
+    fn list_compared_sums(&self) -> Vec<AggregateCall> {
+        let columns = self.table.schema.iter_visible_columns();
+        let measures = columns
+            .filter(|(_, x)| x.role == Role::Measure)
+            .filter_map(|(index, x)| {
+                let width = x.integer_range().map(|x| x.end().abs_diff(*x.start()))?;
+                let value =
+                    Scalar::from_column(self.columns[usize::from(index)], x.data_type.into());
+                Some(((x.is_nullable, width), value.cast(SqlType::Numeric)))
+            });
+        let build_sums = |(_, measure): (_, Scalar)| {
+            [AggregateKind::Sum, AggregateKind::SumSquares]
+                .map(|x| AggregateCall::new(x, measure.clone()))
+        };
+        Vec::from_iter(
+            measures
+                .min_by_key(|x| x.0)
+                .into_iter()
+                .flat_map(build_sums),
+        )
+    }
+
     /// A column of a side stands for the join key, which can be any column of the table.
     fn may_read_added_column(&self, scalar: &Scalar) -> bool {
         let (ids, reads_side) = (scalar.list_columns(), self.reads_side(scalar));
@@ -109,6 +135,7 @@ impl Lowerer<'_> {
         join_failures: Vec<Failure>,
         conjuncts: &mut [Scalar],
         grouping: &mut Grouping,
+        compares_sums: bool,
         allocator: &mut ColumnId,
     ) -> Node {
         let mut guard = Guard {
@@ -137,22 +164,30 @@ impl Lowerer<'_> {
                 &call.filter.clone().into_conjuncts(),
             );
         }
-        let mut add_count = |filter| {
-            let column = allocator.allocate();
-            let call = AggregateCall {
-                filter,
-                ..AggregateCall::new(AggregateKind::Count, Scalar::from_boolean(true))
-            };
-            grouping.calls.push((column, call));
-            Scalar::from_column(column, SqlType::BigInt)
+        let mut add_call = |call: AggregateCall| {
+            let output = Scalar::from_column(*allocator, call.get_type());
+            grouping.calls.push((allocator.allocate(), call));
+            output
         };
         let add_check = |(error, test): (SqlError, Scalar)| {
-            let row_count = add_count(Scalar::from_boolean(true));
-            let success_count = add_count(test.clone().test(Operator::IsTrue).negate());
-            let operands = [
-                row_count.clone().test(Operator::IsWithheld),
+            let mut add_pair = |call: AggregateCall| {
+                let filter = test.clone().test(Operator::IsTrue).negate();
+                [call.clone(), AggregateCall { filter, ..call }].map(&mut add_call)
+            };
+            let [row_count, success_count] = add_pair(AggregateCall::new(
+                AggregateKind::Count,
                 Scalar::from_boolean(true),
-                self.build_failure_test(&test, row_count, success_count),
+            ));
+            let mut differences =
+                vec![self.build_failure_test(&test, row_count.clone(), success_count)];
+            if compares_sums && !self.may_read_added_column(&test) {
+                let sums = self.list_compared_sums().into_iter();
+                differences.extend(sums.map(add_pair).map(build_difference_test));
+            }
+            let operands = [
+                row_count.test(Operator::IsWithheld),
+                Scalar::from_boolean(true),
+                Scalar::any(differences),
                 Scalar::new(Operator::Failure(error), [], SqlType::Boolean),
                 Scalar::from_boolean(true),
             ];
@@ -167,6 +202,17 @@ impl Lowerer<'_> {
                 .collect(),
         )
     }
+}
+
+/// Returns whether two values differ, or only one of them is withheld.
+fn build_difference_test([left, right]: [Scalar; 2]) -> Scalar {
+    let flags = [&left, &right].map(|x| x.clone().test(Operator::IsWithheld));
+    let operands = [
+        Scalar::any(flags.clone()),
+        Scalar::all(flags).negate(),
+        left.compare(Comparison::NOT_EQUAL, right),
+    ];
+    Scalar::new(Operator::Case, operands, SqlType::Boolean)
 }
 
 /// Removes [`Operator::UsedIf`] from `key`, and returns the conjuncts of its condition.

@@ -57,6 +57,7 @@ impl<'a> RequestBuilder<'a> {
                 has_default_row: false,
                 has_withheld_row: false,
                 max_group_count: None,
+                may_split_sums: false,
             },
         }
     }

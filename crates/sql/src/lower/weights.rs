@@ -33,12 +33,8 @@ pub fn group_by_weights(
 ) -> Option<Relation> {
     let mut measures = ColumnSet::new();
     let min_group_size = i64::from(find_min_group_size(source)?);
-    let min_perturbed_count = match &Source::flatten(source.clone(), evaluator)
-        .ok()?
-        .scan
-        .table
-        .access
-    {
+    let table = Source::flatten(source.clone(), evaluator).ok()?.scan.table;
+    let min_perturbed_count = match &table.access {
         Access::Aggregate(policy) if policy.suppression.is_perturbed => {
             i64::try_from(policy.suppression.get_min_perturbed_count()).ok()
         }
@@ -71,15 +67,19 @@ pub fn group_by_weights(
     );
     let part_count = merged.add_call(count_rows, allocator);
     let possible_count = allocator.allocate();
+    let has_equal_counts = (covered_count.clone()).compare(Comparison::EQUAL, row_count.clone());
+    let has_all_parts = Scalar::from_column(possible_count, SqlType::BigInt)
+        .compare(Comparison::EQUAL, part_count.clone());
     let (is_complete, may_be_complete) = match min_perturbed_count {
-        Some(_) => (
-            Scalar::from_column(possible_count, SqlType::BigInt)
-                .compare(Comparison::EQUAL, part_count.clone()),
+        None => (has_equal_counts, Scalar::from_boolean(false)),
+        Some(_) if table.get_rules().has_row_keys => (
+            has_all_parts,
             may_cover_group(row_count, covered_count, part_count),
         ),
-        None => (
-            covered_count.compare(Comparison::EQUAL, row_count),
-            Scalar::from_boolean(false),
+        // A saved answer of format 4 must keep its rows, from which its later plans may follow.
+        Some(_) => (
+            Scalar::all([has_equal_counts.clone(), has_all_parts]),
+            has_equal_counts,
         ),
     };
     for (column, call) in &grouping.calls {

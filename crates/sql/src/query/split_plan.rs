@@ -1,17 +1,91 @@
-//! The execution of a plan in parts, if the columns for the rounding of intervals make it too large.
+//! The execution of a plan in parts, if it is too large: for the columns that round intervals, or for the
+//! memory of its perturbed sums.
 
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use tallyhouse_plan::ResultRow;
+use tallyhouse_plan::{AggregateFunction, QueryPlan, ResultRow};
 
-use crate::{Catalog, PlanOutput, error::bail, lower::Request};
+use crate::{Catalog, PlanOutput, SqlError, error::bail, lower::Request};
+
+/// Returns two plans with half of the perturbed sums of `plan` each. No draw depends on another aggregate.
+fn split_perturbed_sums(plan: &QueryPlan) -> Option<[QueryPlan; 2]> {
+    let mut indexes = Vec::from_iter(0..plan.aggregates.len());
+    indexes.retain(|index| plan.aggregates[*index].function == AggregateFunction::Sum);
+    if indexes.len() < 2 {
+        return None;
+    }
+    let mut halves = [plan.clone(), plan.clone()];
+    halves[1].aggregates = halves[0].aggregates.split_off(indexes[indexes.len() / 2]);
+    Some(halves)
+}
+
+/// Returns the rows of `outputs`, each with the cells of all.
+fn merge_outputs(outputs: &[Arc<PlanOutput>]) -> Result<Arc<PlanOutput>, SqlError> {
+    let mut merged = PlanOutput::clone(&outputs[0]);
+    for output in &outputs[1..] {
+        let get_keys = |row: &ResultRow| row.keys.clone();
+        let (rows, part_rows) = (&mut merged.result.rows, &output.result.rows);
+        if !rows.iter().map(get_keys).eq(part_rows.iter().map(get_keys)) {
+            bail!(Internal, "the parts of a plan have different groups");
+        }
+        for (row, part_row) in rows.iter_mut().zip(part_rows) {
+            row.cells.extend(&part_row.cells);
+        }
+    }
+    Ok(Arc::new(merged))
+}
 
 impl Request {
     pub(super) fn can_execute(&self, catalog: &impl Catalog) -> bool {
         let can_execute = |plan| catalog.can_execute_plan(&self.table, plan);
-        self.is_plan_valid && can_execute(&self.plan)
-            || !self.parts.is_empty() && self.parts.iter().all(can_execute)
+        match self.parts.is_empty() {
+            true if self.may_split_sums => self.can_execute_halves(catalog, &self.plan),
+            true => can_execute(&self.plan),
+            false => {
+                self.is_plan_valid && can_execute(&self.plan) || self.parts.iter().all(can_execute)
+            }
+        }
+    }
+
+    /// Returns whether `catalog` can execute `plan`, whole or in halves.
+    fn can_execute_halves(&self, catalog: &impl Catalog, plan: &QueryPlan) -> bool {
+        catalog.can_execute_plan(&self.table, plan)
+            || split_perturbed_sums(plan)
+                .is_some_and(|halves| halves.iter().all(|x| self.can_execute_halves(catalog, x)))
+    }
+
+    /// Executes `plan`, and halves its perturbed sums until they fit the memory of a node.
+    async fn execute_halves<C: Catalog>(
+        &self,
+        catalog: &C,
+        plan: &QueryPlan,
+    ) -> Result<Arc<PlanOutput>, C::Error> {
+        let (mut pending, mut outputs) = (vec![plan.clone()], Vec::new());
+        let mut first_error = None;
+        while let Some(part) = pending.pop() {
+            let error = match catalog.execute_plan(&self.table, &part).await {
+                Ok(output) => {
+                    outputs.push(output);
+                    continue;
+                }
+                Err(error) => error,
+            };
+            let halves = split_perturbed_sums(&part).filter(|_| self.may_split_sums);
+            match &halves {
+                Some(_) if catalog.is_memory_refusal(&error) => {}
+                // A saved answer has only the halves of a plan that was refused.
+                Some(_) if !catalog.can_execute_plan(&self.table, &part) => {
+                    first_error.get_or_insert(error);
+                }
+                _ => return Err(first_error.unwrap_or(error)),
+            }
+            pending.extend(halves.into_iter().flatten().rev());
+        }
+        Ok(match outputs.len() {
+            1 => outputs.remove(0),
+            _ => merge_outputs(&outputs)?,
+        })
     }
 
     /// Returns the output of the whole plan. Each part costs an answer, so they are the last resort.
@@ -20,7 +94,7 @@ impl Request {
         catalog: &C,
     ) -> Result<Arc<PlanOutput>, C::Error> {
         if self.parts.is_empty() {
-            return catalog.execute_plan(&self.table, &self.plan).await;
+            return self.execute_halves(catalog, &self.plan).await;
         }
         if self.is_plan_valid && catalog.can_execute_plan(&self.table, &self.plan) {
             match catalog.execute_plan(&self.table, &self.plan).await {
@@ -30,18 +104,6 @@ impl Request {
         }
         let futures =
             Vec::from_iter((self.parts.iter()).map(|part| catalog.execute_plan(&self.table, part)));
-        let outputs = try_join_all(futures).await?;
-        let mut merged = PlanOutput::clone(&outputs[0]);
-        for output in &outputs[1..] {
-            let get_keys = |row: &ResultRow| row.keys.clone();
-            let (rows, part_rows) = (&mut merged.result.rows, &output.result.rows);
-            if !rows.iter().map(get_keys).eq(part_rows.iter().map(get_keys)) {
-                bail!(Internal, "the parts of a plan have different groups");
-            }
-            for (row, part_row) in rows.iter_mut().zip(part_rows) {
-                row.cells.extend(&part_row.cells);
-            }
-        }
-        Ok(Arc::new(merged))
+        Ok(merge_outputs(&try_join_all(futures).await?)?)
     }
 }

@@ -141,6 +141,21 @@ fn a_sorted_limit_is_partial_unless_no_withheld_group_can_be_in_it() {
 }
 
 #[test]
+fn a_sorted_limit_under_an_exact_grant_is_partial_beside_a_perturbed_table() {
+    let mut database = create_calls("VARCHAR", [50; 5]);
+    for sql in [
+        "CREATE TABLE stops (port VARCHAR) WITH (dimensions = 'port')",
+        "INSERT INTO stops VALUES ('a'), ('b'), ('b'), ('c'), ('c')",
+        "GRANT AGGREGATE ON stops TO PUBLIC WITH (exact = true, min_group_size = 2)",
+    ] {
+        database.run_statement(User::Owner, sql).expect(sql);
+    }
+    let sql = "SELECT port, (SELECT count(*) FROM calls) FROM stops GROUP BY 1 ORDER BY 1 LIMIT 1";
+    let output = database.run_statement(User::Buyer, sql).unwrap();
+    assert_eq!(output.partial_operation, Some(PartialOperation::Limit));
+}
+
+#[test]
 fn a_limit_that_is_not_reached_does_not_hide_withheld_groups() {
     for sql in [
         format!("SELECT sum(n) FROM ({TOTALS} ORDER BY port LIMIT 1000) t"),
@@ -280,7 +295,6 @@ fn an_anti_join_is_partial_if_a_withheld_group_can_match() {
             "SELECT port FROM ports p EXCEPT SELECT port FROM ports p WHERE EXISTS (SELECT 1 FROM groups g WHERE g.port = p.port)",
             "SELECT port, 0 FROM ports INTERSECT SELECT port, coalesce(n, 0) FROM ports LEFT JOIN groups USING (port)",
             "SELECT port FROM (SELECT port, coalesce(n, 0) AS n FROM ports LEFT JOIN groups USING (port)) t JOIN (VALUES (0)) z (n) USING (n)",
-            "SELECT port FROM (SELECT DISTINCT ON (port) * FROM (SELECT port, 0 AS n FROM ports UNION ALL SELECT * FROM groups) u ORDER BY port, n DESC) t WHERE n = 0",
             "SELECT count(*) FROM calls LEFT JOIN groups USING (port) WHERE n IS NULL",
             "SELECT count(*) FROM calls WHERE (port IN (SELECT port FROM groups)) = false",
             "SELECT port FROM ports EXCEPT SELECT port FROM calls JOIN (SELECT port FROM groups) g USING (port) GROUP BY 1 HAVING count(*) >= 14",
@@ -292,6 +306,16 @@ fn an_anti_join_is_partial_if_a_withheld_group_can_match() {
             let expected = is_partial.then_some(PartialOperation::AntiJoin);
             assert_eq!(query_small_ports(&sql).partial_operation, expected, "{sql}");
         }
+    }
+}
+
+#[test]
+fn the_first_row_of_a_key_is_partial_if_a_withheld_group_can_be_it() {
+    for (min_count, expected) in [(10, Some(PartialOperation::DistinctOn)), (14, None)] {
+        let sql = format!(
+            "SELECT DISTINCT ON (port > 'b') port FROM ({TOTALS} HAVING count(*) >= {min_count}) t ORDER BY port > 'b', n"
+        );
+        assert_eq!(query_small_ports(&sql).partial_operation, expected, "{sql}");
     }
 }
 

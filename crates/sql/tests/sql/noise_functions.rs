@@ -9,7 +9,7 @@ const KEY_COUNT: usize = 200;
 
 /// Each lane has 40 rows in each of three currencies. Lane 0 has one more, whose `teu` is 0, and lane 1
 /// has 40 in currencies of their own.
-fn create_invoices() -> ReferenceDatabase {
+fn create_invoices(format_version: Option<u16>) -> ReferenceDatabase {
     let mut rows = Vec::from_iter((0..LANE_COUNT * 120).map(|index| {
         let (lane, amount, minutes) = (index / 120, index * 7919 % 1009, 500 + index % 13);
         format!("({lane}, {}, 2, {amount}, {minutes})", index % 3)
@@ -18,6 +18,7 @@ fn create_invoices() -> ReferenceDatabase {
     rows.extend((0..40).map(|index| format!("(1, {}, 2, 5, 500)", 3 + index % 8)));
     let rates = Vec::from_iter((0..11).map(|currency| format!("({currency}, {currency}.5)")));
     let mut database = ReferenceDatabase::default();
+    database.format_version = format_version;
     for sql in [
         "CREATE TABLE invoices (lane INTEGER, currency INTEGER, teu INTEGER, amount INTEGER NOT NULL, minutes INTEGER)
          WITH (dimensions = 'lane, currency, teu', measures = 'amount, minutes')",
@@ -34,7 +35,7 @@ fn create_invoices() -> ReferenceDatabase {
 
 /// Returns the owner's cells, and the buyer's result under each noise key.
 fn query_invoices(sql: &str) -> (Option<Vec<Datum>>, Vec<Result<QueryOutput, Failure>>) {
-    let mut database = create_invoices();
+    let mut database = create_invoices(None);
     let expected = database.run_statement(User::Owner, sql).ok();
     let results = (0..KEY_COUNT as u64).map(|key| {
         database.noise_key = key;
@@ -154,6 +155,31 @@ fn a_sum_with_a_joined_factor_is_withheld_or_partial_if_one_small_part_is_withhe
     assert_eq!(count_incomplete_sums(0, 0), [KEY_COUNT, 0]);
 }
 
+/// Saved answers of format 4 have these cells.
+#[test]
+fn a_sum_with_a_joined_factor_is_shown_in_format_4_only_if_the_counts_add_up() {
+    let mut database = create_invoices(Some(4));
+    let source = "FROM invoices JOIN rates USING (currency) WHERE lane = 2 AND currency < 3";
+    for key in 0..40 {
+        database.noise_key = key;
+        let mut query_cells = |select: &str, clauses: &str| {
+            let sql = format!("SELECT {select} {source} {clauses}");
+            database
+                .run_statement(User::Buyer, &sql)
+                .expect(&sql)
+                .rows
+                .concat()
+        };
+        let counts = [
+            query_cells("count(*)", ""),
+            query_cells("count(*)", "GROUP BY usd_rate"),
+        ];
+        let [total, covered] = counts.map(|cells| cells.iter().map(to_number).sum::<f64>());
+        let is_withheld = query_cells("sum(amount * usd_rate)", "")[0].is_withheld();
+        assert_eq!(is_withheld, total != covered, "key {key}");
+    }
+}
+
 /// Returns the number of noise keys for which a division by `teu` fails, if `zero_count` rows have the
 /// divisor 0 and 30 do not.
 fn count_filter_errors(format_version: u16, is_added: bool, zero_count: usize) -> usize {
@@ -230,19 +256,17 @@ fn count_division_errors(lane: usize) -> usize {
 }
 
 #[test]
-fn a_division_fails_if_the_counts_show_a_failing_row() {
-    assert_eq!(count_division_errors(2), 0);
-    // Two perturbed counts that differ by 1 are equal for about a fifth of the keys.
-    let error_count = count_division_errors(0);
-    assert!(error_count > KEY_COUNT * 7 / 10, "{error_count}");
+fn a_division_fails_for_every_noise_key_if_one_row_does() {
+    assert_eq!([2, 0].map(count_division_errors), [0, KEY_COUNT]);
+    assert_eq!(count_filter_errors(5, false, 1), KEY_COUNT);
 }
 
 /// See `journal/bug-failing-rows-under-noise.md`.
 #[test]
 #[should_panic(expected = "a failing row raised no error")]
-fn a_division_fails_for_every_noise_key() {
+fn a_division_by_an_added_column_fails_for_every_noise_key() {
     assert_eq!(
-        count_division_errors(0),
+        count_filter_errors(5, true, 1),
         KEY_COUNT,
         "a failing row raised no error"
     );

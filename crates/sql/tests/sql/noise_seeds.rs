@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use tallyhouse_plan::noise::{ROW_KEY_ROOT_BITS, list_row_key_coefficients};
+use tallyhouse_schema::{Column, DataType, Role};
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
 const SITE_COUNT: usize = 20;
@@ -145,4 +147,46 @@ fn the_margins_of_many_sums_do_not_reveal_a_padded_row() {
         found_count <= 1,
         "the buyer found a padded row {found_count} times: {errors:?}"
     );
+}
+
+/// An open bug: journal/bug-written-rows-match-row-keys.md.
+#[test]
+#[should_panic(expected = "two different rows have equal noise")]
+fn a_row_that_a_buyer_has_written_does_not_get_the_noise_of_another() {
+    let database = &mut create_visits("BIGINT NOT NULL", "measures = 'x'", "0");
+    // The operands are a constant, `site`, `day`, its validity and `x`.
+    let coefficients = list_row_key_coefficients();
+    let invert_odd = |x: u64| {
+        (0..6).fold(x, |y, _| {
+            y.wrapping_mul(2u64.wrapping_sub(x.wrapping_mul(y)))
+        })
+    };
+    let offset =
+        coefficients[2].wrapping_mul(invert_odd(coefficients[4])) % (1 << ROW_KEY_ROOT_BITS);
+    let insert =
+        format!("INSERT INTO t VALUES (0, '2027-02-02', 3), (0, '2027-02-01', 3 + {offset})");
+    database.run_statement(User::Owner, &insert).unwrap();
+    let conditions = [1, 2].map(|day| format!("day IN ('2027-01-01', '2027-02-0{day}')"));
+    let count = count_distinct_results(database, "count(*)", &conditions);
+    assert_eq!(count, 2, "two different rows have equal noise");
+}
+
+/// An open bug: journal/bug-added-column-gives-second-draw.md.
+#[test]
+#[should_panic(expected = "equal rows have different noise")]
+fn a_condition_on_an_added_column_that_excludes_no_row_changes_no_noise() {
+    let mut database = ReferenceDatabase::default();
+    let sql = "CREATE TABLE t (x INTEGER) WITH (measures = 'x')";
+    database.run_statement(User::Owner, sql).unwrap();
+    database.add_column("t", Column::new("site", DataType::Integer, Role::Dimension));
+    let rows = Vec::from_iter((0..30).map(|x| format!("({x}, 1)"))).join(", ");
+    for sql in [
+        &format!("INSERT INTO t VALUES {rows}"),
+        "GRANT AGGREGATE ON t TO PUBLIC",
+    ] {
+        database.run_statement(User::Owner, sql).expect(sql);
+    }
+    let count =
+        count_distinct_results(&mut database, "sum(x)", &["true".into(), "site = 1".into()]);
+    assert_eq!(count, 1, "equal rows have different noise");
 }

@@ -116,3 +116,37 @@ fn a_limit_is_exact_if_it_exceeds_the_number_of_time_buckets() {
         assert_eq!(output.partial_operation.is_some(), is_partial, "{sql}");
     }
 }
+
+/// `east` has the most orders, but too few customers to be shown.
+#[test]
+fn the_count_of_a_join_does_not_tell_whether_a_group_is_withheld() {
+    let regions = [("north", 12, 24), ("south", 10, 20), ("east", 5, 70)];
+    let (mut customers, mut orders) = (Vec::new(), Vec::new());
+    for (region, customer_count, order_count) in regions {
+        let first_id = customers.len();
+        orders.extend((0..order_count).map(|x| format!("({})", first_id + x % customer_count)));
+        customers.extend((0..customer_count).map(|x| format!("({}, '{region}')", first_id + x)));
+    }
+    let mut database = ReferenceDatabase::default();
+    for sql in [
+        "CREATE TABLE customers (id INTEGER NOT NULL, region VARCHAR NOT NULL) WITH (identifiers = 'id', dimensions = 'region')",
+        "CREATE TABLE orders (id INTEGER NOT NULL) WITH (identifiers = 'id')",
+        &format!("INSERT INTO customers VALUES {}", customers.join(", ")),
+        &format!("INSERT INTO orders VALUES {}", orders.join(", ")),
+        "GRANT AGGREGATE ON customers TO PUBLIC WITH (exact = true, join_columns = 'id')",
+        "GRANT AGGREGATE ON orders TO PUBLIC WITH (exact = true, join_columns = 'id')",
+    ] {
+        database.run_statement(User::Owner, sql).expect(sql);
+    }
+    let join = "SELECT region, count(*) AS n FROM customers JOIN orders USING (id) GROUP BY region";
+    for sql in [
+        format!("{join} ORDER BY n DESC LIMIT 1"),
+        format!("SELECT max(n) FROM ({join} HAVING count(*) >= 10) t"),
+        format!("SELECT rank() OVER (ORDER BY n DESC) FROM ({join} HAVING count(*) >= 10) t"),
+        format!("SELECT 'east' IN (SELECT region FROM ({join} HAVING count(*) >= 10) t)"),
+    ] {
+        let output = database.run_statement(User::Buyer, &sql).expect(&sql);
+        let is_flagged = output.partial_operation.is_some() || output.rows[0][0].is_withheld();
+        assert!(is_flagged, "{sql}: {:?}", output.rows);
+    }
+}
