@@ -119,3 +119,16 @@ def test_proposer_derives_a_secret_that_every_disk_has_lost(table: Table) -> Non
     table.wait_until_repaired()
     assert all(map(table.read_files, CLUSTERS))
     table.check_answer()
+
+
+def test_false_signature_does_not_block_a_first_grant(tmp_path: Path) -> None:
+    """The faulty coordinator stores nothing, so its signature arrives first."""
+    flags = "--small-geometry", "--nodes-per-cluster=1", "--misbehave=0=false-secret"
+    with run_network(tmp_path / "network", *flags) as network:
+        for table in "first", "second", "third":
+            network.owner.run_sql(f"""
+                CREATE TABLE {table}_calls (port VARCHAR) WITH (dimensions = 'port');
+                GRANT AGGREGATE ON {table}_calls TO '{network.buyer.get_identity()}'""")
+        network.owner.run_sql("INSERT INTO third_calls VALUES " + ", ".join(["('A')"] * 30))
+        [[count]] = network.buyer.query_rows("SELECT count(*) FROM third_calls")
+        assert abs(count - 30) <= 4

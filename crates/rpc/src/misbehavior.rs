@@ -40,7 +40,8 @@ pub enum Misbehavior {
     NeverAnswer,
     /// Query: returns pieces that fail only their curve equations.
     FalseOpening,
-    /// Query: returns valid pieces with secrets that do not open their outputs.
+    /// Query: returns valid pieces with secrets that do not open their outputs, and signs the wrong
+    /// commitment for a noise secret.
     FalseSecret,
     /// Query: as a follower, stops sending in the middle of each joint proof. It answers all calls.
     StallJointProof,

@@ -15,7 +15,7 @@ use tallyhouse_ledger::{
     Certificate, NodeSigned, NoiseCommitment, Record, Rejection, State, StateReader, TableId,
 };
 use tallyhouse_primitives::{Digest, NodeId, Signature};
-use tallyhouse_rpc::{RpcError, ServiceContext, messages::noise::CreateNoiseSecret};
+use tallyhouse_rpc::{Misbehavior, RpcError, ServiceContext, messages::noise::CreateNoiseSecret};
 use tallyhouse_verifier::CompiledQuery;
 use tallyhouse_witness::NoiseSecret;
 
@@ -218,7 +218,10 @@ impl NoiseSecrets {
         check_coordinator(&*self.wait_for_state(call.height).await?, table, peer)?;
         let save =
             move |store: &SecretStore| store.save_proposal(SecretId(table, peer), call.secret);
-        let commitment = self.access_store(save).await??;
+        let commitment = match context.misbehavior.is_active(Misbehavior::FalseSecret) {
+            true => tallyhouse_commit::CompressedPoint([0; 48]),
+            false => self.access_store(save).await??,
+        };
         let message = NoiseCommitment { table, commitment };
         Ok(context
             .key

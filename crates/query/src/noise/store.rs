@@ -256,3 +256,36 @@ impl SecretStore {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_primitives::Geometry;
+
+    use super::*;
+
+    #[test]
+    fn a_secret_outlasts_a_read_error_at_the_start() {
+        let directory = tempfile::tempdir().unwrap();
+        let key = Arc::new(ProverKey::generate(Geometry::SMALLEST).unwrap());
+        let open_store = || SecretStore::open(directory.path().join("noise"), key.clone());
+        let (table, secret) = (TableId(0), NoiseSecret([7; 32]));
+        open_store().save_verified_secret(table, secret);
+
+        // The link cannot be read while its target is a directory.
+        let (path, target) = (
+            directory.path().join("noise/0"),
+            directory.path().join("target"),
+        );
+        let content = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        fs::create_dir(&target).unwrap();
+        std::os::unix::fs::symlink(&target, &path).unwrap();
+        let (store, commitment) = (open_store(), secret.compute_commitment(&key));
+        assert!(store.get_secret(table, commitment).is_none());
+
+        fs::remove_dir(&target).unwrap();
+        fs::write(&target, content).unwrap();
+        store.scrub_files();
+        assert!(store.get_secret(table, commitment) == Some(secret));
+    }
+}

@@ -17,7 +17,7 @@ use tallyhouse_circuit::{
 use tallyhouse_commit::{BatchVerifier, Commitment, CompressedPoint, ProverKey, UnitHint};
 use tallyhouse_field::{Field, Scalar};
 use tallyhouse_plan::{
-    QueryPlan, QueryResult,
+    Expr, QueryPlan, QueryResult, StepFunction,
     noise::{NoiseGenerator, NoiseKey},
     reference::execute_with_noise,
 };
@@ -67,6 +67,8 @@ pub struct TestTable {
     pub windows: Option<RankWindows>,
     /// Set if each unit with an odd index has retractions.
     pub live_rows: Option<Vec<EncodedRows>>,
+    /// Set if the rows of earlier days are expired.
+    pub first_live_day: Option<i32>,
 }
 
 /// How a prover deviates in [`TestTable::check_query`].
@@ -123,6 +125,7 @@ impl TestTable {
             format_version: FORMAT_VERSION,
             windows: None,
             live_rows: None,
+            first_live_day: None,
         }
     }
 
@@ -149,8 +152,16 @@ impl TestTable {
 
     pub fn execute_reference(&self, plan: &QueryPlan) -> QueryResult {
         let generator = NoiseGenerator::new(&NOISE_KEY, NOISE_SECRET.derive_value());
+        let mut plan = plan.clone();
+        if let Some((day, (index, column))) =
+            self.first_live_day.zip(self.schema.find_time_column())
+        {
+            let time = i64::from(day) * column.data_type.ticks_per_day().unwrap();
+            let is_live = Expr::Value(index).apply_step(StepFunction::at_least(time.into()));
+            plan.filter = Expr::all([plan.filter, is_live]);
+        }
         execute_with_noise(
-            plan,
+            &plan,
             &self.schema,
             self.live_rows.as_ref().unwrap_or(&self.rows),
             &generator,
@@ -161,10 +172,10 @@ impl TestTable {
     /// Builds a statement whose commitments are placeholders.
     pub fn build_statement(&self, query: &QueryCircuit, units: Range<usize>) -> PieceStatement {
         let get_commitment = |unit, vector| {
-            assert!(query.list_vectors().contains(&vector));
+            assert!(self.first_live_day.is_some() || query.list_vectors().contains(&vector));
             Some(CompressedPoint([(units.start + unit) as u8; 48]))
         };
-        if self.live_rows.is_some() {
+        if self.live_rows.is_some() || self.first_live_day.is_some() {
             let sets = Vec::from_iter(units.clone().map(|index| self.describe_signed_unit(index)));
             return (query.build_bounded_statement(&sets, |_| None, get_commitment)).unwrap();
         }
