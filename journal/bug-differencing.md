@@ -28,6 +28,8 @@ It also fails. The total of two large ports and a rare one, minus the totals of 
 
 Two narrower rules were landed: for [small, slowly written tables](bug-whole-rows-of-slow-tables.md), and for [the last second of a day](bug-exact-times-in-last-second.md).
 
+**Noise cannot hide presence** while a count is within 4. If nine rows changed no answer, a group with all nine would have the count of one with none. So all but eight rows of a table each change some answer.
+
 **Tests.** The first four of `tests/test_known_issues_privacy.py`. That of `all_options` is expected to fail.
 
 **Review.** An independent reviewer (a model) checked this argument against the promises and the code, by reading. It holds for exact grants. The manual promises that every group of `k` rows is shown exactly, and that one dimension is unlimited. So the total and the total without one rare value must both be answered, and neither delayed writes nor release points help a table that never changes. Only withdrawing exact answers would close it, so it stays an open conflict with the brief. Under the default grant it is narrowed, not fixed: [averaging](../docs/noise.md#what-remains) still finds a measure.

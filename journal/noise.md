@@ -115,11 +115,11 @@ A reviewer (a model) who did not write the code found these.
 
 | Finding | State |
 |---|---|
-| A proposer counted signatures unverified, so one faulty node could block every first grant | Fixed, without a test |
-| A read error deleted a stored secret | Fixed, without a test |
-| `n` scaled a sum's noise but was not in its seed | Fixed |
-| `ADD COLUMN` could change the seed column | Fixed |
-| A `LIMIT` over an exact grant lost its partial flag beside a perturbed table | Fixed, without a test |
+| A proposer counted signatures unverified, so one faulty node could block every first grant | Fixed: `test_false_signature_does_not_block_a_first_grant` |
+| A read error deleted a stored secret | Fixed: `a_secret_outlasts_a_read_error_at_the_start` |
+| `n` scaled a sum's noise but was not in its seed | Fixed: `a_sum_over_fewer_contributing_rows_has_another_draw` |
+| `ADD COLUMN` could change the seed column | Fixed: `an_added_column_changes_only_the_noise_of_plans_that_select_by_it` |
+| A `LIMIT` over an exact grant lost its partial flag beside a perturbed table | Fixed: `a_sorted_limit_under_an_exact_grant_is_partial_beside_a_perturbed_table` |
 | A count of groups that a perturbed `HAVING` selects, or of their rows, had a false margin | Fixed: it has none |
 | With a NULL seed column, six groups of 30 rows had one draw | Fixed by row keys |
 | One sum of squares finds a padded row in 40% of trials, and 128 sums in 98% | [Open](bug-averaged-sums-reveal-dominant-row.md). A square root halves the relative noise |
