@@ -13,4 +13,4 @@
 
 **Cost.** More queries over `HAVING count(*) >= 10` are partial, such as those with a condition on an outer sum or on a rank by a sum. The proxy refuses them until they have `HAVING count(*) >= 14`. The client evaluates a perturbed subquery once more.
 
-**Tests.** `an_anti_join_is_partial_if_a_withheld_group_can_match` and `a_query_that_selects_no_row_by_the_absence_of_a_group_is_not_partial` in `crates/sql/tests/sql/margins.rs`.
+**Tests.** `an_anti_join_is_partial_if_a_withheld_group_can_match` and `a_query_that_selects_no_row_by_the_absence_of_a_group_is_not_partial` in `crates/sql/tests/sql/margins.rs`, and `test_count_over_a_union_is_partial_if_groups_are_withheld` on a network.

@@ -157,3 +157,21 @@ def test_noise_outlasts_a_new_grant_and_lost_secrets(network: Network, buyer: Us
     network.start_nodes()
     wait_until(lambda: len(list_holders()) == 4)
     assert buyer.query_rows(BY_PORT) == expected
+
+
+def test_count_over_a_union_is_partial_if_groups_are_withheld(network: Network) -> None:
+    """Each port has 13 rows. The noise, whose key is random, withholds most such groups."""
+    ports, buyer = [f"('p{index}')" for index in range(12)], network.buyer.get_identity()
+    network.owner.run_sql(f"""
+        CREATE TABLE port_names (port VARCHAR);
+        CREATE TABLE port_calls (port VARCHAR) WITH (dimensions = 'port');
+        INSERT INTO port_names VALUES {", ".join(ports)};
+        INSERT INTO port_calls VALUES {", ".join(ports * 13)};
+        GRANT SELECT ON port_names TO '{buyer}';
+        GRANT AGGREGATE ON port_calls TO '{buyer}'""")
+    answer = network.buyer.query_json("""
+        SELECT port FROM (
+            SELECT port FROM port_names
+            UNION ALL SELECT port FROM port_calls GROUP BY port HAVING count(*) >= 10
+        ) t GROUP BY port HAVING count(*) = 1""")
+    assert answer["is_partial"] or not answer["rows"], answer["rows"]
