@@ -10,4 +10,4 @@
 
 **Cost.** Such a node can get the segment again, until its audits fail again.
 
-**Test.** `a_drain_uses_a_cluster_that_once_lost_its_copies`, with simulated nodes. It replaces a test that stopped a real node for 45 s and depended on the placement.
+**Tests.** `a_drain_uses_a_cluster_that_once_lost_its_copies`, and `test_cluster_leaves_while_three_nodes_have_no_disk_limit` on real nodes.

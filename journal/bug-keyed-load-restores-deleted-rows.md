@@ -15,13 +15,13 @@ A session with each load's progress was considered. It would use one of the writ
 | The key has | The row is |
 |---|---|
 | A live or retracted row with the load's id, under any earlier schema | Skipped |
-| A row of another load that was retracted after this load first skipped an equal row | Skipped. If the key and that load have no live row, the load fails: the deletion may have been meant only for the other load. `--upsert` saves it |
+| An equal row of another load that was retracted after this load first skipped an equal row | Skipped. If the key and that load have no live row, the load fails: the deletion may have been meant only for the other load. `--upsert` saves it |
 | Another live row | Skipped if equal; otherwise 23505 |
 | None of these | Saved. Expired rows and retractions do not count, so a longer retention admits them again |
 
-For the second case, `RecordKeyedLoad` stores the id of the table's next retraction in a fingerprint.
+For the second case, `RecordKeyedLoad` stores the id of the table's next retraction in a fingerprint. The first version did not compare the retracted row's values. An independent tester (a model) showed that a resumed load then omitted a row for good, once the user had deleted the conflicting one.
 
-**Limits.** Format 4 has no second case, and restores such rows. Loads of release 0.4.0 had random ids, so their rows count as another load's. A deleted row that has also expired is saved again after a longer retention.
+**Limits.** An [upsert records nothing](bug-load-after-upsert-restores-row.md). Format 4 has no second case, and restores such rows. Loads of release 0.4.0 had random ids, so their rows count as another load's. A deleted row that has also expired is saved again after a longer retention.
 
 **Cost.** A load's index also keeps the writer's unexpired retractions. A file with equal rows takes one transaction and one fingerprint. After a change of columns, a file is read again for each other reading.
 

@@ -24,7 +24,7 @@ A client needs a fence only if a write has ended without an outcome. A session w
 
 A load that skips equal rows relies on rows that it does not write, and is rare, so it always sends a fence. That also covers other machines.
 
-An independent tester of this fix (a model) showed that its first version noticed only the cancellation of a write with a deadline, and so not that of a `COPY`. `test_cancelled_copy_does_not_follow_a_delete` covers it.
+An independent tester of this fix (a model) showed that its first version noticed only the cancellation of a write with a deadline, and so not that of a `COPY`. It also failed the other writes of an abandoned batch's session; they now take over its sequence. `test_delete_voids_a_cancelled_copy_but_no_other_connections_insert` covers both.
 
 ## Cost
 

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 
 import tallyhouse
-from known_issues import repeat_in_background
+from known_issues import check_promise, mark_open_bug, repeat_in_background
 from network import TIMEOUT_SECONDS, Network, User, wait_until
 
 UPSERT = "INSERT INTO {} (id, amount) VALUES {} ON CONFLICT (id) DO UPDATE SET {}"
@@ -190,6 +190,35 @@ def test_a_repeated_load_restores_no_row_after_column_changes(
     assert writer.query_rows("SELECT id FROM retyped") == [[1]]
 
 
+def test_a_resumed_load_saves_a_row_whose_conflict_was_deleted(
+    network: Network, tmp_path: Path
+) -> None:
+    create_table(network, "conflicted")
+    writer, path = network.writer, write_rows(tmp_path / "a.csv", range(1, 140_001))
+    writer.run_sql("INSERT INTO conflicted VALUES (1, 'A', 1)")
+    with writer.start_command("load", "conflicted", path) as process:
+        wait_until(lambda: writer.query_rows("SELECT count(*) FROM conflicted") != [[1]])
+        process.kill()
+    # If the load had finished, the row is its own, and stays deleted.
+    sql = "INSERT INTO conflicted VALUES (140000, 'B', 7), (-1, 'B', 7) ON CONFLICT DO NOTHING"
+    is_unsaved = writer.run_sql(sql).stderr.split()[-1] == "2"
+    writer.run_sql("DELETE FROM conflicted WHERE id = 140000")
+    writer.run_command("load", "conflicted", path)
+    rows = writer.query_rows("SELECT count(*) FROM conflicted WHERE port = 'A'")
+    assert rows == [[139_999 + is_unsaved]]
+
+
+@mark_open_bug("load-after-upsert-restores-row")
+def test_a_load_after_its_upsert_restores_no_row(network: Network, tmp_path: Path) -> None:
+    create_table(network, "reloaded")
+    writer, path = network.writer, write_rows(tmp_path / "a.csv", [1, 2])
+    writer.run_sql("INSERT INTO reloaded VALUES (1, 'B', 7)")
+    writer.run_command("load", "--upsert", "reloaded", path)
+    writer.run_sql("DELETE FROM reloaded WHERE id = 1")
+    writer.run_command("load", "reloaded", path)
+    check_promise(list_rows(network, "reloaded") == [[2, "A", 1]], "the row was restored")
+
+
 def test_a_sibling_directory_restores_no_row(network: Network, tmp_path: Path) -> None:
     create_table(network, "siblings")
     (tmp_path / "run=2").mkdir()
@@ -345,7 +374,7 @@ def stream_upserts(user: User, table: str) -> Iterator[None]:
 def test_large_upsert_succeeds_beside_its_writers_stream(network: Network) -> None:
     create_table(network, "streamed")
     with stream_upserts(network.writer, "streamed"):
-        for amount in range(3):
+        for amount in range(4):
             rows = ",".join(f"({key},{amount})" for key in range(1, 10_000))
             sql = UPSERT.format("streamed", rows, "amount = excluded.amount")
             network.writer.run_command("sql", "--timeout", 60, sql)

@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -35,6 +36,13 @@ def hold_batches(network: Network) -> Iterator[None]:
 def time_out_statement(user: User, sql: str) -> None:
     result = attempt_command(user, "sql", sql, timeout_seconds=QUEUE_SECONDS)
     assert result.returncode == 4, result.stderr
+
+
+@contextmanager
+def cancel_statement(connection: psycopg.Connection) -> Iterator[None]:
+    threading.Timer(QUEUE_SECONDS, connection.cancel).start()
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        yield
 
 
 def create_table(network: Network, name: str, key: str = "") -> None:
@@ -82,21 +90,32 @@ def test_timed_out_insert_does_not_follow_a_delete(network: Network) -> None:
     assert list_final_rows(network, "erased") == [[1, 10], [2, 20]]
 
 
-def test_cancelled_copy_does_not_follow_a_delete(network: Network) -> None:
+def test_delete_voids_a_cancelled_copy_but_no_other_connections_insert(network: Network) -> None:
     create_table(network, "copied")
     with (
         network.owner.run_proxy("--timeout", TIMEOUT_SECONDS) as uri,
         psycopg.connect(uri, autocommit=True) as connection,
+        psycopg.connect(uri, autocommit=True) as other,
+        ThreadPoolExecutor(1) as executor,
     ):
+
+        def insert_later() -> None:
+            time.sleep(QUEUE_SECONDS / 2)
+            other.execute("INSERT INTO copied VALUES (5, 50)")
+
         with hold_batches(network):
-            threading.Timer(QUEUE_SECONDS, connection.cancel).start()
+            # Both connections share a session, in which this batch follows the cancelled one.
+            insertion = executor.submit(insert_later)
+            with cancel_statement(connection):
+                connection.execute("INSERT INTO copied VALUES (4, 40)")
             with (
-                pytest.raises(psycopg.errors.QueryCanceled),
+                cancel_statement(connection),
                 connection.cursor().copy("COPY copied (id) FROM STDIN") as copy,
             ):
                 copy.write("3\n")
-            assert connection.execute("DELETE FROM copied WHERE id = 3").rowcount == 0
-        assert list_final_rows(network, "copied") == [[1, 10], [2, 20]]
+            assert connection.execute("DELETE FROM copied WHERE id IN (3, 4)").rowcount == 0
+        insertion.result()
+        assert list_final_rows(network, "copied") == [[1, 10], [2, 20], [5, 50]]
 
 
 def test_query_voids_a_killed_pipe_but_not_a_running_one(network: Network) -> None:

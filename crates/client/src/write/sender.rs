@@ -197,9 +197,8 @@ impl AbandonmentGuard {
 
 impl Drop for AbandonmentGuard {
     fn drop(&mut self) {
-        if let Some(abandonment) = &self.0
-            && !abandonment.is_abandoned.swap(true, Ordering::SeqCst)
-        {
+        if let Some(abandonment) = &self.0 {
+            abandonment.is_abandoned.store(true, Ordering::SeqCst);
             // The session's own marker stays locked while its task runs.
             _ = WriteMarker::create(&abandonment.client, abandonment.table);
         }
@@ -215,9 +214,13 @@ impl BatchSender {
     /// Sends the batches that follow `mark`, which the session has at `min_height`.
     pub fn continue_session(config: SenderConfig, mark: SessionMark, min_height: u64) -> Self {
         let (requests, receiver) = mpsc::unbounded_channel();
+        let abandonment = Arc::new(Abandonment {
+            client: config.client.clone(),
+            table: config.table,
+            is_abandoned: AtomicBool::new(false),
+        });
         let task = SessionTask::new(config, mark, min_height);
         let (last_errors, saved_count) = (task.last_errors.clone(), task.saved_count.clone());
-        let abandonment = task.abandonment.clone();
         tokio::spawn(task.run(receiver));
         Self {
             abandonment,
@@ -349,7 +352,6 @@ struct SessionTask {
     unsaved: VecDeque<UnsavedBatch>,
     /// Set while a batch that has been sent is unsaved.
     marker: Option<WriteMarker>,
-    abandonment: Arc<Abandonment>,
     /// The next batch, while it waits for the congestion window.
     waiting: Option<Request>,
     sequencer_failure_count: u32,
@@ -396,11 +398,6 @@ impl SessionTask {
             unverified: Vec::new(),
             unsaved: VecDeque::new(),
             marker: None,
-            abandonment: Arc::new(Abandonment {
-                client: config.client.clone(),
-                table: config.table,
-                is_abandoned: AtomicBool::new(false),
-            }),
             waiting: None,
             sequencer_failure_count: 0,
             recipient_offset: 0,
@@ -630,17 +627,26 @@ impl SessionTask {
         Ok(())
     }
 
-    /// Signs the unsaved batches again if a fence has voided them, unless a write has abandoned one.
+    /// Signs the unsaved batches again that a fence has voided. Those that nobody waits for are dropped, and
+    /// later ones take their sequences.
     fn renew_signatures(&mut self, fence_count: u64) -> Result<(), ClientError> {
-        for UnsavedBatch { batch, .. } in &mut self.unsaved {
-            if batch.info.fence_count < fence_count {
-                if self.abandonment.is_abandoned.load(Ordering::SeqCst) {
-                    return Err(ClientError::unavailable(
-                        "an earlier write of the same session has timed out or was cancelled",
-                    ));
-                }
-                batch.info.fence_count = fence_count;
-                batch.signature = self.config.sign_info(&batch.info);
+        let is_void = |entry: &UnsavedBatch| entry.batch.info.fence_count < fence_count;
+        let unsaved_count = self.unsaved.len();
+        self.unsaved
+            .retain(|entry| !(is_void(entry) && entry.reply.is_closed()));
+        // Another run of a load or a feed has the same batch at each sequence.
+        if self.unsaved.len() < unsaved_count
+            && self.config.session.expires_at_ms == SessionId::NEVER_EXPIRES
+        {
+            return Err(ClientError::unavailable("the write was cancelled"));
+        }
+        for (entry, sequence) in self.unsaved.iter_mut().zip(self.mark.next_sequence..) {
+            if is_void(entry) {
+                let Batch {
+                    info, signature, ..
+                } = &mut entry.batch;
+                (info.fence_count, info.sequence) = (fence_count, sequence);
+                *signature = self.config.sign_info(info);
             }
         }
         Ok(())
@@ -666,6 +672,10 @@ impl SessionTask {
             return Ok(self.deadline);
         };
         self.renew_signatures(fence_count)?;
+        if self.unsaved.is_empty() {
+            self.marker.take().into_iter().for_each(WriteMarker::remove);
+            return Ok(now);
+        }
         if self.marker.is_none() {
             self.marker = Some(WriteMarker::create(&self.config.client, self.config.table)?);
         }

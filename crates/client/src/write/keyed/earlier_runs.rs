@@ -29,11 +29,10 @@ pub(super) struct KeyRetractions(foldhash::HashMap<KeyHash, Vec<KeyEntry>>);
 impl KeyRetractions {
     /// Retractions are added in the order of their ids.
     pub fn add_retraction(&mut self, key: KeyHash, entry: KeyEntry) {
-        let entries = self.0.entry(key).or_default();
-        entries
-            .retain(|x| (x.load_id, x.cohort, x.day) != (entry.load_id, entry.cohort, entry.day));
-        entries.reserve_exact(1);
-        entries.push(entry);
+        self.0
+            .entry(key)
+            .or_insert_with(|| Vec::with_capacity(1))
+            .push(entry);
     }
 
     pub fn remove_expired(&mut self, retention: &Retention) {
@@ -43,13 +42,15 @@ impl KeyRetractions {
         });
     }
 
-    /// Returns the outcomes of those of `keys` that have one, and the load's id if a row has it.
+    /// Returns the outcomes of those of `keys` that have one, and the load's id if a row has it. An outcome
+    /// that rests on one of the returned retractions holds only if that equals the load's row.
     pub fn find_outcomes(
         &self,
         state: &KeyState,
         live_rows: &foldhash::HashMap<KeyHash, KeyEntry>,
         keys: &[KeyHash],
-    ) -> (EarlierOutcomes, Option<u64>) {
+    ) -> (EarlierOutcomes, Option<u64>, Vec<RowId>) {
+        let mut shared_ids = Vec::new();
         let (mut outcomes, mut used_id, mut live_ids) = (EarlierOutcomes::default(), None, None);
         let is_later = |id: RowId| state.first_retraction.is_some_and(|first| id >= first);
         for key in keys {
@@ -59,7 +60,8 @@ impl KeyRetractions {
             if let Some(own) = entries.find(|x| state.load_ids.contains(&x.load_id)) {
                 used_id = Some(own.load_id);
                 outcomes.insert(*key, EarlierOutcome::Saved);
-            } else if let Some(shared) = retractions.last().filter(|x| is_later(x.id)) {
+            } else if let Some(shared) = retractions.iter().find(|x| is_later(x.id)) {
+                shared_ids.push(shared.id);
                 let list_ids =
                     || foldhash::HashSet::from_iter(live_rows.values().map(|x| x.load_id));
                 let outcome = match live_row.is_some()
@@ -73,6 +75,6 @@ impl KeyRetractions {
                 outcomes.insert(*key, outcome);
             }
         }
-        (outcomes, used_id)
+        (outcomes, used_id, shared_ids)
     }
 }

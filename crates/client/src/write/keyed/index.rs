@@ -242,7 +242,7 @@ impl KeyIndex {
                 .fetch_changes(session, &predicate, &partial.row_counts, quorum)
                 .await?;
             partial.apply_changes(state, changes);
-            let found = partial.select_keys(state, keys);
+            let found = partial.select_keys(session, state, rows, keys).await?;
             // Only the whole index shows that a load has no live row.
             if found.outcomes.values().all(|x| *x == EarlierOutcome::Saved) {
                 return Ok(found);
@@ -258,22 +258,43 @@ impl KeyIndex {
             }
         }
         self.apply_changes(state, changes);
-        Ok(self.select_keys(state, keys))
+        self.select_keys(session, state, rows, keys).await
     }
 
-    fn select_keys(&self, state: &KeyState, keys: &[KeyHash]) -> FoundKeys {
+    async fn select_keys(
+        &self,
+        session: &Session,
+        state: &KeyState,
+        rows: &RowBatch,
+        keys: &[KeyHash],
+    ) -> Result<FoundKeys, ClientError> {
         let find_outcomes = |x: &KeyRetractions| x.find_outcomes(state, &self.entries, keys);
-        let (outcomes, load_id) = self
+        let (mut outcomes, load_id, shared_ids) = self
             .retractions
             .as_ref()
             .map(find_outcomes)
             .unwrap_or_default();
+        // The load cannot have skipped a row with other values.
+        if !shared_ids.is_empty() {
+            let indexes = foldhash::HashMap::from_iter(keys.iter().zip(0..));
+            for part in state.fetch_rows(session, &shared_ids).await? {
+                let decoder = RowDecoder::new(&state.table, &part.rows);
+                for row in 0..part.ids.len() {
+                    let key = decoder.hash_key(row)?;
+                    if let Some(&index) = indexes.get(&key)
+                        && !decoder.is_same_row(row, rows, index)?
+                    {
+                        outcomes.remove(&key);
+                    }
+                }
+            }
+        }
         let other_keys = keys.iter().filter(|key| !outcomes.contains_key(*key));
-        FoundKeys {
+        Ok(FoundKeys {
             ids: Vec::from_iter(other_keys.filter_map(|key| Some(self.entries.get(key)?.id))),
             outcomes,
             load_id,
-        }
+        })
     }
 
     /// `changes` are all that follow `row_counts` in `state`, in any order.

@@ -136,6 +136,25 @@ impl<'a> RowDecoder<'a> {
         Ok(hash_values(values.collect::<Result<Vec<_>, _>>()?))
     }
 
+    /// Returns whether `row` was saved with the values at `index` of `input`. It may predate added columns.
+    pub fn is_same_row(
+        &self,
+        row: usize,
+        input: &RowBatch,
+        index: usize,
+    ) -> Result<bool, ClientError> {
+        for (column_index, column) in self.table.table.definition.schema.iter_visible_columns() {
+            let saved = self.read_value(column_index, row)?;
+            if let Some(values) = input.columns.get(usize::from(column_index))
+                && saved != values[index]
+                && !(column.history.is_added && saved == Value::Null)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Returns 0 for a row without a time.
     pub fn read_day(&self, row: usize) -> i32 {
         (self.layout.find_day_vectors())
