@@ -293,8 +293,7 @@ def test_consumer_times_out_if_every_fetch_fails(
     topic.send_numbers([0])
     cluster.fail_requests(FETCH_API, NOT_LEADER_OR_FOLLOWER, 10_000)
     with topic.run_consumer("--timeout=3", *flags) as process:
-        process.communicate(timeout=TIMEOUT_SECONDS)
-        assert process.returncode == 4
+        assert process.wait(12) == 4
 
 
 def test_tombstone_before_an_invalid_message_counts_as_read(

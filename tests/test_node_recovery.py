@@ -13,7 +13,7 @@ from known_issues import (
     poll_condition,
     run_small_network,
 )
-from network import EXECUTABLE, TIMEOUT_SECONDS, Network, run_command, wait_until
+from network import EXECUTABLE, Network, run_command, wait_until
 from test_cluster_management import (
     find_free_addresses,
     read_statuses,
@@ -74,7 +74,7 @@ def test_sigterm_stops_a_node_that_searches_for_its_network(tmp_path: Path) -> N
         wait_until(lambda: process.poll() is not None or has_sigterm_handler(process.pid))
         assert process.returncode is None, network.read_log(0)
         process.terminate()
-        assert process.wait(TIMEOUT_SECONDS) == 0
+        assert process.wait(10) == 0
 
 
 def test_localnet_stops_and_starts_a_node_that_an_operator_added(tmp_path: Path) -> None:
@@ -92,7 +92,7 @@ def test_localnet_stops_and_starts_a_node_that_an_operator_added(tmp_path: Path)
             )
             assert process.poll() is None
             run_command("localnet", "down", "--dir", network.directory)
-            assert process.wait(TIMEOUT_SECONDS) == 0
+            assert process.poll() == 0
         network.start_nodes()
         assert read_status(network).returncode == 0
 

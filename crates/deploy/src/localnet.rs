@@ -29,8 +29,8 @@ use crate::{
         GENESIS_FILE, NetworkOptions, Placement, get_node_directory, write_bundle, write_prover_key,
     },
     process::{
-        find_free_ports, find_node_processes, is_address_free, is_node_process, send_signal,
-        wait_until,
+        find_free_ports, find_node_processes, has_exited, is_address_free, is_node_process,
+        send_signal, wait_until,
     },
     query_statuses,
 };
@@ -431,12 +431,16 @@ impl LocalNetwork {
     }
 
     fn stop_processes(&self, directories: &[PathBuf]) -> anyhow::Result<()> {
+        let pids = find_node_processes(directories);
         let stop_remaining_nodes = |signal| {
             for pid in find_node_processes(directories) {
                 // The wait reports a failure.
                 _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
             }
-            wait_until(EXIT_TIMEOUT, || find_node_processes(directories).is_empty())
+            wait_until(EXIT_TIMEOUT, || {
+                pids.iter().all(|pid| has_exited(*pid))
+                    && find_node_processes(directories).is_empty()
+            })
         };
         ensure!(
             stop_remaining_nodes(Signal::TERM) || stop_remaining_nodes(Signal::KILL),

@@ -65,6 +65,12 @@ fn list_node_files(process: &Path) -> Option<Vec<PathBuf>> {
     Some(paths.map(resolve_path).collect())
 }
 
+/// Returns whether every thread of `pid` has exited. A process loses its command line before that.
+pub(crate) fn has_exited(pid: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
+    (status.ok()).is_none_or(|text| text.contains("State:\tZ") && text.contains("Threads:\t1\n"))
+}
+
 /// Returns whether a signal has stopped the process `pid`.
 #[cfg(feature = "byzantine")]
 pub(crate) fn is_process_paused(pid: u32) -> bool {
