@@ -8,4 +8,6 @@
 
 **Fix.** Only a file that was read and has no valid value is deleted. Any other is renamed, so that it does not block the buyer, and is read again every 3 s. Its voucher is then settled if it is the newest.
 
-**Test.** `test_voucher_in_an_unreadable_file_is_settled_once_it_is_readable` in `tests/test_node_recovery.py`.
+**Fault of the first fix.** An independent tester of it (a model) found that a start could read a renamed file first, and write it over the account's newer one. Renamed files now come last.
+
+**Tests.** `test_voucher_in_an_unreadable_file_is_settled_once_it_is_readable` and the next in `tests/test_node_recovery.py`.

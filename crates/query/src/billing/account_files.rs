@@ -7,6 +7,10 @@ use tallyhouse_rpc::state_file::StateFile;
 
 use super::{Billing, BuyerState, get_file_name};
 
+fn is_renamed(name: &str) -> bool {
+    Path::new(name).extension().is_some()
+}
+
 impl Billing {
     pub(super) fn list_account_files(&self) -> io::Result<Vec<String>> {
         let entries = fs::read_dir(&self.directory)?;
@@ -15,6 +19,8 @@ impl Billing {
 
     /// Loads the files `names`, and returns the names of those to try again.
     pub(super) fn load_accounts(&self, mut names: Vec<String>) -> Vec<String> {
+        // A renamed file is older than the account's own, which it must not overwrite.
+        names.sort_by_key(|name| is_renamed(name));
         names.retain_mut(|name| {
             let path = self.directory.join(&name);
             match StateFile::<(EscrowId, BuyerState)>::read_value(&self.directory, name) {
@@ -32,7 +38,7 @@ impl Billing {
                     tracing::warn!(%error, "discarded the account of a buyer")
                 }
                 Err(error) => {
-                    if Path::new(name).extension().is_none() {
+                    if !is_renamed(name) {
                         tracing::warn!(%error, "keeping the account of a buyer until it is readable");
                         // Under its own name, it would block the buyer's further answers.
                         let new_name = format!("{name}.{:x}", rand::random::<u64>());
