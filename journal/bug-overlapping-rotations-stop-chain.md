@@ -8,6 +8,8 @@
 
 **Fix.** In format 5, a rotation clears the memory budget in the validator's last heartbeat, and only a heartbeat of the new key restores it. An operator's own rotation is refused if the others without that budget leave no quorum. A node is ready only after its heartbeat, so rotating one at a time is never refused.
 
+An independent tester of the fix (a model) found that this heartbeat came before the validator voted, so the next rotation stopped the chain for 3 to 8 s. It now waits [as a joining one does](bug-admission-stops-chain.md). A rotation beside a validator that is merely down still stops the chain until either restarts.
+
 | Rejected | Why |
 |---|---|
 | A check in the command | Two operators can pass it together |

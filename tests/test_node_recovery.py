@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import datetime
 from pathlib import Path
 
 from known_issues import (
@@ -31,6 +32,8 @@ from validators import create_validators
 
 # Above the default max_header_age_ms.
 HEADER_EXPIRY_SECONDS = 12
+# Twice the default max_clock_skew_ms, after which a restarted validator may vote.
+VOTING_DELAY_SECONDS = 2
 
 
 @contextmanager
@@ -47,6 +50,10 @@ def run_node(directory: Path) -> Iterator[subprocess.Popen[bytes]]:
             process.kill()
 
 
+def read_log(directory: Path) -> str:
+    return (directory / "node.log").read_text()
+
+
 def rotate_validator_key(network: Network, cluster: int) -> None:
     operator, directory = network.get_operator(cluster), network.directory / f"nodes/{cluster}.0"
     operator_key, node_key = directory / "new-operator.key", directory / "new.key"
@@ -58,6 +65,10 @@ def rotate_validator_key(network: Network, cluster: int) -> None:
     network.kill_clusters([cluster])
     replace_setting(directory / "node.toml", "key", node_key.name)
     network.start_nodes()
+    # Its heartbeat allows the next rotation, so the services must not start before it may vote.
+    lines = re.findall(r"(?m)^(\S+) .*starting (?:node|the services)", read_log(directory))
+    start_time, services_time = map(datetime.fromisoformat, lines[-2:])
+    assert (services_time - start_time).total_seconds() >= VOTING_DELAY_SECONDS
 
 
 def has_sigterm_handler(pid: int) -> bool:
@@ -119,7 +130,7 @@ def test_node_accepts_its_directory_without_intact_owner_and_membership(tmp_path
                 wait_until(
                     lambda: process.poll() is not None or read_status(network).returncode == 0
                 )
-                log = (directory / "node.log").read_text()
+                log = read_log(directory)
                 assert process.poll() is None, log
 
 
@@ -140,7 +151,7 @@ def test_admitted_validator_votes_without_a_stop_of_the_chain(tmp_path: Path) ->
         # The new quorum needs the admitted validator.
         network.kill_clusters([3])
         run_command("localnet", "add-cluster", "--dir", network.directory)
-        log = (network.directory / "nodes/4.0/node.log").read_text()
+        log = read_log(network.directory / "nodes/4.0")
         assert re.findall(r"resumption=(\w+)", log) == ["AfterNewFinalization"]
 
 
@@ -178,3 +189,23 @@ def test_voucher_in_an_unreadable_file_is_settled_once_it_is_readable(tmp_path: 
         saved_path.replace(target)
         wait_until(lambda: any(x.is_file() and not x.is_symlink() for x in path.parent.iterdir()))
         wait_until(lambda: count_settled_answers(network, "t") == 1)
+
+
+def test_renamed_account_file_does_not_replace_a_newer_voucher(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        create_table(network, "t", "price = 10")
+        query = "SELECT sum(weight) FROM t;"
+        network.buyer.run_sql(query)
+        old_account = find_account_file(network, network.buyer)[1].read_bytes()
+        network.buyer.run_sql(query * 5)
+        cluster, path = find_account_file(network, network.buyer)
+        network.kill_clusters([cluster])
+        account = path.read_bytes()
+        path.unlink()
+        # Some copy is listed first, whether the directory is ordered by age or by a hash.
+        for index in range(20):
+            path.with_suffix(f".{index}").write_bytes(old_account)
+            if index == 10:
+                path.write_bytes(account)
+        network.start_nodes()
+        wait_until(lambda: count_settled_answers(network, "t") == 6)

@@ -169,9 +169,10 @@ impl Consensus {
             header.timestamp_ms >= clock::convert_to_wall_time_ms(&replica.clock, *start_time)
         });
         let chain = chain.await.clone();
-        // Its first heartbeat adds a joining validator to the quorum, so it must be able to vote by then.
-        let status = chain.get_membership().get_status(self.0.config.node);
-        if self.is_validator() && status == Some(MemberStatus::Joining) {
+        // Its first heartbeat counts a joining or rotated validator in the quorum, so it must vote by then.
+        let (state, node) = (replica.get_tip(), self.0.config.node);
+        let is_joining = state.membership().get_status(node) == Some(MemberStatus::Joining);
+        if self.is_validator() && (is_joining || state.is_restart_pending(node)) {
             (replica.wait_until(|x| validator::is_notarized_after(&self.0, x, *start_time))).await;
         }
         chain
