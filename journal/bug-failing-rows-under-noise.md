@@ -16,6 +16,6 @@
 
 **Cost.** A plan has four more sums, which a view may lack. That applies only if a function fails for a value that the table has and that no condition excludes.
 
-**What remains.** Only the counts are compared if the table has no measure, if the result can have over 512 groups, or if the grant allows no filtered sum. [An added column](bug-false-error-for-added-column.md) can hide 16 rows. Marking every such result as partial would make the proxy refuse queries without a failing row. A row of a withheld group raises no error under any grant, because the error would show it.
+**What remains.** Only the counts are compared if the table has no measure or the chosen one is NULL in the group (zeros help little), if the result can have over 512 groups, or if the grant allows no filtered sum. [An added column](bug-false-error-for-added-column.md) can hide 16 rows. Marking every such result as partial would make the proxy refuse queries without a failing row. A row of a withheld group raises no error under any grant, because the error would show it.
 
 **Tests.** `a_division_fails_for_every_noise_key_if_one_row_does` in `crates/sql/tests/sql/noise_functions.rs`, and `a_division_by_an_added_column_fails_for_every_noise_key`, which is expected to fail.

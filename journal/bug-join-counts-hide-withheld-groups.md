@@ -8,6 +8,6 @@
 
 **Fix.** As under `min_contributors`, the withheld groups of a join can have any count.
 
-**Cost.** While a join withholds a group, neither of those clauses makes its result complete. A saved answer of such a query now verifies as partial or withheld, or fails if the query is now denied.
+**Cost.** While a join withholds a group, neither of those clauses makes its result complete. In format 4 the rows stay as they were, and the result is partial: a first version rejected its saved answers, as a tester (a model) found.
 
 **Test.** `the_count_of_a_join_does_not_tell_whether_a_group_is_withheld` in `crates/sql/tests/sql/withheld.rs`.

@@ -9,7 +9,7 @@
 **Fix.** `local/incomplete.rs` follows every value that a withheld group can change: an aggregate, a window function, the padding of an outer join or a subquery over rows that lack such groups. An operator that selects rows by such a value is partial, and so is `DISTINCT ON` over such rows. The match over operators has no wildcard, and the same rules describe a plan's source and a correlated subquery before they have rows. Two exceptions are proved:
 
 - `IN` or `EXISTS` below only `AND` and `OR` can only become true. Its output lacks rows, but has no false one.
-- A rank by `count(*) DESC` puts every withheld group last.
+- A rank or `DISTINCT ON` by `count(*) DESC` puts every withheld group last.
 
 **Cost.** More queries over `HAVING count(*) >= 10` are partial, such as those with a condition on an outer sum or on a rank by a sum. The proxy refuses them until they have `HAVING count(*) >= 14`. The client evaluates a perturbed subquery once more.
 

@@ -83,6 +83,16 @@ fn ranks_before_withheld_groups(call: &WindowCall, rows: &Rows) -> bool {
         && order.is_some_and(|(key, groups)| groups.is_sorted_after(rows, key))
 }
 
+/// Returns whether `input`, which has `rows`, puts the withheld groups last among the rows with equal `keys`.
+fn selects_before_withheld_groups(keys: &[Scalar], input: &Relation, rows: &Rows) -> bool {
+    let Node::Sort(order) = &input.node else {
+        return false;
+    };
+    let order =
+        (order.iter().find(|x| !keys.contains(&x.value))).zip(rows.withheld_groups.as_ref());
+    !rows.rows.is_empty() && order.is_some_and(|(key, groups)| groups.is_sorted_after(rows, key))
+}
+
 impl Rows {
     /// Returns whether a withheld group can be absent although the rows count as complete.
     pub fn has_only_withheld_groups(&self) -> bool {
@@ -169,7 +179,9 @@ impl Evaluator<'_> {
                 let is_key = |id: &ColumnId| keys.iter().any(|x| x.as_column() == Some(*id));
                 let has_only_keys = inputs[0].columns.iter().all(|x| x.is_margin() || is_key(x));
                 output.lacks_rows = reads_incomplete_value;
-                if (lacks_groups || reads_incomplete_value) && !has_only_keys {
+                let may_select_group = lacks_groups
+                    && !selects_before_withheld_groups(keys, &relation.inputs[0], &inputs[0]);
+                if (may_select_group || reads_incomplete_value) && !has_only_keys {
                     self.record_partial_operation(PartialOperation::DistinctOn);
                 }
             }

@@ -24,6 +24,8 @@ pub struct MissingRows {
     /// The columns whose value is in `1..min_group_size` in every missing row.
     pub count_columns: Vec<ColumnId>,
     pub min_group_size: u32,
+    /// Set if `count_columns` may be wrong, so that an operator that relies on them is partial.
+    pub has_unproved_counts: bool,
     /// An upper bound on the number of missing rows, if one is known.
     pub max_row_count: Option<usize>,
     /// Whether the relation is sorted, and every missing row comes after all of its rows.
@@ -69,6 +71,7 @@ impl MissingRows {
     pub(super) fn merge(mut self, other: Self) -> Self {
         self.count_columns
             .retain(|column| other.count_columns.contains(column));
+        self.has_unproved_counts |= other.has_unproved_counts;
         self.min_group_size = self.min_group_size.max(other.min_group_size);
         self.max_row_count = (self.max_row_count.zip(other.max_row_count))
             .and_then(|(left, right)| left.checked_add(right));
@@ -85,6 +88,7 @@ impl MissingRows {
         let minimum = Datum::Integer(self.min_group_size.into());
         let index = (rows.columns.iter()).position(|column| key.value.as_column() == Some(*column));
         key.is_descending
+            && !self.has_unproved_counts
             && self.is_count(&key.value)
             && index.is_some_and(|index| {
                 rows.rows
@@ -177,8 +181,15 @@ impl Evaluator<'_> {
         match node {
             Node::Proved { index, .. } => get_missing(&self.results[*index]).clone(),
             Node::Project(outputs) => Some(all_missing.next()?.project(outputs)),
-            Node::Filter(conjuncts) => all_missing
-                .find(|missing| !(conjuncts.iter()).any(|x| self.rejects_missing_rows(x, missing))),
+            Node::Filter(conjuncts) => all_missing.find(|missing| {
+                let is_rejected = conjuncts
+                    .iter()
+                    .any(|x| self.rejects_missing_rows(x, missing));
+                if is_rejected && missing.has_unproved_counts {
+                    self.record_partial_operation(PartialOperation::Condition);
+                }
+                !is_rejected
+            }),
             Node::Sort(_) | Node::Limit { .. } => all_missing.next(),
             Node::Window(_) => all_missing.next().map(MissingRows::clear_order),
             Node::SetOperation {

@@ -24,6 +24,10 @@ pub struct Request {
     pub parts: Vec<QueryPlan>,
     /// Whether the plan is perturbed, and the grant allows its largest result as one answer.
     pub may_split_sums: bool,
+    /// Whether the plan has sums that only detect a failing row.
+    pub has_guard_sums: bool,
+    /// Set before format 5, whose saved answers keep the rows that follow from the counts of a join.
+    pub(super) reads_join_counts: bool,
     pub(super) columns: Vec<ProvedColumn>,
     /// Set for the empty grouping set, which has a row even if no input row passes.
     pub(super) has_default_row: bool,
@@ -272,10 +276,11 @@ impl Request {
 
     fn describe_suppressed_groups(&self) -> MissingRows {
         // A group with too few contributors, or too few rows on one side of a join, can have any count.
+        let is_join = self.plan.get_join().is_some();
         let Some(rule) = self
             .plan
             .suppression
-            .filter(|rule| rule.contributors.is_none() && self.plan.get_join().is_none())
+            .filter(|rule| rule.contributors.is_none() && (!is_join || self.reads_join_counts))
         else {
             return MissingRows::default();
         };
@@ -288,6 +293,7 @@ impl Request {
         MissingRows {
             count_columns: counts.map(|column| column.id).collect(),
             min_group_size: rule.min_group_size,
+            has_unproved_counts: is_join,
             ..MissingRows::default()
         }
     }

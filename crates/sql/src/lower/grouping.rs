@@ -253,6 +253,7 @@ impl SourcePlanner<'_> {
         }
         let validation = request.plan.validate(&lowerer.bounds);
         request.is_plan_valid = validation.is_ok();
+        request.has_guard_sums = strategy == Strategy::SumGuardedLookUp;
         match self.part_aggregate_count {
             Some(count) if count < request.plan.aggregates.len() => {
                 request.parts = split_plan(&request.plan, count);

@@ -58,6 +58,8 @@ impl<'a> RequestBuilder<'a> {
                 has_withheld_row: false,
                 max_group_count: None,
                 may_split_sums: false,
+                has_guard_sums: false,
+                reads_join_counts: !lowerer.table.get_rules().has_row_keys,
             },
         }
     }

@@ -311,12 +311,23 @@ fn an_anti_join_is_partial_if_a_withheld_group_can_match() {
 
 #[test]
 fn the_first_row_of_a_key_is_partial_if_a_withheld_group_can_be_it() {
-    for (min_count, expected) in [(10, Some(PartialOperation::DistinctOn)), (14, None)] {
+    for (min_count, order, expected) in [
+        (10, "n", Some(PartialOperation::DistinctOn)),
+        (14, "n", None),
+        (10, "n DESC", None),
+    ] {
         let sql = format!(
-            "SELECT DISTINCT ON (port > 'b') port FROM ({TOTALS} HAVING count(*) >= {min_count}) t ORDER BY port > 'b', n"
+            "SELECT DISTINCT ON (port > 'b') port FROM ({TOTALS} HAVING count(*) >= {min_count}) t ORDER BY port > 'b', {order}"
         );
         assert_eq!(query_small_ports(&sql).partial_operation, expected, "{sql}");
     }
+}
+
+#[test]
+fn the_largest_group_of_a_key_is_complete() {
+    let sql = "SELECT DISTINCT ON (port > 'b') port, count(*) FROM calls GROUP BY port
+               HAVING count(*) >= 10 ORDER BY port > 'b', count(*) DESC";
+    assert_eq!(query_small_ports(sql).partial_operation, None);
 }
 
 #[test]

@@ -271,3 +271,23 @@ fn a_division_by_an_added_column_fails_for_every_noise_key() {
         "a failing row raised no error"
     );
 }
+
+#[test]
+fn the_sums_that_detect_a_failing_row_are_no_withheld_values() {
+    let rows = format!("(1, 0, NULL){}", ", (0, 2, NULL)".repeat(30));
+    let mut database = ReferenceDatabase::default();
+    for sql in [
+        "CREATE TABLE calls (lane INTEGER, teu INTEGER, weight INTEGER) WITH (dimensions = 'lane, teu', measures = 'weight')",
+        &format!("INSERT INTO calls VALUES {rows}"),
+        "GRANT AGGREGATE ON calls TO PUBLIC WITH (dimension_sets = 'lane, teu')",
+    ] {
+        database.run_statement(User::Owner, sql).expect(sql);
+    }
+    let sql = "SELECT count(*) FROM calls WHERE lane = 0 AND 40 / teu > 1";
+    assert!(
+        !database
+            .run_statement(User::Buyer, sql)
+            .unwrap()
+            .has_withheld_values
+    );
+}

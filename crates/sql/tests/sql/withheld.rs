@@ -120,6 +120,10 @@ fn a_limit_is_exact_if_it_exceeds_the_number_of_time_buckets() {
 /// `east` has the most orders, but too few customers to be shown.
 #[test]
 fn the_count_of_a_join_does_not_tell_whether_a_group_is_withheld() {
+    [4, 5].into_iter().for_each(check_join_counts);
+}
+
+fn check_join_counts(format_version: u16) {
     let regions = [("north", 12, 24), ("south", 10, 20), ("east", 5, 70)];
     let (mut customers, mut orders) = (Vec::new(), Vec::new());
     for (region, customer_count, order_count) in regions {
@@ -128,6 +132,7 @@ fn the_count_of_a_join_does_not_tell_whether_a_group_is_withheld() {
         customers.extend((0..customer_count).map(|x| format!("({}, '{region}')", first_id + x)));
     }
     let mut database = ReferenceDatabase::default();
+    database.format_version = Some(format_version);
     for sql in [
         "CREATE TABLE customers (id INTEGER NOT NULL, region VARCHAR NOT NULL) WITH (identifiers = 'id', dimensions = 'region')",
         "CREATE TABLE orders (id INTEGER NOT NULL) WITH (identifiers = 'id')",
@@ -148,5 +153,7 @@ fn the_count_of_a_join_does_not_tell_whether_a_group_is_withheld() {
         let output = database.run_statement(User::Buyer, &sql).expect(&sql);
         let is_flagged = output.partial_operation.is_some() || output.rows[0][0].is_withheld();
         assert!(is_flagged, "{sql}: {:?}", output.rows);
+        // Saved answers of format 4 keep their cells.
+        assert!(format_version > 4 || !output.has_withheld_values, "{sql}");
     }
 }
