@@ -6,12 +6,14 @@
 
 Another tester (a model) found 16 sums of 300 rows refused on nodes with 4 GiB.
 
-**Cause.** The estimate counts 512 KiB for each witness, of which a perturbed sum has 100 to 200. Key ranges cannot lower that.
+**Cause.** The estimate of the closing sumcheck counted 512 KiB for each witness, of which a perturbed sum has 100 to 200. The prover needs that only for each distinct point and length. Many groups do need much memory, and a key range, which reads whole pages of 4,096 groups, cannot lower it.
 
-**Fix.** After a refusal for memory, the client halves the plan's sums until the parts fit, and joins their cells. A draw depends on no other aggregate, so the result is the same. A saved answer holds the parts. A result that could exceed `max_cells` is not divided.
-
-**Undone.** The closing sumcheck needs that memory only for each distinct point and length, so the estimate counted those. A tester (a model) then took a node to 569 MiB of its 512 with 24 sums. The excess evidently covers other memory of a witness.
+**Fix.** The estimate counts tables and lengths. After a refusal for memory, the client halves the plan's sums until the parts fit, and joins their cells. A draw depends on no other aggregate, so the result is the same. A saved answer holds the parts. A result that could exceed `max_cells` is not divided.
 
 **Cost.** Each part is an answer, with its price.
+
+**A wrong turn.** The smaller estimate was undone once, because a tester (a model) saw a node at 569 MiB of its 512. That included mapped files; its anonymous memory peaked at 417 MiB.
+
+**What remains.** That tester found that sums which need several halvings, such as 12 standard deviations of 1,500 groups on 512 MiB, time out while the table changes, and sometimes on a busy machine. The parts run in sequence, and each new attempt requests the refused plans again. The client would have to keep those refusals in `oversized_plans`. This has no test.
 
 **Tests.** `tests/test_noise_memory.py`.

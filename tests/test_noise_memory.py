@@ -38,9 +38,8 @@ def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
     shutil.rmtree(directory)
 
 
-def test_twelve_sums_of_one_group_are_answered(network: Network) -> None:
-    [sums] = network.buyer.query_rows(f"SELECT {SUMS} FROM lanes")
-    assert [int(x) for x in sums] == sorted(int(x) for x in sums)
+def test_twelve_sums_of_one_group_are_one_answer(network: Network) -> None:
+    assert network.buyer.query_json(f"SELECT {SUMS} FROM lanes")["price"] == 1
 
 
 def test_twelve_sums_of_1500_groups_are_answered_in_parts(network: Network, tmp_path: Path) -> None:

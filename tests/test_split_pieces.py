@@ -37,7 +37,8 @@ def test_a_query_with_too_many_groups_stops_no_node(tmp_path: Path) -> None:
 def test_a_query_whose_smallest_piece_exceeds_a_job_is_refused(tmp_path: Path) -> None:
     measures = [f"m{index}" for index in range(40)]
     generator, lines = random.Random(1), [",".join(["site", *measures])]
-    for index in range(40_000):
+    # The first 65,536 rows are one block, which no piece can divide.
+    for index in range(65_600):
         values = index % 1_500, *(generator.randrange(1_000) for _ in measures)
         lines.append(",".join(map(str, values)))
     (path := tmp_path / "rows.csv").write_text("\n".join(lines))
@@ -53,4 +54,4 @@ def test_a_query_whose_smallest_piece_exceeds_a_job_is_refused(tmp_path: Path) -
         owner.run_command("load", "readings", path)
         variances = ", ".join(f"var_pop({name})" for name in measures)
         sql = f"SELECT site, {variances} FROM readings GROUP BY 1"
-        assert "memory" in network.buyer.run_sql(sql, expected_code=2).stderr
+        assert "those of 65536 rows" in network.buyer.run_sql(sql, expected_code=2).stderr

@@ -1,6 +1,6 @@
 //! Predicts what a program costs to prove, for admission and scheduling.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tallyhouse_field::Backend;
 use tallyhouse_primitives::{Geometry, Level, match_int_slice};
@@ -36,6 +36,8 @@ const FIELD_COMMITMENT_NS: u64 = 1_500;
 const FIXED_BYTES: u64 = 16 << 20;
 /// A look-up index, an index field or a fused column.
 const INDEX_BYTES: u64 = 4;
+/// The weights of a table's claims, or of one length: evaluations, next rows, their carries and padding.
+const CLOSING_GROUPS_PER_TABLE: usize = 4;
 
 /// The steps by which a processor is timed, and their time on the reference core.
 const CALIBRATION_STEP_COUNT: usize = 1 << 10;
@@ -140,9 +142,12 @@ pub(crate) fn estimate_backend_cost(
         + LEVEL_NS * upper_levels as u64
         + WITNESS_VALUE_NS * witness_values as u64
         + FIELD_COMMITMENT_NS * layout.count_pushforward_entries() as u64;
-    // The closing sumcheck holds four pages for each distinct witness length.
+    // The closing sumcheck holds four pages for each distinct point and witness length.
     let page_capacity = geometry.row_capacity(Level::Page);
-    let closing_bytes = 4 * 32 * page_capacity * program.witnesses.len().min(page_capacity);
+    let lengths = BTreeSet::from_iter(program.witnesses.iter().map(|x| x.row_count));
+    let group_count = CLOSING_GROUPS_PER_TABLE * (program.tables.len() + lengths.len());
+    let group_count = group_count.min(program.witnesses.len()).min(page_capacity);
+    let closing_bytes = 4 * 32 * page_capacity * group_count;
     // The two trees and the sumchecks run one after the other.
     let lookup_bytes = (layout.lookup_groups.iter())
         .map(|group| estimate_lookup_bytes(group.row_count, group.entries.len()))
