@@ -8,6 +8,8 @@
 
 **Fix.** Aggregates are found in the syntax of the select list and of `ORDER BY`. A `regclass` or `regtype` stays an OID through parentheses, `CASE`, `coalesce` and derived tables, whose columns record that kind, and becomes a name in a text or in the result. That also repairs a join on such a column, which returned no rows. `concat` with a NULL returned NULL, `avg` or `FILTER` over no rows returned no row, and `ANY` took a subquery for an array. `GROUP BY DISTINCT` was a syntax error; without grouping sets it is now accepted in every query.
 
+**Regression.** An independent tester of the fix (a model) found that `ARRAY['t'::regclass]` held names, which `ANY` and `unnest` did not resolve. Arrays and scalar subqueries now keep the OIDs too.
+
 **Cost.** None.
 
 **Test.** `test_catalog_query_has_the_rows_of_postgres` in `tests/test_proxy_keys.py`.

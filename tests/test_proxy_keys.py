@@ -10,6 +10,8 @@ import psycopg
 import pytest
 import sqlalchemy
 from sqlalchemy.dialects.postgresql import insert
+from sqlalchemy.ext.automap import automap_base
+from sqlalchemy.orm import Session
 
 from known_issues import run_small_network
 from network import TIMEOUT_SECONDS, Network, User
@@ -33,7 +35,9 @@ def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
             CREATE TABLE rates (dropped INTEGER, {COLUMNS}, PRIMARY KEY (id, "Lane"))
                 WITH (mutable = true, writer_column = 'firm');
             ALTER TABLE rates DROP dropped;
+            GRANT INSERT ON rates TO PUBLIC;
             CREATE TABLE calls (id INTEGER)""")
+        running_network.writer.run_sql("""INSERT INTO rates (id, "Lane") VALUES (0, 'a')""")
         yield running_network
 
 
@@ -69,6 +73,10 @@ def postgres() -> Iterator[Connection]:
         f"""SELECT attname {ATTRIBUTES}
             AND NOT attnum = ANY (SELECT indnatts FROM pg_index WHERE false)
             AND attnum <= ALL (SELECT attnum {ATTRIBUTES} AND attnum > 1) ORDER BY 1""",
+        """SELECT attname, u, ARRAY[atttypid::regtype]::text
+            FROM pg_attribute, unnest(ARRAY['calls'::regclass]) u WHERE attrelid = u AND attnum > 0
+            AND attrelid = ANY (ARRAY['calls'::regclass, 'rates'])
+            AND attrelid = (SELECT to_regclass('calls'))""",
         KEY_NAMES,
         f"""SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid
             WHERE {CONSTRAINT} AND attnum = ANY (conkey) AND condeferrable IS NOT TRUE
@@ -117,8 +125,27 @@ def test_sqlalchemy_reflects_the_key_and_upserts_by_it(uri: str) -> None:
             connection.execute(
                 statement.on_conflict_do_update(index_elements=KEY, set_={"usd": usd})
             )
-        assert connection.execute(sqlalchemy.select(table.c.usd)).all() == [(2,)]
+        assert connection.execute(sqlalchemy.select(table.c.usd).filter_by(id=1)).all() == [(2,)]
     engine.dispose()
+
+
+def test_orm_maps_a_table_of_one_writer_by_its_declared_key(owner: User, uri: str) -> None:
+    owner.run_sql("""CREATE TABLE orders (id INTEGER PRIMARY KEY, usd INTEGER, firm VARCHAR)
+        WITH (mutable = true, writer_column = 'firm')""")
+    engine = sqlalchemy.create_engine(
+        uri.replace("postgresql:", "postgresql+psycopg:"), isolation_level="AUTOCOMMIT"
+    )
+    base = automap_base()
+    base.prepare(autoload_with=engine)
+    with Session(engine) as session:
+        session.add(order := base.classes.orders(id=2, usd=1))
+        session.commit()
+        order.usd = 2
+        session.commit()
+    assert owner.query_rows("SELECT id, usd FROM orders") == [[2, 2]]
+    assert sqlalchemy.inspect(engine).get_pk_constraint("orders")["constrained_columns"] == ["id"]
+    engine.dispose()
+    owner.run_sql("DROP TABLE orders")
 
 
 def test_psql_describes_the_key(uri: str) -> None:

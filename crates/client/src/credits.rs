@@ -2,7 +2,7 @@
 
 mod recovery;
 
-use tallyhouse_ledger::{StateQuery, StateReader, TableId};
+use tallyhouse_ledger::{MAX_OPERATIONS, StateQuery, StateReader, TableId};
 use tallyhouse_primitives::Identity;
 use tallyhouse_sql::{Datum, TableName};
 use tokio::time::Instant;
@@ -56,6 +56,29 @@ impl Client {
         deadline: Instant,
     ) -> Result<(), ClientError> {
         self.wallet.settle_vouchers(table, deadline).await
+    }
+
+    /// Returns those `tables` that have rows of another writer than this key.
+    pub async fn select_shared_tables(
+        &self,
+        tables: &[TableId],
+        deadline: Instant,
+    ) -> Result<Vec<TableId>, ClientError> {
+        let (writer, mut shared) = (self.session().identity(), Vec::new());
+        for tables in tables.chunks(MAX_OPERATIONS) {
+            let queries = tables
+                .iter()
+                .map(|&table| StateQuery::Contribution { table, writer });
+            let read = self.read_current_state(queries.collect(), deadline, |state| {
+                let is_shared = |table: &TableId| {
+                    let own_count = state.get_contribution(*table, writer).row_count;
+                    (state.get_revenue(*table)).is_some_and(|x| x.row_count > own_count)
+                };
+                Vec::from_iter(tables.iter().copied().filter(is_shared))
+            });
+            shared.extend(read.await?);
+        }
+        Ok(shared)
     }
 
     /// Returns a table's audit log: each buyer's settled answers, and each writer's rows and revenue.

@@ -612,6 +612,14 @@ impl Connection {
                     .rows;
             }
         }
+        let keyed_tables = tables
+            .iter()
+            .filter(|x| x.definition.schema.has_primary_key());
+        let keyed_ids = Vec::from_iter(keyed_tables.map(|table| table.id));
+        let shared_ids = self
+            .client
+            .select_shared_tables(&keyed_ids, deadline)
+            .await?;
         let mut qualified_tables = Vec::new();
         for name in query.list_qualified_names(&options.parameters) {
             match self.client.find_table(&name, deadline).await {
@@ -624,7 +632,11 @@ impl Connection {
             CatalogState {
                 tables: tables
                     .iter()
-                    .map(|table| TableDescription::new(table, &grants))
+                    .map(|table| {
+                        let mut description = TableDescription::new(table, &grants);
+                        description.has_other_writers = shared_ids.contains(&table.id);
+                        description
+                    })
                     .collect(),
                 qualified_tables,
                 last_answer: state.last_answer.clone(),

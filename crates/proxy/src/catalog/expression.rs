@@ -17,7 +17,7 @@ use tallyhouse_client::{
 use super::{
     Interpreter, Result,
     aggregates::is_aggregate,
-    array::{format_array, get_lower_bound, parse_array},
+    array::{format_array, get_lower_bound},
     from::Scope,
     functions::ObjectKind,
     inference::{build_sample, parse_parameter_index, select_common_sample},
@@ -194,6 +194,10 @@ impl Interpreter<'_> {
             )
             .map(|result| negate_if(is_negated, result))
         };
+        let list_subquery_values = |query| match self.find_kind(syntax, scope) {
+            Some(_) => self.list_values(query, scope).map(|(values, _)| values),
+            None => self.list_outputs(query, scope),
+        };
         Ok(match syntax {
             _ if let Some((table, name)) = split_column_name(syntax) => {
                 match scope.find_column(table.as_deref(), &name) {
@@ -287,7 +291,7 @@ impl Interpreter<'_> {
                     Expr::Subquery(query) => self.list_values(query, scope)?.0,
                     _ => match evaluate(right)? {
                         Datum::Null => vec![Datum::Null],
-                        array => parse_array(&array)?,
+                        array => self.list_elements(&array, right, scope)?,
                     },
                 };
                 compare_elements(
@@ -370,14 +374,14 @@ impl Interpreter<'_> {
                 }
                 convert(else_result.as_deref().map_or(Ok(Datum::Null), evaluate)?)?
             }
-            Expr::Array(array) => format_array(self.evaluate_outputs(&array.elem, scope)?),
+            Expr::Array(array) => format_array(self.evaluate_all(&array.elem, scope)?),
             Expr::CompoundFieldAccess { root, access_chain } => {
                 self.evaluate_access(root, access_chain, scope)?
             }
             Expr::Exists { subquery, negated } => {
                 Datum::Boolean(self.run_query(subquery, scope)?.rows.is_empty() == *negated)
             }
-            Expr::Subquery(query) => match &self.list_outputs(query, scope)?[..] {
+            Expr::Subquery(query) => match &list_subquery_values(query)?[..] {
                 [] => Datum::Null,
                 [value] => value.clone(),
                 _ => {

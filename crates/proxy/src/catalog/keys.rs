@@ -1,5 +1,5 @@
-//! The rows that describe primary keys. A key is unique for each writer, so it ends in the
-//! `writer_column`: a tool that took the declared columns for unique would merge writers' rows.
+//! The rows that describe primary keys. A key is unique only for each writer. So once a table has rows of
+//! another writer, its key ends in the `writer_column`: an ORM would otherwise merge those rows.
 
 use tallyhouse_client::sql::Datum::{self, Boolean, Integer, Null};
 use tallyhouse_schema::Column;
@@ -30,7 +30,9 @@ pub(super) fn list_keys(tables: &[TableDescription]) -> impl Iterator<Item = Pri
     let keyed_tables = (tables.iter()).filter(|table| table.columns.iter().any(|x| x.is_key));
     keyed_tables.map(|table| {
         let columns = (1..).zip(&table.columns);
-        let mut columns = Vec::from_iter(columns.filter(|(_, x)| x.is_key || x.holds_writer));
+        let mut columns = Vec::from_iter(
+            columns.filter(|(_, x)| x.is_key || x.holds_writer && table.has_other_writers),
+        );
         columns.sort_by_key(|(_, column)| column.holds_writer);
         PrimaryKey {
             table,
@@ -55,6 +57,7 @@ impl PrimaryKey<'_> {
             oid: self.get_index_oid(),
             name: self.name.clone(),
             is_index: true,
+            has_other_writers: false,
             row_count: self.table.row_count,
             columns: self.columns.iter().map(|x| x.1.clone()).collect(),
             access_list: Null,

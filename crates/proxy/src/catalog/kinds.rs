@@ -1,11 +1,11 @@
 //! The types that a [`Datum`] does not record. They follow from the syntax of an expression.
 
-use sqlparser::ast::{ArrayElemTypeDef, DataType, Expr};
+use sqlparser::ast::{ArrayElemTypeDef, DataType, Expr, SelectItem};
 use tallyhouse_client::sql::{Datum, SqlType, bind_type};
 
 use super::{
     Interpreter, Result,
-    array::parse_array,
+    array::{format_array, parse_array},
     expression::{get_last_name, split_column_name},
     from::Scope,
     functions::ObjectKind,
@@ -17,9 +17,19 @@ use crate::error::build_error;
 pub(super) enum ValueKind {
     /// An OID, whose text is the object's name.
     Object(ObjectKind),
+    ObjectArray(ObjectKind),
     IntegerArray,
     /// The result of `array_agg`, which clients receive as a `text[]`.
     TextArray,
+}
+
+impl ValueKind {
+    pub fn get_element_kind(self) -> Option<Self> {
+        match self {
+            Self::ObjectArray(kind) => Some(Self::Object(kind)),
+            Self::Object(_) | Self::IntegerArray | Self::TextArray => None,
+        }
+    }
 }
 
 impl Interpreter<'_> {
@@ -43,6 +53,17 @@ impl Interpreter<'_> {
                 .then_some(ValueKind::IntegerArray)
             }
             Expr::Cast { data_type, .. } => find_object(&data_type.to_string()),
+            Expr::Array(array) => match array.elem.iter().find_map(find_kind)? {
+                ValueKind::Object(kind) => Some(ValueKind::ObjectArray(kind)),
+                _ => None,
+            },
+            // The columns of a subquery are unknown until it runs.
+            Expr::Subquery(query) => match query.body.as_select()?.projection.first()? {
+                SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+                    self.find_kind(expr, &Scope::default())
+                }
+                _ => None,
+            },
             Expr::Case {
                 conditions,
                 else_result,
@@ -54,6 +75,7 @@ impl Interpreter<'_> {
                 let arguments = list_arguments(function);
                 match (get_last_name(&function.name).as_str(), &arguments[..]) {
                     ("coalesce" | "nullif", _) => arguments.into_iter().find_map(find_kind),
+                    ("unnest", [array]) => find_kind(array)?.get_element_kind(),
                     // Evaluating nested subqueries twice would take exponential time.
                     ("array_agg", [element]) if !has_subquery(element) => {
                         match self.evaluate_output(element, scope).ok()? {
@@ -76,16 +98,21 @@ impl Interpreter<'_> {
                 .find_object_name(kind, oid)
                 .unwrap_or(oid.to_string())
                 .into(),
+            (Some(ValueKind::ObjectArray(kind)), array @ Datum::Text(_))
+                if let Ok(elements) = parse_array(&array) =>
+            {
+                format_array(elements.into_iter().map(|element| {
+                    let oid = element.cast(SqlType::BigInt).unwrap_or(element);
+                    self.format_value(Some(ValueKind::Object(kind)), oid)
+                }))
+            }
             (_, value) => value,
         }
     }
 
     /// As [`Self::evaluate`], but a `regclass` or `regtype` is its name instead of its OID.
     pub(super) fn evaluate_output(&self, syntax: &Expr, scope: &Scope) -> Result<Datum> {
-        Ok(match self.evaluate(syntax, scope)? {
-            oid @ Datum::Integer(_) => self.format_value(self.find_kind(syntax, scope), oid),
-            value => value,
-        })
+        Ok(self.format_value(self.find_kind(syntax, scope), self.evaluate(syntax, scope)?))
     }
 
     /// Replaces the name of an object by its OID, to compare it with a value of `kind`.
@@ -105,11 +132,15 @@ impl Interpreter<'_> {
         syntax: &Expr,
         scope: &Scope,
     ) -> Result<Vec<Datum>> {
-        let sql_type = match self.find_kind(syntax, scope) {
-            Some(ValueKind::IntegerArray) => SqlType::BigInt,
+        let kind = self.find_kind(syntax, scope);
+        let sql_type = match kind {
+            Some(ValueKind::IntegerArray | ValueKind::ObjectArray(_)) => SqlType::BigInt,
             _ => SqlType::Text,
         };
+        let element_kind = kind.and_then(ValueKind::get_element_kind);
         let elements = parse_array(array)?.into_iter();
-        elements.map(|x| Ok(x.cast(sql_type)?)).collect()
+        elements
+            .map(|x| Ok(self.resolve_name(element_kind, x)?.cast(sql_type)?))
+            .collect()
     }
 }

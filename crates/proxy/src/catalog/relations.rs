@@ -33,6 +33,8 @@ pub(super) type Record = Vec<(&'static str, Datum)>;
 pub(crate) struct TableDescription {
     pub oid: i64,
     pub name: String,
+    /// Whether the table has a primary key, and rows that the profile's key did not write.
+    pub has_other_writers: bool,
     pub(super) is_index: bool,
     pub(super) row_count: u64,
     pub(super) columns: Vec<Column>,
@@ -62,6 +64,7 @@ impl TableDescription {
             |(grantee, letters)| format!("{grantee}={letters}/{DATABASE_NAME}").into();
         Self {
             oid: FIRST_TABLE_OID + table.id.0 as i64,
+            has_other_writers: false,
             is_index: false,
             row_count: table.head.row_count,
             columns: Vec::from_iter(
@@ -86,6 +89,7 @@ impl TableDescription {
         Self {
             oid: 0,
             name: String::new(),
+            has_other_writers: false,
             is_index: false,
             row_count: 0,
             columns: vec![Column {

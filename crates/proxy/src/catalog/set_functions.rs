@@ -9,6 +9,7 @@ use super::{
     expression::{get_last_name, split_column_name},
     from::{Frame, Row, Scope},
     functions::RESERVED_WORDS,
+    kinds::ValueKind,
     report_unsupported,
     syntax::{iter_expressions, list_argument_expressions, list_arguments},
 };
@@ -120,7 +121,13 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn run_function(&self, function: &TableFunction, scope: &Scope) -> Result<Frame> {
-        Ok(function.build_frame(self.list_results(&function.name, &function.arguments, scope)?))
+        let values = self.list_results(&function.name, &function.arguments, scope)?;
+        let mut frame = function.build_frame(values);
+        if let ("unnest", [array]) = (function.name.as_str(), &function.arguments[..]) {
+            frame.columns[0].kind =
+                (self.find_kind(array, scope)).and_then(ValueKind::get_element_kind);
+        }
+        Ok(frame)
     }
 
     fn list_call_results(&self, call: &ast::Function, scope: &Scope) -> Result<Vec<Datum>> {
