@@ -6,6 +6,8 @@
 
 **Cause.** The fallback runs at the header of the refused plan, which nodes then reject as stale. The retry has a new `DerivationState`, and requests the refused join again. `oversized_plans` survives attempts, but is filled only under an aggregate grant.
 
-**Open.**
+**Fix.** `oversized_plans` also records a `SELECT` holder's refused join or nested aggregation, so later attempts read the rows at once.
 
-**Test.** None: it needs millions of rows and minutes of several cores, and a faster machine needs larger tables.
+**Cost.** None. A plan that changes with a stream's dictionary values is requested once in each form.
+
+**Test.** `test_refused_join_is_not_requested_again` in `tests/test_memory_limits.py`. It pauses the client until its header has expired and the table has changed, in place of a slow refusal.

@@ -99,6 +99,10 @@ impl ClientError {
         self.kind == ErrorKind::Denied && self.cause == Some(cause)
     }
 
+    pub(crate) fn is_memory_refusal(&self) -> bool {
+        self.kind == ErrorKind::Invalid && self.cause == Some(ErrorCause::MemoryLimit)
+    }
+
     /// Returns whether a later attempt, or one on other nodes, can succeed.
     pub fn is_retryable(&self) -> bool {
         self.get_class() != ErrorClass::Refusal && self.sqlstate != SqlState::Cancelled.to_code()

@@ -38,7 +38,7 @@ pub(crate) struct Attempt {
     pub start: Instant,
     /// Of a query's text and parameters.
     pub statement_digest: Digest,
-    /// The ids of the plans that nodes have refused for memory, and that may be proved in parts.
+    /// The ids of the plans that nodes have refused for memory, and that a query can do without.
     pub oversized_plans: Arc<Mutex<BTreeSet<Digest>>>,
 }
 

@@ -41,7 +41,7 @@ use self::{
     pending_plan::PendingPlan,
 };
 use crate::{
-    Client, ClientError, ErrorKind, Session, TableSnapshot,
+    Client, ClientError, Session, TableSnapshot,
     admission::StatementProgress,
     caches::{PlanRequest, QueryCaches},
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
@@ -124,8 +124,7 @@ fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), ClientError> {
 /// Returns whether `error` refuses a plan for memory that nodes would divide into key ranges if those
 /// did not reveal withheld groups. Each part is an answer, so answers must cost the buyer nothing.
 fn needs_division(table: &TableSnapshot, request: &PlanRequest, error: &ClientError) -> bool {
-    error.kind == ErrorKind::Invalid
-        && error.cause == Some(ErrorCause::MemoryLimit)
+    error.is_memory_refusal()
         && request.query.circuit().allows_second_group_limit()
         && (table.get_aggregate_terms()).is_some_and(|x| x.price == 0 && x.query_budget.is_none())
 }
@@ -276,7 +275,13 @@ impl<'a> RemoteSource<'a> {
                 {
                     tokio::time::sleep(REFUSAL_RETRY_DELAY).await
                 }
-                Err(error) if needs_division(table, &query, &error) => {
+                // A `SELECT` holder then reads the rows of a derived table, also in later attempts.
+                Err(error)
+                    if needs_division(table, &query, &error)
+                        || error.is_memory_refusal()
+                            && plan.outer.is_some()
+                            && plan.suppression.is_none() =>
+                {
                     let plan_id = compute_plan_id(table, plan);
                     self.oversized_plans.lock().insert(plan_id);
                     return Err(error);
