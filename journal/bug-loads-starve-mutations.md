@@ -6,6 +6,10 @@
 
 **Cause.** `handle_row_request` waits for `min(80 MiB, limit)` of `Consumer::BulkIngest`. Below a budget of 1,143 MiB that is the whole limit, so a search starts only when no bulk batch is queued. Batches use `try_reserve`, which ignores waiters.
 
-**Open.**
+**Fix.** Searches are a consumer of their own, with the same limit. One of them may overdraw the shared region, as a proposal may.
 
-**Test.** `test_update_succeeds_while_other_tables_are_loaded` in `tests/test_known_issues_large_tables.py`. It depends on timing.
+**Rejected.** Refusing batches while a search waits would drain the whole queue for each search, and let a stream of upserts starve the loads. Sharing the memory of proposals would make replicas refuse those.
+
+**Cost.** While the shared region is full, a node's reservations can exceed its budget by one search: 80 MiB or 7%, whichever is less.
+
+**Test.** `test_update_succeeds_while_other_tables_are_loaded` in `tests/test_memory_limits.py`.

@@ -1,21 +1,18 @@
 """Open bugs of large queries and writes, which the small geometry does not show."""
 
-import random
 import re
 import shutil
 from collections.abc import Iterator
-from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from known_issues import (
     attempt_command,
-    check_completion,
     check_promise,
     mark_open_bug,
 )
-from network import TIMEOUT_SECONDS, Network, User, run_network, wait_until
+from network import TIMEOUT_SECONDS, Network, User, run_network
 
 
 @pytest.fixture(scope="module")
@@ -51,22 +48,3 @@ def test_rows_that_remain_after_a_large_delete_can_be_read(owner: User, tmp_path
     owner.run_sql(f"DELETE FROM pruned WITH (load_id = '{load_id}')")
     assert owner.query_rows("SELECT count(*) FROM pruned") == [[1]]
     check_query_fits_in_memory(owner, "SELECT * FROM pruned")
-
-
-@mark_open_bug("loads-starve-mutations", is_deterministic=False)
-def test_update_succeeds_while_other_tables_are_loaded(owner: User, tmp_path: Path) -> None:
-    owner.run_sql("""
-        CREATE TABLE rates (usd INTEGER, firm VARCHAR)
-            WITH (writer_column = 'firm', mutable = true);
-        INSERT INTO rates (usd) VALUES (1)""")
-    generator, path = random.Random(1), tmp_path / "rows.csv"
-    lines = "".join(f"{generator.getrandbits(62)}\n" for _ in range(100_000))
-    path.write_text("a\n" + lines * 40)
-    tables = [f"loaded_{index}" for index in range(6)]
-    owner.run_sql(";".join(f"CREATE TABLE {table} (a BIGINT)" for table in tables))
-    with ExitStack() as stack:
-        for table in tables:
-            load = owner.start_command("load", "--timeout", TIMEOUT_SECONDS, table, path)
-            stack.callback(stack.enter_context(load).kill)
-        wait_until(lambda: owner.query_rows(f"SELECT count(*) FROM {tables[0]}") != [[0]])
-        check_completion(owner, "sql", "UPDATE rates SET usd = 2", timeout_seconds=10)

@@ -50,10 +50,10 @@ pub(crate) async fn handle_row_request(
         download_units(&node, segment.table, &units, Purpose::Append).await?;
     }
     let memory = &node.context.memory;
-    let byte_count = SEARCH_BYTES.min(memory.get_limit(Consumer::BulkIngest));
+    let byte_count = SEARCH_BYTES.min(memory.get_limit(Consumer::RowSearch));
     let (owner, permit) = (
         node.clone(),
-        memory.reserve(Consumer::BulkIngest, byte_count).await?,
+        memory.reserve(Consumer::RowSearch, byte_count).await?,
     );
     let search = move || {
         let _permit = permit;

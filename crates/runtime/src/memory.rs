@@ -37,6 +37,8 @@ pub enum Consumer {
     UserConnections,
     UserMessages,
     NodeMessages,
+    /// The searches of `DELETE`, `UPDATE` and upserts, which must not wait for a load to end.
+    RowSearch,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -82,7 +84,7 @@ pub struct Reservation {
 }
 
 impl Consumer {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Proving,
         Self::PartialResults,
         Self::QueryCaches,
@@ -97,13 +99,16 @@ impl Consumer {
         Self::UserConnections,
         Self::UserMessages,
         Self::NodeMessages,
+        Self::RowSearch,
     ];
 
-    /// Returns whether queued batches keep their memory until this consumer has got some.
-    const fn drains_queues(self) -> bool {
+    /// Returns whether one large reservation may exceed the shared region. Queued batches keep their
+    /// memory until a proposal has got some, and loads can keep the region full for longer than a search
+    /// may wait.
+    const fn may_overdraw(self) -> bool {
         matches!(
             self,
-            Self::NodeMessages | Self::StreamProposals | Self::BulkProposals
+            Self::NodeMessages | Self::StreamProposals | Self::BulkProposals | Self::RowSearch
         )
     }
 
@@ -118,6 +123,7 @@ impl Consumer {
             Self::Repair | Self::BulkProposals => (1, 10),
             Self::StreamIngest | Self::StreamProposals => (2, 10),
             Self::BulkIngest => (1, 7),
+            Self::RowSearch => (0, 7),
             Self::UserConnections => (1, 13),
             Self::UserMessages | Self::NodeMessages => (2, 17),
         }
@@ -225,9 +231,8 @@ impl MemoryPool {
             |x: Consumer| requested_bytes[x as usize].saturating_sub(self.get_share(x).0);
         let borrowed_bytes: u64 = Consumer::ALL.map(get_borrowed_bytes).iter().sum();
         let guaranteed_bytes = self.get_share(consumer).0;
-        // One proposal may overdraw the shared region, or nodes with full queues would deadlock.
-        let may_overdraw = consumer.drains_queues()
-            && byte_count > guaranteed_bytes
+        let may_overdraw = consumer.may_overdraw()
+            && byte_count > guaranteed_bytes.max(self.0.budget_bytes / 100)
             && reserved_bytes[consumer as usize] <= guaranteed_bytes;
         let exceeds_shared_region = get_borrowed_bytes(consumer) > 0
             && borrowed_bytes > self.0.budget_bytes / 100 * SHARED_PERCENT;
@@ -359,6 +364,15 @@ mod tests {
         let _proposal = consumers.map(|x| pool.try_reserve(x, 800).unwrap());
         assert!(pool.try_reserve(Consumer::NodeMessages, 800).is_err());
         assert!(pool.try_reserve(Consumer::UserConnections, 100).is_ok());
+    }
+
+    #[test]
+    fn full_queues_admit_one_row_search() {
+        let pool = MemoryPool::new(BUDGET_BYTES);
+        let consumers = [Consumer::BulkIngest, Consumer::BulkProposals];
+        let _queues = consumers.map(|x| pool.try_reserve(x, pool.get_limit(x)).unwrap());
+        let _search = pool.try_reserve(Consumer::RowSearch, 300).unwrap();
+        assert!(pool.try_reserve(Consumer::RowSearch, 300).is_err());
     }
 
     #[tokio::test]
