@@ -231,3 +231,22 @@ def test_terminated_shell_restores_the_terminal_mode(owner: User) -> None:
         terminal.type_text(BLOCKING_QUERY)
         terminal.wait_for_text('[["ab')
         terminal.process.terminate()
+
+
+def test_suspended_shell_ends_when_it_is_terminated(owner: User) -> None:
+    controller, device = pty.openpty()
+    # `setsid` makes the device the controlling terminal, which job control needs.
+    script = '"$0" sql --profile "$1"; kill %1; until ! kill -0 %1; do sleep 0.1; done'
+    command = ["setsid", "--ctty", "--wait", "bash", "-mc", script, EXECUTABLE, owner.profile]
+    with subprocess.Popen(
+        command, stdin=device, stdout=device, stderr=device, env=os.environ | {"TERM": "xterm"}
+    ) as process:
+        os.close(device)
+        try:
+            terminal = Terminal(controller, process)
+            terminal.wait_for_text(PROMPT)
+            os.killpg(os.tcgetpgrp(controller), signal.SIGTSTP)
+            process.wait(TIMEOUT_SECONDS // 10)
+        finally:
+            process.kill()
+            os.close(controller)

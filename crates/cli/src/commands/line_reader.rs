@@ -8,8 +8,9 @@ use std::{
 };
 
 use anyhow::anyhow;
+use rustix::process::getpgrp;
 use rustix::termios::{
-    LocalModes, OptionalActions, QueueSelector, Termios, tcflush, tcgetattr, tcsetattr,
+    LocalModes, OptionalActions, QueueSelector, Termios, tcflush, tcgetattr, tcgetpgrp, tcsetattr,
 };
 use rustyline::{
     CompletionType, Config, Context, Editor, Helper, completion::Completer, error::ReadlineError,
@@ -82,8 +83,11 @@ fn create_editor(history_path: &Path) -> anyhow::Result<Editor<TabInserter, File
 }
 
 fn restore_mode(mode: &Termios) {
-    // This fails only if the terminal is gone.
-    let _ = tcsetattr(io::stdin(), OptionalActions::Now, mode);
+    // The terminal would stop a background job, and its mode is that of the foreground job.
+    if !tcgetpgrp(io::stdin()).is_ok_and(|foreground| foreground != getpgrp()) {
+        // This fails only if the terminal is gone.
+        let _ = tcsetattr(io::stdin(), OptionalActions::Now, mode);
+    }
 }
 
 /// Restores `mode` before a signal ends the process, which runs no destructor.
