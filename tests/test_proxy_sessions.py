@@ -43,7 +43,15 @@ def test_option_that_would_change_results_is_refused(owner: User, uri: str, sett
 
 
 @pytest.mark.parametrize(
-    "setting", ["search_path=reports,public", "client_encoding=SQL_ASCII", "DateStyle=German"]
+    "setting",
+    [
+        "search_path=reports,public",
+        "client_encoding=SQL_ASCII",
+        "DateStyle=German",
+        "search_path=",
+        "standard_conforming_strings=yes",
+        "transform_null_equals=0",
+    ],
 )
 def test_option_without_an_effect_is_accepted(uri: str, setting: str) -> None:
     with psycopg.connect(uri, options=f"-c {setting}") as connection:

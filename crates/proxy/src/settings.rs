@@ -35,12 +35,12 @@ const FIXED_SETTINGS: [(&str, &str, &[&str]); 18] = [
     ("intervalstyle", "postgres", &[]),
     ("max_identifier_length", "63", &[]),
     ("max_index_keys", "32", &[]),
-    ("quote_all_identifiers", "off", &["false"]),
+    ("quote_all_identifiers", "off", &[]),
     ("search_path", "public", &[]),
     ("server_encoding", "UTF8", &[]),
     ("server_version", SERVER_VERSION, &[]),
     ("server_version_num", "180000", &[]),
-    ("standard_conforming_strings", "on", &["true"]),
+    ("standard_conforming_strings", "on", &[]),
     (
         "timezone",
         "UTC",
@@ -62,7 +62,7 @@ const FIXED_SETTINGS: [(&str, &str, &[&str]); 18] = [
     ),
     ("timezone_abbreviations", "Default", &[]),
     ("transaction_isolation", "read committed", &[]),
-    ("transform_null_equals", "off", &["false"]),
+    ("transform_null_equals", "off", &[]),
 ];
 /// The fixed settings whose other values are no error in a startup message. Drivers send the time zone
 /// and the styles unasked, and adopt those that the server reports. No isolation level has an effect.
@@ -124,7 +124,12 @@ fn parse_options(options: &str) -> Vec<(String, String)> {
 /// PostgreSQL, but an identity is a namespace that may have a table of the same name.
 fn searches_public_schema(path: &str) -> bool {
     let is_namespace = |schema: &&str| *schema == "public" || schema.parse::<Identity>().is_ok();
-    path.split(',').find(is_namespace) == Some("public")
+    // With an empty path, a program qualifies every name.
+    path.is_empty() || path.split(',').find(is_namespace) == Some("public")
+}
+
+fn parse_flag(text: &str) -> Option<Datum> {
+    Datum::from(text).cast(SqlType::Boolean).ok()
 }
 
 impl Settings {
@@ -286,6 +291,7 @@ impl Settings {
             let normalize = |text: &str| text.to_ascii_lowercase().replace([' ', '"', '\''], "");
             return match normalize(value) == normalize(fixed)
                 || spellings.contains(&normalize(value).as_str())
+                || parse_flag(fixed).is_some_and(|flag| parse_flag(value) == Some(flag))
                 || name == "search_path" && searches_public_schema(&normalize(value))
             {
                 true => {
