@@ -95,6 +95,17 @@ impl Charge {
             .for_each(|x| x.is_late.store(true, Ordering::Relaxed));
     }
 
+    /// Returns whether this `state_dir` has a free discard left for the answer.
+    pub fn can_discard_for_free(&self) -> bool {
+        let window_answers = self.wallet.get_window_answers();
+        self.iter_charges().all(|charge| {
+            (charge
+                .wallet
+                .read_account(charge.table, charge.coordinator.cluster))
+            .is_ok_and(|account| account.has_free_discard(window_answers))
+        })
+    }
+
     pub fn record_verification(&self) -> Result<(), ClientError> {
         let (table, cluster) = (self.table, self.coordinator.cluster);
         self.wallet.update_account(table, cluster, |account| {

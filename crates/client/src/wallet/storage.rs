@@ -71,11 +71,7 @@ impl Wallet {
         Ok(account)
     }
 
-    pub(super) fn read_account(
-        &self,
-        table: TableId,
-        cluster: ClusterId,
-    ) -> Result<Account, ClientError> {
+    pub fn read_account(&self, table: TableId, cluster: ClusterId) -> Result<Account, ClientError> {
         self.update_account(table, cluster, |_| ())
     }
 
