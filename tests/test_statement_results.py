@@ -128,8 +128,10 @@ def test_python_gives_a_withheld_cell_no_margin(network: Network) -> None:
     assert (answer.rows, answer.margins) == ([(21, None, None)], [(0, None, 0)])
 
 
-def test_short_regexp_replace_has_bounded_memory(owner: User) -> None:
-    pattern = "(a?)" * 250 + "(?:(?:.{255}){30})?"
+# The second pattern has its only group after 240 parts that each need an automaton.
+@pytest.mark.parametrize("prefix", ["(a?)" * 250, "a?a??" * 120 + "(a*)"], ids=["first", "last"])
+def test_short_regexp_replace_has_bounded_memory(owner: User, prefix: str) -> None:
+    pattern = prefix + "(?:(?:.{255}){30})?"
     sql = rf"""SELECT regexp_replace('{"a" * 250}', '{pattern}' || suffix, '\1')
         FROM (VALUES (''), ('b?'), ('c?')) AS suffixes (suffix)"""
     with owner.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as process:
@@ -146,3 +148,10 @@ def test_short_regexp_replace_has_bounded_memory(owner: User) -> None:
         error = process.communicate()[1]
     assert exit_code is not None, f"the client exceeded {MAX_CLIENT_MIB} MiB"
     assert exit_code in (0, 2), error
+
+
+def test_regexp_replace_keeps_the_automata_of_many_bounded_fields(owner: User) -> None:
+    lines = ", ".join(f"('{index}{';x' * 25}')" for index in range(300))
+    sql = rf"""SELECT count(DISTINCT regexp_replace(line, '{"([^;]{0,255});" * 25}', '\9\1'))
+        FROM (VALUES {lines}) AS lines (line)"""
+    assert owner.query_rows(sql) == [[300]]

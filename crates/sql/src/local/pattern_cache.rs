@@ -18,7 +18,7 @@ use super::{
 use crate::error::Result;
 
 const MAX_CACHED_PATTERNS: usize = 64;
-const MAX_CACHED_BYTES: usize = 64 << 20;
+const MAX_CACHED_BYTES: usize = 256 << 20;
 /// Compiling a small pattern takes about as long as this many steps.
 pub(super) const STEPS_PER_COMPILATION: usize = 1000;
 

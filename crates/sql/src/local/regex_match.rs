@@ -83,6 +83,8 @@ struct Parser<'a> {
 pub struct Matcher<'a> {
     pub evaluator: &'a Evaluator<'a>,
     pub text: &'a str,
+    /// Later groups are not located, which spares their automata.
+    pub last_group_index: usize,
 }
 
 impl Traits {
@@ -129,6 +131,16 @@ impl Subpattern {
             Structure::Sequence(elements) => elements.iter().map(count_pair).sum(),
         };
         self.automaton.source.len() + nested_byte_count
+    }
+
+    fn find_first_group(&self) -> Option<usize> {
+        match &self.structure {
+            Structure::Opaque => None,
+            Structure::Group(index, _) => Some(*index),
+            Structure::Repetition(body, _) => body.find_first_group(),
+            Structure::Alternatives(list) => list.iter().find_map(Self::find_first_group),
+            Structure::Sequence(elements) => elements.iter().find_map(|x| x.0.find_first_group()),
+        }
     }
 
     fn new(source: String, traits: Traits, structure: Structure) -> Self {
@@ -320,6 +332,9 @@ impl Matcher<'_> {
             }
             Structure::Sequence(elements) => {
                 for (element, rest) in elements {
+                    if element.find_first_group() > Some(self.last_group_index) {
+                        break;
+                    }
                     let starts = self.list_starts(rest, span.clone())?;
                     let is_allowed = |end| starts.binary_search(&end).is_ok();
                     let end = self.select_end(element, span.clone(), is_allowed)?;

@@ -50,10 +50,14 @@ impl Evaluator<'_> {
         let key = (pattern.clone(), arguments.options);
         let compiled =
             self.compile_cached(&self.patterns.replace_patterns, key, compile_pattern)?;
-        let reads_groups = (parts.iter()).any(|part| matches!(part, ReplacementPart::Group(1..)));
+        let group_indexes = parts.iter().map(|part| match part {
+            ReplacementPart::Group(index) => *index,
+            ReplacementPart::Character(_) => 0,
+        });
         let matcher = Matcher {
             evaluator: self,
             text,
+            last_group_index: group_indexes.max().unwrap_or(0),
         };
         let (mut result, mut copied_length, mut match_count) = (String::new(), 0, 0);
         let mut offset = skip_characters(text, 0, arguments.start_index);
@@ -65,7 +69,7 @@ impl Evaluator<'_> {
             match_count += 1;
             if match_count >= arguments.occurrence {
                 spans[0] = start..end;
-                if reads_groups {
+                if matcher.last_group_index > 0 {
                     matcher.locate_groups(&compiled.root, start..end, &mut spans)?;
                 }
                 result += &text[copied_length..start];
