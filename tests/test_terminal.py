@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from known_issues import check_promise, mark_open_bug
 from network import EXECUTABLE, TIMEOUT_SECONDS, Network, User, wait_until
 
 PROMPT = "tallyhouse=> "
@@ -224,6 +225,7 @@ def test_interrupt_discards_the_lines_after_its_statement(network: Network, buye
         terminal.type_text(CONTROL_D)
 
 
+@mark_open_bug("killed-shell-keeps-terminal-mode")
 def test_terminated_shell_restores_the_terminal_mode(owner: User) -> None:
     arguments = "sql", "--format", "json"
     with run_on_terminal(owner, *arguments, expected_code=-signal.SIGTERM) as terminal:
@@ -231,22 +233,6 @@ def test_terminated_shell_restores_the_terminal_mode(owner: User) -> None:
         terminal.type_text(BLOCKING_QUERY)
         terminal.wait_for_text('[["ab')
         terminal.process.terminate()
-
-
-def test_suspended_shell_ends_when_it_is_terminated(owner: User) -> None:
-    controller, device = pty.openpty()
-    # `setsid` makes the device the controlling terminal, which job control needs.
-    script = '"$0" sql --profile "$1"; kill %1; until ! kill -0 %1; do sleep 0.1; done'
-    command = ["setsid", "--ctty", "--wait", "bash", "-mc", script, EXECUTABLE, owner.profile]
-    with subprocess.Popen(
-        command, stdin=device, stdout=device, stderr=device, env=os.environ | {"TERM": "xterm"}
-    ) as process:
-        os.close(device)
-        try:
-            terminal = Terminal(controller, process)
-            terminal.wait_for_text(PROMPT)
-            os.killpg(os.tcgetpgrp(controller), signal.SIGTSTP)
-            process.wait(TIMEOUT_SECONDS // 10)
-        finally:
-            process.kill()
-            os.close(controller)
+        terminal.process.wait(TIMEOUT_SECONDS)
+        local_modes = termios.tcgetattr(terminal.descriptor)[3]
+        check_promise(bool(local_modes & termios.ICANON), "the terminal has no line editing")

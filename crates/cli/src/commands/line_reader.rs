@@ -4,22 +4,15 @@ use std::{
     env,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
-    thread,
 };
 
 use anyhow::anyhow;
-use rustix::process::getpgrp;
 use rustix::termios::{
-    LocalModes, OptionalActions, QueueSelector, Termios, tcflush, tcgetattr, tcgetpgrp, tcsetattr,
+    LocalModes, OptionalActions, QueueSelector, Termios, tcflush, tcgetattr, tcsetattr,
 };
 use rustyline::{
     CompletionType, Config, Context, Editor, Helper, completion::Completer, error::ReadlineError,
     highlight::Highlighter, hint::Hinter, history::FileHistory, validate::Validator,
-};
-use signal_hook::{
-    consts::{SIGQUIT, SIGTERM},
-    iterator::Signals,
-    low_level::emulate_default_handler,
 };
 
 const MAX_HISTORY_ENTRIES: usize = 2_000;
@@ -82,35 +75,13 @@ fn create_editor(history_path: &Path) -> anyhow::Result<Editor<TabInserter, File
     Ok(editor)
 }
 
-fn restore_mode(mode: &Termios) {
-    // The terminal would stop a background job, and its mode is that of the foreground job.
-    if !tcgetpgrp(io::stdin()).is_ok_and(|foreground| foreground != getpgrp()) {
-        // This fails only if the terminal is gone.
-        let _ = tcsetattr(io::stdin(), OptionalActions::Now, mode);
-    }
-}
-
-/// Restores `mode` before a signal ends the process, which runs no destructor.
-fn restore_mode_on_termination(mode: Termios) -> io::Result<()> {
-    let mut signals = Signals::new([SIGTERM, SIGQUIT])?;
-    thread::Builder::new().spawn(move || {
-        for signal in &mut signals {
-            restore_mode(&mode);
-            let _ = emulate_default_handler(signal);
-        }
-    })?;
-    Ok(())
-}
-
 impl LineReader {
     pub fn open(history_path: &Path) -> anyhow::Result<Self> {
-        let original_mode = tcgetattr(io::stdin())?;
-        restore_mode_on_termination(original_mode.clone())?;
         let terminal = env::var("TERM").unwrap_or_default().to_ascii_lowercase();
         Ok(Self {
             editor: create_editor(history_path)?,
             history_path: history_path.to_owned(),
-            original_mode,
+            original_mode: tcgetattr(io::stdin())?,
             needs_canonical_mode: UNSUPPORTED_TERMINALS.contains(&terminal.as_str()),
             may_be_truncated: true,
         })
@@ -157,6 +128,7 @@ impl LineReader {
 
 impl Drop for LineReader {
     fn drop(&mut self) {
-        restore_mode(&self.original_mode);
+        // This fails only if the terminal is gone.
+        let _ = tcsetattr(io::stdin(), OptionalActions::Now, &self.original_mode);
     }
 }
