@@ -12,4 +12,6 @@
 
 **Cost.** While the shared region is full, a node's reservations can exceed its budget by one search: 80 MiB or 7%, whichever is less.
 
+**What remains.** Searches still run on the low-priority threads of loads. At a load average of 400 on 32 cores, the original script's three mutations took 4 to 5 s in one run, and its upsert exceeded 15 s in another. That timeout was not explained.
+
 **Test.** `test_update_succeeds_while_other_tables_are_loaded` in `tests/test_memory_limits.py`.

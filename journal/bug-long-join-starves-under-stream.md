@@ -9,3 +9,5 @@
 **Open.**
 
 **Test.** None: each proof must take over 10 s, so a test would keep several cores busy for minutes, and depend on the machine's speed.
+
+**Considered.** Reading the rows after a stale answer would not help: these 9 million pairs exceed the client's limit on rows.
