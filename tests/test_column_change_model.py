@@ -1,13 +1,18 @@
-"""Every way to write, on each kind of table, through seeded column changes and kills."""
+"""Every way to write, on each kind of table, through seeded column changes and kills.
+
+Each change comes before, during and after an interruption of each command that can resume.
+"""
 
 import json
 import random
+import re
 import subprocess
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import psycopg
@@ -20,12 +25,14 @@ from network import TIMEOUT_SECONDS, User, wait_until
 
 Row = dict[str, int | str]
 
-TODAY = str(datetime.now(UTC).date())
+TODAY, EXPIRED_DAY = (str(datetime.now(UTC).date() - timedelta(age)) for age in (0, 100))
 TABLE_OPTIONS = {
     "plain": ("", "mutable = false"),
     "keyed": ("PRIMARY KEY", "mutable = true"),
     "expiring": ("", "time_column = 'day', retention_days = 30"),
 }
+ACTIONS = ["add", "rename", "drop", "retype"]
+MAX_KILL_DELAY_SECONDS = 1.0
 
 
 @dataclass
@@ -35,10 +42,11 @@ class Model:
     columns: list[str] = field(default_factory=lambda: ["a", "b"])
     rows: list[Row] = field(default_factory=list)
 
-    def add_row(self) -> Row:
+    def add_row(self, omitted_name: str = "", day: str = TODAY) -> Row:
         row_id = len(self.rows)
         values = {name: 10 * row_id + index for index, name in enumerate(self.columns)}
-        self.rows.append({"id": row_id, "day": TODAY, **values})
+        values.pop(omitted_name, None)
+        self.rows.append({"id": row_id, "day": day, **values})
         return dict(self.rows[-1])
 
     def change_columns(self, action: str, name: str, new_name: str) -> str:
@@ -75,18 +83,23 @@ class RunningWriter:
             self.process.communicate()
         self.process = None
 
+    def is_replayed(self) -> bool:
+        return "--ignore-extra-columns" not in self.arguments
+
     def start_process(self) -> None:
-        is_replayed = "--feed=pipe" in self.arguments
         self.process = self.owner.start_command(*self.arguments)
-        for line in [] if self.send_message else self.lines[0 if is_replayed else -1 :]:
+        for line in [] if self.send_message else self.lines[0 if self.is_replayed() else -1 :]:
             print(line, file=self.process.stdin, flush=True)
 
-    def write_row(self, row: Row) -> None:
+    def send_row(self, row: Row) -> None:
         self.lines.append(line := json.dumps(row))
         if self.send_message:
             self.send_message(line)
         elif self.process:
             print(line, file=self.process.stdin, flush=True)
+
+    def write_row(self, row: Row) -> None:
+        self.send_row(row)
 
         def is_saved() -> bool:
             if self.process and self.process.poll() is not None:
@@ -97,6 +110,42 @@ class RunningWriter:
             return bool(self.owner.query_rows(f"SELECT 1 FROM {self.table} WHERE id = {row['id']}"))
 
         wait_until(is_saved)
+
+    def interrupt_row(self, row: Row, delay_seconds: float) -> None:
+        """Kill the command while it saves `row`. A plain pipe cannot replay it, and so finishes."""
+        if self.is_replayed():
+            self.send_row(row)
+            time.sleep(delay_seconds)
+        else:
+            self.write_row(row)
+        self.stop_process()
+
+
+@dataclass
+class FileWriter:
+    """Loads one file for each row, or one growing file as a feed."""
+
+    owner: User
+    table: str
+    directory: Path
+    is_feed: bool
+    paths: list[Path] = field(default_factory=list)
+
+    def send_row(self, row: Row) -> list[object]:
+        """Return the command that loads `row`, and the one before it."""
+        self.paths.append(self.directory / ("feed.json" if self.is_feed else f"{row['id']}.json"))
+        with self.paths[-1].open("a") as file:
+            print(json.dumps(row), file=file)
+        inputs = ["--feed=file", self.paths[-1]] if self.is_feed else self.paths[-2:]
+        return ["load", self.table, *inputs]
+
+    def write_row(self, row: Row) -> None:
+        self.owner.run_command(*self.send_row(row))
+
+    def interrupt_row(self, row: Row, delay_seconds: float) -> None:
+        with self.owner.start_command(*self.send_row(row)) as process:
+            time.sleep(delay_seconds)
+            process.kill()
 
 
 @dataclass
@@ -113,6 +162,7 @@ class Writers:
     def load_directory(self, row: Row) -> None:
         """The earlier files are repeated."""
         text = f"{','.join(row)}\n{','.join(map(str, row.values()))}\n"
+        self.directory.mkdir(exist_ok=True)
         (self.directory / f"{row['id']}.csv").write_text(text)
         self.owner.run_command("load", self.table, self.directory)
 
@@ -124,21 +174,53 @@ class Writers:
         frame = pa.concat_tables(self.frames, promote_options="default")
         self.connection.append(self.table, frame, feed="frames", ignore_extra_columns=True)
 
+    def format_insert(self, row: Row) -> str:
+        values = ", ".join(f"'{value}'" for value in row.values())
+        return f"INSERT INTO {self.table} ({', '.join(row)}) VALUES ({values})"
+
+    def insert_row(self, row: Row) -> None:
+        self.owner.run_sql(self.format_insert(row))
+
     def insert_rows(self, *rows: Row) -> None:
         placeholders = ", ".join(["%s"] * len(rows[0]))
         sql = f"INSERT INTO {self.table} ({', '.join(rows[0])}) VALUES ({placeholders})"
         with psycopg.connect(self.proxy_uri, autocommit=True) as connection:
             connection.cursor().executemany(sql.encode(), [list(row.values()) for row in rows])
 
-    def copy_row(self, row: Row) -> None:
+    @contextmanager
+    def open_copy(self, row: Row) -> Iterator[None]:
+        """Send `row`, and end the COPY after the block. If that refuses a change, repeat it."""
         sql = f"COPY {self.table} ({', '.join(row)}) FROM STDIN"
-        with (
-            psycopg.connect(self.proxy_uri, autocommit=True) as connection,
-            connection.cursor().copy(sql.encode()) as copy,
-        ):
-            copy.write_row(list(row.values()))
+        with psycopg.connect(self.proxy_uri, autocommit=True) as connection:
+            try:
+                with connection.cursor().copy(sql.encode()) as copy:
+                    copy.write_row(list(row.values()))
+                    yield
+            except psycopg.Error as error:
+                assert "altered during COPY; no rows were saved" in str(error)
+                self.copy_row(row)
+
+    def copy_row(self, row: Row) -> None:
+        with self.open_copy(row):
+            pass
+
+    @contextmanager
+    def open_pipeline(self, rows: list[Row]) -> Iterator[None]:
+        """Send `rows` around the block, and again those that an error does not list as saved."""
+        with psycopg.connect(self.proxy_uri, autocommit=True) as connection:
+            try:
+                with connection.pipeline():
+                    for row in rows[:-1]:
+                        connection.execute(self.format_insert(row).encode())
+                    yield
+                    connection.execute(self.format_insert(rows[-1]).encode())
+            except psycopg.Error as error:
+                assert "ALTER TABLE" in str(error)
+                saved = re.search(r"\(1-(\d+)\) were saved", str(error))
+                self.insert_rows(*rows[int(saved[1]) if saved else 0 :])
 
 
+@pytest.mark.filterwarnings("ignore:.*older than the table's retention_days")
 @pytest.mark.parametrize("table", TABLE_OPTIONS)
 def test_each_value_is_saved_once_in_its_column(owner: User, tmp_path: Path, table: str) -> None:
     rng, model, (constraint, options) = random.Random(table), Model(), TABLE_OPTIONS[table]
@@ -158,28 +240,58 @@ def test_each_value_is_saved_once_in_its_column(owner: User, tmp_path: Path, tab
         RunningWriter(owner, table, ["load", "--feed=pipe", table, "-"]),
         RunningWriter(owner, table, consume_arguments, send_message),
     ]
+    resumable: list[RunningWriter | FileWriter] = [
+        *running,
+        FileWriter(owner, table, tmp_path, is_feed=False),
+        FileWriter(owner, table, tmp_path, is_feed=True),
+    ]
     with ExitStack() as stack:
         for writer in running:
             stack.callback(writer.stop_process)
         connection = stack.enter_context(tallyhouse.connect(owner.profile))
-        writers = Writers(
-            owner, table, tmp_path, connection, stack.enter_context(owner.run_proxy())
-        )
-        pool = stack.enter_context(ThreadPoolExecutor(max_workers=8))
-        functions: list[Callable[[Row], None]] = [writer.write_row for writer in running]
-        functions += [writers.append_frame, writers.replay_frames, writers.copy_row]
-        # A keyed table compares a repeated file with its current rows, instead of recognizing it.
-        functions += [writers.load_directory] * (table != "keyed")
-        for step, action in enumerate(["", *rng.sample(["add", "rename", "drop", "retype"], 4)]):
-            if action:
-                change = model.change_columns(action, rng.choice(model.columns), f"c{step}")
-                owner.run_sql(f"ALTER TABLE {table} {change}")
-                rng.choice(running).stop_process()
-            writes = [pool.submit(function, model.add_row()) for function in functions]
+        proxy_uri = stack.enter_context(owner.run_proxy())
+        writers = Writers(owner, table, tmp_path / "csv", connection, proxy_uri)
+        pool = stack.enter_context(ThreadPoolExecutor(max_workers=12))
+        single = [writers.append_frame, writers.replay_frames, writers.load_directory]
+        single += [writers.insert_row, writers.copy_row]
+
+        def interrupt_writers(indexes: list[int], omitted_name: str = "") -> None:
+            writes = [
+                pool.submit(
+                    resumable[index].interrupt_row,
+                    model.add_row(omitted_name),
+                    rng.uniform(0, MAX_KILL_DELAY_SECONDS),
+                )
+                for index in indexes
+            ]
+            for write in writes:
+                write.result()
+
+        def write_and_compare(label: str) -> None:
+            writes = [pool.submit(writer.write_row, model.add_row()) for writer in resumable]
+            for function in single:
+                day = rng.choice([TODAY, TODAY, EXPIRED_DAY])
+                writes.append(pool.submit(function, model.add_row(day=day)))
             writers.insert_rows(*(model.add_row() for _ in range(3)))
             for write in writes:
                 write.result()
             names = ["id", *model.columns]
-            expected = [[row.get(name) for name in names] for row in model.rows]
+            rows = [row for row in model.rows if table != "expiring" or row["day"] == TODAY]
             sql = f"SELECT {', '.join(names)} FROM {table} ORDER BY 1"
-            assert owner.query_rows(sql) == expected, action
+            assert owner.query_rows(sql) == [[row.get(x) for x in names] for row in rows], label
+
+        write_and_compare("start")
+        for step, action in enumerate(rng.sample(ACTIONS, len(ACTIONS))):
+            # Half of the commands are down during the change, and the others are killed after it.
+            # The halves swap from one table to the next.
+            indexes, name = range(len(resumable)), rng.choice(model.columns)
+            parity = ACTIONS.index(action) + list(TABLE_OPTIONS).index(table)
+            down = [index for index in indexes if (index + parity) % 2 == 0]
+            # Whether a row precedes the change is unknown, so it lacks the changed column.
+            interrupt_writers(down, name)
+            copied, *pipelined = (model.add_row(name) for _ in range(4))
+            with writers.open_copy(copied), writers.open_pipeline(pipelined):
+                change = model.change_columns(action, name, f"c{step}")
+                owner.run_sql(f"ALTER TABLE {table} {change}")
+            interrupt_writers([index for index in indexes if index not in down])
+            write_and_compare(action)

@@ -63,15 +63,23 @@ pub(crate) fn find_column(
 }
 
 /// Finds the column that is called `name` now, unless the earlier name of another one is more similar.
-pub(crate) fn find_current_column(
-    schema: &TableSchema,
-    options: &ReadOptions,
-    name: &str,
-) -> Option<usize> {
+fn find_current_column(schema: &TableSchema, options: &ReadOptions, name: &str) -> Option<usize> {
     let (difference, index) = match_name(list_names(schema, false), name)?;
     let earlier = match_name(list_earlier_names(options), name);
     let is_closer = |(other_difference, other)| other_difference < difference && other != index;
     (!earlier.is_some_and(is_closer)).then_some(index)
+}
+
+/// Returns 0 if `name` is the last name of its column, and more for each earlier one.
+pub(crate) fn get_name_age(schema: &TableSchema, options: &ReadOptions, name: &str) -> usize {
+    let names = (list_earlier_names(options).enumerate()).map(|(index, (name, _))| (name, index));
+    match (
+        find_current_column(schema, options, name),
+        match_name(names, name),
+    ) {
+        (None, Some((_, index))) => options.earlier_names.len() - index,
+        _ => 0,
+    }
 }
 
 fn list_names(
@@ -138,23 +146,23 @@ pub(crate) fn map_columns<'a>(
     parsers: &[ValueParser],
     options: &ReadOptions,
 ) -> Result<Vec<Option<usize>>, InputError> {
-    let (names, mut targets) = (Vec::from_iter(names), Vec::new());
-    let current_columns = Vec::from_iter(
-        names
-            .iter()
-            .map(|x| find_current_column(schema, options, x)),
-    );
-    for (index, name) in names.into_iter().enumerate() {
+    let find_target = |(index, name): (usize, &'a str)| {
         let target = match options.version {
             ReaderVersion::Release0_1Uncorrected => find_column(schema, options, name),
             _ => find_field_column(schema, options, index, name),
         };
-        // A column's earlier name is an extra field beside its current one.
-        let target = target.filter(|target| {
-            current_columns[index].is_some()
-                || !current_columns.contains(&Some(*target))
-                || list_earlier_names(options).all(|(_, column)| column != *target)
-        });
+        let age = match normalize_name(name).is_empty() {
+            true => get_name_age(schema, options, &build_column_name(index, name)),
+            false => get_name_age(schema, options, name),
+        };
+        (name, target, age)
+    };
+    let fields = Vec::from_iter(names.into_iter().enumerate().map(find_target));
+    let mut targets = Vec::new();
+    for &(name, target, age) in &fields {
+        // A column's earlier name is an extra field beside a later one.
+        let has_later_name = age > 0 && fields.iter().any(|x| x.1 == target && x.2 < age);
+        let target = target.filter(|_| !has_later_name);
         if target.is_none() && !name.trim().is_empty() && !options.ignores_extra_columns {
             return Err(report_extra_column(schema, name));
         }

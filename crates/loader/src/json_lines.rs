@@ -12,9 +12,7 @@ use tallyhouse_schema::{TableSchema, Value};
 use crate::{
     EmptyRows, InputError, ReadOptions, ReaderVersion,
     blocks::{Block, LineCounter},
-    columns::{
-        build_name_key, find_column, find_current_column, list_column_names, report_extra_column,
-    },
+    columns::{build_name_key, find_column, get_name_age, list_column_names, report_extra_column},
     error::quote_text,
     null_numbers::NullNumbers,
     number::{convert_json_number, format_written_number},
@@ -98,7 +96,7 @@ fn find_nested_key<'a>(
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct KeyTarget {
     column: usize,
-    is_current_name: bool,
+    name_age: usize,
 }
 
 pub(crate) struct JsonParser {
@@ -165,16 +163,13 @@ impl JsonParser {
             let mut find_target = |key: &Cow<'a, str>| {
                 *(targets.entry(key.clone())).or_insert_with(|| self.find_target(key, rows))
             };
-            // A column's earlier name is an extra key beside its current one.
+            // A column's earlier name is an extra key beside a later one.
             let target = find_target(key).filter(|target| {
-                let current = Some(KeyTarget {
-                    is_current_name: true,
-                    ..*target
-                });
-                target.is_current_name
-                    || !members
-                        .iter()
-                        .any(|(Text(key), _)| find_target(key) == current)
+                let is_later =
+                    |x: KeyTarget| x.column == target.column && x.name_age < target.name_age;
+                target.name_age == 0
+                    || !(members.iter())
+                        .any(|(Text(key), _)| find_target(key).is_some_and(is_later))
             });
             match target.map(|target| target.column) {
                 Some(target) if rows.has_value(target) => {
@@ -237,7 +232,7 @@ impl JsonParser {
         rows.record_name(column, key);
         Some(KeyTarget {
             column,
-            is_current_name: find_current_column(&self.schema, &self.options, key).is_some(),
+            name_age: get_name_age(&self.schema, &self.options, key),
         })
     }
 
