@@ -16,7 +16,7 @@ use crate::{
     error::quote_text,
     header_inference::{infer_column_names, parse_year},
     json_lines::{parse_members, split_lines},
-    number::{Decimal, NumberError, parse_written_number, strip_accounting_sign},
+    number::{Decimal, NumberError, parse_written_number},
     serial_dates::may_be_serial_dates,
     source::{Content, Pass},
     text::is_null_spelling,
@@ -137,9 +137,7 @@ impl Profile {
         if is_null_spelling(text) {
             return Kind::Null;
         }
-        // `(1)` is as often a footnote, and `12-` a code.
-        let may_be_label = strip_accounting_sign(text).is_some_and(|x| !x.contains(['.', ',']));
-        if text.len() > MAX_DICTIONARY_TEXT_BYTES || may_be_label {
+        if text.len() > MAX_DICTIONARY_TEXT_BYTES {
             return Kind::Text;
         }
         if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") {
@@ -246,7 +244,7 @@ impl Profile {
     fn find_stray_text(&self, options: &ReadOptions) -> Option<&str> {
         let resembles_value = |text: &&String| {
             let amount = text.replace(AMOUNT_SYMBOLS, "");
-            is_typed_value(amount.trim(), options)
+            is_typed_value(amount.trim().trim_end_matches('-'), options)
                 || !amount.is_ascii()
                     && amount.starts_with(char::is_numeric)
                     && amount.ends_with(char::is_numeric)

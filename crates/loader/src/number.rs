@@ -122,22 +122,12 @@ pub(crate) fn parse_written_number(
     }
 }
 
-/// Returns the amount of a negative number as accounts write it: `(1.50)` or `1.50-`.
-pub(crate) fn strip_accounting_sign(text: &str) -> Option<&str> {
-    let bracketed = text.strip_prefix('(').and_then(|x| x.strip_suffix(')'));
-    (bracketed.or(text.strip_suffix('-')))
-        .filter(|x| x.ends_with(|last: char| last.is_ascii_digit()))
-}
-
 fn parse_grouped_number(
     text: &str,
     scale: u8,
     options: &ReadOptions,
 ) -> Result<Decimal, NumberError> {
-    let text = match strip_accounting_sign(text) {
-        Some(amount) => format!("-{amount}"),
-        None => text.replace('\u{2212}', "-"),
-    };
+    let text = text.replace('\u{2212}', "-");
     let unsigned = text.strip_prefix(['-', '+']).unwrap_or(&text);
     let read_with = |point: char, other: char| {
         let (whole, fraction) = unsigned.split_once(point).unwrap_or((unsigned, ""));

@@ -269,9 +269,8 @@ fn options_resolve_ambiguous_values() {
         ("12,5", MONEY, [Some(1_250), Some(1_250), None]),
         ("1 234 567", DataType::BigInt, [Some(1_234_567); 3]),
         ("1,23,4", DataType::BigInt, [None; 3]),
-        ("(1,200.50)", MONEY, [Some(-120_050), None, Some(-120_050)]),
-        ("12-", MONEY, [Some(-1_200); 3]),
-        ("(-12)", MONEY, [None; 3]),
+        ("(1,2)", MONEY, [None; 3]),
+        ("2019-", MONEY, [None; 3]),
         ("1e400", MONEY, [None; 3]),
         (
             "05/01/2024",
@@ -341,16 +340,16 @@ fn proposal_fits_every_row() {
 }
 
 #[test]
-fn proposal_reads_negative_amounts_and_names_a_stray_text() {
+fn proposal_names_the_value_that_makes_numbers_text() {
     let file = write_file(
         "net,footnote,usd,ratio,zip,port\n(1.50),(1),$5,1.5,01234,A\n2.25-,(2),$6,#DIV/0!,12345,B\n3,,$7,2.5,23456,3\n",
     );
     let source = Source::from_path(file.path()).unwrap();
     let proposal = propose_schema(&[source], &ReadOptions::default()).unwrap();
     let types = Vec::from_iter(proposal.columns.iter().map(|column| column.data_type));
-    assert_eq!(types, [MONEY, TEXT, TEXT, TEXT, TEXT, TEXT]);
+    assert_eq!(types, [TEXT; 6]);
     let examples = Vec::from_iter(proposal.notes.iter().map(|x| x.split('"').nth(3).unwrap()));
-    assert_eq!(examples, ["(1)", "$5", "#DIV/0!"]);
+    assert_eq!(examples, ["(1.50)", "(1)", "$5", "#DIV/0!"]);
 }
 
 /// Returns the column names and the row count that `load --create` finds.
