@@ -10,7 +10,9 @@
 
 **Rejected.** The ledger alone cannot find the load of a prefix: it lists no loads, and each length has another id. Adding the new rows as a plain load would give them an id that no other machine can derive, so the same file would be added again there.
 
-**Limits.** Without the record, a grown file is still added in full: on another machine, under another path, after a load by 0.4.0, or after one of 262,144 slots was taken by another path. An edited file, a pipe and a data frame have no identity but their rows. Rows that were deleted stay skipped.
+**Limits.** Without the record, a grown file is still added in full: on another machine, under another path, after a load by 0.4.0, or after one of 262,144 slots was taken by another path. An edited file, a pipe and a data frame have no identity but their rows. A feed that has only skipped rows has no position yet, so its replay from elsewhere adds them.
+
+**Narrowed.** An independent tester of this fix (a model) showed that a feed omitted rows that had been deleted, and that one grown file blocked its directory for good. Mutable tables and commands with several files or a directory therefore add a grown file in full, as the manual says.
 
 **Cost.** A longer file under a loaded path is read once more, up to the earlier length. The record is a sparse file of at most 6 MiB.
 

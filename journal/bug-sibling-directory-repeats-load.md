@@ -6,13 +6,13 @@
 
 **Cause.** A `key=value` directory above a plain one counts only if it has a sibling, and the keys that count are hashed into the load's id.
 
-**Fix.** A load is looked up with and without each such key, so the ids of 0.4.0 stay. An id without the key also fits an equal file of a new sibling. Only the oldest of the directories can have been without siblings, so only its files take that id.
+**Fix.** A load is looked up with and without each such key, so the ids of 0.4.0 stay. An id without the key also fits an equal file of a new sibling. The `state_dir` records which directory was loaded without siblings, and only its files take that id. Without the record, the files of the oldest directory are refused, and the others get their own id.
 
-**Failed attempt.** A file took the id unless a sibling had an older file of the same bytes. An independent tester of that fix (a model) had a new partition skipped, once because gzip's header differed and once because the first partition had been deleted.
+**Failed attempt.** A file took the id unless a sibling had an older file of the same bytes. An independent tester of that fix (a model) had a new partition skipped, once because gzip's header differed and once because the first partition had been deleted. Giving the id to the oldest directory failed too, once the first one was deleted before the second was loaded.
 
-**Limit.** A copy of the tree can change which directory is the oldest. The file is then refused, or added again if it has further keys.
+**Limit.** Without the record, a copy of the tree can change which directory is the oldest. The file is then refused, or added again if it has further keys.
 
-**Rejected.** With every key in the id, a copy of `/home/user=ann/exports/rows.csv` elsewhere would be added again. With none, equal files of two partitions would be one load. Refusing the file would block its whole directory from then on.
+**Rejected.** With every key in the id, a copy of `/home/user=ann/exports/rows.csv` elsewhere would be added again. With none, equal files of two partitions would be one load. Always refusing the file would block its whole directory from then on.
 
 **Cost.** Twice the look-ups for each such key.
 

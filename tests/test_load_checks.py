@@ -120,6 +120,12 @@ def test_sibling_directory_does_not_change_a_load(owner: User, tmp_path: Path, t
     shutil.rmtree(tmp_path / "a/run=2")
     write_files(tmp_path, {"a/run=3/out/port=A/0.csv": "id\n1\n"})
     assert load_directory("a") == 4
+    # The oldest remaining directory need not be the one that had no siblings.
+    write_files(tmp_path, {f"a/run={run}/out/port=A/0.csv": "id\n1\n" for run in (4, 5)})
+    for run in (1, 3):
+        shutil.rmtree(tmp_path / f"a/run={run}")
+    command = ["load", "--ignore-extra-columns", table, tmp_path / "a"]
+    assert "without siblings" in owner.run_command(*command, expected_code=2).stderr
 
 
 def test_table_from_a_named_pipe_has_its_partition_column(owner: User, tmp_path: Path) -> None:
@@ -271,3 +277,18 @@ def test_cancelled_copy_lists_its_rows(
         for part in (error.rpartition("were saved")[0], error)
     )
     assert saved <= {row for [row] in owner.query_rows(f"SELECT id FROM {table}")} <= listed, error
+
+
+def test_grown_file_blocks_no_directory_and_no_refresh(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("""
+        CREATE TABLE logs (id INT);
+        CREATE TABLE refreshed (id INT, firm TEXT) WITH (writer_column = 'firm', mutable = true)""")
+    write_files(tmp_path, {"1.csv": "id\n1\n"})
+    for table in ("logs", "refreshed"):
+        owner.run_command("load", table, tmp_path)
+    owner.run_sql("DELETE FROM refreshed")
+    write_files(tmp_path, {"1.csv": "id\n1\n2\n", "2.csv": "id\n3\n"})
+    owner.run_command("load", "--feed=all", "refreshed", tmp_path / "1.csv")
+    owner.run_command("load", "logs", tmp_path)
+    assert owner.query_rows("SELECT id FROM refreshed ORDER BY 1") == [[1], [2]]
+    assert owner.query_rows("SELECT DISTINCT id FROM logs ORDER BY 1") == [[1], [2], [3]]

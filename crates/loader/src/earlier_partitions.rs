@@ -10,7 +10,7 @@ use tallyhouse_schema::TableSchema;
 
 use crate::{
     CheckedFile, ReadOptions, columns::find_column, earlier_schemas::find_earlier_schema_load,
-    error::quote_text, partitions::PartitionKey,
+    error::quote_text, loaded_paths::LoadedPaths, partitions::PartitionKey,
 };
 
 /// Each doubles the look-ups.
@@ -93,13 +93,29 @@ pub(crate) async fn find_partition_load(
     if selections.len() == 1 && !file.all_partition_keys.iter().any(|key| key.is_from_link) {
         return find_earlier_schema_load(history, schemas, file).await;
     }
+    let records = LoadedPaths {
+        session: history.session(),
+        table: &history.table().definition.name,
+    };
     for selected in selections {
-        // An id without the key also fits the equal files of later partitions.
-        if (selected.iter()).all(|key| key.is_in_load_id || key.is_oldest_sibling())
-            && let load @ Some(_) =
-                find_started_load(history, schemas, file.select_keys(selected)).await?
-        {
-            return Ok(load);
+        // An id without a key also fits the equal files of other partitions.
+        let unproved = (selected.iter().zip(&file.all_partition_keys))
+            .filter(|(key, actual)| !key.is_in_load_id && actual.is_in_load_id)
+            .filter(|(key, _)| records.read_record(&key.directory).is_none());
+        let unproved = Vec::from_iter(unproved.map(|(_, actual)| actual));
+        if !unproved.iter().all(|key| key.is_oldest_sibling()) {
+            continue;
+        }
+        let load = find_started_load(history, schemas, file.select_keys(selected)).await?;
+        match (load, unproved.first()) {
+            (None, _) => {}
+            (load, None) => return Ok(load),
+            (Some(_), Some(key)) => {
+                return Err(ClientError::invalid(format!(
+                    "an earlier load had these rows under a directory without siblings, which may be {} or one that is gone; to skip or finish that load, repeat it once with the siblings moved away, or else load this file alone with --allow-duplicates",
+                    quote_text(&key.directory_name)
+                )));
+            }
         }
     }
     check_linked_keys(history, schemas, file).await?;

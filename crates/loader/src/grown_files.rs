@@ -1,21 +1,11 @@
-//! Recognizes a file that has grown since its load.
-//!
-//! The ledger finds a load only by the digest of all its rows, so the `state_dir` remembers at which
-//! length each path was loaded. That is only a hint: the ledger decides whether those bytes had a load.
+//! Recognizes a file that has grown since its load, by the length at which its path was loaded.
 
-use std::{fs::File, ops::Range, os::unix::fs::FileExt};
+use std::ops::Range;
 
 use tallyhouse_client::{ClientError, LoadHistory};
-use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{RowBatch, TableSchema};
 
-use crate::{CheckedFile, Loader, ReadOptions, Source};
-
-/// A sparse hash table. Each slot has 8 bytes of a path's digest, the length, and the rows that a
-/// stream would count.
-const LENGTHS_FILE: &str = "loaded-lengths";
-const SLOT_COUNT: u64 = 1 << 18;
-const SLOT_BYTES: usize = 24;
+use crate::{CheckedFile, Loader, ReadOptions, Source, loaded_paths::LoadedPaths};
 
 /// The start of a file, whose load has begun.
 pub(crate) struct LoadedPrefix {
@@ -44,37 +34,29 @@ async fn read_row(source: &Source, prefix: &CheckedFile, mut row: u64) -> Option
 }
 
 impl Loader {
-    /// Returns the offset and the tag of the slot of `source`, if loads of it have an id and no key.
-    fn find_slot(&self, source: &Source, schema: &TableSchema) -> Option<(u64, [u8; 8])> {
-        if self.allows_duplicates || schema.has_primary_key() || source.is_stream() {
-            return None;
-        }
-        let path = source.path.as_ref()?.canonicalize().ok()?;
-        let key = (self.session.identity(), &self.table, path.as_os_str());
-        let digest = Digest::hash_value("tallyhouse/loaded-path/v5", &key);
-        let ([index, tag, ..], _) = digest.0.as_chunks() else {
-            return None;
-        };
-        Some((
-            u64::from_le_bytes(*index) % SLOT_COUNT * SLOT_BYTES as u64,
-            *tag,
-        ))
+    /// Returns `None` unless loads of `source` have an id and no key.
+    fn open_records(&self, source: &Source, schema: &TableSchema) -> Option<LoadedPaths<'_>> {
+        let (session, table) = (&*self.session, &self.table);
+        (!self.allows_duplicates && !schema.has_primary_key() && !source.is_stream())
+            .then_some(LoadedPaths { session, table })
     }
 
-    /// Records that `file` is being loaded. Without the record, a grown file is added in full.
+    /// Records the length of `file`, its rows as a stream counts them, and the directories whose keys
+    /// its id lacks. Without the record, a grown file is added in full.
     pub fn record_length(&self, file: &CheckedFile) -> std::io::Result<()> {
-        let Some(((offset, tag), length)) =
-            (self.find_slot(&file.source, &file.schema)).zip(file.source.byte_count)
-        else {
+        let source = &file.source;
+        let (Some(records), Some(path), Some(length)) = (
+            self.open_records(source, &file.schema),
+            &source.path,
+            source.byte_count,
+        ) else {
             return Ok(());
         };
-        let directory = self.session.state_directory();
-        std::fs::create_dir_all(directory)?;
-        let mut options = File::options();
-        let lengths = (options.write(true).create(true)).open(directory.join(LENGTHS_FILE))?;
+        for key in file.all_partition_keys.iter().filter(|x| !x.is_in_load_id) {
+            records.write_record(&key.directory, [0; 2])?;
+        }
         let row_count = file.row_count + file.count_skipped_records(u64::MAX) as u64;
-        let slot = [tag, length.to_le_bytes(), row_count.to_le_bytes()];
-        lengths.write_all_at(slot.as_flattened(), offset)
+        records.write_record(path, [length, row_count])
     }
 
     /// Returns the recorded length of `source`, unless that had at most `min_row_count` rows.
@@ -84,13 +66,9 @@ impl Loader {
         schema: &TableSchema,
         min_row_count: u64,
     ) -> Option<u64> {
-        let ((offset, tag), mut slot) = (self.find_slot(source, schema)?, [[0; 8]; 3]);
-        let lengths = File::open(self.session.state_directory().join(LENGTHS_FILE)).ok()?;
-        lengths
-            .read_exact_at(slot.as_flattened_mut(), offset)
-            .ok()?;
-        (slot[0] == tag && u64::from_le_bytes(slot[2]) > min_row_count)
-            .then(|| u64::from_le_bytes(slot[1]))
+        let records = self.open_records(source, schema)?;
+        let [length, row_count] = records.read_record(source.path.as_ref()?)?;
+        (row_count > min_row_count).then_some(length)
     }
 
     /// Returns the start of `source` that was loaded from its path, unless it has at most `min_row_count`
@@ -115,6 +93,10 @@ impl Loader {
             return Ok(None);
         };
         let history = LoadHistory::open(&self.session, &self.table, self.timeout).await?;
+        // Its rows may have been deleted, as before a full refresh.
+        if history.table().definition.is_mutable {
+            return Ok(None);
+        }
         match self.has_started(&history, &file).await {
             Ok(true) => {}
             Err(error) if error.is_retryable() => return Err(error),
@@ -135,7 +117,7 @@ impl Loader {
         match (self.find_loaded_prefix(&file.source, &file.schema, &file.options, 0)).await? {
             Some((prefix, history)) if !self.has_started(&history, file).await? => {
                 Err(ClientError::invalid(format!(
-                    "the file has grown since an earlier load had its first {} rows; load it alone with --feed NAME to add only the missing rows, now and whenever it grows, or, if those rows were deleted, use --allow-duplicates to add all rows",
+                    "the file has grown since an earlier load had its first {} rows; use --feed NAME to add only the missing rows, now and whenever it grows, or --allow-duplicates to add all rows again",
                     prefix.row_count
                 )))
             }

@@ -25,7 +25,7 @@ pub(crate) struct PartitionKey {
     /// `None` is NULL.
     pub text: Option<String>,
     pub directory_name: String,
-    directory: PathBuf,
+    pub directory: PathBuf,
     /// Whether all directories between it and the file are keys too.
     pub is_adjacent: bool,
     /// Whether the directory shows no sign of a dataset, as in `/home/user=ann/exports/rows.csv`:

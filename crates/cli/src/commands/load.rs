@@ -244,12 +244,13 @@ impl Arguments {
                 self.check_rows(&client, &inputs, &checked_files).await?;
             }
         }
-        let loader = self.create_loader(&client, CancellationToken::new())?;
-        for (input, file) in inputs.iter().zip(&checked_files) {
-            if let Some(file) = file.as_ref().filter(|_| !is_new_table) {
-                let result = loader.check_growth(file).await.map_err(WriteError::from);
-                result.context(input.name.clone())?;
-            }
+        // A feed has one input, so a refusal among several files would block the others for good.
+        if let ([input], [Some(file)], false) = (&inputs[..], &checked_files[..], is_new_table)
+            && !input.is_from_directory
+        {
+            let loader = self.create_loader(&client, CancellationToken::new())?;
+            let result = loader.check_growth(file).await.map_err(WriteError::from);
+            result.context(input.name.clone())?;
         }
         if self.dry_run {
             for (input, file) in inputs.iter().zip(checked_files.iter().flatten()) {
