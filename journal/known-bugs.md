@@ -92,7 +92,7 @@ Leads from reading those fixes, without a test:
 | J49 | Separators ignore `min_contributors` and minimums above 256 | [Fixed](bug-separators-ignore-suppression.md) | |
 | J50 | The suppression flag and timing leak | Limit | The flag was seen to tell one row's port and day. It is promised whenever a group is withheld. Timing is outside the threat model, and was not tried |
 | J51 | No TLS in the proxy; open metrics; `deploy` and `localnet` see secrets | Limit; not tried | The threat model says so. Both listeners default to loopback |
-| J52 | A false commitment passes with probability 2^-63 | Limit | The soundness bound states it. It cannot be tested |
+| J52 | A false commitment passes with probability about 2^-62 | Limit | The soundness bound states it. It cannot be tested |
 | J53 | The fix for a poisoned cache has no test | [Fixed](bug-untested-verifier-checks.md) | The rule is tested, though not through a real worker |
 | J54 | A misplaced `codec::Extension` would be misread | [Fixed](bug-misplaced-extension-undetected.md) | |
 | J55 | Partitions are only simulated; fuzzing omits libraries | Limit | It is a gap in the tests. Testers have since used real partitions, which CI does not. Fuzzing the libraries was not tried |
