@@ -16,28 +16,97 @@ Reading the journal and the manual of 0940dcd gave 62 suspected bugs, J1 to J62,
 
 Independent testers (models) showed 91 bugs at c4e32d58, and more while those were being fixed. Each has a `bug-*.md` file, except where one file names several. The README lists the open ones, and [format 5](format-5.md) what an older network keeps.
 
-Of the 78 that the project had recorded by then, these have changed. The others have not been tried again.
+Of the 78 that the project had recorded by then, a reviewer (a model) took these outcomes from the journal and the tests.
 
-| Recorded bug | Outcome |
-|---|---|
-| A replaced topic with an equal last message resumes | [Fixed](bug-replaced-topic-accepted.md) from format 5 on; [open](bug-consumer-across-upgrade-saves-no-marks.md) across the upgrade |
-| A top-N under noise omits withheld groups | [Fixed](bug-sorted-limit-under-noise.md) |
-| A failing row under noise gives NULL | [Open](bug-failing-rows-under-noise.md), less often |
-| Many sums reveal a dominant row | [Open](bug-averaged-sums-reveal-dominant-row.md). A simulated fix failed |
-| Equal counts get equal noise | [Fixed](row-keys.md) from format 5 on |
-| `all_options` selects rows by identifier | [Fixed](bug-all-options-selects-by-identifier.md) |
-| A large scan gets no answer in a flaky simulation | [Fixed](bug-burst-counts-as-saturation.md) |
-| Format 4 has no fixture | Fixed |
-| Five privacy tests were eased | Restored, with their exact variants |
-| Wide inserts, a withheld object, a starved upsert, a damaged directory | Shown on real processes, and open: [1](bug-wide-inserts-exceed-budget.md), [2](bug-withheld-object-is-not-repaired.md), [3](bug-upsert-stream-starves-upsert.md), [4](bug-damaged-directory-is-foreign.md) |
+| Id | Recorded bug | Outcome | Files |
+|---|---|---|---|
+| K1 | A row is taken for a title or header | Open; expected failure | [1](bug-ambiguous-files.md) |
+| K2 | Timed-out rows are saved after a query | Fixed in format 5 for one `state_dir`; the rest is a limit | [1](bug-unconfirmed-rows-saved-after-query.md) |
+| K3 | Serial dates; a shifted `Doe,Jane,5,` | Open; expected failure | [1](bug-ambiguous-files.md) |
+| K4 | A grown file, pipe or `append` repeats | Fixed for one grown file, an append-only table and one `state_dir`; the rest is a limit | [1](bug-advice-repeats-grown-file.md) |
+| K5 | A concurrent load stops at the state limit | Open | [1](bug-state-limit-stops-load-halfway.md) |
+| K6 | A killed load leaves dictionary values | Open, although the manual allows it | [1](bug-interrupted-load-keeps-values.md) |
+| K7 | A wiped validator's vote; harmful advice | Advice fixed; the rest is a limit (over `f` faults) | [1](bug-advice-to-remove-chain-files.md) |
+| K8 | A withheld copy is found by chance | Fixed for honest holders; a liar is a limit (it counts against `f`) | [1](bug-withheld-object-is-not-repaired.md) |
+| K9 | A dropped table goes early; its name is taken | Limit; the taken name was not tried | [1](table-recovery-and-transfer.md) |
+| K10 | Lost partition key or `RangeIndex`; offset; NaN | Open for the key and the index; the rest is a limit | [1](bug-lost-partition-keys.md) |
+| K11 | Writes survive `ROLLBACK` | Limit | [1](bug-proxy-ignores-transaction-state.md) |
+| K12 | A replaced topic resumes | Fixed in format 5; open before Kafka 2.8, and in format 4 with a new `state_dir` | [1](bug-replaced-topic-accepted.md) |
+| K13 | Top-N under noise is not partial | Fixed | [1](bug-sorted-limit-under-noise.md) |
+| K14 | Views rest on signatures | Limit; a forged audit is fixed in format 5 | [1](bug-audit-accepts-forged-automatic-view.md) |
+| K15 | A failing row gives NULL under noise | Open, narrowed again; withheld groups are a limit | [1](bug-failing-rows-under-noise.md) |
+| K16 | Late expiry after midnight | Not reproduced, though no try is described; `row_count` is a limit | [1](lifecycle-review.md) |
+| K17 | Saved answers of 0.1.0: 186 wrong, one refused | Open | [1](bug-right-answers-of-format-1.md) |
+| K18 | Sums of `x / 3.0` | Open, although the manual allows listed differences; expected failure | [1](bug-sum-of-quotients.md) |
+| K19 | Default answers are perturbed | Limit | [1](noise.md) |
+| K20 | CSV prefix; ignored options and settings | Options fixed; the prefix is a limit; unknown settings are open | [1](bug-proxy-ignores-connection-options.md) |
+| K21 | "a rollup lacks a key"; a lost notice | Notice fixed; the log line was not tried | [1](bug-repeated-query-loses-notice.md) |
+| K22 | Differences and padding under exact grants | Open; no fix keeps answers exact and fresh (reviewed) | [1](bug-differencing.md), [2](bug-padded-groups.md) |
+| K23 | An operator's second key gets subtotals | Open; a fix needs a new proof system (reviewed) | [1](bug-coordinator-reads-partial-results.md) |
+| K24 | Many sums reveal a dominant row | Open; two simulated fixes failed | [1](bug-averaged-sums-reveal-dominant-row.md) |
+| K25 | A row's presence, day and last second show | Open | [1](bug-exact-times-in-last-second.md) |
+| K26 | Equal noise; a writer tests guesses | The first is fixed in format 5. The second is open; expected failure | [1](row-keys.md), [2](bug-written-rows-match-row-keys.md) |
+| K27 | The only NULL is located | Open | [1](bug-counts-disclose-rows.md) |
+| K28 | Past epochs' keys forge answers | Limit: retired keys are assumed secret | [1](membership-changes.md) |
+| K29 | The noise key cannot be replaced | Limit | [1](noise-review.md) |
+| K30 | Opt-ins bypass noise and suppression | Exact extremes are a limit. The binary search and the inner `FILTER` are open, not tried | [1](bug-padded-groups.md) |
+| K31 | `join_columns` selects rows by key | Fixed for `all_options`; open if the owner names them | [1](bug-all-options-selects-by-identifier.md) |
+| K32 | One stolen owner key | Limit (one key owns a table) | [1](table-recovery-and-transfer.md) |
+| K33 | Operators read rows | Limit. Open: coordinators copy open segments although both options of replication are 0 | [1](membership-changes.md) |
+| K34 | Deleted rows stay on disk | Limit | [1](mutations.md) |
+| K35 | Automatic views show a constant's use | Open | [1](streams-and-runs-review.md) |
+| K36 | Public metadata; timing; no TLS | Limit (fault model, S9, S11) | [1](security-review.md) |
+| K37 | Discards beyond 16 are paid | Open, although the manual allows it | [1](bug-discarded-answers-are-paid.md) |
+| K38 | New keys renew `PUBLIC` limits | Open; no fix keeps the promises to buyers (reviewed) | [1](bug-new-keys-renew-public-limits.md) |
+| K39 | Lost answers lock a key out | Open; it now ends with the day | [1](bug-shared-key-discards.md) |
+| K40 | A failed breakdown uses its claim | Open, although the manual allows it | [1](bug-failed-query-uses-claim.md) |
+| K41 | Unpaid answers after wipes | Open; shown with a deleted `state_dir`. Wiped coordinators were not tried again | [1](bug-payment-is-not-atomic.md) |
+| K42 | A killed process pays; copies; two machines | Killed process: open; expected failure. Fast clock: not tried. Two machines: limit | [1](bug-payment-is-not-atomic.md) |
+| K43 | A replaced coordinator adds budget | Open, although the manual allows it | [1](bug-replaced-coordinator-adds-budget.md) |
+| K44 | An advance after a price cut | Open | [1](bug-price-cut-forfeits-advance.md) |
+| K45 | A rerun query pays twice | Fixed while the key has free discards | [1](bug-repeated-query-pays-twice.md) |
+| K46 | Windows at every node; free classes | The first is a limit. The second is open, not tried | [1](streams-and-runs-review.md) |
+| K47 | Wide whole-table scans time out | Open; 1 of 19,822 queries failed in the latest run | [1](many-groups.md) |
+| K48 | Overlapping rotations stop the chain | Fixed in format 5; open while another validator is down | [1](bug-overlapping-rotations-stop-chain.md) |
+| K49 | Wide inserts exceed the budget | Fixed | [1](bug-wide-inserts-exceed-budget.md) |
+| K50 | A node was down under load | Not tried | [1](known-bugs.md) |
+| K51 | The proxy closed a connection | Not tried; the test now prints the proxy's errors | [1](test-cycle.md) |
+| K52 | The state outgrows the budget | Open | [1](bug-entries-skip-state-limit.md) |
+| K53 | A buyer's long query starves | Open | [1](bug-changing-plan-starves-query.md) |
+| K54 | Admitted queries time out | Open | [1](bug-admitted-query-starves.md) |
+| K55 | A large scan gets no answer | Fixed | [1](bug-burst-counts-as-saturation.md) |
+| K56 | Long gaps between headers | Open | [1](bug-long-gaps-under-pressure.md) |
+| K57 | Honest proofs rejected in joins | Not tried | [1](fault-testing-membership-and-mutations.md) |
+| K58 | Refusals after a `DELETE` | Open | [1](mutations.md), [2](bug-deleted-keys-refuse-select.md) |
+| K59 | Priced queries with many groups are refused | Open | [1](bug-classes-show-withheld-rows.md) |
+| K60 | Upsert starvation; keys in memory | Fixed in format 5; the memory is a limit (none is promised) | [1](bug-upsert-stream-starves-upsert.md) |
+| K61 | `AUDIT VIEW` times out under faults | Open; the partial fix was not measured | [1](bug-audit-gives-up-during-faults.md) |
+| K62 | An honest sequencer is replaced | Open; not tried again | [1](pinned-networks.md) |
+| K63 | A wiped validator waits; a foreign directory | Directory fixed. The wait is a limit (it must not contradict its vote) | [1](bug-damaged-directory-is-foreign.md), [2](bug-restored-finalize-vote.md) |
+| K64 | Memory outside the budget | Not tried; the client's 2 GiB is a limit | [1](mutations.md), [2](generations-review.md) |
+| K65 | Floods; no disk quota | Limit (fault model, W22) | [1](known-bugs.md) |
+| K66 | A paused write blocks a large one | Open | [1](bug-reservation-blocks-same-values.md) |
+| K67 | Small nodes refuse the metadata quota | Open; the refused restricting grant was not tried | [1](bug-metadata-quota-exceeds-small-nodes.md) |
+| K68 | A 240 s delay; a silent shard holder; `prover.key` | Limits; `prover.key` was not tried | [1](bug-wide-block-rotates-sequencer.md) |
+| K69 | A timeout for a denial; feeds' lanes | Limit | [1](bug-held-escrows-time-out.md), [2](feeds.md) |
+| K70 | Valid queries fail | `getSQLKeywords` and `GROUP BY DISTINCT` fixed. The variance and the empty join side are open. The four sums were not tried | [1](bug-wide-variance-is-refused.md), [2](bug-catalog-expressions-differ.md) |
+| K71 | A killed shell keeps the terminal mode | Open; a fix was undone | [1](bug-killed-shell-keeps-terminal-mode.md) |
+| K72 | Format 4 has no fixture | Fixed | [1](format-5.md) |
+| K73 | The 2-billion-row run had no oracle | Fixed: 502 answers compared, none wrong | [1](time-profile.md) |
+| K74 | The last fault test was partial | Testers have since recorded histories with `f` = 1 and 2, upserts, `UNDROP` and transfers |  |
+| K75 | Flaky and non-strict tests | The scheduler's test is fixed. Some expected failures depend on timing, and are not strict | [1](bug-burst-counts-as-saturation.md) |
+| K76 | Five fixes of noise lack tests | Fixed | [1](noise.md) |
+| K77 | Unfinished changes | Open: no checker of changing tables is in CI | [1](unfinished-changes.md) |
+| K78 | Outdated lists of bugs | Fixed |  |
 
-Leads from reading those fixes, without a test:
+Leads, without a test:
 
-- Under noise, a negation without `NOT`, such as `(x IN (...)) = false`, is not flagged as an anti-join.
-- A file that differs only in a dropped Parquet list or struct is taken for a loaded one.
-- No scrub bypasses the page cache, and a coordinator deletes a voucher file after any read error.
+- In 1 of 11 runs of an uncommitted history checker with `f` = 2, at a load average of 400, a restarted node was not ready after 300 s beside a paused one. Its logs are lost.
+- One test of `proof_trees` failed to start its network at a load average of 420.
+- No scrub bypasses the page cache.
 - A quorum that is restored within its own epoch can resume before a peer's large snapshot arrives. That is more than `f` faults.
-- No cheating prover is tested against joint pieces or retention, and format 4's audit of extremes has no unit test.
+- Format 4's audit of extremes has no unit test.
+- Before the first heartbeats, `status` shows quota limits of about 2^62 bytes.
 
 ## Suspected bugs
 

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issues import check_completion, mark_open_bug
 from network import TIMEOUT_SECONDS, Network, User, run_network, wait_until
 
 JOIN_ROW_COUNT = 200_000
@@ -57,6 +58,7 @@ def test_refused_join_is_not_requested_again(network: Network, tmp_path: Path) -
     assert count_refusals() == refusal_count
 
 
+@mark_open_bug("loads-starve-mutations", is_deterministic=False)
 def test_update_succeeds_while_other_tables_are_loaded(owner: User, tmp_path: Path) -> None:
     owner.run_sql("""
         CREATE TABLE rates (usd INTEGER, firm VARCHAR)
@@ -72,4 +74,4 @@ def test_update_succeeds_while_other_tables_are_loaded(owner: User, tmp_path: Pa
             load = owner.start_command("load", "--timeout", TIMEOUT_SECONDS, table, path)
             stack.callback(stack.enter_context(load).kill)
         wait_until(lambda: owner.query_rows(f"SELECT count(*) FROM {tables[0]}") != [[0]])
-        owner.run_command("sql", "--timeout", 10, "UPDATE rates SET usd = 2")
+        check_completion(owner, "sql", "UPDATE rates SET usd = 2", timeout_seconds=10)
