@@ -17,3 +17,5 @@
 **Cost.** A longer file under a loaded path is read once more, up to the earlier length. The record is a sparse file of at most 6 MiB.
 
 **Tests.** `test_grown_file_repeats_no_row` and `test_replaced_file_is_added_in_full` in `tests/test_load_checks.py`.
+
+**Open.** `test_feed_remembers_the_loaded_rows_that_it_skipped` is expected to fail. A position is saved only with a row.

@@ -17,3 +17,5 @@
 **Cost.** Twice the look-ups for each such key.
 
 **Test.** `test_sibling_directory_does_not_change_a_load` in `tests/test_load_checks.py`.
+
+**Open.** If the key is its only one, an equal file of a second partition is refused, as in 0.4.0: the first load has the id that release 0.3 gave both. `test_equal_file_of_a_second_partition_is_loaded` is expected to fail.

@@ -13,7 +13,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from known_issues import run_small_network
+from known_issues import check_promise, mark_open_bug, run_small_network
 from network import TIMEOUT_SECONDS, Network, User, wait_until
 from test_load_partitions import write_files
 from test_proxy_messages import SYNC, build_execution, exchange_messages
@@ -292,3 +292,23 @@ def test_grown_file_blocks_no_directory_and_no_refresh(owner: User, tmp_path: Pa
     owner.run_command("load", "logs", tmp_path)
     assert owner.query_rows("SELECT id FROM refreshed ORDER BY 1") == [[1], [2]]
     assert owner.query_rows("SELECT DISTINCT id FROM logs ORDER BY 1") == [[1], [2], [3]]
+
+
+@mark_open_bug("advice-repeats-grown-file")
+def test_feed_remembers_the_loaded_rows_that_it_skipped(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE replayed (id INT)")
+    (path := tmp_path / "rows.csv").write_text("id\n1\n")
+    for flags in ([], ["--feed=log"]):
+        owner.run_command("load", *flags, "replayed", path)
+    owner.run_command("load", "--feed=log", "replayed", "-", stdin=path.read_text())
+    check_promise(count_rows(owner, "replayed") == 1, "the replay added the row again")
+
+
+@mark_open_bug("sibling-directory-repeats-load")
+def test_equal_file_of_a_second_partition_is_loaded(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE runs (id INT)")
+    for run in (1, 2):
+        write_files(tmp_path, {f"run={run}/out/0.csv": "id\n1\n"})
+        with owner.start_command("load", "--ignore-extra-columns", "runs", tmp_path) as process:
+            report = process.communicate()[1]
+        check_promise(count_rows(owner, "runs") == run, report)
