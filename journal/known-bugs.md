@@ -55,7 +55,7 @@ Of the 78 that the project had recorded by then, a reviewer (a model) took these
 | K33 | Operators read rows | Limit. Open: coordinators copy open segments although both options of replication are 0 | [1](membership-changes.md) |
 | K34 | Deleted rows stay on disk | Limit | [1](mutations.md) |
 | K35 | Automatic views show a constant's use | Open | [1](streams-and-runs-review.md) |
-| K36 | Public metadata; timing; no TLS | Limit (fault model, S9, S11) | [1](security-review.md) |
+| K36 | Public metadata; timing; no TLS | Limit of the fault model | [1](security-review.md) |
 | K37 | Discards beyond 16 are paid | Open, although the manual allows it | [1](bug-discarded-answers-are-paid.md) |
 | K38 | New keys renew `PUBLIC` limits | Open; no fix keeps the promises to buyers (reviewed) | [1](bug-new-keys-renew-public-limits.md) |
 | K39 | Lost answers lock a key out | Open; it now ends with the day | [1](bug-shared-key-discards.md) |
@@ -84,7 +84,7 @@ Of the 78 that the project had recorded by then, a reviewer (a model) took these
 | K62 | An honest sequencer is replaced | Open; not tried again | [1](pinned-networks.md) |
 | K63 | A wiped validator waits; a foreign directory | Directory fixed. The wait is a limit (it must not contradict its vote) | [1](bug-damaged-directory-is-foreign.md), [2](bug-restored-finalize-vote.md) |
 | K64 | Memory outside the budget | Not tried; the client's 2 GiB is a limit | [1](mutations.md), [2](generations-review.md) |
-| K65 | Floods; no disk quota | Limit (fault model, W22) | [1](known-bugs.md) |
+| K65 | Floods; no disk quota | Limit of the fault model | [1](known-bugs.md) |
 | K66 | A paused write blocks a large one | Open | [1](bug-reservation-blocks-same-values.md) |
 | K67 | Small nodes refuse the metadata quota | Open; the refused restricting grant was not tried | [1](bug-metadata-quota-exceeds-small-nodes.md) |
 | K68 | A 240 s delay; a silent shard holder; `prover.key` | Limits; `prover.key` was not tried | [1](bug-wide-block-rotates-sequencer.md) |
