@@ -10,6 +10,6 @@
 
 **Cost.** Format 5, and one transaction for each file with equal rows. Format 4 keeps the bug.
 
-**Test.** `test_timed_out_mutation_does_not_undo_a_load_from_another_machine`. Withheld certificates replace the partition.
+**Tests.** `test_timed_out_delete_does_not_undo_an_upsert_from_another_machine`, and the next one for `UPDATE`. Withheld certificates replace the partition.
 
 **What held.** Five records of e446a4f5 had about 4,600 requests and 68 faults, with `f` = 1 and 2, and no lost row or wrong answer. A buyer whose `state_dir` was repeatedly wiped paid 175 of 180 credits.

@@ -371,23 +371,24 @@ def stream_upserts(user: User, table: str) -> Iterator[None]:
     assert stream.returncode == 0, error
 
 
-def test_large_upsert_succeeds_beside_its_writers_stream(network: Network) -> None:
+def test_large_upsert_succeeds_beside_its_writers_stream(network: Network, tmp_path: Path) -> None:
     create_table(network, "streamed")
+    path = tmp_path / "rows.csv"
     with stream_upserts(network.writer, "streamed"):
         for amount in range(4):
-            rows = ",".join(f"({key},{amount})" for key in range(1, 10_000))
-            sql = UPSERT.format("streamed", rows, "amount = excluded.amount")
-            network.writer.run_command("sql", "--timeout", 60, sql)
+            lines = (f"{key},A,{amount}\n" for key in range(1, 50_000))
+            path.write_text("id,port,amount\n" + "".join(lines))
+            network.writer.run_command("load", "--upsert", "--timeout", 60, "streamed", path)
 
 
-def test_delete_succeeds_beside_a_stream_of_its_rows(network: Network) -> None:
+def test_delete_succeeds_beside_a_stream_of_its_rows(network: Network, tmp_path: Path) -> None:
     create_table(network, "contended")
-    with stream_upserts(network.writer, "contended"):
-        for user in (network.owner, network.writer):
-            rows = ",".join(f"({key})" for key in range(1, 500))
-            network.writer.run_sql(f"INSERT INTO contended VALUES {rows}")
+    path = write_rows(tmp_path / "rows.csv", range(1, 20_000))
+    for user in (network.owner, network.writer):
+        network.writer.run_command("load", "--upsert", "contended", path)
+        with stream_upserts(network.writer, "contended"):
             user.run_command("sql", "--timeout", 60, "DELETE FROM contended")
-            assert user.query_rows("SELECT count(*) FROM contended WHERE id > 0") == [[0]]
+        assert user.query_rows("SELECT count(*) FROM contended WHERE id > 0") == [[0]]
 
 
 def test_an_upsert_without_an_update_grant_saves_no_row(network: Network, tmp_path: Path) -> None:

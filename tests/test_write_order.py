@@ -59,27 +59,33 @@ def list_final_rows(network: Network, table: str) -> list[list[int]]:
     return list(network.owner.query_rows(f"SELECT id, usd FROM {table} WHERE id > 0 ORDER BY id"))
 
 
-@pytest.mark.parametrize(
-    ("table", "sql", "flags"),
-    [
-        ("deleted", "DELETE FROM deleted WHERE id = 2", ["--upsert"]),
-        ("updated", "UPDATE updated SET usd = 0 WHERE id = 2", []),
-    ],
-)
-def test_timed_out_mutation_does_not_undo_a_load_from_another_machine(
-    network: Network, tmp_path: Path, table: str, sql: str, flags: list[str]
+def test_timed_out_delete_does_not_undo_an_upsert_from_another_machine(
+    network: Network, tmp_path: Path
 ) -> None:
-    create_table(network, table, "PRIMARY KEY")
+    create_table(network, "deleted", "PRIMARY KEY")
     (path := tmp_path / "rows.csv").write_text("id,usd\n2,20\n3,30\n")
+    arguments = "load", "--upsert", "--timeout", TIMEOUT_SECONDS, "deleted", path
     with hold_batches(network):
-        time_out_statement(create_user(network, table, key_name="owner"), sql)
-        load = network.owner.start_command(
-            "load", "--timeout", TIMEOUT_SECONDS, *flags, table, path
-        )
+        other_machine = create_user(network, "deleter", key_name="owner")
+        time_out_statement(other_machine, "DELETE FROM deleted WHERE id = 2")
+        load = network.owner.start_command(*arguments)
         time.sleep(QUEUE_SECONDS)
     _, error = load.communicate()
     assert load.returncode == 0, error
-    assert list_final_rows(network, table) == [[1, 10], [2, 20], [3, 30]]
+    assert list_final_rows(network, "deleted") == [[1, 10], [2, 20], [3, 30]]
+
+
+def test_timed_out_update_does_not_undo_a_load_from_another_machine(
+    network: Network, tmp_path: Path
+) -> None:
+    create_table(network, "updated", "PRIMARY KEY")
+    (path := tmp_path / "rows.csv").write_text("id,usd\n2,20\n")
+    with hold_batches(network):
+        other_machine = create_user(network, "updater", key_name="owner")
+        time_out_statement(other_machine, "UPDATE updated SET usd = 0 WHERE id = 2")
+        # It needs no batch, so it ends before the UPDATE could be saved.
+        network.owner.run_command("load", "--timeout", TIMEOUT_SECONDS, "updated", path)
+    assert list_final_rows(network, "updated") == [[1, 10], [2, 20]]
 
 
 def test_timed_out_insert_does_not_follow_a_delete(network: Network) -> None:
