@@ -187,6 +187,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H19: `control.sh stop` through a symbolic link stops nothing](bug-control-script-symbolic-link.md)
 - [N48: `control.sh start` waited 600 s behind a wrapper that does not `exec`](bug-control-script-wrapper.md)
 - [J4: a coordinator with an aggregate grant gets unsuppressed, unpaid results](bug-coordinator-reads-partial-results.md)
+- [Coordinators copy streamed rows although `replicated_segments = 0`](bug-coordinators-copy-open-segments.md)
 - [N124, N134: A `state_dir` that was copied during a payment paid it twice](bug-copied-state-pays-twice.md)
 - [`COPY` drops a last CSV value `\.` and a leading U+FEFF](bug-copy-changes-values.md)
 - [A20: `COPY` took escape strings literally](bug-copy-takes-escape-strings-literally.md)
@@ -283,6 +284,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A partition's file without a header shifted its fields after `ADD COLUMN`](bug-headerless-partition-shifts-fields.md)
 - [N3: A client hedged while its answer was arriving](bug-hedges-saturate-downlink.md)
 - [N146: A buyer without credits timed out instead of being denied](bug-held-escrows-time-out.md)
+- [A buyer's join fails if the grant hides that one side is empty](bug-hidden-empty-join-side.md)
 - [N26: A latency of 0.6 s between validators halted the chain](bug-high-latency-halts-chain.md)
 - [One lying holder made `DELETE` and `UPDATE` skip a row](bug-holder-hides-row-from-delete.md)
 - [N140: `load` read the digits after a date and a hyphen as an offset](bug-hyphen-after-date-is-offset.md)
@@ -308,8 +310,10 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A queued batch that a statement invalidates blocks its lane](bug-invalidated-batch-blocks-lane.md)
 - [N37: JDBC's `getObject` failed on an interval](bug-jdbc-cannot-read-interval.md)
 - [N112: JDBC reported saved `INSERT`s as failed](bug-jdbc-misreports-saved-insert.md)
+- [`join_columns` lets a buyer read the row of a guessed key](bug-join-columns-select-rows.md)
 - [An owner's join never finishes if its refusal takes over 9 s](bug-join-fallback-never-runs.md)
 - [N92: a first breakdown was denied when it joined a table that the buyer writes to](bug-join-uses-up-breakdown.md)
+- [After a `DELETE`, `MIN` and `MAX` are refused in a joined subquery](bug-joined-extremes-after-delete.md)
 - [A measure times a joined value is withheld at random](bug-joined-factor-under-noise.md)
 - [A5: A joined 1 month became another row's 30 days](bug-joined-intervals-merged.md)
 - [A message that failed its checksum was saved](bug-kafka-checksum-ignored.md)
@@ -405,6 +409,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [X24: After `credits close`, a running proxy times out on every query](bug-proxy-after-credits-close.md)
 - [The proxy misread parameters and ran stale statements](bug-proxy-differs-on-the-wire.md)
 - [J32: the proxy ignored the state of a transaction](bug-proxy-ignores-transaction-state.md)
+- [The proxy ignores an unknown setting](bug-proxy-ignores-unknown-settings.md)
 - [D21: the proxy saved U+FFFD for bytes that are not UTF-8](bug-proxy-replaces-invalid-utf8.md)
 - [Lead: `statement_timeout=1.5s` was fatal, and `pg_settings` lacked settings](bug-proxy-settings-differ.md)
 - [X25: a new `PUBLIC` grant left a key without any unlimited dimension](bug-public-grant-blocks-own-grant.md)
@@ -515,6 +520,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N6: A node exited if it could not delete a temporary file](bug-temporary-file-ends-node.md)
 - [H27: `text IN ('a', 'b')` was refused once a table had a full segment](bug-text-list-refused.md)
 - [N144: A `real` parameter in text format gained digits](bug-text-real-gains-digits.md)
+- [`measure_thresholds` allows a binary search for a measure under noise](bug-thresholds-disclose-measure.md)
 - [J36: A tzdata update broke saved answers in the changed zones](bug-time-zone-rules.md)
 - [A timed-out DELETE or UPDATE undoes a later confirmed upsert](bug-timed-out-delete-undoes-upsert.md)
 - [An upsert that timed out overwrote a later confirmed one](bug-timed-out-upsert-overwrites-later-one.md)

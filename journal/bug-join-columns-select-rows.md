@@ -1,0 +1,13 @@
+# `join_columns` lets a buyer read the row of a guessed key
+
+**Open.**
+
+**Found by** developers (models), who had documented it in the [security model](../docs/security.md#joins).
+
+**Symptom.** A buyer joins the table to its own list of all keys but one, and subtracts that sum from the total. The difference is the measure of the omitted identifier's row.
+
+**Cause.** The buyer chooses the other table, and so the rows. Both sums cover enough rows to be shown, and a join needs an exact grant.
+
+**Why it is open.** This is [differencing](bug-differencing.md) by key, and no fix was tried. The owner must [name the columns](bug-all-options-selects-by-identifier.md).
+
+**Test.** `test_join_columns_do_not_disclose_the_row_of_a_guessed_key` in `tests/test_known_issues_statements.py` is expected to fail.
