@@ -91,6 +91,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Setup A: sixty machines with AVX2](setup-a.md)
 - [Setup H with streamed answers and indexes over runs](setup-h.md)
 - [Setup L: 2 billion rows on 1,200 cores](setup-l.md)
+- [Where the time goes at 2 billion rows](time-profile.md)
 - [Setup M: sixty machines with 500 million rows](setup-m.md)
 - [Source marks](source-marks.md)
 - [The SQL planner](sql-planner.md)
@@ -113,15 +114,19 @@ Each file records one decision or one bug: the problem, the options with their m
 - [The slowest writes of a stream](write-latency.md)
 - [Telling a failed sequencer from a busy one](write-recovery.md)
 - [A check of the fixes for wrong values, lost rows and wrong charges](wrong-value-review.md)
+- [Write fences](write-fences.md)
 
 ## Bugs
 
 - [`ADD COLUMN` ended a running load into a table with a primary key](bug-add-column-stops-keyed-writer.md)
+- [Selecting by an added column gives equal rows another draw](bug-added-column-gives-second-draw.md)
 - [ADD COLUMN ignored AUTO_INCREMENT](bug-added-column-ignores-option.md)
 - [After many added columns, a stream's chunk exceeds the block size](bug-added-columns-block-lane.md)
+- [Admitting a replacement for a silent validator stopped the chain for 5 to 8 s](bug-admission-stops-chain.md)
 - [Six new validators put the others into a restart loop](bug-admissions-halt-chain.md)
 - [J39: in an overload, an admitted query could wait until its timeout](bug-admitted-query-starves.md)
 - [The manual's advice for a grown file added its rows again](bug-advice-repeats-grown-file.md)
+- [The error for unreadable chain files advised removing them](bug-advice-to-remove-chain-files.md)
 - [X5: `all_options = false` widened a grant](bug-all-options-false-widens-grant.md)
 - [`all_options = true` let a buyer select rows by identifier](bug-all-options-selects-by-identifier.md)
 - [J34: `load --create` took the first row of an all-text file for its header](bug-all-text-header.md)
@@ -154,6 +159,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N114, N126: A cached query failed for good, and was paid for, after its table changed type](bug-cached-statement-never-recovers.md)
 - [N24: Lagging nodes denied an `INSERT` after a completed `GRANT`](bug-cached-writer-is-denied.md)
 - [Lead: A cancel request did not end an `INSERT` during an outage](bug-cancel-does-not-end-insert.md)
+- [A cancelled `COPY` kept some rows, and listed none](bug-cancelled-copy-lists-no-rows.md)
 - [N8: Cancelled queries lock a buyer out](bug-cancelled-queries-fill-window.md)
 - [Lead: A catalog query returned a `timestamptz` branch as text](bug-catalog-branch-keeps-text.md)
 - [Catalog queries compared numbers by their type](bug-catalog-compares-numbers-by-type.md)
@@ -225,8 +231,10 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N46: `DROP TABLE` deleted all of a table's sessions in one block](bug-drop-table-work.md)
 - [A dropped column's type and `CHECK` still rejected files](bug-dropped-column-rejects-file.md)
 - [New values of a dropped dimension reached the public dictionary](bug-dropped-dimension-is-published.md)
+- [`--dry-run` checked a feed as a plain file](bug-dry-run-ignores-feed.md)
 - [A duplicate key stopped a feed without its position](bug-duplicate-key-lacks-offset.md)
 - [A duplicate key left part of a `COPY` or a file saved](bug-duplicate-key-saves-prefix.md)
+- [Two earlier names of one column stopped a feed of frames](bug-earlier-names-collide.md)
 - [Lead: an empty line of a one-column CSV file was skipped](bug-empty-line-is-skipped.md)
 - [A10: A buyer's ROLLUP over no rows lost its grand total](bug-empty-rollup-total.md)
 - [J9: A change of timeouts synced the whole file system](bug-engine-restart-syncs-file-system.md)
@@ -273,6 +281,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N98: With every disk full, sequencers rotated until the chain had no space](bug-full-disks-rotate-sequencers.md)
 - [H2: A full disk ends the node if its log is on that disk](bug-full-log-disk.md)
 - [A streamed row after tomorrow discards the valid rows before it](bug-future-row-drops-earlier-rows.md)
+- [A future row from before the first retention keeps its unit's expired rows](bug-future-row-keeps-expired-rows.md)
 - [A row after tomorrow passes the check of a file](bug-future-row-passes-check.md)
 - [H32: `genesis` accepted parameters with which the network was unusable](bug-genesis-accepts-unusable-parameters.md)
 - [`GRANT AGGREGATE` by another key times out](bug-grant-by-other-key-times-out.md)
@@ -299,6 +308,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N87: Different `INSERT`s shared one reservation of dictionary capacity](bug-inserts-share-reservation.md)
 - [D15: Ctrl-C saved half a line of a pipe](bug-interrupt-saves-partial-line.md)
 - [N123: A statement was paid twice if connection resets interrupted its delivery](bug-interrupted-delivery-is-paid-twice.md)
+- [An interrupted `DROP TABLE` took effect after a later `UNDROP TABLE`](bug-interrupted-drop-follows-undrop.md)
 - [An interrupted `GRANT` executed after a later `REVOKE`](bug-interrupted-grant-follows-revoke.md)
 - [J37: an interrupted load left dictionary values without rows](bug-interrupted-load-keeps-values.md)
 - [An interrupted `cluster set-address` overrode a later one](bug-interrupted-membership-command.md)
@@ -311,6 +321,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N37: JDBC's `getObject` failed on an interval](bug-jdbc-cannot-read-interval.md)
 - [N112: JDBC reported saved `INSERT`s as failed](bug-jdbc-misreports-saved-insert.md)
 - [`join_columns` lets a buyer read the row of a guessed key](bug-join-columns-select-rows.md)
+- [A top-N by the count of a join omitted its largest group](bug-join-counts-hide-withheld-groups.md)
 - [An owner's join never finishes if its refusal takes over 9 s](bug-join-fallback-never-runs.md)
 - [N92: a first breakdown was denied when it joined a table that the buyer writes to](bug-join-uses-up-breakdown.md)
 - [After a `DELETE`, `MIN` and `MAX` are refused in a joined subquery](bug-joined-extremes-after-delete.md)
@@ -334,6 +345,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [X23: A buyer's last credits fund a dead coordinator](bug-last-credits-dead-coordinator.md)
 - [The later pipe of one `load --no-header` swapped its fields](bug-later-pipe-swaps-fields.md)
 - [N51: the scan for inactive candidates halted a network of 300 nodes](bug-liveness-scan-halts-chain.md)
+- [A load without `--upsert` restores a deleted row that the same file had upserted](bug-load-after-upsert-restores-row.md)
+- [A repeated keyed load restores a deleted row that an `UPDATE` had made equal](bug-load-restores-corrected-row.md)
 - [H24: A load times out behind its own dictionary registrations](bug-load-waits-for-own-registrations.md)
 - [H14: With a small memory budget, concurrent loads deadlocked](bug-loads-deadlock-on-memory.md)
 - [Loads into other tables starve `UPDATE`, `DELETE` and upserts](bug-loads-starve-mutations.md)
@@ -359,6 +372,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Lead: Mixed line breaks added NULL rows](bug-mixed-line-breaks-add-nulls.md)
 - [D3: Validators with different timeouts finalized nothing](bug-mixed-timeouts.md)
 - [N6: A validator exited if `chain/votes` was a mount point](bug-mounted-vote-journal.md)
+- [After `ALTER TABLE`, a subquery of `DELETE` or `UPDATE` read other columns of a view](bug-mutation-rebinds-view.md)
 - [`UPDATE` and `DELETE` refused `public.t.column`](bug-mutation-rejects-qualified-column.md)
 - [load --create stored -007 as -7](bug-negative-codes-lose-zeros.md)
 - [H23: a nested Parquet column overflowed the stack](bug-nested-parquet-overflows-stack.md)
@@ -378,12 +392,14 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A deletion before a feed's first run stops the feed in format 4](bug-old-deletion-stops-format-4-feed.md)
 - [D24: a load of release 0.1.0 that outlived the upgrade duplicated rows](bug-old-load-duplicates-rows.md)
 - [N108: A restarted validator did not sync its previous log](bug-old-log-not-synced.md)
+- [A Parquet feed that release 0.4 began stopped after `ALTER TABLE`](bug-old-parquet-feed-stops-after-alter.md)
 - [A key reads an older version after a load has failed at a duplicate key](bug-older-state-after-failed-load.md)
 - [A key read an older version after a statement that changed nothing](bug-older-state-after-statement.md)
 - [N132: A write to another column made two accepted loads block each other](bug-other-column-blocks-loads.md)
 - [N150: An outer aggregate in a subquery's `WHERE` was reported as misplaced](bug-outer-aggregate-error.md)
 - [An outer join reported a withheld group as an exact 0](bug-outer-join-margins.md)
 - [N105: Concurrent loads of common values blocked each other halfway](bug-overlapping-loads-deadlock.md)
+- [Overlapping key rotations stopped the chain](bug-overlapping-rotations-stop-chain.md)
 - [N44: One load that exceeded the free disk space stopped the chain](bug-oversized-load-stops-chain.md)
 - [H30: an oversized view made honest nodes reject each other](bug-oversized-view-rejected.md)
 - [N31: A load that a repeated load overtook never ended](bug-overtaken-load-hangs.md)
@@ -393,6 +409,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H8: Nested position( hung the parser](bug-parser-backtracking.md)
 - [H7: One paused client blocks all statements of its key](bug-paused-client-blocks-key.md)
 - [A1: Beside a paused process, a client returns an answer that is 20 s old](bug-paused-client-stale-answer.md)
+- [A killed process can pay for an unreturned answer, and a deleted `state_dir` can lose a payment](bug-payment-is-not-atomic.md)
 - [A histogram of perturbed values had exact, wrong counts](bug-perturbed-group-keys.md)
 - [Texts and counts that depend on a perturbed subquery were exact](bug-perturbed-subquery-margins.md)
 - [A7: one buyer's query made another's fail verification](bug-piece-cache-collision.md)
@@ -408,6 +425,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N5: Copying over `prover.key` ended running nodes](bug-prover-key-copy-ends-nodes.md)
 - [X24: After `credits close`, a running proxy times out on every query](bug-proxy-after-credits-close.md)
 - [The proxy misread parameters and ran stale statements](bug-proxy-differs-on-the-wire.md)
+- [The proxy ignored another schema or encoding in the connection options](bug-proxy-ignores-connection-options.md)
 - [J32: the proxy ignored the state of a transaction](bug-proxy-ignores-transaction-state.md)
 - [The proxy ignores an unknown setting](bug-proxy-ignores-unknown-settings.md)
 - [D21: the proxy saved U+FFFD for bytes that are not UTF-8](bug-proxy-replaces-invalid-utf8.md)
@@ -433,6 +451,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [After `RENAME COLUMN`, a loaded file with the new name was added again](bug-rename-duplicates-load.md)
 - [N111: a repeated narrowing reset the buyer's claims](bug-repeated-narrowing-resets-claims.md)
 - [N84: An untyped parameter that was used twice lost its time of day](bug-repeated-parameter-truncated.md)
+- [A result from a later attempt lost its notice of a chosen dimension](bug-repeated-query-loses-notice.md)
+- [A query that was repeated after a data error paid for both runs](bug-repeated-query-pays-twice.md)
 - [N91: An expression with a subquery did not match its own text](bug-repeated-subquery-not-matched.md)
 - [N18: each replaced coordinator gives every buyer another `query_budget`](bug-replaced-coordinator-adds-budget.md)
 - [N154: A query of a table that had just been replaced failed](bug-replaced-table-fails-query.md)
@@ -445,6 +465,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [X13: A restored `state_dir` pays a second time](bug-restored-state-pays-twice.md)
 - [Lead: Results had no byte limit](bug-result-has-no-byte-limit.md)
 - [A18: results had no precision or scale](bug-results-lack-numeric-modifier.md)
+- [A resumed `DELETE` removed rows that an `UPDATE` had taken out of its condition](bug-resumed-delete-removes-updated-row.md)
 - [D17: a resumed stream advised a smaller `--skip-rows`](bug-resumed-stream-advises-smaller-skip.md)
 - [A stream lane of a table with retention stopped at its first segment end](bug-retention-stops-stream.md)
 - [Retired validators with empty disks started a second chain](bug-retired-validators-restart-genesis.md)
@@ -452,6 +473,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Right answers of 0.1.0 failed verification](bug-right-answers-of-format-1.md)
 - [Lead: The error of `ROLLBACK` hid the original error](bug-rollback-hides-error.md)
 - [ROLLBACK failed after a statement that changed no row](bug-rollback-without-write.md)
+- [The default grant refused every scan of a table with six measures](bug-row-keys-refuse-wide-tables.md)
 - [D12: rows above a later, wider header were skipped](bug-rows-above-header-are-skipped.md)
 - [D12, N78: Rows that resemble comments, labels or headings were skipped](bug-rows-resemble-titles.md)
 - [A run's index held NULL for an added column](bug-run-index-null-after-add-column.md)
@@ -513,6 +535,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [One streamed piece of 487 KB took the client to 4.4 GiB](bug-streamed-day-ranges-exhaust-client.md)
 - [One streamed piece hung the client or exhausted its memory](bug-streamed-layout-exhausts-client.md)
 - [N74, N75: Two kinds of subquery raise needless errors](bug-subqueries-raise-needless-errors.md)
+- [Sums of `x / 3.0` that PostgreSQL separates are equal](bug-sum-of-quotients.md)
 - [N81: Superset's time grains of several minutes or seconds were refused under every aggregate grant](bug-superset-grains-refused.md)
 - [H33: a short outage left a surplus copy for good](bug-surplus-copies-after-outage.md)
 - [N62: Two owners' tables of one name could not be joined without aliases](bug-tables-of-one-name-are-refused.md)
@@ -540,7 +563,9 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N2: A writer that could not reach the sequencer saved under one batch a second](bug-unreachable-sequencer-throttles-writer.md)
 - [A4: A top-N over withheld groups was not flagged](bug-unreached-limit-not-partial.md)
 - [H16: One unreadable file in `chain/` ended the node at every start](bug-unreadable-chain-file.md)
+- [A validator deleted or ignored its epoch file after any read error](bug-unreadable-epoch-file-is-deleted.md)
 - [One unreadable noise file prevented a node's start](bug-unreadable-noise-file-stops-node.md)
+- [A coordinator deleted a voucher file after any read error](bug-unreadable-voucher-file-is-deleted.md)
 - [J16, J53 and J17: checks that no test needed](bug-untested-verifier-checks.md)
 - [`--until-end` did not exit while a producer was writing](bug-until-end-follows-producer.md)
 - [`UPDATE` stored values that PostgreSQL refuses](bug-update-casts-explicitly.md)
@@ -553,6 +578,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [`consume --upsert` can keep the older row of a key that changes its partition](bug-upsert-across-partitions.md)
 - [`DO UPDATE` into an expired day gave no notice](bug-upsert-expires-row-without-notice.md)
 - [A writer's upsert stream starves its larger upserts](bug-upsert-stream-starves-upsert.md)
+- [`load --upsert` without `UPDATE` saved part of a file](bug-upsert-without-grant-saves-prefix.md)
+- [A stream of upserts starved a `DELETE`](bug-upserts-starve-delete.md)
 - [N52: The fixes of D12 and D20 refused valid files](bug-valid-files-refused.md)
 - [A9: stddev(x / c) was wrong from the first digit](bug-variance-of-quotient.md)
 - [N49: `verifier.json` had no checksum](bug-verifier-key-file-checksum.md)
@@ -576,3 +603,4 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A damaged block that its holder cannot replace is not repaired elsewhere](bug-withheld-object-is-not-repaired.md)
 - [One cluster blocked every audit of a right automatic view](bug-withheld-proof-blocks-audit.md)
 - [J19: A holder that withheld its copies cancelled their repair](bug-withholder-cancels-repair.md)
+- [A buyer that writes can test guesses of a row](bug-written-rows-match-row-keys.md)

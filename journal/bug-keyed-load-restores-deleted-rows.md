@@ -19,7 +19,7 @@ A session with each load's progress was considered. It would use one of the writ
 | Another live row | Skipped if equal; otherwise 23505 |
 | None of these | Saved. Expired rows and retractions do not count, so a longer retention admits them again |
 
-For the second case, `RecordKeyedLoad` stores the id of the table's next retraction in a fingerprint. The first version did not compare the retracted row's values. An independent tester (a model) showed that a resumed load then omitted a row for good, once the user had deleted the conflicting one.
+For the second case, `RecordKeyedLoad` stores the id of the table's next retraction in a fingerprint. The first version did not compare the retracted row's values. An independent tester (a model) showed that a resumed load then omitted a row for good, once the user had deleted the conflicting one. The second version took NULL in an added column as equal to any value, and another tester showed the same loss with it. All values must now be equal, so a shared row is restored if the file has values for a column that was added since.
 
 **Limits.** An [upsert records nothing](bug-load-after-upsert-restores-row.md). Format 4 has no second case, and restores such rows. Loads of release 0.4.0 had random ids, so their rows count as another load's. A deleted row that has also expired is saved again after a longer retention.
 

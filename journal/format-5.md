@@ -23,16 +23,16 @@ A build of c4e32d58 wrote the fixtures of format 4 before any of these changes. 
 
 ## Cost
 
-`experiments/measure_statements.py`, with release builds of c4e32d58 and 14e0d378, alternately three times each, on an idle AMD EPYC with 32 cores. Four nodes of eight threads hold 2 million rows. Each statement is the median of seven commands, in seconds.
+`experiments/measure_statements.py`, with release builds of c4e32d58 and 3b7d57c7, alternately three times each, on an idle AMD EPYC with 32 cores. Four nodes of eight threads hold 2 million rows. Each statement is the median of seven commands, in seconds.
 
-| | c4e32d58 | 14e0d378 |
+| | c4e32d58 | 3b7d57c7 |
 |---|---|---|
-| File load | 2.59, 2.71, 2.71 | 2.55, 2.58, 2.60 |
-| Pipe of 500,000 rows | 3.19, 2.94, 2.95 | 3.12, 3.16, 3.26 |
+| File load | 2.59, 2.89, 2.69 | 2.69, 2.61, 2.71 |
+| Pipe of 500,000 rows | 3.30, 3.08, 2.95 | 2.73, 2.66, 2.56 |
 | `INSERT`, upsert, `UPDATE` | 0.40 in every run | 0.40 in every run |
-| Exact sums from a view | 0.146, 0.151, 0.138 | 0.143, 0.168, 0.153 |
-| Exact sums by a scan | 0.209, 0.213, 0.218 | 0.210, 0.211, 0.194 |
-| Perturbed sums from a view | 0.198, 0.183, 0.191 | 0.289, 0.271, 0.287 |
-| Perturbed sums by a scan | 0.288, 0.294, 0.318 | **1.61, 1.49, 1.40** |
+| Exact sums from a view | 0.173, 0.161, 0.182 | 0.170, 0.181, 0.166 |
+| Exact sums by a scan | 0.242, 0.239, 0.246 | 0.222, 0.256, 0.234 |
+| Perturbed sums from a view | 0.213, 0.187, 0.212 | 0.284, 0.322, 0.319 |
+| Perturbed sums by a scan | 0.329, 0.342, 0.334 | **1.72, 1.48, 1.61** |
 
-The row keys make a perturbed scan five times slower, and a query from a view 1.5 times. Pipes take about 7% longer. Later fixes of the clients were not timed.
+The row keys make a perturbed scan five times slower, and a query from a view 1.5 times, as they did at 14e0d378. The other fixes cost nothing that this shows. Keyed loads and `consume` were not timed.

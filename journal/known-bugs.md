@@ -103,6 +103,7 @@ Leads, without a test:
 
 - In 1 of 11 runs of an uncommitted history checker with `f` = 2, at a load average of 400, a restarted node was not ready after 300 s beside a paused one. Its logs are lost.
 - One test of `proof_trees` failed to start its network at a load average of 420.
+- In one full run, `localnet up` ended without a message while its nodes started. The kernel logged no fault, so the cause was probably a signal from another job on the machine.
 - No scrub bypasses the page cache.
 - A quorum that is restored within its own epoch can resume before a peer's large snapshot arrives. That is more than `f` faults.
 - Format 4's audit of extremes has no unit test.

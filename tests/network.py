@@ -34,7 +34,7 @@ def run_command(*arguments: object, stdin: str = "", expected_code: int = 0) -> 
         text=True,
         timeout=2 * TIMEOUT_SECONDS,
     )
-    assert result.returncode == expected_code, result.stderr
+    assert result.returncode == expected_code, f"exit code {result.returncode}: {result.stderr}"
     return result
 
 

@@ -190,22 +190,52 @@ def test_a_repeated_load_restores_no_row_after_column_changes(
     assert writer.query_rows("SELECT id FROM retyped") == [[1]]
 
 
+def interrupt_load(writer: User, table: str, path: Path, values: str) -> bool:
+    """Kill a load of 140,000 rows that shares its first, and insert its last key with `values`.
+
+    Returns False if the load had already saved that key.
+    """
+    write_rows(path, range(1, 140_001))
+    insert = f"INSERT INTO {table} (id, port, amount) VALUES"
+    writer.run_sql(f"{insert} (1, 'A', 1)")
+    with writer.start_command("load", table, path) as process:
+        wait_until(lambda: writer.query_rows(f"SELECT count(*) FROM {table}") != [[1]])
+        process.kill()
+    sql = f"{insert} (140000, {values}), (-1, 'B', 7) ON CONFLICT DO NOTHING"
+    return writer.run_sql(sql).stderr.split()[-1] == "2"
+
+
+@pytest.mark.parametrize(("table", "values"), [("conflicted", "'B', 7"), ("extended", "'A', NULL")])
 def test_a_resumed_load_saves_a_row_whose_conflict_was_deleted(
+    network: Network, tmp_path: Path, table: str, values: str
+) -> None:
+    create_table(network, table)
+    if "NULL" in values:
+        network.owner.run_sql(
+            f"ALTER TABLE {table} DROP COLUMN amount; ALTER TABLE {table} ADD COLUMN amount INTEGER"
+        )
+    writer, path = network.writer, tmp_path / "a.csv"
+    # If the load had finished, the row is its own, and stays deleted.
+    is_unsaved = interrupt_load(writer, table, path, values)
+    writer.run_sql(f"DELETE FROM {table} WHERE id = 140000")
+    writer.run_command("load", table, path)
+    rows = writer.query_rows(f"SELECT count(*) FROM {table} WHERE port = 'A'")
+    assert rows == [[139_999 + is_unsaved]]
+
+
+@mark_open_bug("load-restores-corrected-row", is_deterministic=False)
+def test_a_repeated_load_restores_no_row_that_was_updated_to_its_values(
     network: Network, tmp_path: Path
 ) -> None:
-    create_table(network, "conflicted")
-    writer, path = network.writer, write_rows(tmp_path / "a.csv", range(1, 140_001))
-    writer.run_sql("INSERT INTO conflicted VALUES (1, 'A', 1)")
-    with writer.start_command("load", "conflicted", path) as process:
-        wait_until(lambda: writer.query_rows("SELECT count(*) FROM conflicted") != [[1]])
-        process.kill()
-    # If the load had finished, the row is its own, and stays deleted.
-    sql = "INSERT INTO conflicted VALUES (140000, 'B', 7), (-1, 'B', 7) ON CONFLICT DO NOTHING"
-    is_unsaved = writer.run_sql(sql).stderr.split()[-1] == "2"
-    writer.run_sql("DELETE FROM conflicted WHERE id = 140000")
-    writer.run_command("load", "conflicted", path)
-    rows = writer.query_rows("SELECT count(*) FROM conflicted WHERE port = 'A'")
-    assert rows == [[139_999 + is_unsaved]]
+    create_table(network, "corrected")
+    writer, path = network.writer, tmp_path / "a.csv"
+    interrupt_load(writer, "corrected", path, "'B', 7")
+    writer.run_sql("UPDATE corrected SET port = 'A', amount = 1 WHERE id = 140000")
+    writer.run_command("load", "corrected", path)
+    writer.run_sql("DELETE FROM corrected WHERE id = 140000")
+    writer.run_command("load", "corrected", path)
+    rows = writer.query_rows("SELECT id FROM corrected WHERE id = 140000")
+    check_promise(rows == [], "the row was restored")
 
 
 @mark_open_bug("load-after-upsert-restores-row")

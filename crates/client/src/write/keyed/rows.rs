@@ -136,18 +136,17 @@ impl<'a> RowDecoder<'a> {
         Ok(hash_values(values.collect::<Result<Vec<_>, _>>()?))
     }
 
-    /// Returns whether `row` was saved with the values at `index` of `input`. It may predate added columns.
+    /// Returns whether `row` was saved with the values at `index` of `input`.
     pub fn is_same_row(
         &self,
         row: usize,
         input: &RowBatch,
         index: usize,
     ) -> Result<bool, ClientError> {
-        for (column_index, column) in self.table.table.definition.schema.iter_visible_columns() {
+        for (column_index, _) in self.table.table.definition.schema.iter_visible_columns() {
             let saved = self.read_value(column_index, row)?;
             if let Some(values) = input.columns.get(usize::from(column_index))
                 && saved != values[index]
-                && !(column.history.is_added && saved == Value::Null)
             {
                 return Ok(false);
             }
