@@ -1,13 +1,13 @@
-# Coordinators copy streamed rows although `replicated_segments = 0`
-
-**Open.**
+# Coordinators copied streamed rows although `replicated_segments = 0`
 
 **Found by** an independent reviewer of the documents (a model), by reading. A test author (a model) then showed it once on seven clusters.
 
-**Symptom.** A table had `max_read_replicas = 0, replicated_segments = 0`, and 16 streams overloaded its first lane. Two coordinators then had `.unsynced` copies of objects that four other nodes held. The manual of 0.4.0 says that they copy nothing.
+**Symptom.** A table had `max_read_replicas = 0, replicated_segments = 0`, and 16 streams overloaded its first lane. Two coordinators then had copies of objects that four other nodes held. The manual of 0.4.0 says that they copy nothing.
 
-**Cause.** `list_replicated_segments` returns the open segment of every stream lane, whatever the options say. Lanes from 2 on have other candidates than the coordinators. The late lane has the same ones, and did not show it.
+**Cause.** `list_replicated_segments` returned the open segment of every stream lane, whatever the options said. Lanes from 2 on have other candidates than the coordinators.
 
-**Why it is open.** The list also determines `list_signing_candidates`, so a fix needs a format rule. None was tried.
+**Fix.** With `has_optional_tail_copies` (format 5), the list is empty if both options are 0. It decides what a coordinator copies, keeps and may fetch. The first lanes are not exempt, since a lane's candidates can be replaced by themselves.
 
-**Test.** None. A writer reaches lane 2 only after a lasting backlog or a throttling sequencer, which depends on timing. Runs with one and with four streams made no copy.
+**Cost.** On the query path of such a table: the holders prove the newest rows. That includes tables from format 1, which start with both options at 0. It was not timed.
+
+**Tests.** `coordinators_copy_no_open_segment_without_read_replicas_and_replicated_segments` in the ledger's tests, and `a_table_without_copies_keeps_its_streamed_rows_on_their_lanes_candidates`.

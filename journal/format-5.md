@@ -13,9 +13,11 @@ Format 5 has only fixes. `FormatRules` names each, and a network that stays in f
 | `has_minimum_recovery_period` | A `drop_delay` under a day | Keeps the bug |
 | `has_source_marks` | [Kafka positions](source-marks.md), and [starving upserts](bug-upsert-stream-starves-upsert.md) | Knows a topic by its last message; keeps the bug |
 | `has_write_fences` | [Timed-out writes that follow later ones](write-fences.md) | Keeps the bug |
-| `has_load_origins` | Loads that [skip expired rows](bug-expired-load-is-skipped.md), or [restore deleted ones](bug-keyed-load-restores-deleted-rows.md) that another load saved | Counts the writer's rows; restores them |
+| `has_load_origins` | Loads that [skip expired rows](bug-expired-load-is-skipped.md), or [restore deleted ones](bug-keyed-load-restores-deleted-rows.md) that they had skipped or replaced | Counts the writer's rows; restores them |
 | `has_complete_moves` | [Disk limits that move nothing](bug-disk-limit-moves-nothing.md) | Keeps the bug |
 | `has_complete_noise_handovers` | Retiring with a secret's last copy | Shows it in `status` |
+| `has_optional_tail_copies` | [Copies that the owner has turned off](bug-coordinators-copy-open-segments.md) | Keeps the bug |
+| `has_expiry_priority` | [Expiry that waits for other tables](bug-expiry-waits-for-other-tables.md) | Keeps the bug |
 
 The forged sums beside a percentile needed no rule: every format refuses that proof.
 

@@ -48,9 +48,12 @@ impl State {
     }
 
     /// Returns whether coordinators copy each unit of `lane` as soon as it is saved.
-    pub fn is_tail_replicated(&self, lane: LaneId) -> bool {
-        let has_all_lanes = self.header().get_rules().has_all_stream_copies;
-        (lane.get_stream_set()).is_some_and(|set| set == 0 || has_all_lanes)
+    pub fn is_tail_replicated(&self, table: TableId, lane: LaneId) -> bool {
+        let (rules, replication) = (self.header().get_rules(), self.get_replication(table));
+        let has_copies = !rules.has_optional_tail_copies
+            || replication.max_read_replicas > 0
+            || replication.replicated_segments > 0;
+        has_copies && (lane.get_stream_set()).is_some_and(|x| x == 0 || rules.has_all_stream_copies)
     }
 
     /// Returns the segments that every coordinator of `table` copies: the open ones of the streams, and
@@ -61,7 +64,7 @@ impl State {
             .map(LaneId::Stream)
             .chain([LaneId::Late])
             .chain(self.list_mutation_lanes(table))
-            .filter(|id| self.is_tail_replicated(*id));
+            .filter(|id| self.is_tail_replicated(table, *id));
         let lanes = ids.filter_map(|id| match id.get_stream_set() {
             Some(0) => Some(self.get_lane(table, id).ok()?.get_open_segment(geometry)),
             _ => (self.find_lane(table, id).filter(|lane| lane.row_count > 0))

@@ -224,10 +224,19 @@ define_format_rules! {
         has_complete_noise_handovers,
         /// A writer can void all of its unsaved batches in a table.
         has_write_fences,
-        /// The state has the cohorts in which a load saved its rows, and the start of a keyed load.
+        /// The state has the cohorts in which a load saved its rows, and the progress of a keyed load.
         has_load_origins,
         /// A holder from which a run moves is released even if it stays a replica, and a node that once lost
         /// the run can take it if no other can.
         has_complete_moves,
+        /// Coordinators copy no open segment of a table whose `max_read_replicas` and `replicated_segments`
+        /// are 0.
+        has_optional_tail_copies,
+        /// The tables whose rows must leave answers precede those that only have expired units left.
+        has_expiry_priority,
+        /// A subquery that is joined on a hidden key can have the MIN and MAX of a table with retractions.
+        has_joined_histograms,
+        /// With `SELECT` access, a sum of quotients that the query compares has the rounding of each row.
+        has_compared_quotients,
     }
 }

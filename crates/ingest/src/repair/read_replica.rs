@@ -91,7 +91,7 @@ impl ReadReplica {
         let (state, geometry) = (&*block.state, block.state.genesis().geometry());
         for record in &block.records {
             if let Record::Append(chunk) = record
-                && state.is_tail_replicated(chunk.message.lane)
+                && state.is_tail_replicated(chunk.message.table, chunk.message.lane)
             {
                 let table = chunk.message.table;
                 let segments = self.list_segments(state, table);
@@ -109,7 +109,7 @@ impl ReadReplica {
         }
         for table in state.list_table_ids() {
             let segments = self.list_segments(state, table).into_iter();
-            let streamed = segments.filter(|segment| state.is_tail_replicated(segment.lane));
+            let streamed = segments.filter(|segment| state.is_tail_replicated(table, segment.lane));
             (streamed.flat_map(|segment| state.list_segment_units(segment)))
                 .filter(|unit| unit.id.level != Level::Segment)
                 .for_each(|unit| self.start_download(table, unit));
@@ -145,7 +145,7 @@ impl ReadReplica {
                 .flat_map(|table| self.list_segments(state, table))
                 .chain(self.node.store.list_pinned_segments())
             {
-                let is_streamed = state.is_tail_replicated(segment.lane);
+                let is_streamed = state.is_tail_replicated(segment.table, segment.lane);
                 let mut units = state.list_segment_units(segment);
                 units.retain(|unit| {
                     (!is_streamed || unit.id.level == Level::Segment)

@@ -1,7 +1,7 @@
 //! Appends, sessions, sequencer rotation, repair and view attestations.
 
 use tallyhouse_ledger::*;
-use tallyhouse_primitives::{Digest, Level, NodeId};
+use tallyhouse_primitives::{Digest, FormatRules, Level, NodeId};
 use tallyhouse_schema::DayRange;
 
 use crate::fixture::*;
@@ -579,6 +579,42 @@ fn a_table_gains_a_read_replica_with_each_segment_up_to_a_limit() {
                 .all(|x| x[0].cluster != x[1].cluster)
         );
         fixture.append_rows(STREAM, SEGMENT_ROWS);
+    }
+}
+
+#[test]
+fn coordinators_copy_no_open_segment_without_read_replicas_and_replicated_segments() {
+    let first_version = FormatRules::find_first_version(|rules| rules.has_optional_tail_copies);
+    for (version, max_read_replicas, replicated_segments, has_copies) in [
+        (first_version, 0, 0, false),
+        (first_version, 1, 0, true),
+        (first_version, 0, 1, true),
+        (first_version - 1, 0, 0, true),
+    ] {
+        let mut fixture = Fixture::from_config(GenesisConfig {
+            version,
+            ..testing::build_genesis_config(14, 2)
+        });
+        let table = fixture.table;
+        let operation = Operation::SetReplication {
+            table,
+            automatic_views_percent: None,
+            max_read_replicas: Some(max_read_replicas),
+            replicated_segments: Some(replicated_segments),
+        };
+        fixture.execute_as_owner(operation).unwrap();
+        let lane = LaneId::Stream(2);
+        fixture.append_rows(lane, 5);
+        let (state, candidates) = (&fixture.chain.state, fixture.get_lane(lane).candidates);
+        let segment = SegmentId {
+            table,
+            lane,
+            index: 0,
+        };
+        let mut readers = state.list_coordinators(table).unwrap();
+        readers
+            .retain(|node| !candidates.contains(node) && state.can_fetch_segment(segment, *node));
+        assert_eq!(!readers.is_empty(), has_copies);
     }
 }
 

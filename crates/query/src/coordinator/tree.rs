@@ -61,9 +61,9 @@ pub fn split_outputs(trees: &[Subtree]) -> (Vec<Arc<VerifiedPiece>>, Vec<&PieceS
 impl QueryService {
     /// A read replica starts to copy the newest rows when it sees the header that a query names.
     async fn wait_for_tail(&self, query: &AdmittedQuery, units: &[Arc<Unit>]) {
-        let is_copied = |id: UnitId| {
-            query.block.state.is_tail_replicated(id.lane) && id.level != Level::Segment
-        };
+        let (state, table) = (&query.block.state, query.request.message.table);
+        let is_copied =
+            |id: UnitId| state.is_tail_replicated(table, id.lane) && id.level != Level::Segment;
         let wait_for_units = async {
             for unit in units.iter().filter(|unit| is_copied(unit.id)) {
                 while !self.store.has_unit(unit.content) {
