@@ -73,14 +73,32 @@ impl Executor {
             }
         }
         let (prefix, mut update_count) = (PendingExpiries::compute_prefix(&()), 0);
-        let pending = (self.state.list_entries(&prefix)).filter_map(PendingExpiries::match_entry);
-        for table in Vec::from_iter(pending.map(|(table, ())| *table).take(MAX_BLOCK_UPDATES)) {
+        let list_pending = || {
+            let entries = self.state.list_entries(&prefix);
+            entries.filter_map(|x| Some(*PendingExpiries::match_entry(x)?.0))
+        };
+        // Removing the units of a large table takes many blocks.
+        let is_urgent = |table: &TableId| {
+            self.get_rules().has_expiry_priority && self.has_expired_live_rows(*table)
+        };
+        let tables = (list_pending().filter(is_urgent))
+            .chain(list_pending().filter(|table| !is_urgent(table)));
+        for table in Vec::from_iter(tables.take(MAX_BLOCK_UPDATES)) {
             if update_count < MAX_BLOCK_UPDATES {
                 self.state.remove::<PendingExpiries>(&(), &table);
                 // It fails only for a dropped table.
                 update_count += self.expire_rows(table).unwrap_or(0);
             }
         }
+    }
+
+    /// Returns whether answers still count days of `table` that are outside its retention.
+    fn has_expired_live_rows(&self, table: TableId) -> bool {
+        let today = get_utc_day(self.timestamp_ms);
+        let mut cohorts =
+            (self.state.get_retention(table).into_iter()).flat_map(|x| x.cohorts.values());
+        cohorts
+            .any(|x| (x.retention_days).is_some_and(|days| x.first_day < today - i32::from(days)))
     }
 
     /// Returns the number of updated entries and removed units.

@@ -298,6 +298,34 @@ fn the_state_stays_flat_over_ten_retention_periods() {
 }
 
 #[test]
+fn the_removal_of_many_units_delays_no_other_tables_expiry() {
+    let mut fixture = Fixture::from_config(build_genesis_config(4, 1));
+    let mut columns = Vec::from(build_schema());
+    columns[1].is_nullable = false;
+    for name in ["first", "second", "third"] {
+        let schema = TableSchema::new(columns.clone()).unwrap();
+        fixture.table = fixture.chain.create_table(&fixture.owner, name, schema);
+        let operation = Operation::SetRetention {
+            name: TableName {
+                namespace: fixture.owner.identity(),
+                name: name.into(),
+            },
+            retention_days: 2,
+        };
+        fixture.execute_as_owner(operation).unwrap();
+        // Several blocks remove these segments.
+        (0..8).for_each(|_| fixture.append_aged_rows(0, 50 * SEGMENT_ROWS, 2));
+    }
+    fixture.advance_time(MILLISECONDS_PER_DAY);
+    fixture.advance_time(0);
+    let state = &fixture.chain.state;
+    let retentions = state
+        .list_table_ids()
+        .filter_map(|x| state.get_retention(x));
+    assert_eq!(Vec::from_iter(retentions.map(|x| x.live_row_count)), [0; 3]);
+}
+
+#[test]
 fn an_update_that_was_signed_before_its_rows_expired_is_void() {
     let mut fixture = Fixture::with_mutable_table(5, 5);
     let update = fixture.build_update(5);
