@@ -6,23 +6,38 @@
 
 **Cause.** Such a load was recognized only by equal live rows.
 
-**Failed attempt.** A load skipped all rows up to the last one that had its id. That [omitted rows that were never saved](bug-keyed-load-skips-unsaved-rows.md). It also still restored rows that the load had shared with another, that a concurrent run had saved, or whose file had another id after a change of columns.
+## Invariant
 
-A session with each load's progress was considered. It would use one of the writer's 90,000 sessions for good, and a batch of only equal rows could not advance it.
+A run *confirms* a row when it saves it, replaces a row with it, or finds an equal live one. A load without `--upsert` skips a row exactly if an earlier run of the same file has confirmed it, and the key still has an unexpired version of the row's day, live or deleted. Any other row is saved, is skipped as equal, or fails with 23505.
 
-**Fix.** Each row is decided by itself, in the state that its batch names, so concurrent and resumed runs agree.
+There is one refusal. If a confirmed row had the id of another load, and that load has no live row left, the client cannot tell an erasure from the withdrawal of that load. It fails and advises `--upsert`. Statements and pipes print no load id, so their ids lie in a reserved range and cause no refusal.
 
-| The key has | The row is |
+## Fix
+
+Runs confirm rows in order, so the confirmed rows are a prefix of the file. Each batch carries that prefix's length, and the ledger stores it in the load's fingerprint when it saves the batch. `RecordKeyedLoad` does so for a batch with nothing to save. A row or retraction with the load's id also counts, which is all that format 4 has.
+
+## Failed attempts
+
+| Rule | Fault |
 |---|---|
-| A live or retracted row with the load's id, under any earlier schema | Skipped |
-| An equal row of another load that was retracted after this load first skipped an equal row | Skipped. If the key and that load have no live row, the load fails: the deletion may have been meant only for the other load. `--upsert` saves it |
-| Another live row | Skipped if equal; otherwise 23505 |
-| None of these | Saved. Expired rows and retractions do not count, so a longer retention admits them again |
+| Skip all rows up to the last one with the load's id | It [omitted unsaved rows](bug-keyed-load-skips-unsaved-rows.md), and still restored shared ones |
+| Record when a load first skips an equal row, and skip each key that was retracted later | A resumed load omitted a row for good, once the user had deleted the conflicting one |
+| The same, if the retracted row has the file's values, with NULL in an added column equal to anything | The same loss |
+| The same, with all values equal | It restored rows after [an `UPDATE`](bug-load-restores-corrected-row.md), [an upsert](bug-load-after-upsert-restores-row.md) or an added column, and failed with 23505 after a column was dropped and added again |
 
-For the second case, `RecordKeyedLoad` stores the id of the table's next retraction in a fingerprint. The first version did not compare the retracted row's values. An independent tester (a model) showed that a resumed load then omitted a row for good, once the user had deleted the conflicting one. The second version took NULL in an added column as equal to any value, and another tester showed the same loss with it. All values must now be equal, so a shared row is restored if the file has values for a column that was added since.
+All four inferred from the table what a run had done. A session with each load's progress was rejected early, because it would use one of the writer's 90,000 sessions for good. A transaction after each batch would leave a window in which a kill forgets saved rows.
 
-**Limits.** An [upsert records nothing](bug-load-after-upsert-restores-row.md). Format 4 has no second case, and restores such rows. Loads of release 0.4.0 had random ids, so their rows count as another load's. A deleted row that has also expired is saved again after a longer retention.
+## Limits
 
-**Cost.** A load's index also keeps the writer's unexpired retractions. A file with equal rows takes one transaction and one fingerprint. After a change of columns, a file is read again for each other reading.
+- Format 4 restores the rows that a load had found equal or replaced.
+- Loads of release 0.4.0 had random ids and left no record. A deletion before such a file's next run is undone, since the file looks new.
+- Expiry removes a row's retraction too, so a deleted row that has also expired is saved again after a longer retention.
+- `--allow-duplicates`, which is the default of `append`, records nothing.
 
-**Tests.** In `tests/test_upserts.py`, from `test_a_repeated_load_restores_no_row` to `test_a_new_load_saves_the_rows_of_a_deleted_load`.
+## Cost
+
+On the write path: a fingerprint of 40 bytes for each file, a fence for a file with equal rows, and a transaction for each batch of only equal rows. A load's index also keeps the writer's unexpired retractions. After a change of columns, a file is read again for each other reading.
+
+## Tests
+
+`tests/test_keyed_load_model.py` checks the invariant on seeded histories. Single cases are in `tests/test_upserts.py`, from `test_a_repeated_load_restores_no_row` to `test_a_new_load_saves_the_rows_of_a_deleted_load`.

@@ -133,8 +133,25 @@ def check_mutable_load(owner: User, tmp_path: Path) -> None:
     assert "1 skipped" in owner.run_command("load", "mutable_reloaded", old).stderr
 
 
-def test_load_of_a_mutable_table_names_expired_rows(owner: User, tmp_path: Path) -> None:
-    check_mutable_load(owner, tmp_path)
+def test_load_of_a_table_with_deletions_restores_or_names_expired_rows(
+    owner: User, tmp_path: Path
+) -> None:
+    create_table(owner, "erased", is_mutable=True)
+    expired, aged = write_file(tmp_path / "a.csv", 100, 1), write_file(tmp_path / "b.csv", 50, 60)
+    owner.run_command("load", "erased", expired, aged)
+    owner.run_sql(f"DELETE FROM erased WHERE day IN ('{get_day(1)}', '{get_day(60)}')")
+    set_retention(owner, "erased", 30)
+    owner.run_sql("ALTER TABLE erased CONSENT TO (retention_days = 30)")
+    wait_until(lambda: count_rows(owner, "erased") == 0)
+    set_retention(owner, "erased", 365)
+    # The writer's other rows of those days must not count for them.
+    owner.run_command("load", "erased", write_file(tmp_path / "other.csv", 100, 50, 60))
+    # A row that expired when it was saved cannot have been deleted.
+    for report in ("1 row saved, 1 skipped", "2 skipped"):
+        assert report in owner.run_command("load", "erased", expired).stderr
+    error = owner.run_command("load", "erased", aged, expected_code=2).stderr
+    assert f"from {get_day(60)} to {get_day(50)} expired" in error
+    assert count_rows(owner, "erased") == 4
 
 
 def test_format_4_names_the_rows_that_it_cannot_save(tmp_path: Path) -> None:

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 
 import tallyhouse
-from known_issues import check_promise, mark_open_bug, repeat_in_background
+from known_issues import repeat_in_background
 from network import TIMEOUT_SECONDS, Network, User, wait_until
 
 UPSERT = "INSERT INTO {} (id, amount) VALUES {} ON CONFLICT (id) DO UPDATE SET {}"
@@ -168,6 +168,11 @@ def test_repeated_overlapping_files_restore_no_row(network: Network, tmp_path: P
     writer.run_sql("DELETE FROM overlaps WHERE id = 2; UPDATE overlaps SET amount = 5 WHERE id = 3")
     writer.run_command("load", "overlaps", tmp_path)
     assert list_rows(network, "overlaps") == [[1, "A", 1], [3, "A", 5], [4, "A", 1]]
+    # The shared rows now differ from those of the files.
+    network.owner.run_sql("ALTER TABLE overlaps DROP amount, ADD amount INTEGER")
+    writer.run_command("load", "overlaps", tmp_path)
+    assert list_rows(network, "overlaps") == [[x, "A", None] for x in (1, 3, 4)]
+    writer.run_sql("UPDATE overlaps SET amount = CASE id WHEN 3 THEN 5 ELSE 1 END")
     # A new file may have a deleted key, with other values.
     write_rows(tmp_path / "d.csv", [1], "2,B,2\n")
     for _ in range(2):
@@ -223,7 +228,6 @@ def test_a_resumed_load_saves_a_row_whose_conflict_was_deleted(
     assert rows == [[139_999 + is_unsaved]]
 
 
-@mark_open_bug("load-restores-corrected-row", is_deterministic=False)
 def test_a_repeated_load_restores_no_row_that_was_updated_to_its_values(
     network: Network, tmp_path: Path
 ) -> None:
@@ -234,11 +238,9 @@ def test_a_repeated_load_restores_no_row_that_was_updated_to_its_values(
     writer.run_command("load", "corrected", path)
     writer.run_sql("DELETE FROM corrected WHERE id = 140000")
     writer.run_command("load", "corrected", path)
-    rows = writer.query_rows("SELECT id FROM corrected WHERE id = 140000")
-    check_promise(rows == [], "the row was restored")
+    assert writer.query_rows("SELECT id FROM corrected WHERE id = 140000") == []
 
 
-@mark_open_bug("load-after-upsert-restores-row")
 def test_a_load_after_its_upsert_restores_no_row(network: Network, tmp_path: Path) -> None:
     create_table(network, "reloaded")
     writer, path = network.writer, write_rows(tmp_path / "a.csv", [1, 2])
@@ -246,7 +248,7 @@ def test_a_load_after_its_upsert_restores_no_row(network: Network, tmp_path: Pat
     writer.run_command("load", "--upsert", "reloaded", path)
     writer.run_sql("DELETE FROM reloaded WHERE id = 1")
     writer.run_command("load", "reloaded", path)
-    check_promise(list_rows(network, "reloaded") == [[2, "A", 1]], "the row was restored")
+    assert list_rows(network, "reloaded") == [[2, "A", 1]]
 
 
 def test_a_sibling_directory_restores_no_row(network: Network, tmp_path: Path) -> None:

@@ -68,6 +68,10 @@ pub struct Revisions {
 /// Describes a batch whose rows all go to the revision lane. The first ones replace retracted rows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct UpsertInfo {
+    /// Unless it is 0, saving the batch raises the [`RowOrigin::Keyed`](crate::RowOrigin::Keyed) of the
+    /// session's load to this count.
+    #[serde(with = "Extension::<5>")]
+    pub confirmed_row_count: u64,
     /// The [`KeyHistory::version`] at which the writer looked the keys up.
     pub key_version: u64,
     pub replaced_count: u32,

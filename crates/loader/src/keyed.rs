@@ -1,4 +1,4 @@
-//! Loads of files into a table with a primary key. A repeated run recognizes its rows by their load id.
+//! Loads of files into a table with a primary key. A repeated run skips the rows that earlier ones confirmed.
 
 use std::pin::pin;
 
@@ -134,7 +134,11 @@ impl Loader {
             if self.interrupt.is_cancelled() {
                 return Err(report_interrupt().into());
             }
-            let saved = writer.save_rows(rows, on_conflict.clone()).await?;
+            let on_conflict = on_conflict.clone();
+            let saved = match self.allows_duplicates {
+                true => writer.save_rows(rows, on_conflict).await?,
+                false => (writer.save_input_rows(rows, report.row_count, on_conflict)).await?,
+            };
             *report = LoadReport {
                 row_count: report.row_count + saved.row_count,
                 skipped_row_count: report.skipped_row_count + saved.skipped_row_count,

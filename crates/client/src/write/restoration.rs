@@ -37,6 +37,8 @@ pub struct MissingRows(BTreeMap<u64, (LoadPlacer, i32)>);
 enum SegmentStatus {
     /// The load of its rows before the day is missing or incomplete.
     Restorable(LoadPlacer, i32),
+    /// Its rows before the day have expired too early, and some may have been deleted or updated before that.
+    Unrestorable(i32),
     /// Rows of these days may have expired too early. None is known to have.
     Undecided(DayCounts),
 }
@@ -54,7 +56,7 @@ struct LoadRecords<'a> {
 
 /// Returns the day before which the rows with `origin` have expired, unless that is unknown.
 fn find_first_live_day(retention: &Retention, origin: RowOrigin) -> Option<i32> {
-    let RowOrigin::Cohorts(first, last) = origin else {
+    let RowOrigin::Cohorts { first, last, .. } = origin else {
         return None;
     };
     // The ledger removes a cohort with its last row.
@@ -101,7 +103,7 @@ impl LoadRecords<'_> {
 
     fn may_have_deletions(&self, origin: RowOrigin) -> bool {
         let (first, last) = match origin {
-            RowOrigin::Cohorts(first, last) => (first, last),
+            RowOrigin::Cohorts { first, last, .. } => (first, last),
             RowOrigin::Unknown | RowOrigin::Keyed(_) => (
                 1,
                 self.retention.get_current_cohort().map_or(1, |(id, _)| id),
@@ -109,6 +111,15 @@ impl LoadRecords<'_> {
         };
         (self.unchanged_cohorts.as_ref())
             .is_some_and(|ids| (first..=last).any(|id| !ids.contains(&id)))
+    }
+
+    /// Returns the day before which no row with `origin` has been deleted or updated.
+    fn find_first_changed_day(&self, origin: RowOrigin) -> i32 {
+        match origin {
+            _ if !self.may_have_deletions(origin) => i32::MAX,
+            RowOrigin::Cohorts { first_live_day, .. } => first_live_day,
+            RowOrigin::Unknown | RowOrigin::Keyed(_) => i32::MIN,
+        }
     }
 
     /// Returns the status of a segment that has `counts`, and was saved with an unknown origin.
@@ -138,16 +149,17 @@ impl LoadRecords<'_> {
         let Some(mut end_day) = find_first_live_day(self.retention, origin) else {
             return Ok(self.select_undecided_days(counts));
         };
-        let (mut may_have_deletions, mut index) = (self.may_have_deletions(origin), 0);
+        let (mut changed_day, mut index) = (self.find_first_changed_day(origin), 0);
         while count_rows(end_day) > count_rows(self.first_day) {
             let placer = self.placer.create_restoration(segment, index);
             index += 1;
             let Some(saved) = placer.read_segment(0, self.height).await? else {
                 // A deleted row must not return.
-                match may_have_deletions {
-                    true => break,
-                    false => return Ok(SegmentStatus::Restorable(placer, end_day)),
-                }
+                let unchanged_count = count_rows(changed_day.max(self.first_day));
+                return Ok(match count_rows(end_day) > unchanged_count {
+                    true => SegmentStatus::Unrestorable(end_day),
+                    false => SegmentStatus::Restorable(placer, end_day),
+                });
             };
             let has_same_rows = saved.row_count == count_rows(end_day);
             if has_same_rows && saved.saved_count < saved.row_count {
@@ -160,7 +172,7 @@ impl LoadRecords<'_> {
                 Some(day) if count_rows(day) >= saved.row_count => {}
                 _ => break,
             }
-            may_have_deletions |= self.may_have_deletions(saved.origin);
+            changed_day = changed_day.min(self.find_first_changed_day(saved.origin));
         }
         Ok(self.select_days(counts, end_day))
     }
@@ -198,10 +210,17 @@ impl MissingRows {
             .try_collect()
             .await?;
         let (mut missing, mut undecided) = (Self::default(), DayCounts::new());
-        for (index, status) in day_counts.keys().zip(statuses) {
+        let (mut missing_days, mut is_restorable) = (BTreeSet::new(), true);
+        for ((index, counts), status) in day_counts.iter().zip(statuses) {
+            let list_days = |end_day| counts.range(records.first_day..end_day).map(|(x, _)| *x);
             match status {
-                SegmentStatus::Restorable(placer, day) => {
-                    _ = missing.0.insert(*index, (placer, day))
+                SegmentStatus::Restorable(placer, end_day) => {
+                    missing_days.extend(list_days(end_day));
+                    missing.0.insert(*index, (placer, end_day));
+                }
+                SegmentStatus::Unrestorable(end_day) => {
+                    missing_days.extend(list_days(end_day));
+                    is_restorable = false;
                 }
                 SegmentStatus::Undecided(counts) => {
                     for (day, count) in counts {
@@ -209,6 +228,26 @@ impl MissingRows {
                     }
                 }
             }
+        }
+        let report_days = |first_day, last_day, remedy: &str| {
+            let cause = match table.definition.is_mutable {
+                true => ", or were deleted",
+                false => "",
+            };
+            ClientError::invalid(format!(
+                "an earlier load saved this input, but its rows from {} to {} expired before retention_days was lengthened{cause}; to restore them, load an input that has only those rows and allow duplicates, {remedy}",
+                Datum::Date(first_day),
+                Datum::Date(last_day),
+            ))
+        };
+        if !is_restorable
+            && let Some((&first_day, &last_day)) = missing_days.first().zip(missing_days.last())
+        {
+            return Err(report_days(
+                first_day,
+                last_day,
+                "and in any case leave this input out",
+            ));
         }
         let Some((&first_day, _)) = undecided.first_key_value() else {
             return Ok(missing);
@@ -220,19 +259,14 @@ impl MissingRows {
             })
         };
         let deadline = Instant::now() + placer.encoder.timeout;
-        let Some(last_day) = retry_until(deadline, read).await?.value else {
-            return Ok(missing);
-        };
-        Err(ClientError::invalid(format!(
-            "an earlier load saved this input, but its rows from {} to {} expired before retention_days was lengthened{}; to restore them, load an input that has only those rows and allow duplicates, or else leave this input out",
-            Datum::Date(first_day),
-            Datum::Date(last_day),
-            if table.definition.is_mutable {
-                ", or were deleted"
-            } else {
-                ""
-            },
-        )))
+        match retry_until(deadline, read).await?.value {
+            Some(last_day) => Err(report_days(
+                first_day,
+                last_day,
+                "or else leave this input out",
+            )),
+            None => Ok(missing),
+        }
     }
 
     pub fn is_empty(&self) -> bool {

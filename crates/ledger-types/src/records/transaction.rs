@@ -264,12 +264,13 @@ pub enum Operation {
         #[serde(serialize_with = "Extension::<5>::serialize_variant")]
         table: TableId,
     },
-    /// Stores a [`RowOrigin::Keyed`](crate::RowOrigin::Keyed) under [`SessionId::for_keyed_load`], unless
-    /// the signer has one. Needs INSERT.
+    /// Raises the signer's [`RowOrigin::Keyed`](crate::RowOrigin::Keyed) under
+    /// [`SessionId::for_keyed_load`] to `confirmed_row_count`. Needs INSERT.
     RecordKeyedLoad {
         #[serde(serialize_with = "Extension::<5>::serialize_variant")]
         table: TableId,
         load_id: u64,
+        confirmed_row_count: u64,
     },
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, codec::Extension};
 use tallyhouse_schema::CohortId;
 
-use crate::{RowId, SessionId};
+use crate::SessionId;
 
 /// Each writer's fingerprints in a table are divided into this many entries.
 const PAGE_COUNT: u16 = 1_024;
@@ -29,10 +29,15 @@ pub enum RowOrigin {
     /// Rows were saved before format 5.
     #[default]
     Unknown,
-    /// The first and the last cohort of the saved rows.
-    Cohorts(CohortId, CohortId),
-    /// The load skipped rows that equal those of other loads, when the next retraction had this id.
-    Keyed(RowId),
+    Cohorts {
+        /// The first and the last cohort of the saved rows.
+        first: CohortId,
+        last: CohortId,
+        /// The rows before this day expired when they were saved, so none of them was deleted or updated.
+        first_live_day: i32,
+    },
+    /// A load into a table with a primary key has saved, or found equal, this many first rows of its input.
+    Keyed(u64),
 }
 
 /// When the ledger next checks whether all rows of a reservation are saved.
@@ -60,12 +65,33 @@ impl LoadFingerprint {
 }
 
 impl RowOrigin {
+    /// Returns the count of [`Self::Keyed`], and otherwise 0.
+    pub fn count_confirmed_rows(self) -> u64 {
+        match self {
+            Self::Keyed(count) => count,
+            Self::Unknown | Self::Cohorts { .. } => 0,
+        }
+    }
+
     /// Returns the origin of the rows of both `self` and `other`.
     pub fn union(self, other: Self) -> Self {
         match (self, other) {
-            (Self::Cohorts(first, last), Self::Cohorts(other_first, other_last)) => {
-                Self::Cohorts(first.min(other_first), last.max(other_last))
-            }
+            (
+                Self::Cohorts {
+                    first,
+                    last,
+                    first_live_day,
+                },
+                Self::Cohorts {
+                    first: other_first,
+                    last: other_last,
+                    first_live_day: other_day,
+                },
+            ) => Self::Cohorts {
+                first: first.min(other_first),
+                last: last.max(other_last),
+                first_live_day: first_live_day.min(other_day),
+            },
             _ => Self::Unknown,
         }
     }

@@ -166,8 +166,19 @@ impl Executor {
             && expires_at_ms == SessionId::NEVER_EXPIRES
             && batch.feed.is_none()
         {
-            let origin = RowOrigin::Cohorts(cohort, cohort);
+            let retention = self.state.get_retention(chunk.table);
+            let origin = RowOrigin::Cohorts {
+                first: cohort,
+                last: cohort,
+                first_live_day: (retention.and_then(|x| x.cohorts.get(&cohort)))
+                    .map_or(i32::MIN, |x| x.first_day),
+            };
             session.origin = stored.map_or(origin, |x| x.origin.union(origin));
+        }
+        if let Some(upsert) = batch.upsert.filter(|x| x.confirmed_row_count > 0) {
+            let (load_id, count) = (batch.session.get_load_id(), upsert.confirmed_row_count);
+            // A full page must not void a certified chunk.
+            _ = self.advance_keyed_load(batch.writer, chunk.table, load_id, count);
         }
         self.state
             .put::<Sessions>(chunk.table, (batch.writer, batch.session), session);

@@ -4,9 +4,9 @@ use tallyhouse_primitives::Identity;
 
 use super::Executor;
 use crate::{
-    CompletionCheck, FinishedLoad, Grantee, LaneId, LoadFingerprint, MAX_DAYS_AHEAD,
-    MILLISECONDS_PER_DAY, Privilege, Rejection, Reservation, Retention, RowId, RowOrigin,
-    SessionId, StateReader, TableId, build_session_id, get_utc_day,
+    CompletionCheck, FinishedLoad, Grantee, LoadFingerprint, MAX_DAYS_AHEAD, MILLISECONDS_PER_DAY,
+    Privilege, Rejection, Reservation, Retention, RowOrigin, SessionId, StateReader, TableId,
+    build_session_id, get_utc_day,
     internal::check_limit,
     state::entry::{
         Collection, Contributions, FinishedLoads, ReservationCounts, Reservations, Sessions,
@@ -173,30 +173,40 @@ impl Executor {
         writer: Identity,
         table: TableId,
         load_id: u64,
+        confirmed_row_count: u64,
     ) -> Result<(), Rejection> {
         let (state, id) = (&self.state, SessionId::for_keyed_load(load_id));
         state.check_privilege(table, writer, Privilege::Insert)?;
-        if state.find_finished_load(table, writer, id).is_some() {
-            return Ok(());
+        if state.find_finished_load(table, writer, id).is_none() {
+            self.check_activity_capacity(table, writer, Privilege::Insert)?;
+            // Such a load need not add a row, so the quota of rows would not bound these entries.
+            let usage = state.get_table_usage(table).unwrap_or_default();
+            check_limit(
+                "the table's finished loads",
+                usage.finished_load_count + 1,
+                state.get_content(table)?.row_count
+                    + state.parameters().compute_load_session_limit(),
+            )?;
         }
-        self.check_activity_capacity(table, writer, Privilege::Insert)?;
-        // Such a load need not add a row, so the quota of rows would not bound these entries.
-        check_limit(
-            "the table's finished loads",
-            state
-                .get_table_usage(table)
-                .unwrap_or_default()
-                .finished_load_count
-                + 1,
-            state.get_content(table)?.row_count + state.parameters().compute_load_session_limit(),
-        )?;
-        let retention = state.get_retention(table);
-        let lane = state.get_lane(table, LaneId::for_upserts(retention))?;
+        self.advance_keyed_load(writer, table, load_id, confirmed_row_count)
+    }
+
+    /// Raises the [`RowOrigin::Keyed`] of `load_id`. Fails only if it has none and its page is full.
+    pub(super) fn advance_keyed_load(
+        &mut self,
+        writer: Identity,
+        table: TableId,
+        load_id: u64,
+        confirmed_row_count: u64,
+    ) -> Result<(), Rejection> {
+        let id = SessionId::for_keyed_load(load_id);
+        let earlier_load = self.state.find_finished_load(table, writer, id);
+        let earlier_count = earlier_load.map_or(0, |x| x.origin.count_confirmed_rows());
         let load = FinishedLoad {
             fingerprint: LoadFingerprint::new(id),
-            origin: RowOrigin::Keyed(RowId::new(lane.id, lane.row_count)),
+            origin: RowOrigin::Keyed(confirmed_row_count.max(earlier_count)),
             row_count: 0,
-            last_day: self.compute_last_day(retention.is_some()),
+            last_day: self.compute_last_day(self.state.get_retention(table).is_some()),
         };
         self.insert_finished_load(table, writer, load)
     }
@@ -216,6 +226,13 @@ impl Executor {
     ) -> Result<(), Rejection> {
         let (state, page_key) = (&mut self.state, (writer, load.fingerprint.get_page_index()));
         let mut page = (state.get::<FinishedLoads>(&table, &page_key).cloned()).unwrap_or_default();
+        let earlier_count = page.len() as u64;
+        let is_same_keyed_load = |x: &FinishedLoad| {
+            matches!(x.origin, RowOrigin::Keyed(_)) && x.fingerprint == load.fingerprint
+        };
+        if let Some(index) = page.iter().position(is_same_keyed_load) {
+            page.remove(index);
+        }
         check_limit(
             "the finished loads of one page",
             page.len() + 1,
@@ -224,7 +241,9 @@ impl Executor {
         page.push(load);
         page.sort_by_key(|load| load.last_day);
         page.shrink_to_fit();
-        state.update::<TableUsages>((), table, |usage| usage.finished_load_count += 1);
+        state.update::<TableUsages>((), table, |usage| {
+            usage.finished_load_count += page.len() as u64 - earlier_count
+        });
         state.put::<FinishedLoads>(table, page_key, page);
         Ok(())
     }

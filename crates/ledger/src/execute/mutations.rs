@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyhouse_primitives::{Digest, Identity, Level, NodeId};
+use tallyhouse_primitives::{Digest, FormatRules, Identity, Level, NodeId};
 use tallyhouse_schema::{CohortId, DayRange};
 
 use super::{Executor, catalog::reject_input};
@@ -40,6 +40,12 @@ impl State {
             upsert.replaced_count,
             batch.row_count,
         )?;
+        if upsert.confirmed_row_count > 0 && !self.header().get_rules().has_load_origins {
+            return Err(Rejection::UnsupportedFormat {
+                required: FormatRules::find_first_version(|rules| rules.has_load_origins),
+                current: self.header().version,
+            });
+        }
         if upsert.replaced_count > 0 {
             self.check_privilege(table, batch.writer, Privilege::Update)?;
         }

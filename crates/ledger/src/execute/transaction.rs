@@ -245,9 +245,11 @@ impl Executor {
                 ref link,
             } => self.save_source_mark(signer, table, nonce, link),
             Operation::FenceWrites { table } => self.fence_writes(signer, table),
-            Operation::RecordKeyedLoad { table, load_id } => {
-                self.record_keyed_load(signer, table, load_id)
-            }
+            Operation::RecordKeyedLoad {
+                table,
+                load_id,
+                confirmed_row_count,
+            } => self.record_keyed_load(signer, table, load_id, confirmed_row_count),
             Operation::ReserveRows(request) => self.reserve_rows(signer, request),
             Operation::SetReplication {
                 table,

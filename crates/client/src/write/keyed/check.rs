@@ -14,6 +14,7 @@ use tokio::{
 
 use super::{
     Attempts, KeyedWriter, OnConflict, WriterState,
+    index::KeyLookup,
     rows::{KeyHash, UNIQUE_VIOLATION_SQLSTATE, format_key, hash_keys, hash_values},
 };
 use crate::{
@@ -121,7 +122,12 @@ impl KeyCheck<'_> {
                 return Ok(None);
             }
             let mut index = index.lock().await;
-            let found = index.find_keys(client, &state, &rows, &keys).await?;
+            let lookup = KeyLookup {
+                rows: &rows,
+                keys: &keys,
+                first_input_row: Some(first_row),
+            };
+            let found = index.find_keys(client, &state, lookup).await?;
             let parts = state.fetch_rows(client, &found.ids).await?;
             Ok(Some((state, found, parts)))
         };

@@ -1,22 +1,30 @@
-//! What the earlier runs of a load have done with each of its keys. See
+//! Which rows of a load its earlier runs have confirmed. See
 //! `journal/bug-keyed-load-restores-deleted-rows.md`.
 //!
-//! A row keeps its load id when it is updated, and its retraction has that id too. A row that a load
-//! skipped as equal has another load's, so the ledger records when the load first did that.
+//! A run confirms the rows of its input in order: it saves each, or finds an equal one. A later run skips
+//! exactly the confirmed rows until they expire, whatever has become of them. It compares no values.
+//!
+//! Each batch stores the number of confirmed rows in the ledger, atomically, or a transaction does if there is
+//! nothing to save. Format 4 has no such count. There only the rows with new keys are recognized, by the load's
+//! id, which their updates and retractions keep.
 
-use tallyhouse_ledger::{Retention, RowId};
+use tallyhouse_ledger::Retention;
 
 use super::{
-    index::{KeyEntry, KeyState},
+    index::{KeyEntry, KeyLookup, KeyState},
     rows::KeyHash,
 };
+use crate::write::retention::get_row_day;
+
+/// The writes whose load id is not reported have an id up to this one. No `DELETE` names those.
+pub(super) const MAX_UNREPORTED_LOAD_ID: u64 = u64::MAX >> 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum EarlierOutcome {
     /// A run has saved the row or found it. It may since have been deleted or updated.
     Saved,
-    /// A run has found the row in the load with this id, which now has no row. That deletion may have
-    /// been meant for the row, or only for the other load.
+    /// The confirmed row had this id of another load, which now has no row. That deletion may have been
+    /// meant for the row, or only for the other load.
     SharedWithDeletedLoad(u64),
 }
 
@@ -42,39 +50,43 @@ impl KeyRetractions {
         });
     }
 
-    /// Returns the outcomes of those of `keys` that have one, and the load's id if a row has it. An outcome
-    /// that rests on one of the returned retractions holds only if that equals the load's row.
+    /// Returns the outcomes of those keys of `lookup` that have one, and the load's id if a row has it.
     pub fn find_outcomes(
         &self,
         state: &KeyState,
         live_rows: &foldhash::HashMap<KeyHash, KeyEntry>,
-        keys: &[KeyHash],
-    ) -> (EarlierOutcomes, Option<u64>, Vec<RowId>) {
-        let mut shared_ids = Vec::new();
+        lookup: KeyLookup<'_>,
+    ) -> (EarlierOutcomes, Option<u64>) {
         let (mut outcomes, mut used_id, mut live_ids) = (EarlierOutcomes::default(), None, None);
-        let is_later = |id: RowId| state.first_retraction.is_some_and(|first| id >= first);
-        for key in keys {
+        let table = &state.table.table;
+        let confirmed_count =
+            (lookup.first_input_row).map_or(0, |x| state.confirmed_row_count.saturating_sub(x));
+        for (row, key) in lookup.keys.iter().enumerate() {
             let (live_row, retractions) =
                 (live_rows.get(key), self.0.get(key).map_or(&[][..], |x| x));
-            let mut entries = live_row.into_iter().chain(retractions);
-            if let Some(own) = entries.find(|x| state.load_ids.contains(&x.load_id)) {
+            let entries = || live_row.into_iter().chain(retractions);
+            if let Some(own) = entries().find(|x| state.load_ids.contains(&x.load_id)) {
                 used_id = Some(own.load_id);
                 outcomes.insert(*key, EarlierOutcome::Saved);
-            } else if let Some(shared) = retractions.iter().find(|x| is_later(x.id)) {
-                shared_ids.push(shared.id);
-                let list_ids =
-                    || foldhash::HashSet::from_iter(live_rows.values().map(|x| x.load_id));
-                let outcome = match live_row.is_some()
-                    || live_ids
-                        .get_or_insert_with(list_ids)
-                        .contains(&shared.load_id)
-                {
-                    true => EarlierOutcome::Saved,
-                    false => EarlierOutcome::SharedWithDeletedLoad(shared.load_id),
-                };
-                outcomes.insert(*key, outcome);
+                continue;
             }
+            // The confirmed version of the key has expired unless an entry has its day.
+            let has_same_day = |entry: &KeyEntry| {
+                table.head.retention.is_none()
+                    || get_row_day(&table.definition.schema, lookup.rows, row) == Some(entry.day)
+            };
+            if row as u64 >= confirmed_count || !entries().any(has_same_day) {
+                continue;
+            }
+            let list_ids = || foldhash::HashSet::from_iter(live_rows.values().map(|x| x.load_id));
+            let deleted_id = (retractions.last().map(|x| x.load_id))
+                .filter(|id| live_row.is_none() && *id > MAX_UNREPORTED_LOAD_ID)
+                .filter(|id| !live_ids.get_or_insert_with(list_ids).contains(id));
+            outcomes.insert(
+                *key,
+                deleted_id.map_or(EarlierOutcome::Saved, EarlierOutcome::SharedWithDeletedLoad),
+            );
         }
-        (outcomes, used_id, shared_ids)
+        (outcomes, used_id)
     }
 }

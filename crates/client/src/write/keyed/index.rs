@@ -43,8 +43,17 @@ pub(super) struct KeyState {
     pub update_privilege: Result<(), Rejection>,
     /// The ids that the earlier runs of a load may have had.
     pub load_ids: Vec<u64>,
-    /// That of the load's [`RowOrigin::Keyed`](tallyhouse_ledger::RowOrigin::Keyed).
-    pub first_retraction: Option<RowId>,
+    /// The highest [`RowOrigin::Keyed`](tallyhouse_ledger::RowOrigin::Keyed) of those ids.
+    pub confirmed_row_count: u64,
+}
+
+/// Rows to look up, with their keys.
+#[derive(Clone, Copy)]
+pub(super) struct KeyLookup<'a> {
+    pub rows: &'a RowBatch,
+    pub keys: &'a [KeyHash],
+    /// The index of the first row in the input of a repeatable load.
+    pub first_input_row: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -210,13 +219,12 @@ impl KeyIndex {
         }
     }
 
-    /// Looks up `keys`, which are those of `rows`. `state` is no older than in earlier calls.
+    /// `state` is no older than in earlier calls.
     pub async fn find_keys(
         &mut self,
         session: &Session,
         state: &KeyState,
-        rows: &RowBatch,
-        keys: &[KeyHash],
+        lookup: KeyLookup<'_>,
     ) -> Result<FoundKeys, ClientError> {
         if self.retractions.is_none() && !state.load_ids.is_empty() {
             *self = Self::new(state);
@@ -229,20 +237,20 @@ impl KeyIndex {
         };
         let quorum = session.get_membership().max_faulty_clusters() + 1;
         let expected = state.history.saved_row_count - self.saved_row_count;
-        if keys.len() <= MAX_SEARCHED_KEYS
+        if lookup.keys.len() <= MAX_SEARCHED_KEYS
             && self.row_counts.is_empty()
             && expected > MIN_SEARCH_ROWS + self.searched_row_count / SEARCHED_ROWS_PER_READ
         {
             self.searched_row_count += table.head.count_stored_rows() * quorum as u64;
             let (predicate, mut partial) = (
-                Expr::all([own.clone(), state.match_keys(rows)]),
+                Expr::all([own.clone(), state.match_keys(lookup.rows)]),
                 Self::new(state),
             );
             let changes = state
                 .fetch_changes(session, &predicate, &partial.row_counts, quorum)
                 .await?;
             partial.apply_changes(state, changes);
-            let found = partial.select_keys(session, state, rows, keys).await?;
+            let found = partial.select_keys(state, lookup);
             // Only the whole index shows that a load has no live row.
             if found.outcomes.values().all(|x| *x == EarlierOutcome::Saved) {
                 return Ok(found);
@@ -258,43 +266,19 @@ impl KeyIndex {
             }
         }
         self.apply_changes(state, changes);
-        self.select_keys(session, state, rows, keys).await
+        Ok(self.select_keys(state, lookup))
     }
 
-    async fn select_keys(
-        &self,
-        session: &Session,
-        state: &KeyState,
-        rows: &RowBatch,
-        keys: &[KeyHash],
-    ) -> Result<FoundKeys, ClientError> {
-        let find_outcomes = |x: &KeyRetractions| x.find_outcomes(state, &self.entries, keys);
-        let (mut outcomes, load_id, shared_ids) = self
-            .retractions
-            .as_ref()
-            .map(find_outcomes)
-            .unwrap_or_default();
-        // The load cannot have skipped a row with other values.
-        if !shared_ids.is_empty() {
-            let indexes = foldhash::HashMap::from_iter(keys.iter().zip(0..));
-            for part in state.fetch_rows(session, &shared_ids).await? {
-                let decoder = RowDecoder::new(&state.table, &part.rows);
-                for row in 0..part.ids.len() {
-                    let key = decoder.hash_key(row)?;
-                    if let Some(&index) = indexes.get(&key)
-                        && !decoder.is_same_row(row, rows, index)?
-                    {
-                        outcomes.remove(&key);
-                    }
-                }
-            }
-        }
-        let other_keys = keys.iter().filter(|key| !outcomes.contains_key(*key));
-        Ok(FoundKeys {
+    fn select_keys(&self, state: &KeyState, lookup: KeyLookup<'_>) -> FoundKeys {
+        let find_outcomes = |x: &KeyRetractions| x.find_outcomes(state, &self.entries, lookup);
+        let (outcomes, load_id) =
+            (self.retractions.as_ref().map(find_outcomes)).unwrap_or_default();
+        let other_keys = (lookup.keys.iter()).filter(|key| !outcomes.contains_key(*key));
+        FoundKeys {
             ids: Vec::from_iter(other_keys.filter_map(|key| Some(self.entries.get(key)?.id))),
             outcomes,
             load_id,
-        })
+        }
     }
 
     /// `changes` are all that follow `row_counts` in `state`, in any order.

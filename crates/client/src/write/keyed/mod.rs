@@ -22,8 +22,8 @@ use std::{
 };
 
 use tallyhouse_ledger::{
-    FeedPosition, LaneId, Operation, PositionTag, Privilege, RowOrigin, SessionId, StateQuery,
-    StateReader, Table, TableName, UpsertInfo,
+    FeedPosition, LaneId, Operation, PositionTag, Privilege, SessionId, StateQuery, StateReader,
+    Table, TableName, UpsertInfo,
 };
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::ErrorCause;
@@ -37,7 +37,8 @@ use tokio::{
 pub(super) use self::queue::WriteQueue;
 pub use self::{check::KeyCheck, rows::OnConflict};
 use self::{
-    index::{KeyIndex, KeyState},
+    earlier_runs::MAX_UNREPORTED_LOAD_ID,
+    index::{KeyIndex, KeyLookup, KeyState},
     rows::{Resolution, RowCounts, hash_keys},
 };
 use super::{
@@ -107,6 +108,8 @@ pub(super) struct KeyedWrite {
     on_conflict: OnConflict,
     atomicity: Atomicity,
     pub feed: Option<FeedSession>,
+    /// The index of the first of `rows` in the input of a repeatable load.
+    first_input_row: Option<u64>,
     /// Its `row_count` is the index of the next row.
     report: LoadReport,
     receipts: Vec<BatchReceipt>,
@@ -124,6 +127,7 @@ impl KeyedWrite {
             on_conflict,
             atomicity,
             feed: None,
+            first_input_row: None,
             report: LoadReport::default(),
             receipts: Vec::new(),
             unconfirmed: None,
@@ -222,7 +226,7 @@ impl KeyedWriter {
 
     /// Returns `None` if the table has no primary key.
     pub(super) fn from_encoder(encoder: &Arc<TableEncoder>) -> Option<Arc<Self>> {
-        Self::with_load_id(encoder, rand::random())
+        Self::with_load_id(encoder, rand::random_range(0..=MAX_UNREPORTED_LOAD_ID))
     }
 
     fn with_load_id(encoder: &Arc<TableEncoder>, load_id: u64) -> Option<Arc<Self>> {
@@ -268,6 +272,21 @@ impl KeyedWriter {
     ) -> Result<LoadReport, WriteError> {
         let write = self.run_write(KeyedWrite::new(rows, on_conflict, Atomicity::Batch));
         Ok(write.await.into_result()?.0)
+    }
+
+    /// As [`Self::save_rows`], for the rows from index `first_row` on of the input that [`Self::open_load`]
+    /// named. This writer has saved all earlier ones. A later [`OnConflict::SkipEqual`] of that input skips them.
+    pub async fn save_input_rows(
+        &self,
+        rows: RowBatch,
+        first_row: u64,
+        on_conflict: OnConflict,
+    ) -> Result<LoadReport, WriteError> {
+        let write = KeyedWrite {
+            first_input_row: Some(first_row),
+            ..KeyedWrite::new(rows, on_conflict, Atomicity::Batch)
+        };
+        Ok(self.run_write(write).await.into_result()?.0)
     }
 
     pub(super) async fn run_write(&self, mut write: KeyedWrite) -> KeyedWrite {
@@ -349,7 +368,10 @@ impl KeyedWriter {
             };
             let rows = Arc::new(write.rows.copy_rows(first_row..first_row + row_limit));
             let index = Mutex::new(&mut writer.index);
-            let look_up = || self.resolve_rows(&index, attempts, rows.clone(), &write.on_conflict);
+            let first_input_row = write.first_input_row.map(|x| x + first_row as u64);
+            let on_conflict = &write.on_conflict;
+            let look_up =
+                || self.resolve_rows(&index, attempts, rows.clone(), first_input_row, on_conflict);
             let (state, mut resolution) = retry_until(attempts.deadline, look_up).await?;
             let (table, height) = (&state.table.table, state.table.header().height);
             if (write.feed.as_ref())
@@ -396,17 +418,24 @@ impl KeyedWriter {
             {
                 return Err(error);
             }
-            if resolution.has_equal_rows
-                && !writer.has_fence
-                && state.first_retraction.is_none()
-                && state.table.header().get_rules().has_write_fences
-            {
-                attempts.min_height = self.fence_writes(&state, attempts.deadline).await?;
-                writer.has_fence = true;
+            let rules = state.table.header().get_rules();
+            // Afterwards no earlier `DELETE` or `UPDATE` of the writer, from whichever machine, can change
+            // the equal rows.
+            if resolution.has_equal_rows && !writer.has_fence && rules.has_write_fences {
+                let fence = vec![Operation::FenceWrites { table: table.id }];
+                let header = encoder.client.execute_transaction(fence, attempts.deadline);
+                (attempts.min_height, writer.has_fence) = (header.await?.height, true);
                 continue;
             }
+            let confirmed_row_count = (first_input_row.map(|x| x + row_count as u64))
+                .filter(|count| rules.has_load_origins && *count > state.confirmed_row_count)
+                .unwrap_or(0);
             let revision_count = resolution.revisions.row_count();
             if revision_count == 0 {
+                if confirmed_row_count > 0 {
+                    self.record_progress(confirmed_row_count, attempts.deadline)
+                        .await?;
+                }
                 write.record_rows(counts);
                 return self.record_state(&mut write.report, &state).await;
             }
@@ -422,9 +451,8 @@ impl KeyedWriter {
             if revision_count > max_rows {
                 return Err(report_size(format!("{max_rows} rows")));
             }
-            let mut batch =
-                wait_before_sending(write.get_deadline(), self.pack_batch(&state, resolution))
-                    .await??;
+            let batch = self.pack_batch(&state, resolution, confirmed_row_count);
+            let mut batch = wait_before_sending(write.get_deadline(), batch).await??;
             let fitting_count = row_count * (MAX_BATCH_BYTES / 4 * 3) / batch.rows.len();
             if row_count == row_limit && !is_statement || fitting_count < row_count {
                 writer.row_limit = fitting_count.clamp(1, max_rows);
@@ -491,20 +519,20 @@ impl KeyedWriter {
         }
     }
 
-    /// Precedes the skipping of equal rows. Returns the height from which on no earlier `DELETE` or
-    /// `UPDATE` of the writer, from whichever machine, can change them.
-    async fn fence_writes(&self, state: &KeyState, deadline: Instant) -> Result<u64, ClientError> {
-        let (table, load_id) = (self.encoder.table.id, self.get_load_id());
-        let mut operations = vec![Operation::FenceWrites { table }];
-        if !state.load_ids.is_empty() {
-            operations.push(Operation::RecordKeyedLoad { table, load_id });
-        }
-        Ok(self
-            .encoder
-            .client
-            .execute_transaction(operations, deadline)
-            .await?
-            .height)
+    /// Confirms the first rows of the load's input without a batch.
+    async fn record_progress(
+        &self,
+        confirmed_row_count: u64,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        let client = &self.encoder.client;
+        let operation = Operation::RecordKeyedLoad {
+            table: self.encoder.table.id,
+            load_id: self.get_load_id(),
+            confirmed_row_count,
+        };
+        let header = client.execute_transaction(vec![operation], deadline);
+        client.advance_write_height(header.await?.height)
     }
 
     /// Makes later reads of this client see `state`, as a receipt does.
@@ -583,13 +611,11 @@ impl KeyedWriter {
             |state| {
                 let mark = state.get_session(table, writer, session);
                 let history = state.get_contribution(table, writer).key_history;
-                let find_start = |id| match state.find_finished_load(table, writer, id)?.origin {
-                    RowOrigin::Keyed(first_retraction) => Some(first_retraction),
-                    RowOrigin::Unknown | RowOrigin::Cohorts(..) => None,
-                };
+                let loads = (origin_ids.clone())
+                    .filter_map(|id| state.find_finished_load(table, writer, id));
                 (
                     list_segments(state, &snapshot.table),
-                    origin_ids.clone().filter_map(find_start).min(),
+                    loads.map(|x| x.origin.count_confirmed_rows()).max(),
                     history,
                     mark,
                     (attempts.lease).is_paused((state, snapshot.header()), &snapshot.table, writer),
@@ -598,7 +624,7 @@ impl KeyedWriter {
             },
         );
         let read = read.await?;
-        let (segments, first_retraction, history, mark, is_paused, update_privilege) = read.value;
+        let (segments, confirmed_count, history, mark, is_paused, update_privilege) = read.value;
         Ok(KeyState {
             table: snapshot,
             evidence: read.evidence,
@@ -608,7 +634,7 @@ impl KeyedWriter {
             is_paused,
             update_privilege,
             load_ids,
-            first_retraction,
+            confirmed_row_count: confirmed_count.unwrap_or(0),
         })
     }
 
@@ -618,6 +644,7 @@ impl KeyedWriter {
         index: &Mutex<&mut KeyIndex>,
         attempts: &Attempts,
         rows: Arc<RowBatch>,
+        first_input_row: Option<u64>,
         on_conflict: &OnConflict,
     ) -> Result<(KeyState, Resolution), ClientError> {
         let (encoder, client) = (self.encoder.clone(), &self.encoder.client);
@@ -625,11 +652,12 @@ impl KeyedWriter {
             self.read_state(attempts, on_conflict).await?,
             hash_keys(encoder.schema(), &rows),
         );
-        let found = index
-            .lock()
-            .await
-            .find_keys(client, &state, &rows, &keys)
-            .await?;
+        let lookup = KeyLookup {
+            rows: &rows,
+            keys: &keys,
+            first_input_row,
+        };
+        let found = index.lock().await.find_keys(client, &state, lookup).await?;
         let parts = state.fetch_rows(client, &found.ids).await?;
         let (table, on_conflict) = (state.table.clone(), on_conflict.clone());
         let can_update = state.update_privilege.is_ok();
@@ -649,6 +677,7 @@ impl KeyedWriter {
         &self,
         state: &KeyState,
         resolution: Resolution,
+        confirmed_row_count: u64,
     ) -> Result<PackedBatch, ClientError> {
         let Resolution {
             parts, revisions, ..
@@ -659,6 +688,7 @@ impl KeyedWriter {
         let draft = self.encoder.draft_batch(revisions, 0).await?;
         let batch = self.encoder.register_and_finalize(draft).await?;
         let upsert = UpsertInfo {
+            confirmed_row_count,
             key_version: state.history.version,
             replaced_count: parts.iter().map(|x| x.offsets.len() as u32).sum(),
         };

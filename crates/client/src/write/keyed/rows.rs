@@ -26,8 +26,8 @@ pub(super) type KeyHash = [u8; 16];
 #[derive(Clone)]
 pub enum OnConflict {
     Fail,
-    /// Skips it if all values are equal, or if it has expired. Otherwise fails. It also skips each key that
-    /// a load with one of these input ids has saved, even if its row has since been deleted or updated.
+    /// Skips it if all values are equal, or if it has expired. Otherwise fails. It also skips each row that
+    /// a load with one of these input ids has confirmed, even if it has since been deleted or updated.
     SkipEqual(Arc<[Digest]>),
     Replace,
     /// As `Replace`, but stores no second copy of an equal row.
@@ -136,24 +136,6 @@ impl<'a> RowDecoder<'a> {
         Ok(hash_values(values.collect::<Result<Vec<_>, _>>()?))
     }
 
-    /// Returns whether `row` was saved with the values at `index` of `input`.
-    pub fn is_same_row(
-        &self,
-        row: usize,
-        input: &RowBatch,
-        index: usize,
-    ) -> Result<bool, ClientError> {
-        for (column_index, _) in self.table.table.definition.schema.iter_visible_columns() {
-            let saved = self.read_value(column_index, row)?;
-            if let Some(values) = input.columns.get(usize::from(column_index))
-                && saved != values[index]
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     /// Returns 0 for a row without a time.
     pub fn read_day(&self, row: usize) -> i32 {
         (self.layout.find_day_vectors())
@@ -259,7 +241,7 @@ impl OnConflict {
                 (Some(EarlierOutcome::Saved), _) => skipped_count += 1,
                 (Some(EarlierOutcome::SharedWithDeletedLoad(load_id)), _) => {
                     return Err(ClientError::invalid(format!(
-                        "an earlier run skipped the row with {}, because load_id '{load_id:016x}' had it, and all rows of that load have since been deleted; to save the input's rows, including deleted and updated ones, use --upsert",
+                        "an earlier run found the row with {} in load_id '{load_id:016x}', and all rows of that load have since been deleted; to save the input's rows, including deleted and updated ones, use --upsert",
                         format_key(schema, &values)
                     )));
                 }
