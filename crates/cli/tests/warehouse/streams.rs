@@ -13,13 +13,13 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tallyhouse_client::{Client, ClientError, Session, TableSnapshot, retry_until};
-use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan};
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction};
 use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_rpc::{
     ErrorCause, Pool, Rpc, RpcError, Transport,
     credentials::decode_verifier_key,
     messages::{
-        query::{AnswerQuery, FetchAnswer, QueryReply},
+        query::{FetchAnswer, QueryReply},
         stream::{AwaitStream, EncodedPiece, FetchFrame, decompress_answer},
     },
 };
@@ -84,7 +84,8 @@ pub async fn repeat_until(mut is_observed: impl AsyncFnMut() -> bool) {
     panic!("none of {MAX_ATTEMPTS} queries showed the expected behavior");
 }
 
-/// Sends `plan` unchecked and with a stream id. It fetches frames into `pieces` if set, and no ticket.
+/// Sends `plan` unchecked and with a stream id, as if each dictionary had first had one value. It fetches
+/// frames into `pieces` if set, and no ticket.
 async fn try_stream(
     fixture: &Fixture,
     client: &Client,
@@ -92,10 +93,11 @@ async fn try_stream(
     pieces: Option<&RefCell<Vec<EncodedPiece>>>,
 ) -> Result<(Arc<TableSnapshot>, QueryReply), ClientError> {
     let (table, id) = (fixture.read_table(client).await, rand::random());
-    let call = AnswerQuery {
-        stream: Some(id),
-        ..fixture.sign_request(client, &table, plan)
-    };
+    let mut call = fixture.sign_request(client, &table, plan);
+    let mut request = call.request.message;
+    let lookup_columns = plan.list_lookup_columns(&table.table.definition.schema);
+    request.first_dictionary_lengths = lookup_columns.into_iter().map(|x| (x, 1)).collect();
+    (call.request, call.stream) = (client.session().sign(request), Some(id));
     let (pool, node) = (client.session().pool(), call.request.message.coordinator);
     let has_reply = Cell::new(false);
     let request = async {
@@ -486,4 +488,60 @@ async fn streams_and_early_answers_take_slots_of_the_credit_window_and_none_of_a
         );
     }
     assert_eq!(errors, [Some(ErrorCause::CreditWindowFull)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_answer_for_another_dictionary_value_does_not_free_the_slot_of_a_stream() {
+    let fixture = Fixture::start_with_runs().await;
+    let buyer = &fixture.buyer;
+    fixture
+        .grant_aggregate("all_options = true, min_group_size = 1, price = 5")
+        .await;
+    // This funds the escrows.
+    run_sql(buyer, "SELECT count(*) FROM calls").await.unwrap();
+    let table = fixture.read_table(buyer).await;
+    let suppression = Some(table.get_aggregate_terms().unwrap().policy.suppression);
+    let exclude_port = |plan: &QueryPlan, code: i128| QueryPlan {
+        filter: Expr::Value(1).apply_step(StepFunction::from_points(1, [(code.into(), 0)])),
+        suppression,
+        ..plan.clone()
+    };
+    let mut streamed_plans = Vec::new();
+    let mut open_stream = async || {
+        let plan = exclude_port(&create_plan(), 2);
+        let (is_streamed, reply) = request_stream(&fixture, &plan, true).await;
+        // An early delivery frees the slot at once.
+        streamed_plans.extend((is_streamed && reply.answer.is_empty()).then_some(plan));
+        streamed_plans.clone()
+    };
+    let mut plans = Vec::new();
+    // An eighth of the credit window.
+    repeat_until(async || {
+        plans = open_stream().await;
+        plans.len() == 4
+    })
+    .await;
+    let (pool, coordinator) = (buyer.session().pool(), fixture.list_coordinators(&table)[0]);
+    let fetch_answer = async |plan: &QueryPlan| {
+        let call = FetchAnswer(
+            request_stream(&fixture, plan, false)
+                .await
+                .1
+                .ticket
+                .unwrap(),
+        );
+        pool.call(coordinator, &call, TIMEOUT).await.unwrap();
+    };
+    fetch_answer(&exclude_port(&plans[0], 3)).await;
+    for _ in 0..2 {
+        assert_eq!(open_stream().await.len(), 4, "a fifth plan was streamed");
+    }
+    // No row has this code, as if the dictionary had grown since the stream.
+    let mut plan = plans[0].clone();
+    plan.filter = Expr::Value(1).apply_step(StepFunction::from_points(
+        1,
+        [2, 1 << 20].map(|x: i128| (x.into(), 0)),
+    ));
+    fetch_answer(&plan).await;
+    repeat_until(async || open_stream().await.len() == 5).await;
 }

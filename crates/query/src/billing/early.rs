@@ -3,15 +3,18 @@
 //!
 //! - Covers and classes disclose data, so a stream takes a slot with its first frame. The next delivery
 //!   of the same plan takes that slot over, also at a newer header. Otherwise it is free again when the
-//!   day ends.
+//!   day ends. Plans are the same if they differ only on dictionary codes that the stream's header lacked.
 //! - An answer that is ready soon is delivered with its ticket, which saves a round trip.
 
 use std::time::Duration;
 
-use tallyhouse_ledger::StateReader;
+use tallyhouse_ledger::{EscrowId, StateReader};
+use tallyhouse_plan::CodeLimits;
+use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::{RpcError, messages::query::QueryReply};
 
 use super::{Billing, BuyerState, Sale};
+use crate::admission::AdmittedQuery;
 
 /// Each kind takes at most one in this many slots.
 const WINDOW_SHARE_DIVISOR: u64 = 8;
@@ -19,15 +22,63 @@ const WINDOW_SHARE_DIVISOR: u64 = 8;
 const MAX_EARLY_DELAY: Duration = Duration::from_millis(450);
 const MAX_EARLY_BYTES: usize = 512 << 10;
 
+#[derive(Clone)]
+pub(super) struct OpenStream {
+    pub day: u64,
+    plan: PlanDigests,
+}
+
+/// Tells apart plans with one `stable_plan_id`, whose code limits are the buyer's choice.
+#[derive(Clone)]
+pub(super) struct PlanDigests {
+    /// The lengths of those dictionaries at the query's header.
+    dictionary_lengths: CodeLimits,
+    /// Of the plan within `dictionary_lengths`.
+    current: Digest,
+    /// Of the plan within the lengths of the open stream with its id, if there is one.
+    at_open_stream: Option<Digest>,
+}
+
 impl BuyerState {
+    /// Frees the slot of the stream whose plan is that of `sale`.
+    pub(super) fn close_stream(&mut self, sale: &Sale) {
+        let digests = [
+            Some(sale.plan_digests.current),
+            sale.plan_digests.at_open_stream,
+        ];
+        (self.open_streams)
+            .retain(|id, x| *id != sale.plan_id || !digests.contains(&Some(x.plan.current)));
+    }
+
     /// Returns the number of slots that the streams of other plans than that of `sale` hold.
     pub(super) fn count_other_streams(&mut self, sale: &Sale, today: u64) -> u64 {
-        self.open_streams.retain(|_, day| *day >= today);
+        self.open_streams.retain(|_, stream| stream.day >= today);
         (self.open_streams.keys().filter(|id| **id != sale.plan_id)).count() as u64
     }
 }
 
 impl Billing {
+    pub(super) fn compute_plan_digests(&self, id: EscrowId, query: &AdmittedQuery) -> PlanDigests {
+        let message = &query.request.message;
+        let plan = message.source_plan.as_ref().unwrap_or(&message.plan);
+        let compute_digest = |lengths: &CodeLimits| match lengths.is_empty() {
+            true => query.plan_id,
+            false => plan.compute_restricted_digest(lengths),
+        };
+        let head = &query.compiled.table().head;
+        let columns = message.first_dictionary_lengths.keys();
+        let dictionary_lengths = columns
+            .map(|x| (*x, head.get_dictionary(*x).length))
+            .collect();
+        let stream = (self.buyers.lock().get(&id))
+            .and_then(|buyer| buyer.open_streams.get(&query.stable_plan_id).cloned());
+        PlanDigests {
+            current: compute_digest(&dictionary_lengths),
+            at_open_stream: stream.map(|x| compute_digest(&x.plan.dictionary_lengths)),
+            dictionary_lengths,
+        }
+    }
+
     fn count_early_slots(&self) -> u64 {
         self.chain.genesis().parameters().credit_window_answers / WINDOW_SHARE_DIVISOR
     }
@@ -82,7 +133,8 @@ impl Billing {
     /// Counts the first frame of a stream. `sale` is `None` for a SELECT holder.
     pub fn open_stream(&self, sale: Option<&Sale>) -> Result<(), RpcError> {
         self.access_stream_slot(sale, |sale, buyer| {
-            buyer.open_streams.insert(sale.plan_id, self.get_today());
+            let (day, plan) = (self.get_today(), sale.plan_digests.clone());
+            (buyer.open_streams).insert(sale.plan_id, OpenStream { day, plan });
         })
     }
 

@@ -84,9 +84,9 @@ struct BuyerState {
     /// The latest deliveries, whose replies may have been lost while any answer is unpaid.
     #[serde(skip)]
     delivered_tickets: VecDeque<AnswerTicket>,
-    /// The day of each [stream](early) whose answer was not delivered, by the id of its plan.
+    /// Each [stream](early) whose answer was not delivered, by the id of its plan.
     #[serde(skip)]
-    open_streams: HashMap<Digest, u64>,
+    open_streams: HashMap<Digest, early::OpenStream>,
 }
 
 /// The terms of an answer under an aggregate grant.
@@ -94,6 +94,7 @@ struct BuyerState {
 pub(crate) struct Sale {
     escrow: EscrowId,
     plan_id: Digest,
+    plan_digests: early::PlanDigests,
     /// The grant when the query was admitted.
     terms: AggregateTerms,
     /// The price that the buyer saw, which is that of the header it names.
@@ -401,6 +402,7 @@ impl Billing {
         let sale = Sale {
             escrow: id,
             plan_id: query.stable_plan_id,
+            plan_digests: self.compute_plan_digests(id, query),
             price: named_terms.map_or(terms.price, |terms| terms.price),
             terms: terms.clone(),
             joined: None,
@@ -496,7 +498,6 @@ impl Billing {
     ) -> Result<(), RpcError> {
         let Sale {
             escrow: id,
-            plan_id,
             ref terms,
             price,
             ..
@@ -504,7 +505,7 @@ impl Billing {
         self.update_buyer(id, |buyer| {
             check_buyer(sale, buyer)?;
             let mut updated = buyer.clone();
-            updated.open_streams.remove(&plan_id);
+            updated.close_stream(sale);
             (updated.account).record_delivery(
                 price,
                 self.get_today(),
@@ -577,7 +578,7 @@ impl Billing {
                     || is_identified())
                 || buyer.last_query_day >= today && buyer_count <= MAX_IDLE_BUYERS
                 || (buyer.account.unpaid_count > 0
-                    || buyer.open_streams.values().any(|day| *day >= today))
+                    || buyer.open_streams.values().any(|x| x.day >= today))
                     && (buyer_count <= MAX_TRACKED_BUYERS / 16 || is_identified());
             if !is_active {
                 buyer_count -= 1;
