@@ -51,4 +51,4 @@
 - **Fix:** If the second run fails too, the client counts the sides of each join, innermost first, removes what an empty one makes irrelevant, and runs the rest (`query/empty_joins.rs`). All 646 now match.
 - **Rejected:** Deferring errors in the local join. That misses those raised while a buyer's look-up tables are built, and would change the first plans of saved answers.
 - **Test:** `buyers.txt`, for the owner and a buyer. The last cases of `rewrites.txt` must still fail.
-- **Cost:** One count for each filtered side, only in a query that has failed. A buyer still gets the error if the grant forbids counting the empty side.
+- **Cost:** One count for each filtered side, only in a query that has failed. If the grant hides that count, the [result is partial](bug-hidden-empty-join-side.md).

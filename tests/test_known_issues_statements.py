@@ -103,21 +103,6 @@ def test_join_columns_do_not_disclose_the_row_of_a_guessed_key(network: Network)
     check_promise(weight != SECRET_WEIGHT, f"the buyer derived weight {weight} of id {secret_id}")
 
 
-@mark_open_bug("hidden-empty-join-side")
-def test_join_with_a_hidden_empty_side_succeeds(network: Network) -> None:
-    network.owner.run_sql(f"""
-        CREATE TABLE parcels (zone INTEGER, weight INTEGER)
-            WITH (dimensions = 'zone', measures = 'weight');
-        INSERT INTO parcels VALUES (1, 5), (2, 6);
-        GRANT AGGREGATE ON parcels TO '{network.buyer.get_identity()}'
-            WITH (exact = true, min_group_size = 1)""")
-    sql = """
-        SELECT count(*) FROM (SELECT zone FROM parcels WHERE weight > 100) heavy
-        LEFT JOIN (SELECT 4 / n AS quotient FROM (VALUES (0), (1)) v (n)) q ON quotient < zone"""
-    assert network.owner.query_rows(sql) == [[0]]
-    check_query_succeeds(network.buyer, sql, known_error="division by zero")
-
-
 @mark_open_bug("joined-extremes-after-delete")
 def test_maximum_in_a_joined_subquery_succeeds_after_a_delete(network: Network) -> None:
     buyer_identity = network.buyer.get_identity()

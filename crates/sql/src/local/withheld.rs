@@ -41,6 +41,7 @@ pub enum PartialOperation {
     Condition,
     AntiJoin,
     JoinedFactor,
+    EmptyJoinInput,
 }
 
 impl fmt::Display for PartialOperation {
@@ -53,6 +54,7 @@ impl fmt::Display for PartialOperation {
             Self::AntiJoin => {
                 "EXCEPT, NOT IN or another condition that a withheld group can change"
             }
+            Self::EmptyJoinInput => "a join that fails unless a withheld input is empty",
             Self::JoinedFactor => {
                 "a sum with a joined factor, whose rare values only WHERE can exclude,"
             }

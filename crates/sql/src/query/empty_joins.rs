@@ -1,15 +1,16 @@
 //! Joins with an empty input, whose other input and condition PostgreSQL does not evaluate.
 //!
 //! Finding them costs an answer for each filtered input, so this is only for a query that has failed.
+//! If an aggregate grant shows no row of an input, the result is that for an empty one, and partial.
 
 use super::Execution;
 use crate::{
-    Catalog, Datum, QueryOutput, SqlError, SqlState, SqlType, WindowScope,
+    Catalog, Datum, PartialOperation, QueryOutput, SqlError, SqlState, SqlType, WindowScope,
     logical::{
         AggregateCall, AggregateKind, ColumnSet, Grouping, JoinKind, Node, Operator, Relation,
         Scalar, SubqueryKind, empty::remove_rows, prune::prune_columns,
     },
-    lower::Request,
+    lower::{Request, has_aggregate_grant, is_source},
 };
 
 /// What becomes of a join if one of its inputs is empty.
@@ -30,35 +31,67 @@ impl Execution {
         error: SqlError,
     ) -> Result<Result<QueryOutput, SqlError>, C::Error> {
         let is_available = |request: &Request| request.can_execute(catalog);
-        let (mut counted_inputs, mut has_hidden_count) = (Vec::new(), false);
+        let (mut counted_inputs, mut hidden_inputs) = (Vec::new(), Vec::new());
         while let Some(input) = find_uncounted_input(&mut self.relation, &counted_inputs) {
-            let count = self
-                .build_count(input.clone())
-                .run(catalog, is_available)
-                .await?;
-            has_hidden_count |= match &count {
-                Ok(output) => output.rows.iter().flatten().any(Datum::is_withheld),
-                Err(error) => error.state == SqlState::Denied,
-            };
-            if count.is_ok_and(|x| x.rows == [[Datum::Integer(0)]] && x.partial_operation.is_none())
-            {
-                self.relation
-                    .visit_nodes(&mut |join| simplify_join(join, &input));
-                if !depends_on_row_order(&mut self.relation) {
-                    prune_columns(&mut self.relation);
+            let count = self.build_count(input.clone());
+            match count.run(catalog, is_available).await? {
+                Ok(x) if x.rows == [[Datum::Integer(0)]] && x.partial_operation.is_none() => {
+                    if let Some(output) = self.run_without_input(catalog, &input).await? {
+                        return Ok(Ok(output));
+                    }
                 }
-                if let Ok(output) = self.clone().run(catalog, is_available).await? {
-                    return Ok(Ok(output));
-                }
+                count => hidden_inputs.push((input.clone(), count)),
             }
             counted_inputs.push(input);
         }
-        Ok(Err(match has_hidden_count {
-            true => error.state.with_message(format!(
-                "{error}. PostgreSQL may skip that row if an input of a join is empty, which the aggregate grant does not show; exclude the row with a condition"
-            )),
-            false => error,
-        }))
+        for (input, count) in hidden_inputs {
+            let has_no_shown_row = match count {
+                // An exact grant withholds no count of 0.
+                Ok(x) if is_source(&input) => x.margins.is_some() && x.rows == [[Datum::Withheld]],
+                // The query's own plan has the same conditions.
+                Err(denial) if is_source(&input) && denial.state == SqlState::Denied => {
+                    return Ok(Err(denial));
+                }
+                _ if is_source(&input) || !has_aggregate_grant(&input) => false,
+                _ => (self
+                    .build_projection(input.clone())
+                    .run(catalog, is_available)
+                    .await?)
+                    .is_ok_and(|x| x.rows.is_empty()),
+            };
+            if has_no_shown_row
+                && let Some(output) = self.run_without_input(catalog, &input).await?
+            {
+                return Ok(Ok(QueryOutput {
+                    has_suppressed_groups: true,
+                    partial_operation: Some(PartialOperation::EmptyJoinInput),
+                    ..output
+                }));
+            }
+        }
+        Ok(Err(error))
+    }
+
+    /// Takes `input` to be empty from now on, and returns the result if the query then succeeds.
+    async fn run_without_input<C: Catalog>(
+        &mut self,
+        catalog: &C,
+        input: &Relation,
+    ) -> Result<Option<QueryOutput>, C::Error> {
+        (self.relation).visit_nodes(&mut |join| simplify_join(join, input));
+        if !depends_on_row_order(&mut self.relation) {
+            prune_columns(&mut self.relation);
+        }
+        let is_available = |request: &Request| request.can_execute(catalog);
+        Ok(self.clone().run(catalog, is_available).await?.ok())
+    }
+
+    /// Returns the execution of `SELECT true FROM input`.
+    fn build_projection(&self, input: Relation) -> Self {
+        let mut execution = self.clone();
+        let outputs = vec![(execution.allocator.allocate(), Scalar::from_boolean(true))];
+        execution.relation = input.apply(Node::Project(outputs));
+        execution
     }
 
     /// Returns the execution of `SELECT count(*) FROM input`.

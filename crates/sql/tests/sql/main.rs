@@ -5,6 +5,7 @@ mod differential;
 mod distant_dates;
 mod freight;
 mod grant_options;
+mod hidden_join_inputs;
 mod interval_fields;
 mod large_joins;
 mod limits;
