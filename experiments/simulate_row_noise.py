@@ -1,7 +1,7 @@
 """Simulates noise that follows a row, against buyers that average 128 sums over a dominant row.
 
 Each row has a factor, by which it enters the scale, and a shift. Both would derive from its key.
-Needs numpy. Prints the table of journal/bug-averaged-sums-reveal-dominant-row.md.
+Needs numpy. Prints the tables of journal/bug-averaged-sums-reveal-dominant-row.md.
 """
 
 from dataclasses import dataclass
@@ -89,9 +89,23 @@ def measure_disclosure(mechanism: Mechanism, answer_count: int, dilutes: bool) -
         # The difference keeps about this part of the target's weighted shift.
         share = 0 if mechanism.is_additive else (1 + FILLER_RATIO) ** -0.75
         estimates = (with_row - without_row - share * estimates) / (1 - share)
-    ratios = estimates / units
+    return measure_ratio_success(estimates / units, targets, units)
+
+
+def measure_ratio_success(ratios: Array, targets: Array, units: Array) -> float:
     classes = np.searchsorted(np.quantile(ratios, np.linspace(0, 1, 31)), ratios)
     return measure_trained_success(classes.astype(np.float64), targets, units)
+
+
+def measure_limited_disclosure(filter_count: int) -> float:
+    """Return the success of a buyer with a sum and a sum of squares for each filter, as built."""
+    targets, mechanism = np.exp(generator.uniform(12, 19, 8 * TARGET_COUNT)), Mechanism(1, 0)
+    (_, margins), (squares, square_margins) = (
+        mechanism.perturb_sums(mechanism.draw_rows(x[:, None]), PADDED_GROUP_SIZE, (filter_count,))
+        for x in (targets, targets**2)
+    )
+    units = np.exp(np.log(margins * square_margins**2).mean(axis=0) / 5)
+    return measure_ratio_success(squares.mean(axis=0) / units**2, targets, units)
 
 
 if __name__ == "__main__":
@@ -106,3 +120,6 @@ if __name__ == "__main__":
         errors = (measure_error(mechanism, row_count) for row_count in (100, 1_000, 10_000))
         attacks = (1, False), (1, True), (16, True)
         print_row(mechanism, *errors, *(measure_disclosure(mechanism, *x) for x in attacks))
+    filter_counts = 1, 2, 4, 8, 16
+    print_row("Filters", *filter_counts)
+    print_row("Found", *map(measure_limited_disclosure, filter_counts))

@@ -30,6 +30,14 @@ It hides the mean, but the margins and the spread of the sums each give the scal
 
 A weighted shift defeats averaging. But a buyer can *dilute* it: other rows of a similar size take over the weights, and the difference of sums with and without the target has almost no shift. So it only raises the price from 1 answer to about 16, and already exceeds the promised 4% for 1,000 rows. Summed shifts hold against both attacks, but double that error and quadruple it for 10,000 rows. Their sum has no bound that is as small as a margin.
 
-Neither was built. Within the promised accuracy, a shift must fade in a large group, and then differences of such groups remove it. A fix needs an owner's choice of lower accuracy, or a limit on answers.
+**The third attempt** limits the sums of one answer that can contain the same row. The client would divide other queries into several answers. The same script gives the share found, by a buyer that takes a sum and a sum of squares for each filter:
+
+| Filters that contain the row | 1 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| Found, in a group of 1,000 | 45 | 59 | 76 | 88 | 97 |
+
+A limit of 4, which a total with three windows needs, still gives the row away in one answer for most trials, and nearly always in four. The default grant has neither a price nor a budget, so it would gain nothing, while honest buyers under other grants would pay for more answers.
+
+None was built. A shift from the public row key could also be undone by trying each value, if a measure has few. Within the promised accuracy, a shift must fade in a large group, and then differences of such groups remove it. A fix needs an owner's choice of lower accuracy and a secret shift, or a limit on answers.
 
 **Test.** `the_margins_of_many_sums_do_not_reveal_a_padded_row`, which is expected to fail.

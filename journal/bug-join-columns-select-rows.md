@@ -8,6 +8,6 @@
 
 **Cause.** The buyer chooses the other table, and so the rows. Both sums cover enough rows to be shown, and a join needs an exact grant.
 
-**Why it is open.** This is [differencing](bug-differencing.md) by key, and no fix was tried. The owner must [name the columns](bug-all-options-selects-by-identifier.md).
+**It follows from the options.** A join on `id` promises the exact sum over the rows whose keys are in another table, and nothing tells a buyer's list of guesses from an honest table. Each of the two sums is thus promised, as in [differencing](bug-differencing.md). A rule that the excluded rows be none or at least `k` would not help: the buyer subtracts two lists that differ by one key. The owner must [name the columns](bug-all-options-selects-by-identifier.md) and `exact = true`, and `GRANT` prints both exposures.
 
 **Test.** `test_join_columns_do_not_disclose_the_row_of_a_guessed_key` in `tests/test_known_issues_statements.py` is expected to fail.

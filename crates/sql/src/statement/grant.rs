@@ -66,7 +66,7 @@ const FLAGS: [Flag; 7] = [
     (
         "measure_thresholds",
         |x| &mut x.allows_measure_thresholds,
-        "rows selected by their measures",
+        "the exact measures of single rows, by a search over thresholds",
     ),
     ("arithmetic", |x| &mut x.extensions.allows_arithmetic, ""),
     (
