@@ -4,6 +4,7 @@ use tallyhouse_sql::{Datum, PartialOperation, QueryOutput};
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User, random::Workload, read_seeds};
 
 const QUERIES_PER_SEED: usize = 100;
+const CLIENT_QUERY_COUNT: usize = 30;
 
 fn is_within_margin(actual: &Datum, margin: Option<f64>, expected: &Datum) -> bool {
     let [left, right] = [actual, expected].map(|x| x.to_string().parse::<f64>().ok());
@@ -70,6 +71,51 @@ fn cells_of_random_queries_are_within_their_margins() {
     assert!(
         bounded_count > query_count / 8,
         "{bounded_count} of {query_count} results have a perturbed cell with a known margin"
+    );
+}
+
+/// `tests/test_noise.py` runs this sample through every client. It has the statements that create the
+/// tables, an empty line, and then each query and that for its candidates.
+#[test]
+fn the_sample_for_clients_is_that_of_the_generator() {
+    let (mut workload, mut database) = (Workload::new(0), ReferenceDatabase::default());
+    let mut lines = workload.generate_perturbed_tables();
+    for sql in &lines {
+        database.run_statement(User::Owner, sql).expect(sql);
+    }
+    lines.push(String::new());
+    let queries = std::iter::repeat_with(|| workload.generate_perturbed_query()).filter(|query| {
+        let outcome = database.run_statement(User::Buyer, &query.sql);
+        outcome.is_ok_and(|output| !output.rows.is_empty())
+            && (database.run_statement(User::Owner, &query.candidates_sql)).is_ok()
+    });
+    for query in Vec::from_iter(queries.take(CLIENT_QUERY_COUNT)) {
+        let candidates = database.run_statement(User::Owner, &query.candidates_sql);
+        // A network's noise key is random.
+        for key in read_seeds(0..10) {
+            database.noise_key = key;
+            match database.run_statement(User::Buyer, &query.sql) {
+                Ok(actual) if actual.partial_operation.is_some() => {}
+                Ok(actual) => {
+                    let wrong_row = find_wrong_row(&actual, &candidates.as_ref().unwrap().rows);
+                    assert_eq!(wrong_row, None, "key {key}: {}", query.sql);
+                }
+                Err(failure) => assert_eq!(failure.sqlstate, "42501", "key {key}: {failure}"),
+            }
+        }
+        lines.extend([query.sql, query.candidates_sql]);
+    }
+    let sample = lines.join("\n") + "\n";
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../tests/fixtures/perturbed-queries.txt"
+    );
+    if std::env::var_os("WRITE_PERTURBED_QUERIES").is_some() {
+        std::fs::write(path, &sample).unwrap();
+    }
+    assert!(
+        std::fs::read_to_string(path).unwrap() == sample,
+        "run this test with WRITE_PERTURBED_QUERIES=1 to update {path}"
     );
 }
 
