@@ -257,7 +257,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N33: One coordinator's full disk locked a buyer's credits](bug-failed-deliveries-lock-credits.md)
 - [X21, J30: a failed breakdown used up its claim, and its retry was denied](bug-failed-query-uses-claim.md)
 - [D18: a failed stream did not list all of its saved rows](bug-failed-stream-omits-saved-rows.md)
-- [Under noise, a failing row may raise no error](bug-failing-rows-under-noise.md)
+- [Under noise, a failing row could raise no error](bug-failing-rows-under-noise.md)
 - [A division by an added column failed without a failing row](bug-false-error-for-added-column.md)
 - [Unnumbered: a fast lane never replaced a dead candidate](bug-fast-lane-keeps-dead-candidate.md)
 - [A feed refused its own input after a change of type](bug-feed-context-refuses-replay.md)
@@ -293,7 +293,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A partition's file without a header shifted its fields after `ADD COLUMN`](bug-headerless-partition-shifts-fields.md)
 - [N3: A client hedged while its answer was arriving](bug-hedges-saturate-downlink.md)
 - [N146: A buyer without credits timed out instead of being denied](bug-held-escrows-time-out.md)
-- [A buyer's join fails if the grant hides that one side is empty](bug-hidden-empty-join-side.md)
+- [A buyer's join failed if the grant hid that one side was empty](bug-hidden-empty-join-side.md)
 - [N26: A latency of 0.6 s between validators halted the chain](bug-high-latency-halts-chain.md)
 - [One lying holder made `DELETE` and `UPDATE` skip a row](bug-holder-hides-row-from-delete.md)
 - [N140: `load` read the digits after a date and a hyphen as an offset](bug-hyphen-after-date-is-offset.md)
@@ -532,6 +532,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H3: A validator whose clock was stepped and corrected did not vote](bug-stepped-clock.md)
 - [A run that ends with SIGINT or an invalid message does not save its marks](bug-stopped-consumer-loses-marks.md)
 - [Lead: a stream could not be resumed past an invalid row](bug-stream-cannot-skip-invalid-row.md)
+- [A paid answer freed the stream slot of another plan](bug-stream-slot-freed-by-other-plan.md)
 - [One streamed piece of 487 KB took the client to 4.4 GiB](bug-streamed-day-ranges-exhaust-client.md)
 - [One streamed piece hung the client or exhausted its memory](bug-streamed-layout-exhausts-client.md)
 - [N74, N75: Two kinds of subquery raise needless errors](bug-subqueries-raise-needless-errors.md)

@@ -1,21 +1,23 @@
-# Under noise, a failing row may raise no error
+# Under noise, a failing row could raise no error
 
-**Open, but narrowed twice.** A review (by a model) found it by reading.
+**Fixed in format 5.** A review (by a model) found it by reading, and testers (models) showed the gaps of two partial fixes.
 
-**Symptom.** If `40 / teu` fails for up to 8 rows of a group, a buyer may get a result in which it is NULL for them. PostgreSQL raises an error.
+**Symptom.** If `40 / teu` failed for a few rows of a group, a buyer could get a result in which it was NULL for them. PostgreSQL raises an error.
 
-**Cause.** The client compares the group's count with that of its rows that do not fail. Both are perturbed, and it raised the error only if the first was greater.
+**Cause.** The client compared the group's count with that of its rows that do not fail. Both are perturbed.
 
-**Partial fix.** From format 5 on, equal rows get equal noise, so any difference shows a failing row. Two counts are still equal by chance for a fifth of the keys. So the client also compares the sum and the sum of squares of the table's narrowest measure, each of which is equal for about 1% of the keys, by calculation.
+**Failed attempts.** Equal rows get equal noise, so any difference shows a failing row. But equal values prove nothing:
 
-| With one failing row | Keys of 200 that raise the error |
+| Compared | Missed one failing row |
 |---|---|
-| Format 4, whose [saved answers must verify](bug-saved-failing-rows.md) | About 60% |
-| Counts alone | Over 70% |
-| With the sums | All |
+| The counts, by `>` | For 40% of the keys |
+| The counts, by `<>` | For a fifth |
+| Also two sums of the narrowest measure | As often without a measure, with NULLs or zeros, or among over 512 groups. [An added column](bug-false-error-for-added-column.md) hid 16 rows |
 
-**Cost.** A plan has four more sums, which a view may lack. That applies only if a function fails for a value that the table has and that no condition excludes.
+Marking every such result as partial would make the proxy refuse queries without a failing row.
 
-**What remains.** Only the counts are compared if the table has no measure or the chosen one is NULL in the group (zeros help little), if the result can have over 512 groups, or if the grant allows no filtered sum. [An added column](bug-false-error-for-added-column.md) can hide 16 rows. Marking every such result as partial would make the proxy refuse queries without a failing row. A row of a withheld group raises no error under any grant, because the error would show it.
+**Fix.** The plan proves the fact itself. The aggregate `HasRows` is 1 if a row of the group passes its filter. It is exact, is shown with its group, and needs the same options as a count with that filter. It tells a buyer nothing new: whether a filtered sum equals the unfiltered one already shows that.
 
-**Tests.** `a_division_fails_for_every_noise_key_if_one_row_does` in `crates/sql/tests/sql/noise_functions.rs`, and `a_division_by_an_added_column_fails_for_every_noise_key`, which is expected to fail.
+**Cost.** None in format 5: one count without noise replaces a filtered count and four sums. Format 4 keeps the first row of the table, since its [saved answers must verify](bug-saved-failing-rows.md). A row of a withheld group raises no error under any grant, because the error would show it.
+
+**Tests.** `one_failing_row_raises_its_error_whatever_the_measures_and_the_number_of_groups` and its neighbours in `crates/sql/tests/sql/noise_functions.rs`, `a_prover_can_neither_hide_nor_invent_a_contributing_row`, and `test_one_failing_row_raises_its_error` in `tests/test_noise.py`.

@@ -6,8 +6,6 @@ A review of the row keys (by a model) found it before a release.
 
 **Cause.** The client takes a difference between `count(*)` and the count of the rows that do not fail as proof of a failing row. In format 5, a filter on an added column changes the row keys, so the two counts have independent noise.
 
-**Fix.** If the function may read an added column, the counts must differ by more than the sum of their margins.
-
-**Cost.** There, noise can hide up to 16 failing rows of a group.
+**Fix.** The plan [proves whether a row fails](bug-failing-rows-under-noise.md). A first fix required the counts to differ by more than their margins, which hid up to 16 failing rows.
 
 **Test.** `a_division_without_a_failing_row_raises_no_error` in `crates/sql/tests/sql/noise_functions.rs`.

@@ -10,12 +10,15 @@ import psycopg
 import pytest
 
 import tallyhouse
+from known_issues import attempt_command
 from network import TIMEOUT_SECONDS, Network, User, wait_until
 
 BY_PORT = """SELECT port, count(*), sum(weight), avg(cost) FROM calls
     GROUP BY 1 HAVING count(*) >= 10 ORDER BY 1"""
 COUNTS = "SELECT port, count(*) AS n FROM calls GROUP BY 1"
 LARGE_COUNTS = f"{COUNTS} HAVING count(*) >= 10"
+# `the_sample_for_clients_is_that_of_the_generator` writes it.
+RANDOM_QUERIES_PATH = Path(__file__).parent / "fixtures/perturbed-queries.txt"
 
 
 @pytest.fixture(scope="module")
@@ -175,3 +178,78 @@ def test_count_over_a_union_is_partial_if_groups_are_withheld(network: Network) 
             UNION ALL SELECT port FROM port_calls GROUP BY port HAVING count(*) >= 10
         ) t GROUP BY port HAVING count(*) = 1""")
     assert answer["is_partial"] or not answer["rows"], answer["rows"]
+
+
+def test_one_failing_row_raises_its_error(network: Network) -> None:
+    """The table has no measure, and the divisor is an added column. Each day has its own noise."""
+    days = [f"'2027-01-{day:02}'" for day in range(1, 7)]
+    rows = (f"({day}, {teu})" for day in days for teu in [0] + [2] * 30)
+    network.owner.run_sql(f"""
+        CREATE TABLE sizes (day DATE, firm VARCHAR)
+            WITH (time_column = 'day', writer_column = 'firm', mutable = true);
+        ALTER TABLE sizes ADD COLUMN teu INTEGER WITH (dimensions = 'teu');
+        INSERT INTO sizes (day, teu) VALUES {", ".join(rows)};
+        GRANT AGGREGATE ON sizes TO '{network.buyer.get_identity()}';
+        DELETE FROM sizes WHERE teu = 0 AND day = {days[0]}""")
+    sql = "SELECT count(*) FROM sizes WHERE 40 / teu > 1 AND day ="
+    [[row_count]] = network.buyer.query_rows(f"{sql} {days[0]}")
+    assert abs(row_count - 30) <= 4
+    for day in days[1:]:
+        assert "division by zero" in network.buyer.run_sql(f"{sql} {day}", expected_code=2).stderr
+
+
+def normalize_rows(rows: Any) -> list[list[Any]]:
+    """Convert the rows of a random query, whose columns are a text and two numbers."""
+    return [[text, *(None if x is None else float(x) for x in numbers)] for text, *numbers in rows]
+
+
+def is_within_margin(value: Any, margin: float | None, expected: Any) -> bool:
+    if margin is None or value == expected:
+        return True
+    return isinstance(value, float) and expected is not None and abs(value - expected) <= margin
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_cells_of_random_queries_are_within_their_margins_in_every_client(
+    owner: User, buyer: User, proxy: psycopg.Connection
+) -> None:
+    definitions, queries = (x.splitlines() for x in RANDOM_QUERIES_PATH.read_text().split("\n\n"))
+    owner.run_sql(";".join(definitions))
+    proxy.execute("SET partial_results = off")
+    checked_count = 0
+    with (
+        tallyhouse.connect(owner.profile) as owner_connection,
+        tallyhouse.connect(buyer.profile) as connection,
+    ):
+        for sql, candidates_sql in zip(queries[::2], queries[1::2], strict=True):
+            arguments = "sql", "--format", "json", sql
+            result = attempt_command(buyer, *arguments, timeout_seconds=TIMEOUT_SECONDS)
+            # The noise key is random, and a withheld group can deny a query.
+            if result.returncode == 3:
+                with pytest.raises(tallyhouse.DeniedError):
+                    connection.query(sql, timeout=TIMEOUT_SECONDS)
+                with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                    proxy.execute(sql)
+                continue
+            assert result.returncode == 0, result.stderr
+            document = json.loads(result.stdout)
+            rows, margins = normalize_rows(document["rows"]), document["margins"]
+            answer = connection.query(sql, timeout=TIMEOUT_SECONDS)
+            assert answer.is_partial == document["is_partial"], sql
+            assert normalize_rows(answer.rows) == rows, sql
+            assert [list(row) for row in answer.margins] == margins, sql
+            if answer.is_partial:
+                with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                    proxy.execute(sql)
+                continue
+            assert normalize_rows(proxy.execute(sql).fetchall()) == rows, sql
+            assert fetch_margins(proxy, rows) == margins, sql
+            candidates = owner_connection.query(candidates_sql, timeout=TIMEOUT_SECONDS).rows
+            for row, row_margins in zip(rows, margins, strict=True):
+                if any(margin is not None for margin in row_margins):
+                    checked_count += 1
+                    assert any(
+                        all(map(is_within_margin, row, row_margins, candidate))
+                        for candidate in normalize_rows(candidates)
+                    ), (sql, row, row_margins, candidates)
+    assert checked_count >= len(queries) // 2

@@ -443,7 +443,7 @@ impl Requirement {
         let contributing = Expr::all([included.clone(), is_valid]);
         let argument = fold_validity(&aggregate.argument, schema);
         let operand = match aggregate.function {
-            AggregateFunction::Count => contributing.clone(),
+            AggregateFunction::Count | AggregateFunction::HasRows => contributing.clone(),
             AggregateFunction::Sum | AggregateFunction::Average => {
                 // A NULL is stored as 0, so its validity need not be a factor of the sum.
                 let is_implied =
@@ -465,7 +465,10 @@ impl Requirement {
     fn is_additive(&self) -> bool {
         matches!(
             self.function,
-            AggregateFunction::Count | AggregateFunction::Sum | AggregateFunction::Average
+            AggregateFunction::Count
+                | AggregateFunction::HasRows
+                | AggregateFunction::Sum
+                | AggregateFunction::Average
         )
     }
 

@@ -271,7 +271,7 @@ fn is_breakdown(plan: &QueryPlan, column: ColumnIndex, values: &[Option<I256>]) 
     let reads_only_column = |x: &Expr| x.list_columns().iter().all(|index| *index == column);
     for aggregate in &plan.aggregates {
         match aggregate.function {
-            AggregateFunction::Count | AggregateFunction::Sum => {}
+            AggregateFunction::Count | AggregateFunction::HasRows | AggregateFunction::Sum => {}
             AggregateFunction::CountDistinct if reads_only_column(&aggregate.argument) => {}
             _ => return false,
         }

@@ -168,6 +168,7 @@ impl TableBounds {
         use AggregateFunction::*;
         let factor = match aggregate.function {
             Count | CountDistinct => return Ok(Interval::new(0, MAX_ROW_COUNT)),
+            HasRows => return Ok(Interval::BOOLEAN),
             Sum => Interval::new(0, MAX_ROW_COUNT),
             Min | Max | PercentileDiscrete(_) => Interval::from_point(1),
             PercentileContinuous(fraction) => Interval::from_point(fraction.denominator),

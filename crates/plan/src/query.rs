@@ -38,7 +38,7 @@ pub struct QueryPlan {
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Aggregate {
     pub function: AggregateFunction,
-    /// Ignored by `Count`.
+    /// Ignored by `Count` and `HasRows`.
     pub argument: Expr,
     /// Whether the SQL argument is not NULL.
     pub is_valid: Expr,
@@ -46,7 +46,7 @@ pub struct Aggregate {
     pub filter: Expr,
 }
 
-/// Over no contributing rows, the two counts are 0 and every other function is NULL.
+/// Over no contributing rows, the two counts and `HasRows` are 0, and every other function is NULL.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AggregateFunction {
     Count,
@@ -61,6 +61,10 @@ pub enum AggregateFunction {
     /// The mean times [`AVERAGE_FACTOR`], rounded half up. Only an outer aggregation needs it.
     #[serde(serialize_with = "Extension::<4>::serialize_unit_variant")]
     Average,
+    /// 1 if a row contributes, and else 0. Only a perturbed plan has it, whose counts cannot tell that.
+    /// It is exact, and shown with its group: comparing perturbed values reveals as much.
+    #[serde(serialize_with = "Extension::<5>::serialize_unit_variant")]
+    HasRows,
 }
 
 /// A rational number from 0 to 1.
@@ -197,7 +201,7 @@ impl Suppression {
 impl AggregateFunction {
     /// Returns whether the function is 0, and not NULL, over no rows.
     pub fn is_count(self) -> bool {
-        matches!(self, Self::Count | Self::CountDistinct)
+        matches!(self, Self::Count | Self::CountDistinct | Self::HasRows)
     }
 }
 
@@ -221,7 +225,7 @@ impl Aggregate {
     }
 
     fn validate(&self, bounds: &TableBounds) -> Result<(), PlanError> {
-        use AggregateFunction::{Count, CountDistinct, PercentileContinuous, PercentileDiscrete};
+        use AggregateFunction::{PercentileContinuous, PercentileDiscrete};
         bounds.check_predicate(&self.filter)?;
         bounds.check_predicate(&self.is_valid)?;
         let argument = bounds.bound_expression(&self.argument)?;
@@ -231,7 +235,7 @@ impl Aggregate {
             {
                 Err(PlanError::Malformed("a percentile is not between 0 and 1"))
             }
-            Count | CountDistinct => Ok(()),
+            function if function.is_count() => Ok(()),
             AggregateFunction::Average if !argument.fits_bits(i128::BITS) => {
                 Err(PlanError::Overflow)
             }
@@ -244,6 +248,10 @@ impl Aggregate {
 impl QueryPlan {
     pub fn is_perturbed(&self) -> bool {
         self.suppression.is_some_and(|rule| rule.is_perturbed)
+    }
+
+    fn has_function(&self, function: AggregateFunction) -> bool {
+        self.aggregates.iter().any(|x| x.function == function)
     }
 
     pub fn iter_expressions(&self) -> impl Iterator<Item = &Expr> {
@@ -296,8 +304,7 @@ impl QueryPlan {
 
     /// Checks that a table whose head has `rules` can answer this plan.
     pub fn check_format(&self, rules: FormatRules) -> Result<(), PlanError> {
-        let has_average =
-            (self.aggregates.iter()).any(|x| x.function == AggregateFunction::Average);
+        let has_average = self.has_function(AggregateFunction::Average);
         if (self.outer.is_some() || has_average) && !rules.has_hidden_inner_groups {
             return Err(PlanError::Malformed(
                 "the table's format has no hidden inner groups",
@@ -309,6 +316,11 @@ impl QueryPlan {
         }
         if self.is_perturbed() && !rules.has_noise {
             return Err(PlanError::Malformed("the table's format has no noise"));
+        }
+        if self.has_function(AggregateFunction::HasRows) && !rules.has_row_keys {
+            return Err(PlanError::Malformed(
+                "the table's format has no test for a contributing row",
+            ));
         }
         let mut has_row_key = false;
         let outer = self.to_outer_plan();
@@ -328,6 +340,11 @@ impl QueryPlan {
     }
 
     fn validate_structure(&self) -> Result<(), PlanError> {
+        if self.has_function(AggregateFunction::HasRows) && !self.is_perturbed() {
+            return Err(PlanError::Malformed(
+                "only a perturbed plan may test for a contributing row",
+            ));
+        }
         let (mut node_count, mut step_count, mut depth) = (0, 0, 0);
         let mut nodes = Vec::from_iter(self.iter_expressions());
         while !nodes.is_empty() {

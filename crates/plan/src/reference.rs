@@ -160,6 +160,7 @@ pub fn aggregate_values(function: AggregateFunction, mut values: Vec<(I256, u64)
     };
     match function {
         AggregateFunction::Count => Some(count.into()),
+        AggregateFunction::HasRows => Some((count > 0).into()),
         AggregateFunction::Sum => terms.reduce(|sum, term| sum + term),
         AggregateFunction::Average => {
             let (sum, count) = (terms.sum::<I256>(), I256::from(count));

@@ -127,6 +127,7 @@ fn describe_aggregate(aggregate: &Aggregate, schema: &TableSchema) -> String {
     let argument = describe_expression(&aggregate.argument, schema);
     let mut text = match aggregate.function {
         AggregateFunction::Count => "count(*)".into(),
+        AggregateFunction::HasRows => "has_rows(*)".into(),
         AggregateFunction::Sum => format!("sum({argument})"),
         AggregateFunction::Average => format!("avg({argument})"),
         AggregateFunction::Min => format!("min({argument})"),

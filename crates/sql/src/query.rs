@@ -401,12 +401,11 @@ impl Execution {
                 .get_index_of(&(catalog.normalize_name(&request.table), &request.plan))
                 .map_or_else(assume_output, |index| outputs[index].clone());
             self.output.has_suppressed_groups |= request.has_suppressed_groups(&output);
-            self.output.has_withheld_values |= !request.has_guard_sums
-                && output
-                    .result
-                    .rows
-                    .iter()
-                    .any(|row| row.cells.contains(&Cell::Withheld));
+            self.output.has_withheld_values |= output
+                .result
+                .rows
+                .iter()
+                .any(|row| row.cells.contains(&Cell::Withheld));
             self.answers.push((request.clone(), output));
         }
         Ok(())

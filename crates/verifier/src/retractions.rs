@@ -22,6 +22,7 @@ pub(crate) fn linearize_plan(plan: &QueryPlan) -> Result<QueryPlan, CircuitError
     } = &plan;
     let is_linear = aggregates.iter().all(|aggregate| match aggregate.function {
         AggregateFunction::Count
+        | AggregateFunction::HasRows
         | AggregateFunction::Sum
         | AggregateFunction::Average
         | AggregateFunction::CountDistinct

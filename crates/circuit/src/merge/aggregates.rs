@@ -69,6 +69,7 @@ impl<'a, 's> Aggregator<'a, 's> {
             AggregateFunction::Count | AggregateFunction::Sum => {
                 self.groups.rows.get_sum(parts.source)
             }
+            AggregateFunction::HasRows => count.is_at_least(1),
             AggregateFunction::Average => {
                 let sum = self.groups.rows.get_sum(parts.source);
                 let bounds = Interval::new(1, count.bounds.max * 2 + 1);

@@ -73,6 +73,7 @@ impl NoiseSeed {
         aggregate: &Aggregate,
         schema: &TableSchema,
     ) -> Aggregate {
+        let aggregate = aggregate.select_counted_rows();
         Aggregate {
             function: AggregateFunction::Sum,
             argument: match self {
@@ -109,6 +110,16 @@ fn find_seed_column(schema: &TableSchema) -> Option<ColumnIndex> {
     ranks.min().map(|(.., index)| index)
 }
 
+impl Aggregate {
+    /// Returns the aggregate whose perturbed count decides whether this one is shown.
+    fn select_counted_rows(&self) -> &Self {
+        match self.function == AggregateFunction::HasRows {
+            true => const { &Self::COUNT_ROWS },
+            false => self,
+        }
+    }
+}
+
 impl NoiseInputs<Aggregate> {
     /// `aggregate` is `COUNT(*)` or a part of the validated `plan`. The seed is that of the latest format.
     pub fn new(
@@ -116,6 +127,7 @@ impl NoiseInputs<Aggregate> {
         aggregate: &Aggregate,
         schema: &TableSchema,
     ) -> Result<Self, PlanError> {
+        let aggregate = aggregate.select_counted_rows();
         let included_count = Aggregate {
             filter: aggregate.filter.clone(),
             ..Aggregate::COUNT_ROWS
@@ -128,6 +140,7 @@ impl NoiseInputs<Aggregate> {
                 return Err(PlanError::Malformed("a perturbed plan has an average"));
             }
             AggregateFunction::Count
+            | AggregateFunction::HasRows
             | AggregateFunction::Min
             | AggregateFunction::Max
             | AggregateFunction::CountDistinct

@@ -228,6 +228,12 @@ impl<'a> PlanChecker<'a> {
 
     pub fn check_aggregate(&mut self, aggregate: &Aggregate) -> Result<(), PolicyViolation> {
         use AggregateFunction::*;
+        if aggregate.function == HasRows {
+            return self.check_aggregate(&Aggregate {
+                function: Count,
+                ..aggregate.clone()
+            });
+        }
         let argument = &aggregate.argument;
         let function = match aggregate.function {
             Average => Sum,
@@ -316,7 +322,7 @@ impl<'a> PlanChecker<'a> {
         use AggregateFunction::*;
         let policy = self.policy;
         match function {
-            Count | Sum | Average => {}
+            Count | HasRows | Sum | Average => {}
             CountDistinct => self.require_option(
                 policy.allows_distinct_counts,
                 "COUNT(DISTINCT)",

@@ -102,7 +102,7 @@ impl<'a> RowExpressions<'a> {
         };
         let (argument, count) = (inner.argument.clone(), Expr::Value(self.count_column));
         Some(match inner.function {
-            Count | CountDistinct => count,
+            Count | CountDistinct | HasRows => count,
             Sum if argument.list_columns().is_empty() => count * argument,
             Sum | Min | Max | PercentileDiscrete(_) => argument,
             PercentileContinuous(fraction) => {

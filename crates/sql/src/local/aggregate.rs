@@ -82,6 +82,7 @@ impl<'a> Accumulator<'a> {
         };
         self.result = match self.call.kind {
             AggregateKind::Count => add_non_null(result, Datum::Integer(weight), sql_type)?,
+            AggregateKind::HasRows => bail!(Internal, "a guard is evaluated locally"),
             AggregateKind::Sum => add_non_null(result, apply_weight(value)?, sql_type)?,
             AggregateKind::SumField(field) => {
                 let Datum::Interval(interval) = value else {

@@ -134,6 +134,8 @@ pub enum IntervalField {
 #[derive(Debug, Clone, PartialEq)]
 pub enum AggregateKind {
     Count,
+    /// 1 if a row passes the filter, and else 0. Only a guard has it, and only a plan computes it.
+    HasRows,
     Sum,
     SumSquares,
     /// The sum of one field of an interval, as a `numeric`.
@@ -269,7 +271,7 @@ impl AggregateCall {
 
     pub fn get_type(&self) -> SqlType {
         match self.kind {
-            AggregateKind::Count => SqlType::BigInt,
+            AggregateKind::Count | AggregateKind::HasRows => SqlType::BigInt,
             AggregateKind::SumField(_) => SqlType::Numeric,
             _ => self.argument.sql_type,
         }

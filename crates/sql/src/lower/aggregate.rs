@@ -178,6 +178,14 @@ impl RequestBuilder<'_> {
             AggregateKind::Count if !call.is_distinct => {
                 self.add_counts(split_factors(&call.argument).0, filter)
             }
+            AggregateKind::HasRows => {
+                let aggregate = Aggregate {
+                    function: AggregateFunction::HasRows,
+                    filter,
+                    ..Aggregate::COUNT_ROWS
+                };
+                Ok(self.add_aggregate(aggregate, SqlType::BigInt, Coding::INTEGER))
+            }
             AggregateKind::Sum | AggregateKind::SumField(_)
                 if !call.is_distinct && call.argument.sql_type == SqlType::Interval =>
             {

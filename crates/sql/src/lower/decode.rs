@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use tallyhouse_plan::{Aggregate, Cell, QueryPlan, ResultRow};
+use tallyhouse_plan::{Aggregate, AggregateFunction, Cell, QueryPlan, ResultRow};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{DataType, Dictionary, decode_short_text, encode_text};
 
@@ -24,8 +24,6 @@ pub struct Request {
     pub parts: Vec<QueryPlan>,
     /// Whether the plan is perturbed, and the grant allows its largest result as one answer.
     pub may_split_sums: bool,
-    /// Whether the plan has sums that only detect a failing row.
-    pub has_guard_sums: bool,
     /// Set before format 5, whose saved answers keep the rows that follow from the counts of a join.
     pub(super) reads_join_counts: bool,
     pub(super) columns: Vec<ProvedColumn>,
@@ -188,8 +186,12 @@ impl Request {
     /// Returns the columns that have a margin, each with the index of its cell.
     fn iter_perturbed_columns(&self) -> impl Iterator<Item = (&ProvedColumn, usize)> {
         let columns = self.columns.iter().filter(|_| self.plan.is_perturbed());
-        columns.filter_map(|column| match column.origin {
-            Origin::Count(index) | Origin::Cell(index) => Some((column, index)),
+        let is_exact =
+            |index: usize| self.plan.aggregates[index].function == AggregateFunction::HasRows;
+        columns.filter_map(move |column| match column.origin {
+            Origin::Count(index) | Origin::Cell(index) => {
+                (!is_exact(index)).then_some((column, index))
+            }
             Origin::Key { .. } => None,
         })
     }

@@ -21,8 +21,6 @@ pub const MAX_FULL_READ_ROWS: u64 = 1 << 20;
 const MAX_FULL_READ_VALUES: u64 = 1 << 25;
 /// The largest conjunct under [`Strategy::EvaluateLocally`]. It cannot exceed a plan's depth.
 const MAX_SMALL_CONJUNCT_NODES: usize = 48;
-/// The most groups under [`Strategy::SumGuardedLookUp`], whose perturbed sums need much memory.
-const MAX_SUM_GUARDED_GROUPS: usize = 512;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Strategy {
@@ -30,8 +28,6 @@ enum Strategy {
     LookUp,
     /// The same, and functions are not evaluated for keys that the query leaves out.
     GuardedLookUp,
-    /// The same, with sums that detect a failing row for which noise leaves the counts equal.
-    SumGuardedLookUp,
     JoinLocally,
     /// Like `LookUp`, with the smallest forms: nested logic is lowered to truth codes, and calendar
     /// functions of distant dates to arithmetic.
@@ -135,11 +131,6 @@ impl SourcePlanner<'_> {
             && result.as_ref().is_err_and(SqlError::is_data_error)
         {
             result = self.plan_with_options(source.clone(), node, Strategy::GuardedLookUp);
-            if result.is_ok()
-                && let Some(planned) = self.plan_with_sum_guards(&source, node)
-            {
-                return Ok(planned);
-            }
         }
         if can_join_locally && is_too_large(&result) {
             result = self.plan_with_options(source.clone(), node, Strategy::JoinLocally);
@@ -148,24 +139,6 @@ impl SourcePlanner<'_> {
             result = self.plan_with_options(source, node, Strategy::TruthCodes);
         }
         result
-    }
-
-    /// Returns `None` unless the grant has noise with row keys, and allows the plan for any result.
-    fn plan_with_sum_guards(
-        &mut self,
-        source: &Source,
-        node: &Node,
-    ) -> Option<(Request, Relation)> {
-        let table = &source.scan.table;
-        let is_perturbed =
-            matches!(&table.access, Access::Aggregate(x) if x.suppression.is_perturbed);
-        if !is_perturbed || !table.get_rules().has_row_keys {
-            return None;
-        }
-        let planned = self.plan_with_options(source.clone(), node, Strategy::SumGuardedLookUp);
-        planned.ok().filter(|(request, _)| {
-            request.may_split_sums && request.max_group_count <= Some(MAX_SUM_GUARDED_GROUPS)
-        })
     }
 
     fn plan_with_options(
@@ -180,10 +153,7 @@ impl SourcePlanner<'_> {
         lowerer.uses_truth_codes = strategy == Strategy::TruthCodes;
         lowerer.uses_month_tables = strategy != Strategy::TruthCodes;
         lowerer.uses_interval_rounding = self.uses_interval_rounding;
-        let is_guarded = matches!(
-            strategy,
-            Strategy::GuardedLookUp | Strategy::SumGuardedLookUp
-        );
+        let is_guarded = strategy == Strategy::GuardedLookUp;
         let key_failures = match (is_guarded, node) {
             (true, Node::Aggregate(_)) => lowerer.guard_join_keys(&mut source),
             _ => Vec::new(),
@@ -201,7 +171,6 @@ impl SourcePlanner<'_> {
                 key_failures,
                 &mut source.conjuncts,
                 grouping,
-                strategy == Strategy::SumGuardedLookUp,
                 self.allocator,
             ));
         }
@@ -253,7 +222,6 @@ impl SourcePlanner<'_> {
         }
         let validation = request.plan.validate(&lowerer.bounds);
         request.is_plan_valid = validation.is_ok();
-        request.has_guard_sums = strategy == Strategy::SumGuardedLookUp;
         match self.part_aggregate_count {
             Some(count) if count < request.plan.aggregates.len() => {
                 request.parts = split_plan(&request.plan, count);

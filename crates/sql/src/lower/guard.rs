@@ -6,10 +6,7 @@
 //! group without a failing row, that count excludes no row, so it is shown and equals `count(*)`.
 //! A group key cannot do this: suppression would remove a part of the query's group.
 //!
-//! Two perturbed counts can be equal by chance, so two sums of a measure are compared in the same way.
-
-use tallyhouse_plan::noise::COUNT_MARGIN;
-use tallyhouse_schema::Role;
+//! Two perturbed counts can be equal by chance, so under noise the plan proves whether a row fails.
 
 use super::{Lowerer, domain::Domain, source::Source};
 use crate::{
@@ -65,67 +62,35 @@ impl Lowerer<'_> {
         (scalar.list_columns().iter()).any(|column| !self.columns.contains(column))
     }
 
-    /// Returns whether the counts prove that a row passes `test`, which `success_count` excludes.
-    /// `row_count` is not withheld.
+    /// Returns a value that is withheld with its group, and whether a row of that group passes `test`.
     fn build_failure_test(
         &self,
-        test: &Scalar,
-        row_count: Scalar,
-        success_count: Scalar,
-    ) -> Scalar {
-        let is_withheld = success_count.clone().test(Operator::IsWithheld);
-        let has_row_keys = self.table.get_rules().has_row_keys;
-        if let Some(rule) = self.get_policy().map(|policy| policy.suppression)
-            && rule.is_perturbed
-            && has_row_keys
-            && self.may_read_added_column(test)
-        {
-            // A filter on an added column changes the row keys, so the two counts have independent noise.
-            let to_scalar =
-                |count| Scalar::from_datum(Datum::Integer(count as i64), SqlType::BigInt);
-            let max_withheld_count = to_scalar(rule.get_min_perturbed_count() - 1);
-            let operands = [is_withheld, max_withheld_count, success_count];
-            let success_count = Scalar::new(Operator::Case, operands, SqlType::BigInt);
-            return (row_count.combine(Function::Subtract, success_count))
-                .compare(Comparison::GREATER, to_scalar(2 * COUNT_MARGIN));
+        test: Scalar,
+        mut add_call: impl FnMut(AggregateCall) -> Scalar,
+    ) -> [Scalar; 2] {
+        let mut add_rows = |kind, filter| {
+            add_call(AggregateCall {
+                filter,
+                ..AggregateCall::new(kind, Scalar::from_boolean(true))
+            })
+        };
+        let is_perturbed = (self.get_policy()).is_some_and(|x| x.suppression.is_perturbed);
+        if is_perturbed && self.table.get_rules().has_row_keys {
+            let has_rows = add_rows(AggregateKind::HasRows, test);
+            let zero = Scalar::from_datum(Datum::Integer(0), SqlType::BigInt);
+            return [
+                has_rows.clone(),
+                has_rows.compare(Comparison::GREATER, zero),
+            ];
         }
-        // Equal rows get equal noise, and one row less can give a greater count. Saved answers of format 4
-        // can have such a count, and must still verify.
-        let comparison = match has_row_keys {
-            true => Comparison::NOT_EQUAL,
-            false => Comparison::GREATER,
-        };
-        Scalar::any([is_withheld, row_count.compare(comparison, success_count)])
-    }
-
-    /// Returns the sums that have equal values for equal rows, and rarely for any others.
-    fn list_compared_sums(&self) -> Vec<AggregateCall> {
-        let columns = self.table.schema.iter_visible_columns();
-        let measures = columns
-            .filter(|(_, x)| x.role == Role::Measure)
-            .filter_map(|(index, x)| {
-                let width = x.integer_range().map(|x| x.end().abs_diff(*x.start()))?;
-                let value =
-                    Scalar::from_column(self.columns[usize::from(index)], x.data_type.into());
-                Some(((x.is_nullable, width), value.cast(SqlType::Numeric)))
-            });
-        let build_sums = |(_, measure): (_, Scalar)| {
-            [AggregateKind::Sum, AggregateKind::SumSquares]
-                .map(|x| AggregateCall::new(x, measure.clone()))
-        };
-        Vec::from_iter(
-            measures
-                .min_by_key(|x| x.0)
-                .into_iter()
-                .flat_map(build_sums),
-        )
-    }
-
-    /// A column of a side stands for the join key, which can be any column of the table.
-    fn may_read_added_column(&self, scalar: &Scalar) -> bool {
-        let (ids, reads_side) = (scalar.list_columns(), self.reads_side(scalar));
-        (self.columns.iter().zip(self.table.schema.columns()))
-            .any(|(id, column)| column.history.is_added && (reads_side || ids.contains(id)))
+        let row_count = add_rows(AggregateKind::Count, Scalar::from_boolean(true));
+        let success_count = add_rows(AggregateKind::Count, test.test(Operator::IsTrue).negate());
+        // In format 4 one row less can give a greater perturbed count, which saved answers may have.
+        let has_failure = Scalar::any([
+            success_count.clone().test(Operator::IsWithheld),
+            (row_count.clone()).compare(Comparison::GREATER, success_count),
+        ]);
+        [row_count, has_failure]
     }
 
     /// Guards the `conjuncts` of a source, and `grouping` above it. Returns the node that raises the
@@ -135,7 +100,6 @@ impl Lowerer<'_> {
         join_failures: Vec<Failure>,
         conjuncts: &mut [Scalar],
         grouping: &mut Grouping,
-        compares_sums: bool,
         allocator: &mut ColumnId,
     ) -> Node {
         let mut guard = Guard {
@@ -170,24 +134,11 @@ impl Lowerer<'_> {
             output
         };
         let add_check = |(error, test): (SqlError, Scalar)| {
-            let mut add_pair = |call: AggregateCall| {
-                let filter = test.clone().test(Operator::IsTrue).negate();
-                [call.clone(), AggregateCall { filter, ..call }].map(&mut add_call)
-            };
-            let [row_count, success_count] = add_pair(AggregateCall::new(
-                AggregateKind::Count,
-                Scalar::from_boolean(true),
-            ));
-            let mut differences =
-                vec![self.build_failure_test(&test, row_count.clone(), success_count)];
-            if compares_sums && !self.may_read_added_column(&test) {
-                let sums = self.list_compared_sums().into_iter();
-                differences.extend(sums.map(add_pair).map(build_difference_test));
-            }
+            let [group_value, has_failure] = self.build_failure_test(test, &mut add_call);
             let operands = [
-                row_count.test(Operator::IsWithheld),
+                group_value.test(Operator::IsWithheld),
                 Scalar::from_boolean(true),
-                Scalar::any(differences),
+                has_failure,
                 Scalar::new(Operator::Failure(error), [], SqlType::Boolean),
                 Scalar::from_boolean(true),
             ];
@@ -202,17 +153,6 @@ impl Lowerer<'_> {
                 .collect(),
         )
     }
-}
-
-/// Returns whether two values differ, or only one of them is withheld.
-fn build_difference_test([left, right]: [Scalar; 2]) -> Scalar {
-    let flags = [&left, &right].map(|x| x.clone().test(Operator::IsWithheld));
-    let operands = [
-        Scalar::any(flags.clone()),
-        Scalar::all(flags).negate(),
-        left.compare(Comparison::NOT_EQUAL, right),
-    ];
-    Scalar::new(Operator::Case, operands, SqlType::Boolean)
 }
 
 /// Removes [`Operator::UsedIf`] from `key`, and returns the conjuncts of its condition.

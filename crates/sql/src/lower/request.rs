@@ -58,7 +58,6 @@ impl<'a> RequestBuilder<'a> {
                 has_withheld_row: false,
                 max_group_count: None,
                 may_split_sums: false,
-                has_guard_sums: false,
                 reads_join_counts: !lowerer.table.get_rules().has_row_keys,
             },
         }
@@ -209,7 +208,7 @@ impl<'a> RequestBuilder<'a> {
                     .filter(|conjunct| !known.contains(conjunct)),
             );
         }
-        let is_counting = is_count || aggregate.function == AggregateFunction::CountDistinct;
+        let is_counting = aggregate.function.is_count();
         let is_computed = !matches!(aggregate.argument, Expr::Value(_));
         let index = find_or_push(&mut self.request.plan.aggregates, aggregate);
         if is_counting {

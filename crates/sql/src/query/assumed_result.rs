@@ -73,6 +73,8 @@ fn build_group(
         Cell::Value(match aggregate.function {
             Count => row_count,
             CountDistinct => I256::ONE,
+            // It only detects a failing row.
+            HasRows => I256::ZERO,
             Sum => value.saturating_mul(row_count),
             Average => value.saturating_mul(AVERAGE_FACTOR.into()),
             Min | Max | PercentileDiscrete(_) => value,

@@ -261,33 +261,69 @@ fn a_division_fails_for_every_noise_key_if_one_row_does() {
     assert_eq!(count_filter_errors(5, false, 1), KEY_COUNT);
 }
 
-/// See `journal/bug-failing-rows-under-noise.md`.
 #[test]
-#[should_panic(expected = "a failing row raised no error")]
 fn a_division_by_an_added_column_fails_for_every_noise_key() {
-    assert_eq!(
-        count_filter_errors(5, true, 1),
-        KEY_COUNT,
-        "a failing row raised no error"
-    );
+    assert_eq!(count_filter_errors(5, true, 1), KEY_COUNT);
 }
 
-#[test]
-fn the_sums_that_detect_a_failing_row_are_no_withheld_values() {
-    let rows = format!("(1, 0, NULL){}", ", (0, 2, NULL)".repeat(30));
+/// The last of the lanes has 30 rows and, if `has_failing_row`, one whose `teu` is 0.
+fn create_lanes(
+    weight_options: &str,
+    weight: &str,
+    lane_count: usize,
+    has_failing_row: bool,
+) -> ReferenceDatabase {
+    let mut rows = Vec::from_iter((0..lane_count).map(|lane| format!("({lane}, 0, {weight})")));
+    rows.truncate(lane_count - usize::from(!has_failing_row));
+    rows.extend(vec![format!("({}, 2, {weight})", lane_count - 1); 30]);
     let mut database = ReferenceDatabase::default();
     for sql in [
-        "CREATE TABLE calls (lane INTEGER, teu INTEGER, weight INTEGER) WITH (dimensions = 'lane, teu', measures = 'weight')",
-        &format!("INSERT INTO calls VALUES {rows}"),
+        &format!(
+            "CREATE TABLE calls (lane INTEGER, teu INTEGER, weight INTEGER) WITH (dimensions = 'lane, teu', {weight_options} = 'weight')"
+        ),
+        &format!("INSERT INTO calls VALUES {}", rows.join(", ")),
         "GRANT AGGREGATE ON calls TO PUBLIC WITH (dimension_sets = 'lane, teu')",
     ] {
         database.run_statement(User::Owner, sql).expect(sql);
     }
-    let sql = "SELECT count(*) FROM calls WHERE lane = 0 AND 40 / teu > 1";
-    assert!(
-        !database
-            .run_statement(User::Buyer, sql)
-            .unwrap()
-            .has_withheld_values
-    );
+    database
+}
+
+#[test]
+fn one_failing_row_raises_its_error_whatever_the_measures_and_the_number_of_groups() {
+    let sql = "SELECT lane, count(*) FROM calls WHERE 40 / teu > 1 GROUP BY 1";
+    for (options, weight, lane_count) in [
+        ("identifiers", "7", 2),
+        ("measures", "NULL", 2),
+        ("measures", "0", 2),
+        ("measures", "7", 600),
+    ] {
+        for has_failing_row in [true, false] {
+            let mut database = create_lanes(options, weight, lane_count, has_failing_row);
+            for key in 0..40 {
+                database.noise_key = key;
+                let outcome = database.run_statement(User::Buyer, sql);
+                assert_eq!(
+                    outcome.map(|x| x.rows.len()).map_err(|x| x.sqlstate),
+                    if has_failing_row {
+                        Err("22012".into())
+                    } else {
+                        Ok(1)
+                    },
+                    "{options} = {weight}, {lane_count} lanes, key {key}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn the_test_for_a_failing_row_changes_no_flag_or_margin() {
+    let mut database = create_lanes("measures", "NULL", 2, false);
+    let [guarded, plain] = ["40 / teu > 1", "teu = 2"].map(|condition| {
+        let sql = format!("SELECT count(*) FROM calls WHERE lane = 1 AND {condition}");
+        let output = database.run_statement(User::Buyer, &sql).expect(&sql);
+        (output.rows, output.margins, output.has_withheld_values)
+    });
+    assert_eq!(guarded, plain);
 }

@@ -32,7 +32,7 @@ impl PerturbedColumns {
             }
             Sum => (Sum, bound_product([argument, weight])),
             SumSquares => (Sum, bound_product([argument, argument, weight])),
-            Min | Max | SumField(_) | Percentile { .. } => return Some(unknown),
+            HasRows | Min | Max | SumField(_) | Percentile { .. } => return Some(unknown),
         };
         Some(AggregateCall {
             filter: filter.clone(),
