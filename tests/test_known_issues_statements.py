@@ -4,7 +4,6 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from pathlib import Path
 
-import psycopg
 import pytest
 
 from known_issues import attempt_command, check_promise, mark_open_bug, run_small_network
@@ -43,19 +42,6 @@ def test_load_refuses_a_partition_key_that_the_table_lacks(owner: User, tmp_path
     assert result.returncode == 0 or "port" in result.stderr, result.stderr
     rows = owner.query_rows("SELECT * FROM arrivals")
     check_promise(not rows, f"load saved {rows} without the partition key port=NLRTM")
-
-
-@mark_open_bug("proxy-ignores-unknown-settings")
-def test_proxy_refuses_an_unknown_setting(owner: User) -> None:
-    with owner.run_proxy() as uri, psycopg.connect(uri, autocommit=True) as connection:
-        assert connection.execute("SET statement_timeout = '60s'").statusmessage == "SET"
-        try:
-            connection.execute("SET statment_timeout = '60s'")
-        except (psycopg.errors.UndefinedObject, psycopg.errors.FeatureNotSupported):
-            is_refused = True
-        else:
-            is_refused = False
-    check_promise(is_refused, "the proxy accepted the misspelled setting statment_timeout")
 
 
 @mark_open_bug("thresholds-disclose-measure")

@@ -58,6 +58,38 @@ def test_option_without_an_effect_is_accepted(uri: str, setting: str) -> None:
         assert connection.execute("SELECT 'ż' FROM events LIMIT 0").fetchall() == []
 
 
+@pytest.mark.parametrize("name", ["statment_timeout", "enable_seqscn", "shared_buffers"])
+def test_unknown_setting_is_refused(uri: str, name: str) -> None:
+    with pytest.raises(psycopg.OperationalError, match="unrecognized configuration parameter"):
+        psycopg.connect(uri, options=f"-c {name}=1")
+    with psycopg.connect(uri, autocommit=True) as connection:
+        for sql in f"SET {name} = 1", f"SET LOCAL {name} TO DEFAULT", f"RESET {name}":
+            with pytest.raises(psycopg.errors.UndefinedObject, match=name):
+                connection.execute(sql)
+
+
+@pytest.mark.parametrize("assignment", ["partial_results = onn", "extra_float_digits = -5"])
+def test_value_that_would_be_ignored_is_refused(uri: str, assignment: str) -> None:
+    with psycopg.connect(uri) as connection, pytest.raises(psycopg.DatabaseError):
+        connection.execute(f"SET {assignment}")
+
+
+def test_settings_that_drivers_send_are_accepted(uri: str) -> None:
+    assignments = [
+        *("application_name = 'x'", "extra_float_digits = 3", "extra_float_digits = 2"),
+        *("client_min_messages = warning", "lock_timeout = 0", "transaction_timeout = 0"),
+        *("idle_in_transaction_session_timeout = 0", "check_function_bodies = false"),
+        *("xmloption = content", "row_security = off", "default_tablespace = ''", "jit = off"),
+        *("synchronize_seqscans = off", "ssl_renegotiation_limit = 0", "lc_monetary = 'C'"),
+        *("bytea_output = hex", "work_mem = '64MB'", "role = none"),
+    ]
+    with psycopg.connect(uri, options="-c app.tenant=7") as connection:
+        for assignment in assignments:
+            connection.execute(f"SET {assignment}")
+        assert connection.execute("SHOW work_mem").fetchall() == [("64MB",)]
+        connection.execute("RESET role; RESET session_authorization; RESET ALL")
+
+
 def test_pg_settings_agrees_with_show(uri: str) -> None:
     with psycopg.connect(uri) as connection:
         settings = connection.execute("SELECT name, setting FROM pg_settings").fetchall()

@@ -5,6 +5,7 @@ mod command;
 mod connection;
 mod copy;
 mod error;
+mod inert_settings;
 mod message_loop;
 mod parameters;
 mod prepared;

@@ -1,4 +1,4 @@
-//! `SET` and `SHOW`. A value that would change results is refused, not ignored.
+//! `SET` and `SHOW`. An unknown name, or a value that would change results, is refused, not ignored.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,16 +12,28 @@ use tallyhouse_client::{
 };
 use tallyhouse_primitives::Identity;
 
+use crate::inert_settings::is_inert_setting;
+
 pub(crate) const SERVER_VERSION: &str = "18.0";
 const PARTIAL_RESULTS: &str = "partial_results";
 pub(crate) const READ_ONLY: &str = "transaction_read_only";
 pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
+/// The settings that the proxy implements.
+const VARIABLE_SETTINGS: [&str; 5] = [
+    DEFAULT_READ_ONLY,
+    READ_ONLY,
+    PARTIAL_RESULTS,
+    "statement_timeout",
+    "window_scope",
+];
 const MAX_SETTINGS: usize = 256;
 const MAX_VALUE_BYTES: usize = 1_024;
 
 /// The settings that cannot change: the name, the value, and its other spellings in lower case
 /// without spaces.
-const FIXED_SETTINGS: [(&str, &str, &[&str]); 18] = [
+const FIXED_SETTINGS: [(&str, &str, &[&str]); 22] = [
+    ("array_nulls", "on", &[]),
+    ("backslash_quote", "safe_encoding", &["on"]),
     // PostgreSQL converts nothing for SQL_ASCII, which libpq chooses in the locale C.
     (
         "client_encoding",
@@ -31,11 +43,14 @@ const FIXED_SETTINGS: [(&str, &str, &[&str]); 18] = [
     ("datestyle", "ISO, YMD", &["iso", "iso,mdy", "iso,dmy"]),
     ("default_table_access_method", "heap", &[]),
     ("default_transaction_isolation", "read committed", &[]),
+    // Every positive value selects the shortest exact text.
+    ("extra_float_digits", "1", &["2", "3"]),
     ("integer_datetimes", "on", &[]),
     ("intervalstyle", "postgres", &[]),
     ("max_identifier_length", "63", &[]),
     ("max_index_keys", "32", &[]),
     ("quote_all_identifiers", "off", &[]),
+    ("role", "none", &[]),
     ("search_path", "public", &[]),
     ("server_encoding", "UTF8", &[]),
     ("server_version", SERVER_VERSION, &[]),
@@ -132,6 +147,17 @@ fn parse_flag(text: &str) -> Option<Datum> {
     Datum::from(text).cast(SqlType::Boolean).ok()
 }
 
+fn report_unknown_setting(name: &str) -> ClientError {
+    ClientError::invalid(format!("unrecognized configuration parameter {name:?}"))
+        .with_sqlstate("42704")
+}
+
+fn is_known_setting(name: &str) -> bool {
+    VARIABLE_SETTINGS.contains(&name)
+        || FIXED_SETTINGS.iter().any(|(fixed, ..)| *fixed == name)
+        || is_inert_setting(name)
+}
+
 impl Settings {
     pub fn new(default_timeout: Duration) -> Self {
         Self {
@@ -157,7 +183,8 @@ impl Settings {
                     .then(|| value.as_str().into());
                 self.has_accepted_utc = false;
             }
-            let is_setting = !["user", "database", "options"].contains(&name.as_str());
+            let is_setting = !["user", "database", "options"].contains(&name.as_str())
+                && (name != "replication" || parse_flag(&value) != Some(Datum::Boolean(false)));
             if is_setting && !TOLERATED_STARTUP_SETTINGS.contains(&name.as_str()) {
                 self.set_value(&name, Some(&value))?;
             }
@@ -236,13 +263,7 @@ impl Settings {
     /// Returns the name and the value of each setting.
     pub fn list_values(&self) -> impl Iterator<Item = (&str, String)> {
         let names = (FIXED_SETTINGS.into_iter().map(|(name, ..)| name))
-            .chain([
-                DEFAULT_READ_ONLY,
-                READ_ONLY,
-                PARTIAL_RESULTS,
-                "statement_timeout",
-                "window_scope",
-            ])
+            .chain(VARIABLE_SETTINGS)
             .chain(self.values.keys().map(String::as_str));
         (BTreeSet::from_iter(names).into_iter())
             .filter_map(|name| Some((name, self.get_value(name).ok()?)))
@@ -260,16 +281,18 @@ impl Settings {
             }
             None if name == PARTIAL_RESULTS => format_flag(self.allows_partial_results()),
             None if name == "window_scope" => Ok(self.get_window_scope().to_string()),
-            None => self.values.get(&name).cloned().ok_or_else(|| {
-                ClientError::invalid(format!("unrecognized configuration parameter {name:?}"))
-                    .with_sqlstate("42704")
-            }),
+            None => (self.values.get(&name).cloned()).ok_or_else(|| report_unknown_setting(&name)),
         }
     }
 
     /// `None` restores the default, of every setting if `name` is `all`.
     pub fn set_value(&mut self, name: &str, value: Option<&str>) -> Result<(), ClientError> {
         let name = name.to_ascii_lowercase();
+        let is_general_reset =
+            value.is_none() && ["all", "session_authorization"].contains(&&*name);
+        if !is_general_reset && !is_known_setting(&name) {
+            return Err(report_unknown_setting(&name));
+        }
         let Some(value) = value else {
             let is_reset = |key: &str| key == name || name == "all" && key != READ_ONLY;
             self.has_accepted_utc &= !is_reset("timezone");
@@ -312,7 +335,7 @@ impl Settings {
         if name == "window_scope" {
             value.parse::<WindowScope>()?;
         }
-        if name == READ_ONLY || name == DEFAULT_READ_ONLY {
+        if [READ_ONLY, DEFAULT_READ_ONLY, PARTIAL_RESULTS].contains(&name.as_str()) {
             Datum::from(value).cast(SqlType::Boolean)?;
         }
         Arc::make_mut(&mut self.values).insert(name, value.to_owned());
