@@ -247,6 +247,9 @@ pub(crate) fn choose_table_cuts(
     let total_row_count: usize = samples.iter().map(|(_, row_count)| row_count).sum();
     let (mut positions, mut passed_row_count) = (Vec::new(), 0);
     let mut previous_range = 0;
+    // The range that selects the last group of each prefix cannot end in one that retractions cancel.
+    let needs_live_groups =
+        reduction == Some(Reduction::InnerGroups) && query.plan.count_partition_keys().is_some();
     let sum_counts = |row_counts: &[usize]| -> I256 {
         let counts = tables
             .iter()
@@ -274,8 +277,7 @@ pub(crate) fn choose_table_cuts(
         let (starts, row_counts) = (count_rows(Ordering::is_lt), count_rows(Ordering::is_le));
         let group_counts = (tables.iter().zip(starts).zip(&row_counts))
             .flat_map(|((table, start), end)| table.get_counts().slice(start..*end).iter());
-        // A range ends with its cut's group, and the next one needs a group. Retractions can cancel either.
-        if group_counts.sum::<I256>() == 0 {
+        if needs_live_groups && group_counts.sum::<I256>() == 0 {
             continue;
         }
         previous_range = range;
@@ -284,7 +286,7 @@ pub(crate) fn choose_table_cuts(
             keys: Some(keys.clone()),
         });
     }
-    if tables.iter().any(|x| x.table.shape.sum_bounds[0].min < 0) {
+    if needs_live_groups && query.has_retractions {
         let total_count = sum_counts(&vec![usize::MAX; tables.len()]);
         positions.pop_if(|last| sum_counts(&last.row_counts) == total_count);
     }

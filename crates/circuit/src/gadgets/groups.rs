@@ -144,6 +144,19 @@ impl<'a, 's> Grouping<'a, 's> {
         }
     }
 
+    /// Lets the prover add groups without sums, which a sorted table may have.
+    pub fn change_groups(self, change: impl FnOnce(&dyn Solver, &mut Groups)) -> Self {
+        let groups = self.builder.get_solver().map(|solver| {
+            let mut groups = solver.compute_groups(self.sources, self.shape, usize::MAX);
+            change(solver, &mut groups);
+            OnceCell::from(groups)
+        });
+        Self {
+            groups: groups.unwrap_or_default(),
+            ..self
+        }
+    }
+
     /// Returns the cheaper layout. A domain of at most one page is always dense, and so reveals
     /// nothing about the number of groups.
     pub fn choose_layout(&self) -> GroupLayout {

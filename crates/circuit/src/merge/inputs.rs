@@ -1,7 +1,7 @@
 //! The outputs of pieces, as tables of a merge or a final step.
 
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{CheckedSlice, InvariantError, Level};
+use tallyhouse_primitives::{CheckedSlice, I256, InvariantError, Level};
 use tallyhouse_proof::{Column, UnitShape};
 
 use super::statement::{MergeStatement, Page, PageId, TableSlice};
@@ -10,6 +10,7 @@ use crate::{
     gadgets::{ExtremeSource, GroupLayout, GroupShape, Rows, prove_aligned_extreme},
     interval::{IntervalExt, unite_bounds},
     partial::{ExtremeCells, OutputTable, SourceRows, TableSources},
+    solver::Solver,
 };
 
 /// More sparse outputs than this share one table, at the price of padding each to whole pages.
@@ -41,6 +42,12 @@ impl<'a> PageReader<'a> {
     /// Returns the part index after that of the last page.
     pub fn get_next_part(&self) -> usize {
         self.first_part + self.pages.len()
+    }
+
+    /// Returns the first value of the page `id`, without making it an input.
+    pub fn get_first_value(&self, solver: &dyn Solver, id: PageId) -> I256 {
+        let index = self.pages.partition_point(|page| page.id < id);
+        solver.get_part(self.first_part + index).get_padded(0)
     }
 
     /// Returns the concatenation of the pages with `ids`, each extended to a full page.

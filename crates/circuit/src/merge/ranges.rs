@@ -20,10 +20,11 @@ use super::{
 use crate::{
     CircuitError, VerifiedPiece,
     builder::{FormatVersion, Wire},
-    gadgets::{GroupLayout, GroupTable, Rows, assert_increasing},
+    gadgets::{GroupLayout, GroupShape, GroupTable, Grouping, Rows, assert_increasing},
     interval::IntervalExt,
     packing::BitField,
     partial::{OutputTable, SourceRows},
+    solver::{Groups, Solver},
 };
 
 /// With 2^30 rows a range and gaps below 2^208, the gaps between all keys stay below the field's order.
@@ -224,6 +225,57 @@ impl KeyRange {
         }
         source.rows.has_unproved_sums = true;
         Ok(source)
+    }
+
+    /// Makes the prover's `groups` end as [`Self::bound_hidden_keys`] requires, although retractions can
+    /// cancel the group of the upper cut, or all groups of the last range. The added group has no sums.
+    pub(super) fn append_cancelled_group(
+        &self,
+        (reader, solver): (&PageReader, &dyn Solver),
+        groups: &mut Groups,
+        key_bounds: &[Interval],
+    ) {
+        let table_count = self.upper.pages.len();
+        let read_cut_key =
+            |x| reader.get_first_value(solver, PageId::Cut(Side::Upper, table_count + x));
+        let last_keys = match (self.upper.is_last(), &self.lower) {
+            (false, _) => Vec::from_iter((0..key_bounds.len()).map(read_cut_key)),
+            // Some row follows the lower cut, so its key is below these.
+            (true, Some(_)) if groups.count == 0 => key_bounds.iter().map(|x| x.max).collect(),
+            (true, _) => return,
+        };
+        let is_present = groups.count.checked_sub(1).is_some_and(|row| {
+            std::iter::zip(&groups.keys, &last_keys)
+                .all(|(x, key)| x.as_slice().get_padded(row) == *key)
+        });
+        if !is_present {
+            for (column, key) in groups.keys.iter_mut().zip(last_keys) {
+                let values = (0..groups.count).map(|row| column.as_slice().get_padded(row));
+                *column = IntVector::from_values(&Vec::from_iter(values.chain([key])));
+            }
+            groups.count += 1;
+        }
+    }
+
+    /// Commits to the exact groups of `sources`, whose first `key_count` keys are in no other range.
+    pub(super) fn commit_hidden_groups<'a>(
+        &self,
+        reader: &PageReader<'a>,
+        (sources, shape): (&[Rows<'a>], &GroupShape),
+        key_count: usize,
+    ) -> GroupTable<'a> {
+        let key_bounds = Vec::from_iter(shape.key_bounds.iter().take(key_count).copied());
+        let groups = Grouping::new(reader.builder, sources, shape)
+            .change_groups(|solver, x| {
+                self.append_cancelled_group((reader, solver), x, &key_bounds)
+            })
+            .commit_sparse_sorted_groups();
+        let prefixes = GroupTable {
+            rows: (groups.rows).select_columns(&Vec::from_iter(0..key_count), &[]),
+            ..groups
+        };
+        self.bound_hidden_keys(reader, &prefixes, &key_bounds);
+        groups
     }
 
     /// Proves that the keys of the sorted, sparse `groups` follow the key of the lower cut, and end

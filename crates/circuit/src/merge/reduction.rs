@@ -118,17 +118,12 @@ impl MergeStatement {
         key_count: usize,
     ) -> GroupTable<'a> {
         let sources = input.list_rows();
-        let groups =
-            Grouping::new(reader.builder, &sources, &input.shape).commit_sparse_sorted_groups();
-        if let Some(range) = &self.range {
-            let prefixes = GroupTable {
-                rows: (groups.rows).select_columns(&Vec::from_iter(0..key_count), &[]),
-                ..groups
-            };
-            let key_bounds = Vec::from_iter(input.shape.key_bounds.iter().take(key_count).copied());
-            range.bound_hidden_keys(reader, &prefixes, &key_bounds);
+        match &self.range {
+            Some(range) => range.commit_hidden_groups(reader, (&sources, &input.shape), key_count),
+            None => {
+                Grouping::new(reader.builder, &sources, &input.shape).commit_sparse_sorted_groups()
+            }
         }
-        groups
     }
 
     /// Returns a source that counts each distinct value of `histogram` once for its group.

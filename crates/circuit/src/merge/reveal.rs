@@ -99,9 +99,11 @@ pub fn build_final<'a>(
     let (groups, is_listed) = match (plan.suppression, claim) {
         (Some(_), _) => match &merged.range {
             Some(range) => {
-                let groups = grouping.commit_sparse_sorted_groups();
-                range.bound_hidden_keys(&reader, &groups, &shape.key_bounds);
-                (groups, None)
+                let key_count = shape.key_bounds.len();
+                (
+                    range.commit_hidden_groups(&reader, (&sources, shape), key_count),
+                    None,
+                )
             }
             None => (grouping.commit_sorted_groups(), None),
         },

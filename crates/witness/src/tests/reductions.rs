@@ -60,7 +60,7 @@ pub fn check_reductions(
 }
 
 /// Aggregates the total, mean, maximum and distinct count of the dwells of each port with two rows.
-fn build_nested_plan() -> QueryPlan {
+pub fn build_nested_plan() -> QueryPlan {
     let mut plan = build_plan(PORT_ID, &[Sum, Average, Max, CountDistinct]);
     plan.aggregates.push(Aggregate::COUNT_ROWS);
     let calls = [
@@ -81,7 +81,7 @@ fn build_nested_plan() -> QueryPlan {
 }
 
 /// Counts the distinct values of `column` in the whole table.
-fn build_distinct_plan(column: u16) -> QueryPlan {
+pub fn build_distinct_plan(column: u16) -> QueryPlan {
     QueryPlan {
         group_keys: Vec::new(),
         aggregates: vec![Aggregate::from_column(CountDistinct, column)],

@@ -237,11 +237,11 @@ impl<'a> PairTable<'a> {
             let left = Grouping::new(builder, &left_sources, &left.shape);
             let right = Grouping::new(builder, &right_sources, &entry_shape);
             let groups = [left.get_groups(solver), right.get_groups(solver)];
-            solver.pair_groups(
-                groups,
-                key_count,
-                class.get_capacity().unwrap_or(groups[0].count),
-            )
+            let max_pair_count = class.get_capacity().unwrap_or(groups[0].count);
+            let mut pairing = solver.pair_groups(groups, key_count, max_pair_count);
+            let key_bounds = Vec::from_iter(entry_shape.key_bounds.iter().take(key_count).copied());
+            range.append_cancelled_group((reader, solver), &mut pairing.entries, &key_bounds);
+            pairing
         });
         let pairing = pairing.as_ref();
         let entry_inputs = (&right_sources[..], &entry_shape);
