@@ -55,11 +55,17 @@ pub struct AdmittedQuery {
     pub joined: Option<Arc<Self>>,
 }
 
-/// A fresh request whose signer has some grant on the table. Its plan has not been checked.
+/// A request whose signer has some grant on the table. Its plan and its age have not been checked.
 pub struct AuthorizedRequest {
     request: Arc<Signed<QueryRequest>>,
     block: Arc<Finalized>,
     table: Table,
+}
+
+impl AuthorizedRequest {
+    pub(crate) fn check_header_age(&self, chain: &Chain) -> Result<(), RpcError> {
+        check_block_age(chain, &self.block)
+    }
 }
 
 impl QueryService {
@@ -222,24 +228,23 @@ fn compute_stable_plan_id(
     )))
 }
 
-/// Checks that `block` is fresh, and the request's signer and coordinator against the latest state.
+fn check_block_age(chain: &Chain, block: &Finalized) -> Result<(), RpcError> {
+    let (parameters, now_ms) = (chain.genesis().parameters(), chain.clock().now_ms());
+    check_freshness(parameters, block.header(), now_ms).map_err(RpcError::unavailable)
+}
+
+/// Checks the request's signer and coordinator against the latest state, which must be fresh.
 pub(crate) fn check_access(
     chain: &Chain,
     block: &Finalized,
     request: &Signed<QueryRequest>,
 ) -> Result<Table, RpcError> {
-    let message = &request.message;
-    check_freshness(
-        chain.genesis().parameters(),
-        block.header(),
-        chain.clock().now_ms(),
-    )
-    .map_err(RpcError::unavailable)?;
+    let (message, latest) = (&request.message, chain.get_latest());
+    check_block_age(chain, &latest)?;
     let table = block
         .state
         .get_table(message.table)
         .ok_or(Rejection::UnknownTable(message.table))?;
-    let latest = chain.get_latest();
     let joined = Table::find_joined_name(&message.plan).and_then(|x| block.state.find_table(&x));
     // Two tables may share no coordinator, so one of either table serves their join.
     let mut is_coordinator = false;
@@ -275,21 +280,15 @@ impl AdmittedQuery {
             .collect()
     }
 
-    /// Fails if workers would refuse the request's header by now.
+    /// Fails if workers would refuse to read rows at the request's header by now.
     pub fn check_header_age(&self, chain: &Chain) -> Result<(), RpcError> {
-        check_freshness(
-            chain.genesis().parameters(),
-            self.block.header(),
-            chain.clock().now_ms(),
-        )
-        .map_err(RpcError::unavailable)
+        check_block_age(chain, &self.block)
     }
 
     /// Checks the grant again, since proving can outlast a revocation or precede the claim.
     pub fn check_delivery(&self, chain: &Chain) -> Result<(), RpcError> {
-        let (latest, now_ms) = (chain.get_latest(), chain.clock().now_ms());
-        check_freshness(chain.genesis().parameters(), latest.header(), now_ms)
-            .map_err(RpcError::unavailable)?;
+        let latest = chain.get_latest();
+        check_block_age(chain, &latest)?;
         let mut missing_use = None;
         for side in self.iter_sides() {
             let (table, join) = (side.compiled.table(), side.join.as_deref());

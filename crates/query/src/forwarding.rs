@@ -74,6 +74,10 @@ impl JobService for QueryService {
         query.check_partial_results()
     }
 
+    fn check_query_age(&self, query: &AdmittedQuery) -> Result<(), RpcError> {
+        query.check_header_age(&self.chain)
+    }
+
     async fn admit_forwarded_query(
         self: &Arc<Self>,
         peer: Option<NodeId>,

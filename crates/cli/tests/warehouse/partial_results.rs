@@ -1,12 +1,16 @@
 //! What a coordinator gets from workers under an aggregate grant of its own.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use tallyhouse_circuit::MergeStatement;
 use tallyhouse_client::{Client, ClientError, Profile, retry_until};
 use tallyhouse_deploy::NetworkOptions;
-use tallyhouse_primitives::{Geometry, Level, NodeId};
-use tallyhouse_query::messages::ProvePiece;
-use tallyhouse_rpc::{ErrorKind, credentials::read_key_file, messages::ingest::FetchObject};
+use tallyhouse_plan::{Expr, QueryPlan};
+use tallyhouse_primitives::{Geometry, Level, NodeId, codec};
+use tallyhouse_query::messages::{MergeInput, ProveMerge, ProvePiece, ReadTexts, TextsId};
+use tallyhouse_rpc::{
+    ErrorKind, RETENTION_MS, credentials::read_key_file, messages::ingest::FetchObject,
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -104,4 +108,56 @@ async fn a_coordinator_gets_no_partial_result_under_its_own_aggregate_grant() {
         let sql = format!("SELECT count(*) FROM calls WHERE arrived_at >= '2023-01-{day}'");
         assert_eq!(query_lines(&operator, &sql).await, [ROW_COUNT.to_string()]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workers_merge_and_read_texts_but_prove_no_piece_after_the_header_has_expired() {
+    let fixture = Fixture::start_with_rows().await;
+    let (table, session) = (
+        fixture.read_table(&fixture.owner).await,
+        fixture.owner.session(),
+    );
+    let (piece, nodes) = (
+        find_tail_piece(&fixture, &table).await,
+        fixture.list_coordinators(&table),
+    );
+    let plan = QueryPlan {
+        group_keys: vec![Expr::Value(4)],
+        ..QueryPlan::for_row_count(Expr::TRUE)
+    };
+    let request = Arc::new(fixture.sign_request(&fixture.owner, &table, &plan).request);
+    let max_age_ms = fixture.network.genesis().parameters().max_header_age_ms;
+    let age_ms = session
+        .clock()
+        .now_ms()
+        .saturating_sub(table.header().timestamp_ms);
+    tokio::time::sleep(Duration::from_millis(max_age_ms.saturating_sub(age_ms))).await;
+
+    let (pool, digests) = (fixture.open_node_pool(nodes[0]), Arc::default());
+    let statement = MergeStatement::default();
+    let secret = codec::decode(&codec::encode(&Vec::<u8>::new())).unwrap();
+    let merge = ProveMerge::new(&request, MergeInput::new(statement, secret));
+    let texts = ReadTexts::new(
+        &request,
+        TextsId {
+            piece: piece.clone(),
+            digests,
+        },
+    );
+    // A candidate that did not sign the last chunk lacks the tail.
+    let mut workers = nodes[1..].iter().cycle();
+    let run_jobs = async |worker: &NodeId| {
+        pool.call(*worker, &merge, TIMEOUT).await?;
+        pool.call(*worker, &texts, TIMEOUT).await?;
+        Ok(*worker)
+    };
+    let deadline = Instant::now() + Duration::from_millis(RETENTION_MS - max_age_ms);
+    let worker = retry_until(deadline, || run_jobs(workers.next().unwrap())).await;
+    let call = ProvePiece::new(&request, piece);
+    let error = pool
+        .call(worker.unwrap(), &call, TIMEOUT)
+        .await
+        .err()
+        .unwrap();
+    assert!(error.message.contains("ms old"), "{error}");
 }

@@ -198,8 +198,8 @@ impl TreeProver {
     pub fn list_workers(&self, trees: &[Subtree], affinity: Digest) -> Vec<NodeId> {
         let leaves = trees.iter().flat_map(Subtree::list_leaves);
         let mut nodes = vec![self.service.node];
-        // Other nodes refuse a request whose header has expired.
-        if self.query.check_header_age(&self.service.chain).is_ok() {
+        // Other nodes keep the state of the request's header as long as this one does.
+        if (self.service.chain.get_at_height(self.query.block.height())).is_some() {
             nodes.extend(leaves.flat_map(|leaf| &leaf.piece.holders));
         }
         nodes.sort_by_cached_key(|node| (*node != self.service.node, rank_node(affinity, *node)));

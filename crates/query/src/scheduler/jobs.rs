@@ -67,6 +67,11 @@ pub(crate) trait JobService: Send + Sync + Sized + 'static {
         Ok(())
     }
 
+    /// Fails if the state that `query` reads is too old for a job with [`Job::NEEDS_FRESH_HEADER`].
+    fn check_query_age(&self, _query: &Self::Query) -> Result<(), RpcError> {
+        Ok(())
+    }
+
     /// Checks the encoded `request` of a job that `peer` has sent.
     fn admit_forwarded_query(
         self: &Arc<Self>,
@@ -100,6 +105,9 @@ type Output<J> = Arc<<<J as Job>::Id as JobId>::Output>;
 pub(crate) trait Job: Send + Sync + Sized + 'static {
     /// The kind of the task that [`JobDescription::cost`] estimates.
     const KIND: TaskKind;
+    /// Whether workers refuse the job once the header of its query is stale. A job that shows the
+    /// coordinator nothing that it may not read anyway can finish a long query instead.
+    const NEEDS_FRESH_HEADER: bool = true;
     type Service: JobService;
     type Id: JobId;
     /// An output that this node has verified.
@@ -210,6 +218,9 @@ async fn serve_job<J: Job>(
     let query = service
         .admit_forwarded_query(peer, call.request.clone())
         .await?;
+    if J::NEEDS_FRESH_HEADER {
+        service.check_query_age(&query)?;
+    }
     (service.scheduler()).adopt_rank(J::Service::get_ticket(&query), peer, &call)?;
     let job = J::from_id(&service, query.clone(), call.id).await?;
     let result = run_measured(&service, job, call.max_backlog_ms).await;

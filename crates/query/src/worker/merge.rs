@@ -221,6 +221,8 @@ impl<O: Step> PartialTableJob<O> {
 
 impl<O: Step> Job for PartialTableJob<O> {
     const KIND: TaskKind = TaskKind::Merge;
+    /// The coordinator sends all of its inputs.
+    const NEEDS_FRESH_HEADER: bool = false;
     type Service = QueryService;
     type Id = Arc<MergeInput<O>>;
     type Checked = O::Checked;

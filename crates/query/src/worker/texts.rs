@@ -133,6 +133,8 @@ impl TextsJob {
 
 impl Job for TextsJob {
     const KIND: TaskKind = TaskKind::Texts;
+    /// The requester has `SELECT` access, and the coordinator has the digests from its result.
+    const NEEDS_FRESH_HEADER: bool = false;
     type Service = QueryService;
     type Id = TextsId;
     type Checked = Vec<String>;

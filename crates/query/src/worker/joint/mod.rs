@@ -195,6 +195,7 @@ impl QueryService {
         }
         let (coordinator, request) = (Some(call.coordinator), call.job.request.clone());
         let query = self.admit_forwarded_query(coordinator, request).await?;
+        query.check_header_age(&self.chain)?;
         self.scheduler
             .adopt_rank(&query.ticket, coordinator, &call.job)?;
         Ok(query)
