@@ -1,7 +1,5 @@
 # N93: A long query never finished while a stream changed its plan
 
-**Partly fixed.**
-
 **Found by** an independent tester of the core (a model).
 
 **Symptom.** A query with `vessel LIKE '%1%'` took 30 s on a static table. While a stream added a new vessel every 3 s, it proved the whole table again and again, and timed out. No wrong or stale answer was returned.
@@ -29,7 +27,7 @@ A client asks for such pieces only when a statement's plan differs from its earl
 
 Finer groups can cost far more, and a dropped condition no longer prunes. So a statement is refined in its first 5 s only if that keeps every condition, and multiplies its groups by at most 1,024. If nodes refuse the stable form, the plan itself is sent. The property test found that the first version also accepted a column as a changed node, with which a saved answer could have shown another column.
 
-**What remains open.** Under an aggregate grant, a changed threshold or a changed grouping of old codes: finer groups would be suppressed, so the final step would have to regroup them. An outer aggregation cannot do that as it is, since its suppression counts inner groups and not rows. Also plans with hidden inner groups, and stable forms that exceed the limit on groups.
+**What is [refused](bug-long-join-starves-under-stream.md) instead.** Under an aggregate grant, a changed threshold or a changed grouping of old codes: finer groups would be suppressed, so the final step would have to regroup them. An outer aggregation cannot do that as it is, since its suppression counts inner groups and not rows. Also plans with hidden inner groups, and stable forms that exceed the limit on groups.
 
 **Tests.** `a_repeated_query_reuses_its_pieces_after_a_new_dimension_value` failed without the fix. It summed the proved rows, which a hedged job pushed over its limit once, so it now counts the repetitions that prove the table: 3 of 12. `witness/src/tests/code_limits.rs` has provers that understate a limit, also with a filter that folds to a constant, with forged limbs and over a rollup. `pieces_with_code_limits_give_exact_answers_and_bind_their_limits` changes the limits of a saved answer. Two former expected failures now pass in `warehouse/changing_plans.rs`. That with a subquery has two plans, whose tails alone took 2,390 rows of its limit of 2,450, and the limit was first doubled. Now the subquery runs alone before the statement, so each plan has its own count and the original limit: their tails take at most 1,584 and 1,358 rows, and the table 4,900.
 

@@ -12,7 +12,7 @@ Key ranges show how many groups each piece has in each range, so these plans los
 
 **Above the second limit.** Release 0.2.0 answered such a query with any number of groups, and the second limit is 1,048,576 actual groups for an average where a job may have 819 MiB. When `f + 1` clusters refuse such a plan for memory, the client now halves it at a group key, recursively, and joins the parts' groups. A cut is the median of the key's values between public bounds: the dictionary's length or the table's days. Each part is an ordinary plan that the grant allows with the same claim, so no circuit or format changes, and the buyer learns only what it could have asked: each part's result, and whether it exceeds the limits. `max_cells` applies to the joined result. `verify` derives the same cuts.
 
-**What remains open.** Under a price or a `query_budget` the query is still refused, because each part is an answer, and the buyer would pay more than `EXPLAIN` shows. It can send the ranges itself. A division inside one answer was designed in three ways, and none was built:
+**Each part is an answer,** [also under a price or a `query_budget`](bug-divided-query-is-refused.md). A division inside one answer was designed in three ways, and none was built:
 
 | Division | Why not |
 |---|---|
@@ -20,6 +20,6 @@ Key ranges show how many groups each piece has in each range, so these plans los
 | Pieces that spread their groups over public buckets by a hash | It needs another table layout, and a proof that no group is in two buckets |
 | One tree of proofs for each part | Each part shows whether it has a withheld group, which the result does not. Workers, caches and answers also know only one plan for a request |
 
-**Tests.** `inclusive_bounds_and_other_times_have_one_shape_for_any_number_of_hidden_groups` in `crates/witness/src/tests/format3.rs`. The first test of `tests/test_withheld_group_limits.py` failed with "more than the 65536 groups" without the second limit. Its second test failed in the same way without the division, and its third is expected to fail.
+**Tests.** `inclusive_bounds_and_other_times_have_one_shape_for_any_number_of_hidden_groups` in `crates/witness/src/tests/format3.rs`. The first test of `tests/test_withheld_group_limits.py` failed with "more than the 65536 groups" without the second limit. Its second test failed in the same way without the division.
 
-**Cost.** Such plans lose range classes and key ranges under every aggregate grant, and their tables are sized by public bounds. On 1.2 million rows, in single runs on a loaded machine, six such queries took 0.5 to 2.1 times the CPU time of before. With 980,000 possible groups (two days and 800 ports), counts and averages of 1.2 and 4.2 million rows took 21 to 34 s. Release 0.2.0 took 7 to 10 s for 1.1 million groups. The parts of a divided plan are proved one after another, each after the refusal of the larger one: 23 s for 270,000 groups on nodes with 512 MiB. While rows arrive, their final steps together must take under 9 s, or the query times out.
+**Cost.** Such plans lose range classes and key ranges under every aggregate grant, and their tables are sized by public bounds. On 1.2 million rows, in single runs on a loaded machine, six such queries took 0.5 to 2.1 times the CPU time of before. With 980,000 possible groups (two days and 800 ports), counts and averages of 1.2 and 4.2 million rows took 21 to 34 s. Release 0.2.0 took 7 to 10 s for 1.1 million groups. The parts of a divided plan follow the refusal of the larger one: 23 s for 270,000 groups on nodes with 512 MiB. While rows arrive, their final steps must all end within 9 s.

@@ -7,8 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from known_issues import check_promise, mark_open_bug
-from network import TIMEOUT_SECONDS, Network, run_command, run_network
+from network import Network, run_command, run_network
 
 SHOWN_KEYS = [["P0", "2026-01-01", "2026-01-01"], ["P299", "2026-03-29", "2026-03-29"]]
 VARIANCE_SQL = "SELECT port, arrived, paid, var_pop(dwell) FROM calls GROUP BY 1, 2, 3 ORDER BY 1"
@@ -47,21 +46,16 @@ def test_groups_beyond_the_second_limit_are_answered(network: Network, tmp_path:
     assert verified.stdout == result.stdout
 
 
-@mark_open_bug("classes-show-withheld-rows", is_deterministic=False)
 def test_groups_beyond_the_second_limit_are_answered_for_a_price(network: Network) -> None:
     buyer = network.writer
     network.owner.run_sql(
         f"GRANT AGGREGATE ON calls TO '{buyer.get_identity()}' WITH (exact = true, price = 1)"
     )
-    with buyer.start_command("sql", "--timeout", TIMEOUT_SECONDS, VARIANCE_SQL) as process:
-        _, error = process.communicate()
-    assert process.returncode == 0 or "memory_budget_mib" in error, error
-    check_promise(process.returncode == 0, error)
+    rows = buyer.query_rows(VARIANCE_SQL)
+    assert [(row[:3], float(row[3])) for row in rows] == [(keys, 0) for keys in SHOWN_KEYS]
 
 
-@mark_open_bug("divided-query-is-refused", is_deterministic=False)
 def test_groups_beyond_the_second_limit_have_a_window_total(network: Network) -> None:
     sql = VARIANCE_SQL.replace(" FROM", ", sum(count(*)) OVER () FROM")
-    with network.buyer.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as process:
-        _, error = process.communicate()
-    check_promise(process.returncode == 0, error)
+    rows = network.buyer.query_rows(sql)
+    assert [(row[:3], int(row[4])) for row in rows] == [(keys, 270_018) for keys in SHOWN_KEYS]

@@ -1,6 +1,6 @@
 //! Queries: attempts at successive headers, until one is verified, fresh and in order.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 
@@ -16,7 +16,9 @@ use crate::{
     charge::PreparedCharge,
     client::OutputCheck,
     delivery::Delivery,
+    error::NETWORK_OVERLOADED_SQLSTATE,
     remote::{HeaderMinimum, OVERTAKEN_SQLSTATE, Purchases, RemoteSource, StatementStreams},
+    repetitions::{AttemptWork, Repetitions},
     retry_until,
     routing::SlowDownloads,
     tables::UNKNOWN_TABLE_SQLSTATE,
@@ -38,8 +40,9 @@ pub(crate) struct Attempt {
     pub start: Instant,
     /// Of a query's text and parameters.
     pub statement_digest: Digest,
-    /// The ids of the plans that nodes have refused for memory, and that a query can do without.
-    pub oversized_plans: Arc<Mutex<BTreeSet<Digest>>>,
+    /// The ids of the plans that nodes have refused for memory. A query may be able to do without them.
+    /// The value is [`AnswerSource::can_divide_plan`](crate::catalog::AnswerSource::can_divide_plan).
+    pub oversized_plans: Arc<Mutex<BTreeMap<Digest, bool>>>,
 }
 
 impl Attempt {
@@ -61,16 +64,41 @@ impl Attempt {
     }
 }
 
+fn qualify_name(name: &tallyhouse_ledger::TableName) -> TableName {
+    TableName {
+        namespace: Some(name.namespace),
+        name: name.name.clone(),
+    }
+}
+
+/// Fails if `repetitions` have stopped getting shorter, and the rows in `catalog` have changed again.
+async fn check_progress(
+    catalog: &RemoteCatalog<'_>,
+    repetitions: &Mutex<Repetitions>,
+    max_age: Duration,
+) -> Result<(), ClientError> {
+    let change_counts = repetitions.lock().find_final_counts(max_age);
+    for (name, change_count) in change_counts.into_iter().flatten() {
+        let (snapshot, _) = catalog.open_table(&qualify_name(&name)).await?;
+        if snapshot.table.head.count_changes() != change_count {
+            let message = format!(
+                "the query cannot finish while the table {:?} keeps changing, since its repetitions do not get shorter; select fewer rows or groups, or run it while no rows are written",
+                name.name
+            );
+            return Err(
+                ClientError::unavailable(message).with_sqlstate(NETWORK_OVERLOADED_SQLSTATE)
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Returns whether everything that `record` read is the same in `catalog`. A result that became stale
 /// while it was computed is then valid at the catalog's header too.
 async fn has_equal_tables(
     catalog: &RemoteCatalog<'_>,
     record: &QueryRecord,
 ) -> Result<bool, ClientError> {
-    let qualify_name = |name: &tallyhouse_ledger::TableName| TableName {
-        namespace: Some(name.namespace),
-        name: name.name.clone(),
-    };
     for (name, (old, _)) in &record.tables {
         let (new, _) = catalog.open_table(&qualify_name(name)).await?;
         if (&new.table.head, &new.access) != (&old.table.head, &old.access) {
@@ -163,13 +191,30 @@ impl Client {
         let mut stale: Option<(QueryOutput, QueryRecord)> = None;
         // An attempt's claim stands, so that a later attempt no longer notices it.
         let notice = &Mutex::new(None);
+        let repetitions = &Mutex::new(Repetitions::default());
+        let max_age = Duration::from_millis(session.genesis().parameters().max_header_age_ms);
+        let add_delay = |mut error: ClientError| {
+            let delay = repetitions.lock().describe_delay(max_age);
+            if let Some(delay) = delay.filter(|_| error.kind == ErrorKind::Unavailable) {
+                error.message += &format!(" ({delay})");
+            }
+            error
+        };
         loop {
             let stale_record = stale.as_ref().map(|(_, record)| record);
             let execute = |catalog: Arc<RemoteCatalog<'a>>| async move {
                 match stale_record {
                     Some(record) if has_equal_tables(&catalog, record).await? => Ok(None),
                     _ => {
+                        check_progress(&catalog, repetitions, max_age).await?;
                         let result = query.execute(catalog.as_ref(), bindings).await.map(Some);
+                        let (form, duration) = catalog.source.describe_work(result.is_ok());
+                        let work = AttemptWork {
+                            form,
+                            duration,
+                            change_counts: catalog.list_change_counts(),
+                        };
+                        repetitions.lock().record_attempt(work, max_age);
                         if let Some(text) = catalog.get_notice() {
                             *notice.lock() = Some(text);
                         }
@@ -179,7 +224,8 @@ impl Client {
             };
             let (output, mut record) = self
                 .evaluate_at_header(attempt.clone(), deadline, execute)
-                .await?;
+                .await
+                .map_err(add_delay)?;
             let output = match (output, stale.take()) {
                 (Some(output), _) => output,
                 (None, None) => continue,
@@ -239,7 +285,9 @@ impl Client {
                 }
             };
             if Instant::now() >= deadline {
-                return Err(ClientError::unavailable(format!("timed out: {reason}")));
+                return Err(add_delay(ClientError::unavailable(format!(
+                    "timed out: {reason}"
+                ))));
             }
             tracing::debug!(reason, "repeating a query at a newer header");
             attempt.delivery.end_attempt();

@@ -5,9 +5,10 @@ mod pending_plan;
 mod purchase;
 mod rewrites;
 mod stream;
+mod work;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering},
@@ -39,6 +40,7 @@ use tokio::{
 use self::{
     claim::{CLAIM_MARGIN, Claim},
     pending_plan::PendingPlan,
+    work::WorkLog,
 };
 use crate::{
     Client, ClientError, Session, TableSnapshot,
@@ -97,7 +99,7 @@ pub(crate) struct RemoteSource<'a> {
     minimum: HeaderMinimum,
     start: Instant,
     statement_digest: Digest,
-    oversized_plans: Arc<parking_lot::Mutex<BTreeSet<Digest>>>,
+    oversized_plans: Arc<parking_lot::Mutex<BTreeMap<Digest, bool>>>,
     deadline: Instant,
     /// The first table that was read, and the height that it selected.
     header: Mutex<Option<(TableName, u64)>>,
@@ -112,6 +114,7 @@ pub(crate) struct RemoteSource<'a> {
     claimed_access: parking_lot::Mutex<BTreeMap<TableId, Access>>,
     /// The height of the block that recorded the last of those claims.
     claim_height: AtomicU64,
+    work_log: WorkLog,
 }
 
 fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), ClientError> {
@@ -119,14 +122,6 @@ fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), ClientError> {
         let message = format!("the state at height {height} overtook the answer");
         Err(ClientError::unavailable(message).with_sqlstate(OVERTAKEN_SQLSTATE))
     })
-}
-
-/// Returns whether `error` refuses a plan for memory that nodes would divide into key ranges if those
-/// did not reveal withheld groups. Each part is an answer, so answers must cost the buyer nothing.
-fn needs_division(table: &TableSnapshot, request: &PlanRequest, error: &ClientError) -> bool {
-    error.is_memory_refusal()
-        && request.query.circuit().allows_second_group_limit()
-        && (table.get_aggregate_terms()).is_some_and(|x| x.price == 0 && x.query_budget.is_none())
 }
 
 impl<'a> RemoteSource<'a> {
@@ -167,6 +162,7 @@ impl<'a> RemoteSource<'a> {
             plan_shapes: Default::default(),
             claimed_access: Default::default(),
             claim_height: AtomicU64::new(0),
+            work_log: WorkLog::default(),
         }
     }
 
@@ -249,6 +245,8 @@ impl<'a> RemoteSource<'a> {
         pending.batch_slot = Some(self.verifier.reserve_slot());
         let (first_dictionary_lengths, plan_id) =
             self.identify_plan(table, source_plan.as_ref().unwrap_or(plan));
+        self.work_log
+            .record_plan(table, plan, &first_dictionary_lengths);
         let received = self.find_received_pieces(plan_id).await;
         let query = Arc::new(PlanRequest {
             query: compile_query(self.session.genesis(), table, plan)?,
@@ -275,15 +273,12 @@ impl<'a> RemoteSource<'a> {
                 {
                     tokio::time::sleep(REFUSAL_RETRY_DELAY).await
                 }
-                // A `SELECT` holder then reads the rows of a derived table, also in later attempts.
-                Err(error)
-                    if needs_division(table, &query, &error)
-                        || error.is_memory_refusal()
-                            && plan.outer.is_some()
-                            && plan.suppression.is_none() =>
-                {
-                    let plan_id = compute_plan_id(table, plan);
-                    self.oversized_plans.lock().insert(plan_id);
+                // The query may do with parts of the plan, or with the rows of a derived table.
+                Err(error) if error.is_memory_refusal() && query.source_plan.is_none() => {
+                    // Nodes would divide it into key ranges if those did not reveal withheld groups.
+                    let is_divisible = query.query.circuit().allows_second_group_limit();
+                    (self.oversized_plans.lock())
+                        .insert(compute_plan_id(table, plan), is_divisible);
                     return Err(error);
                 }
                 result => return result,
@@ -355,7 +350,11 @@ impl<'a> RemoteSource<'a> {
                     attempt,
                 )
                 .await;
-            let reply = match result.inspect(|_| self.progress.record_reply()) {
+            if result.is_ok() {
+                self.progress.record_reply();
+                self.work_log.record_reply();
+            }
+            let reply = match result {
                 Ok((_, Some(reply))) => reply,
                 Ok((prover, None)) => {
                     self.submit_claim(table, claim, pending).await?;
@@ -591,7 +590,11 @@ impl AnswerSource for RemoteSource<'_> {
     }
 
     fn can_answer_plan(&self, plan_id: &Digest) -> bool {
-        !self.oversized_plans.lock().contains(plan_id)
+        !self.oversized_plans.lock().contains_key(plan_id)
+    }
+
+    fn can_divide_plan(&self, plan_id: &Digest) -> bool {
+        self.oversized_plans.lock().get(plan_id) == Some(&true)
     }
 
     fn find_rewrite(&self, table: &TableSnapshot, plan: &QueryPlan) -> Option<PlanRewrite> {
@@ -636,9 +639,18 @@ impl AnswerSource for RemoteSource<'_> {
         if let Some(answer) = key.and_then(|key| self.caches.answers.get(&key)) {
             return Ok(answer);
         }
-        let answer = self
+        let source_plan = source_plan.filter(|x| self.can_answer_plan(&compute_plan_id(table, x)));
+        let has_source = source_plan.is_some();
+        let answer = match self
             .request_answer(table, plan, source_plan, &mut pending)
-            .await?;
+            .await
+        {
+            // The plan's own pieces have fewer groups.
+            Err(error) if has_source && error.is_memory_refusal() => {
+                Box::pin(self.request_answer(table, plan, None, &mut pending)).await?
+            }
+            result => result?,
+        };
         if let Some(key) = key {
             let cached = PlanAnswer {
                 received_bytes: 0,

@@ -34,6 +34,10 @@ impl SlowDownloads {
         }
     }
 
+    pub fn count_downloads(&self) -> usize {
+        self.0.lock().len()
+    }
+
     /// Moves the first slow coordinator back at once. If the next is slow too, the client's link may be
     /// the cause, so each other one gets a second attempt, in which it omits the pieces that it has sent.
     pub fn sort_coordinators(&self, coordinators: &mut [NodeId]) {

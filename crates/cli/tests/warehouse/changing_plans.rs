@@ -2,6 +2,8 @@
 
 use std::{
     collections::HashMap,
+    ops::Range,
+    path::Path,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -66,7 +68,35 @@ async fn a_repeated_query_reuses_its_pieces_after_a_new_subquery_result() {
 struct SlowScans {
     pool: Pool,
     duration: Duration,
-    end_times: Mutex<HashMap<QueryPlan, Instant>>,
+    /// `None` if no answer is faster than the first.
+    end_times: Option<Mutex<HashMap<QueryPlan, Instant>>>,
+}
+
+/// Creates the table `fees`, and returns a client of the owner whose sums are [`SlowScans`].
+async fn open_slow_client(fixture: &Fixture, directory: &Path, has_cache: bool) -> Client {
+    let statement = "CREATE TABLE fees (id BIGINT NOT NULL, fee INTEGER NOT NULL)";
+    run_sql(&fixture.owner, statement).await.unwrap();
+    let owner = fixture.owner.session();
+    let transport = SlowScans {
+        pool: owner.pool().clone(),
+        duration: Duration::from_millis(owner.genesis().parameters().max_header_age_ms),
+        end_times: has_cache.then(Mutex::default),
+    };
+    let pool = Pool::from_transport(Arc::new(transport));
+    let session = Session::new(
+        owner.genesis().clone(),
+        pool,
+        owner.key().clone(),
+        directory,
+    );
+    Client::new(session.into(), fixture.owner.namespace()).unwrap()
+}
+
+async fn insert_fees(fixture: &Fixture, ids: Range<i64>) {
+    for id in ids {
+        let statement = format!("INSERT INTO fees VALUES ({id}, {id} + 2)");
+        run_sql(&fixture.owner, &statement).await.unwrap();
+    }
 }
 
 impl Transport for SlowScans {
@@ -89,12 +119,10 @@ impl Transport for SlowScans {
                 .iter()
                 .any(|x| x.function == AggregateFunction::Sum)
             {
-                end_time = *self
-                    .end_times
-                    .lock()
-                    .unwrap()
-                    .entry(plan)
-                    .or_insert(end_time + self.duration);
+                end_time += self.duration;
+                if let Some(end_times) = &self.end_times {
+                    end_time = *end_times.lock().unwrap().entry(plan).or_insert(end_time);
+                }
             }
         }
         let exchange = (self.pool.transport()).send_request(node, method, body, max_response_bytes);
@@ -105,42 +133,9 @@ impl Transport for SlowScans {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_long_query_finishes_while_its_subquery_and_its_joined_table_change() {
     let fixture = Fixture::start_with_rows().await;
-    run_sql(
-        &fixture.owner,
-        "CREATE TABLE fees (id BIGINT NOT NULL, fee INTEGER NOT NULL)",
-    )
-    .await
-    .unwrap();
     let (owner, directory) = (fixture.owner.session(), tempfile::tempdir().unwrap());
-    let transport = SlowScans {
-        pool: owner.pool().clone(),
-        duration: Duration::from_millis(owner.genesis().parameters().max_header_age_ms),
-        end_times: Mutex::default(),
-    };
-    let pool = Pool::from_transport(Arc::new(transport));
-    let session = Session::new(
-        owner.genesis().clone(),
-        pool,
-        owner.key().clone(),
-        directory.path(),
-    );
-    let client = Client::new(session.into(), fixture.owner.namespace()).unwrap();
-    let insert_fee = async |id| {
-        run_sql(
-            &fixture.owner,
-            &format!("INSERT INTO fees VALUES ({id}, {id} + 2)"),
-        )
-        .await
-        .unwrap();
-    };
-    for id in 0..3 {
-        insert_fee(id).await;
-    }
-    let insert_fees = async {
-        for id in 3.. {
-            insert_fee(id).await;
-        }
-    };
+    let client = open_slow_client(&fixture, directory.path(), true).await;
+    insert_fees(&fixture, 0..3).await;
     let check_query = async |sql, get_factor: fn(i64, i64) -> i64| {
         let response = run_sql(&client, sql).await.unwrap();
         let fees = response.commitments.iter().find(|x| x.table.name == "fees");
@@ -176,8 +171,30 @@ async fn a_long_query_finishes_while_its_subquery_and_its_joined_table_change() 
     );
     tokio::select! {
         _ = queries => {}
-        () = insert_fees => unreachable!(),
+        () = insert_fees(&fixture, 3..i64::MAX) => unreachable!(),
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_whose_repetitions_stay_too_long_is_refused_only_if_its_table_changes() {
+    let (fixture, directory) = (
+        Fixture::start_with_rows().await,
+        tempfile::tempdir().unwrap(),
+    );
+    let client = open_slow_client(&fixture, directory.path(), false).await;
+    insert_fees(&fixture, 0..1).await;
+    let queries = futures::future::join(
+        run_sql(&client, "SELECT sum(fee) FROM fees"),
+        query_lines(&client, "SELECT sum(id) FROM calls"),
+    );
+    let (changing, unchanged) = tokio::select! {
+        results = queries => results,
+        () = insert_fees(&fixture, 1..i64::MAX) => unreachable!(),
+    };
+    let error = changing.unwrap_err();
+    assert_eq!(error.sqlstate, "53000", "{error}");
+    assert!(error.message.contains("\"fees\" keeps changing"), "{error}");
+    assert_eq!(unchanged, [(0..ROW_COUNT).sum::<i64>().to_string()]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

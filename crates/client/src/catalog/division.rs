@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join};
 use tallyhouse_plan::{Expr, QueryPlan, StepFunction};
 use tallyhouse_primitives::I256;
 use tallyhouse_rpc::ErrorCause;
@@ -17,8 +17,8 @@ use crate::{ClientError, TableSnapshot};
 
 /// The most values of a column from which the cuts of a key are chosen.
 const MAX_SAMPLE_COUNT: i64 = 1 << 12;
-/// The most times that a plan is halved.
-const MAX_DIVISION_DEPTH: u32 = 16;
+/// The most times that a plan is halved. One distant date can add 12 halvings for each key.
+const MAX_DIVISION_DEPTH: u32 = 64;
 /// A dictionary's length is rounded to this many bits, so that a new value rarely moves a cut.
 const LENGTH_BITS: u32 = 4;
 
@@ -122,10 +122,11 @@ impl<S: AnswerSource> RecordingCatalog<S> {
     }
 
     fn can_answer_part(&self, table: &TableSnapshot, part: &PlanPart) -> bool {
-        self.source
-            .can_answer_plan(&compute_plan_id(table, &part.plan))
-            || (part.split_keys(table))
-                .is_some_and(|parts| parts.iter().all(|part| self.can_answer_part(table, part)))
+        let plan_id = compute_plan_id(table, &part.plan);
+        self.source.can_answer_plan(&plan_id)
+            || self.source.can_divide_plan(&plan_id)
+                && (part.split_keys(table))
+                    .is_some_and(|parts| parts.iter().all(|part| self.can_answer_part(table, part)))
     }
 
     /// Returns the output of `plan`, which is proved in parts if the source cannot answer it whole.
@@ -145,8 +146,9 @@ impl<S: AnswerSource> RecordingCatalog<S> {
         Box::pin(async move {
             let plan_id = compute_plan_id(table, &part.plan);
             let split_refused_part = || {
-                let is_refused = !self.source.can_answer_plan(&plan_id);
-                is_refused.then(|| part.split_keys(table)).flatten()
+                (self.source.can_divide_plan(&plan_id))
+                    .then(|| part.split_keys(table))
+                    .flatten()
             };
             let [lower, upper] = match split_refused_part() {
                 Some(parts) => parts,
@@ -155,9 +157,14 @@ impl<S: AnswerSource> RecordingCatalog<S> {
                     output => return output,
                 },
             };
-            let mut output = Arc::unwrap_or_clone(self.answer_part(table, lower).await?);
-            let PlanOutput { result, long_texts } =
-                Arc::unwrap_or_clone(self.answer_part(table, upper).await?);
+            // All parts must be proved at one header, and none is bought before all have a reply.
+            let (lower, upper) = try_join(
+                self.answer_part(table, lower),
+                self.answer_part(table, upper),
+            )
+            .await?;
+            let mut output = Arc::unwrap_or_clone(lower);
+            let PlanOutput { result, long_texts } = Arc::unwrap_or_clone(upper);
             output.long_texts.extend(long_texts);
             output.result.has_suppressed_groups |= result.has_suppressed_groups;
             let rows = &mut output.result.rows;

@@ -61,5 +61,6 @@ impl RemoteSource<'_> {
         let max_age = Duration::from_millis(self.session.genesis().parameters().max_header_age_ms);
         (self.start.elapsed() > max_age / 2 || rewrite.is_cheap(plan, schema, &bounds))
             .then_some(rewrite)
+            .inspect(|rewrite| self.work_log.record_rewrite(rewrite))
     }
 }
