@@ -20,4 +20,28 @@
 
 **Test.** `tests/fixtures/changed-sql-answers.tar.xz` has these answers, and two wrong ones that must fail.
 
-**What remains.** The one failure has a `real` as a subquery's column, where the join to a count put it. The outer query could compute with it in the wrong precision, so it stays refused. As a result column it verifies. SQL that 0.1.0 misread can be right by chance on other rows, and still fails if its proof is of another plan, as for a table's percentile with a rounded fraction. 186 answers verify with a result that is not PostgreSQL's, because their plans lack what later formats prove, such as [the days of intervals](bug-interval-sum-fields.md).
+**What remains.** The one failure has a `real` as a subquery's column, where the join to a count put it. The outer query could compute with it in the wrong precision, so it stays refused. As a result column it verifies. SQL that 0.1.0 misread can be right by chance on other rows, and still fails if its proof is of another plan, as for a table's percentile with a rounded fraction.
+
+## K17: wrong answers of formats 1 to 3 verified
+
+**Cause.** Each correction of a plan applied only from its format on, so that saved answers kept their plans. `verify` then repeated the old release's error.
+
+**Method.** Every case ran in formats 1 to 3 on the reference executor, against PostgreSQL. 228 had another result.
+
+**Fix.** The corrections of wrong values now apply to the queries of every format. A saved answer verifies if it has the corrected plan too, and is otherwise refused with that cause. A network in an old format now gives the right value or refuses. Materialized views keep their stored plans.
+
+| No longer verified | Formats |
+|---|---|
+| A field other than the epoch of a sum, average or `percentile_cont` of intervals | 1, 2 |
+| Keys and extremes that merged equal values with different fields or scales, such as `1 month` and `30 days` | 1, 2 |
+| Copies of a `WITH` query that read different columns, and whose rows depend on ties | 1, 2 |
+| The NULLs of `to_char` with a template from a column; a variance of a `double precision` function of a dimension; an array of only NULL fractions | 1, 2 |
+
+Such an answer can have been right by chance, which its proof does not show.
+
+**What still verifies.** Refusing these would refuse nearly every saved `avg(b - a)` or cast, for no difference that matters.
+
+- An average, product or percentile of intervals can be 1 µs off, or carry hours into days, and a variance of quotients can differ past the 16th digit.
+- A value that is computed exactly where PostgreSQL raises an error: a cast to `numeric(p, s)` that overflows in format 1, and the count of a function that fails in formats 1 and 2.
+
+**Test.** `earlier_formats_differ_from_postgresql_only_in_rounding_and_errors` in `crates/sql/tests/sql/earlier_formats.rs`.

@@ -360,7 +360,9 @@ impl AnswerSource for SavedSource<'_> {
         let plan_id = compute_plan_id(table, plan);
         let encoded = self.saved.answers.get(&plan_id);
         let encoded = encoded.ok_or_else(|| {
-            ClientError::verification("the file has no proof for the query's plan")
+            ClientError::verification(
+                "the file has no proof for the query's plan; if an earlier release saved it, that release's plan could give a wrong value, so run the query again",
+            )
         })?;
         let query = compile_query(self.genesis, table, plan)?;
         let mut answer = Answer::decode(&query, encoded).map_err(ClientError::verification)?;

@@ -23,7 +23,7 @@ const FILES: [&str; 8] = [
 pub struct Case {
     pub sql: String,
     may_be_refused: bool,
-    user: User,
+    pub user: User,
 }
 
 pub fn list_conformance_cases() -> Vec<Case> {
@@ -49,12 +49,16 @@ fn parse_cases(files: &[&str], user: User) -> Vec<Case> {
     cases
 }
 
-/// Creates the tables that `cases` read, and panics if a case has another outcome on `oracle`.
-pub fn run_conformance_cases(system: &mut dyn SqlSystem, oracle: &mut Postgres, cases: &[Case]) {
+pub fn create_case_tables(system: &mut dyn SqlSystem) {
     for sql in list_statements(SETUP) {
-        oracle.run_statement(User::Owner, sql).expect(sql);
         system.run_statement(User::Owner, sql).expect(sql);
     }
+}
+
+/// Creates the tables that `cases` read, and panics if a case has another outcome on `oracle`.
+pub fn run_conformance_cases(system: &mut dyn SqlSystem, oracle: &mut Postgres, cases: &[Case]) {
+    create_case_tables(oracle);
+    create_case_tables(system);
     let (mut answered_count, mut mismatches) = (0, Vec::new());
     for Case {
         sql,

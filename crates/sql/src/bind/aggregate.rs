@@ -190,9 +190,8 @@ impl<'a> Binder<'a> {
                 .clone()
                 .cast(value.sql_type.get_datum_type().max(Numeric))
         };
-        let keeps_digits = self.get_rules().has_postgres_binding;
         let convert_to_numeric = |value: &Scalar| match strip_double_cast(value).clone() {
-            value if value.sql_type == Double && keeps_digits => {
+            value if value.sql_type == Double => {
                 Scalar::call(Function::ExpandDouble, [value], Numeric)
             }
             value => value.cast(Numeric),
@@ -421,11 +420,7 @@ impl<'a> Binder<'a> {
         // The array is NULL if there are no values. If all fractions are NULL, the median shows that.
         let are_null = Scalar::all(null_tests);
         let half = Scalar::from_datum(Datum::Double(0.5), SqlType::Double);
-        let needs_median = Scalar::all([
-            are_null.clone(),
-            Scalar::from_boolean(self.get_rules().has_postgres_binding),
-        ]);
-        let median = add_percentile(self, half.only_if(needs_median))?;
+        let median = add_percentile(self, half.only_if(are_null.clone()))?;
         let has_no_values = Scalar::all([are_null, median.test(Operator::IsNull)]);
         Ok(Scalar::call(Function::Concatenate, parts, SqlType::Text)
             .only_if(has_no_values.negate()))

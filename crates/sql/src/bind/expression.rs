@@ -453,7 +453,15 @@ impl<'a> Binder<'a> {
     /// Binds `values[0] IN (values[1..])`.
     fn bind_in_list(&mut self, mut values: Vec<Scalar>, is_negated: bool) -> Result<Scalar> {
         let has_character = values.iter().any(|x| x.sql_type == SqlType::Character);
-        if !self.get_rules().has_postgres_binding && !values.iter().any(has_parameter_only_type) {
+        // No plan has the result of a window function, so saved answers do not depend on its binding.
+        let windows = &self.scopes.last().expect("a scope exists").windows;
+        let reads_window = |value: &Scalar| {
+            let columns = value.list_columns();
+            windows.iter().any(|(column, _)| columns.contains(column))
+        };
+        let has_postgres_binding =
+            self.get_rules().has_postgres_binding || values.iter().any(reads_window);
+        if !has_postgres_binding && !values.iter().any(has_parameter_only_type) {
             values = self.unify(values)?.0;
         }
         let operand = values.remove(0);
@@ -482,7 +490,7 @@ impl<'a> Binder<'a> {
                 constants.insert(*column);
             }
         }
-        if !self.get_rules().has_postgres_binding {
+        if !has_postgres_binding {
             constants.clear();
         }
         let is_constant = |value: &Scalar| value.list_columns().is_subset(&constants);

@@ -16,9 +16,8 @@ impl Relation {
         }
     }
 
-    /// A saved answer of an earlier format has a plan for the columns of each copy.
     fn reads_rows(&self) -> bool {
-        matches!(&self.node, Node::Scan(scan) if scan.table.access == Access::Select && scan.table.get_rules().has_shared_row_reads)
+        matches!(&self.node, Node::Scan(scan) if scan.table.access == Access::Select)
             || self.inputs.iter().any(Self::reads_rows)
     }
 

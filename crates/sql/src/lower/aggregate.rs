@@ -196,7 +196,8 @@ impl RequestBuilder<'_> {
                 is_continuous: true,
                 is_descending,
             } if call.argument.sql_type == SqlType::Interval
-                && self.lowerer.table.get_rules().has_exact_intervals =>
+                && (self.lowerer.table.get_rules().has_exact_intervals
+                    || self.needs_interval_fields(call)) =>
             {
                 self.add_interval_percentile(call, fraction, *is_descending, filter)
             }
@@ -260,9 +261,9 @@ impl RequestBuilder<'_> {
         };
         let (mut proposal, mut has_remedy) =
             (vec![call.argument.clone()], violation.options.is_some());
-        for terms in
-            list_equivalent_terms(call, |term| lowerer.lower_validity(term) == Ok(Expr::TRUE))
-        {
+        for terms in list_equivalent_terms(call, self.has_hidden_groups, |term| {
+            lowerer.lower_validity(term) == Ok(Expr::TRUE)
+        }) {
             match (add_terms(self, &terms), self.find_violation()) {
                 (Ok(sum), None) => return Ok(sum),
                 (Ok(_), Some(violation)) if !has_remedy && violation.options.is_some() => {

@@ -24,9 +24,9 @@ const DAY_CARRY: TimeInterval = TimeInterval {
 };
 
 impl RequestBuilder<'_> {
-    fn needs_interval_fields(&self, call: &AggregateCall) -> bool {
+    pub(super) fn needs_interval_fields(&self, call: &AggregateCall) -> bool {
         call.precision == Precision::IntervalFields
-            && self.lowerer.table.get_rules().has_exact_intervals
+            && self.lowerer.applies_correction(|x| x.has_exact_intervals)
     }
 
     /// Returns whether an aggregate must be refused if the plan cannot give PostgreSQL's rounding.

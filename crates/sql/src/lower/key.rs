@@ -126,7 +126,9 @@ impl Lowerer<'_> {
 
     /// Fails if `scalar` can select a joined interval whose fields do not follow from its length.
     pub(super) fn check_joined_intervals(&self, scalar: &Scalar) -> Result<()> {
-        if scalar.sql_type != SqlType::Interval || !self.table.get_rules().has_exact_intervals {
+        if scalar.sql_type != SqlType::Interval
+            || !self.applies_correction(|x| x.has_exact_intervals)
+        {
             return Ok(());
         }
         match self

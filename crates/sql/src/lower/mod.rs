@@ -46,6 +46,7 @@ use std::{
 
 use sqlparser::ast;
 use tallyhouse_plan::{AggregatePolicy, Expr, PolicyExtensions, TableBounds};
+use tallyhouse_primitives::FormatRules;
 use tallyhouse_schema::{Column, ColumnIndex, TableSchema};
 
 pub use decode::Request;
@@ -145,6 +146,13 @@ impl<'a> Lowerer<'a> {
     fn has_derived_expressions(&self) -> bool {
         self.uses_table_state
             && (self.table.get_rules().has_derived_expressions || self.get_policy().is_some())
+    }
+
+    /// Returns whether a rule applies without which a plan can give a wrong value. A query follows it in
+    /// every format, so a saved answer verifies only if it has the right plan too. The stored plan of a
+    /// view is compared with its text, and follows `is_in_format`.
+    fn applies_correction(&self, is_in_format: fn(FormatRules) -> bool) -> bool {
+        self.uses_table_state || is_in_format(self.table.get_rules())
     }
 
     fn find_column(&self, id: ColumnId) -> Option<(ColumnIndex, &'a Column)> {

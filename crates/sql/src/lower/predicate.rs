@@ -84,8 +84,11 @@ impl Lowerer<'_> {
             {
                 Ok(self.lower_number(scalar)?.validity)
             }
-            Operator::Call(_)
-                if self.table.get_rules().has_exact_errors && !self.is_total_call(scalar) =>
+            // An empty template gives NULL, which is no error.
+            Operator::Call(function)
+                if (self.table.get_rules().has_exact_errors
+                    || *function == Function::FormatTime)
+                    && !self.is_total_call(scalar) =>
             {
                 Err(self.refuse(scalar))
             }

@@ -103,7 +103,7 @@ impl<'a> RequestBuilder<'a> {
     }
 
     fn add_key_with(&mut self, scalar: &Scalar, mut equal_values: EqualValues) -> Result<Scalar> {
-        if !self.lowerer.table.get_rules().has_exact_intervals {
+        if !self.lowerer.applies_correction(|x| x.has_exact_intervals) {
             equal_values = EqualValues::Merge;
         }
         if let Some(key) = self.lowerer.find_format_1_key(scalar) {
@@ -283,7 +283,9 @@ impl<'a> RequestBuilder<'a> {
 
     /// A plan holds an interval as one number, from which only some intervals' days and hours follow.
     pub(super) fn check_interval_fields(&self, scalar: &Scalar) -> Result<()> {
-        if self.lowerer.table.get_rules().has_lossless_keys && !has_normalized_fields(scalar) {
+        if self.lowerer.applies_correction(|x| x.has_lossless_keys)
+            && !has_normalized_fields(scalar)
+        {
             return Err(self.lowerer.refuse(scalar));
         }
         Ok(())
@@ -308,7 +310,7 @@ impl<'a> RequestBuilder<'a> {
         }
         // A key has one scale for all rows, and a text would show it.
         let keeps_expressions = keeps_expressions
-            || self.lowerer.table.get_rules().has_lossless_keys
+            || self.lowerer.applies_correction(|x| x.has_lossless_keys)
                 && scalar.sql_type == SqlType::Text
                 && scalar.operands.iter().any(has_varying_scale);
         if let Operator::Subquery(_, relation) = &mut scalar.operator {

@@ -9,14 +9,24 @@ use crate::{
 };
 
 /// Returns lists of terms whose sums add up to `call`. Those that withhold less come first.
+/// With `has_hidden_groups`, a sum without values is NULL, where it is otherwise withheld.
 pub fn list_equivalent_terms(
     call: &AggregateCall,
+    has_hidden_groups: bool,
     is_never_null: impl Fn(&Scalar) -> bool,
 ) -> Vec<Vec<Scalar>> {
     let (core, factors) = split_factors(&call.argument);
     let mut alternatives = Vec::new();
     if call.kind == AggregateKind::Sum && is_exact_number(core) {
-        alternatives.extend(split_addition(core, &is_never_null));
+        let terms = split_addition(core, &is_never_null).map(|mut terms| {
+            // The sum is 0, and not NULL, over rows in which every term is NULL.
+            if has_hidden_groups && !terms.iter().any(&is_never_null) {
+                let zero = Datum::from_scaled(0.into(), 0, core.sql_type).expect("0 is in range");
+                terms.push(Scalar::from_datum(zero, core.sql_type));
+            }
+            terms
+        });
+        alternatives.extend(terms);
         alternatives.extend(split_extreme(core));
     }
     alternatives.extend(convert_to_case(core).map(|case| vec![case]));

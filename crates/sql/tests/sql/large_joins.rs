@@ -59,3 +59,41 @@ fn a_join_is_proved_only_if_reading_a_side_would_take_many_rows() {
         );
     }
 }
+
+#[test]
+fn a_buyer_joins_on_a_text_dimension_that_is_not_null() {
+    let mut database = ReferenceDatabase::default();
+    for (table, rows) in [
+        ("s", "(1, 'x'), (1, 'y'), (2, 'y'), (3, 'z')"),
+        ("i", "(1, 'y'), (2, 'x'), (2, 'y'), (2, 'y'), (3, 'w')"),
+    ] {
+        for sql in [
+            format!(
+                "CREATE TABLE {table} (id INTEGER NOT NULL, firm VARCHAR NOT NULL) WITH (identifiers = 'id', dimensions = 'firm')"
+            ),
+            format!("INSERT INTO {table} VALUES {rows}"),
+            format!(
+                "GRANT AGGREGATE ON {table} TO PUBLIC WITH (all_options = true, min_group_size = 1, join_columns = 'id, firm')"
+            ),
+        ] {
+            database.run_statement(User::Owner, &sql).unwrap();
+        }
+    }
+    for (rows, expected) in [
+        ("JOIN i USING (id, firm)", "3"),
+        ("LEFT JOIN i USING (id, firm)", "5"),
+        ("LEFT JOIN i USING (firm, id) WHERE i.firm IS NULL", "2"),
+        (
+            "WHERE EXISTS (SELECT FROM i WHERE i.id = s.id AND i.firm = s.firm)",
+            "2",
+        ),
+        (
+            "WHERE NOT EXISTS (SELECT FROM i WHERE i.firm = s.firm AND i.id = s.id)",
+            "2",
+        ),
+    ] {
+        let sql = format!("SELECT count(*) FROM s {rows}");
+        let output = database.run_statement(User::Buyer, &sql).expect(&sql);
+        assert_eq!(output.rows[0][0].to_string(), expected, "{sql}");
+    }
+}

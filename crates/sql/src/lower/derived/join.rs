@@ -50,7 +50,11 @@ pub fn find_key_column(scan: &Scan, key: &Scalar) -> ColumnIndex {
 
 /// Returns integers that are equal exactly where the non-NULL `keys` are, and a condition on right rows
 /// without which they are meaningless.
-fn lower_equality(lowerers: &[Lowerer; 2], keys: &[Scalar; 2]) -> Result<([Expr; 2], Expr)> {
+fn lower_equality(
+    kind: JoinKind,
+    lowerers: &[Lowerer; 2],
+    keys: &[Scalar; 2],
+) -> Result<([Expr; 2], Expr)> {
     let [left, right] = lowerers;
     if keys[0].sql_type != SqlType::Text {
         let (left, right) = left
@@ -71,7 +75,16 @@ fn lower_equality(lowerers: &[Lowerer; 2], keys: &[Scalar; 2]) -> Result<([Expr;
             let codes = std::collections::HashMap::<_, _>::from_iter(
                 left_table?.values.into_iter().zip(0..),
             );
-            let code = right_table?.to_expression(|value| codes.get(value).copied().unwrap_or(0));
+            let (right_table, get_code) =
+                (right_table?, |x: &_| codes.get(x).copied().unwrap_or(0));
+            let mut code = right_table.to_expression(get_code);
+            // A left row without a match reads NULL even in a right column that is NOT NULL.
+            if kind != JoinKind::Inner && !code.is_zero_for_nulls() {
+                let points = (0u64..)
+                    .map(I256::from)
+                    .zip(right_table.values.iter().map(get_code));
+                code = right_key.apply_step(StepFunction::new(0, points));
+            }
             Ok((
                 [left_key, code.clone()],
                 code.apply_step(StepFunction::at_least(I256::ONE)),
@@ -119,7 +132,7 @@ impl TableJoin {
         let mut filters = [Vec::new(), vec![lowerers[1].lower_filter(&condition)?]];
         let mut keys = [Vec::new(), Vec::new()];
         for pair in &self.keys {
-            let ([left_key, right_key], condition) = lower_equality(&lowerers, pair)?;
+            let ([left_key, right_key], condition) = lower_equality(self.kind, &lowerers, pair)?;
             let left_validity = lowerers[0].get_validity(find_key_column(left, &pair[0]));
             let right_validity = Expr::IsValid(find_key_column(right, &pair[1]));
             keys[0].push(left_key);
