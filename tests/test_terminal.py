@@ -12,7 +12,8 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from known_issues import check_promise, mark_open_bug
+import pytest
+
 from network import EXECUTABLE, TIMEOUT_SECONDS, Network, User, wait_until
 
 PROMPT = "tallyhouse=> "
@@ -225,14 +226,25 @@ def test_interrupt_discards_the_lines_after_its_statement(network: Network, buye
         terminal.type_text(CONTROL_D)
 
 
-@mark_open_bug("killed-shell-keeps-terminal-mode")
-def test_terminated_shell_restores_the_terminal_mode(owner: User) -> None:
-    arguments = "sql", "--format", "json"
-    with run_on_terminal(owner, *arguments, expected_code=-signal.SIGTERM) as terminal:
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_terminated_shell_restores_the_terminal_mode(owner: User, number: int) -> None:
+    with run_on_terminal(owner, "sql", "--format", "json", expected_code=-number) as terminal:
         terminal.wait_for_text(PROMPT)
         terminal.type_text(BLOCKING_QUERY)
         terminal.wait_for_text('[["ab')
-        terminal.process.terminate()
+        terminal.process.send_signal(number)
         terminal.process.wait(TIMEOUT_SECONDS)
-        local_modes = termios.tcgetattr(terminal.descriptor)[3]
-        check_promise(bool(local_modes & termios.ICANON), "the terminal has no line editing")
+        assert termios.tcgetattr(terminal.descriptor)[3] & termios.ICANON
+
+
+def test_shell_at_its_prompt_catches_no_termination_signal(owner: User) -> None:
+    """The terminal would stop a suspended shell again before its handler has ended it."""
+    with run_on_terminal(owner, "sql") as terminal:
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text("SELECT 7 * 1001;\r")
+        terminal.wait_for_text("7007")
+        terminal.wait_for_text(PROMPT)
+        status = Path(f"/proc/{terminal.process.pid}/status").read_text()
+        caught_signals = int(status.split("SigCgt:")[1].split()[0], 16)
+        assert not caught_signals >> (signal.SIGTERM - 1) & 1
+        terminal.type_text(CONTROL_D)

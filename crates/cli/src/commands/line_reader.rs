@@ -15,6 +15,8 @@ use rustyline::{
     highlight::Highlighter, hint::Hinter, history::FileHistory, validate::Validator,
 };
 
+use super::terminal_mode::SignalGuard;
+
 const MAX_HISTORY_ENTRIES: usize = 2_000;
 /// In canonical mode, Linux truncates a longer line to this length.
 const MAX_CANONICAL_LINE_BYTES: usize = 4_095;
@@ -56,6 +58,8 @@ pub struct LineReader {
     editor: Editor<TabInserter, FileHistory>,
     history_path: PathBuf,
     original_mode: Termios,
+    /// Set between two lines.
+    signal_guard: Option<SignalGuard>,
     needs_canonical_mode: bool,
     /// Whether the next line may have arrived in canonical mode.
     may_be_truncated: bool,
@@ -82,6 +86,7 @@ impl LineReader {
             editor: create_editor(history_path)?,
             history_path: history_path.to_owned(),
             original_mode: tcgetattr(io::stdin())?,
+            signal_guard: None,
             needs_canonical_mode: UNSUPPORTED_TERMINALS.contains(&terminal.as_str()),
             may_be_truncated: true,
         })
@@ -89,6 +94,7 @@ impl LineReader {
 
     /// Blocks. After an error the shell must end, because the next input continues a lost line.
     pub fn read_input(&mut self, prompt: &str) -> anyhow::Result<Input> {
+        self.signal_guard = None;
         if !self.needs_canonical_mode {
             // The editor restores this mode after each line, so it applies during a statement.
             let mut mode = tcgetattr(io::stdin())?;
@@ -97,7 +103,9 @@ impl LineReader {
         }
         let may_be_truncated =
             std::mem::replace(&mut self.may_be_truncated, self.needs_canonical_mode);
-        let error = match self.editor.readline(prompt) {
+        let result = self.editor.readline(prompt);
+        self.signal_guard = Some(SignalGuard::install(&self.original_mode)?);
+        let error = match result {
             Ok(line) if may_be_truncated && line.len() == MAX_CANONICAL_LINE_BYTES => anyhow!(
                 "the terminal may have truncated a line to {MAX_CANONICAL_LINE_BYTES} bytes, so its statement was not run; pass it on standard input from a file or pipe"
             ),
@@ -128,6 +136,7 @@ impl LineReader {
 
 impl Drop for LineReader {
     fn drop(&mut self) {
+        self.signal_guard = None;
         // This fails only if the terminal is gone.
         let _ = tcsetattr(io::stdin(), OptionalActions::Now, &self.original_mode);
     }

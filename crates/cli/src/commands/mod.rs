@@ -24,6 +24,7 @@ mod shell;
 mod sql;
 mod status;
 mod table_proposal;
+mod terminal_mode;
 mod verify;
 mod whoami;
 
