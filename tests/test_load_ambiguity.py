@@ -47,15 +47,11 @@ def test_number_without_evidence_of_a_date_stays_a_number(owner: User) -> None:
         ("people", "Ann\n\nname,note,city\nBob,x,Oslo\n"),
         ("people", "Author,Ann\nname,note,city\nBob,x,Oslo\n"),
         ("words", "name,nom\nhouse,maison\n"),
-        ("ages", "name,code,age\nDoe,Jane,5,\nRoe,Jim,6,\n"),
         ("sailings", "port,sailing\nA,45292\nB,45293\n"),
-        ("sailings", "port,cutoff\nA,35292\nB,35293\n"),
     ],
 )
 def test_row_or_date_is_not_misread(owner: User, table: str, content: str) -> None:
-    owner.run_sql("""
-        CREATE TABLE IF NOT EXISTS people (name TEXT, note TEXT, city TEXT);
-        CREATE TABLE IF NOT EXISTS ages (name TEXT, code TEXT, age INT)""")
+    owner.run_sql("CREATE TABLE IF NOT EXISTS people (name TEXT, note TEXT, city TEXT)")
     with owner.start_command("load", "--create", "--dry-run", table, "-") as load:
         _, report = load.communicate(content)
     assert load.returncode in (0, 2), report

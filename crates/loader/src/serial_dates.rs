@@ -12,12 +12,12 @@ const DATE_RANGE: Range<f64> = 9_863.0..73_051.0;
 const RECENT_DATE_RANGE: Range<f64> = 36_526.0..51_136.0;
 #[rustfmt::skip]
 const DATE_WORDS: [&str; 8] = ["birthdate", "birthday", "date", "datetime", "datum", "dob", "fecha", "timestamp"];
+/// These name a date at the end of a name.
+#[rustfmt::skip]
+const FINAL_DATE_WORDS: [&str; 10] = ["at", "cutoff", "deadline", "dt", "expires", "expiry", "on", "since", "ts", "until"];
 /// These also end the names of measures, such as `response_time`.
 #[rustfmt::skip]
-const FINAL_WORDS: [&str; 18] = [
-    "at", "cutoff", "day", "deadline", "dt", "due", "end", "expires", "expiry", "month", "on", "period", "since", "start",
-    "time", "ts", "until", "week",
-];
+const FINAL_WORDS: [&str; 8] = ["day", "due", "end", "month", "period", "start", "time", "week"];
 /// The same for names of one word, such as `orderdate` or `shipped`.
 #[rustfmt::skip]
 const WORD_SUFFIXES: [&str; 12] = [
@@ -101,6 +101,7 @@ fn find_serial_range(name: &str) -> Option<Range<f64>> {
         [_, .., "to" | "per", _] => None,
         [.., "year" | "quarter" | "month", "to", "date", _] => None,
         words if words.iter().any(|word| DATE_WORDS.contains(word)) => Some(DATE_RANGE),
+        [.., last] if FINAL_DATE_WORDS.contains(last) => Some(DATE_RANGE),
         [.., last] if FINAL_WORDS.contains(last) => Some(RECENT_DATE_RANGE),
         [word] if WORD_SUFFIXES.iter().any(|suffix| word.ends_with(suffix)) => {
             Some(RECENT_DATE_RANGE)

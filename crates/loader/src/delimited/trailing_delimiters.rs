@@ -146,7 +146,16 @@ impl CsvParser {
             let is_split_group = parser.is_none_or(ValueParser::is_text)
                 && count_open_brackets(&left.text) > 0
                 && count_open_brackets(&value) == 0;
+            // A typed value after `Doe,Jane` proves nothing if the previous column accepts it too.
+            let is_split_phrase = index + 1 < self.targets.len()
+                && [index, index + 1].iter().all(|index| {
+                    get_parser(*index).is_some_and(ValueParser::is_text)
+                        && !is_typed_value(&fields[*index].text, &self.options)
+                })
+                && (index + 2..=self.targets.len())
+                    .all(|index| fits_previous_column(index) && !is_missing_value(index));
             (is_split_text
+                || is_split_phrase
                 || is_split_number
                 || is_split_group
                 || self.has_only_texts_from(index, fields))

@@ -423,6 +423,8 @@ fn serial_dates_are_not_proposed_as_numbers() {
         "id,Order Date (UTC)\n1,45306\n",
         "id,end\n1,45306\n",
         "port,cutoff\nA,45292\nB,45293\n",
+        "port,cutoff\nA,35292\nB,35293\n",
+        "id,shipped_at\n1,35292\n",
         "id,Date of birth\n1,21916\n",
         "{\"id\":1,\"OrderDate\":45306}\n",
     ] {
@@ -523,6 +525,7 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
         ("a TEXT, b TEXT", "a,b\nAcme (Holdi,Oslo,\n"),
         ("a INT, b TEXT, c TEXT", "a,b,c\n1,Doe,Jane,\n2,Roe,Rick,\n"),
         ("a TEXT, b TEXT, c INT", "a,b,c\nDoe,Jane,,\n"),
+        ("a TEXT, b TEXT, c INT", "a,b,c\nDoe,Jane,5,\nRoe,Jim,6,\n"),
     ] {
         let mut options = ReadOptions::default();
         assert_error(
@@ -541,6 +544,11 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
             "a,b,c,d\n2024-01-05,ACH_DEBIT,-12.50,,\n",
         ),
         ("a INT, b INT", "a,b\n1,0,\n"),
+        ("a TEXT, b TEXT, c INT NOT NULL", "a,b,c\nAnn,Oslo,5,\n"),
+        (
+            "a TEXT, b TEXT, c DATE, d INT",
+            "a,b,c,d\nAnn,Oslo,2024-01-05,5,\n",
+        ),
         ("a TEXT, b TEXT", "a,b,\nDoe, Jane,\n"),
         ("a TEXT, b TEXT", "a,b\n\"Doe\", Jane,\n"),
         ("a TEXT, b TEXT", "a|b\nDoe| Jane|\n"),
