@@ -1,21 +1,23 @@
 # A sibling directory changed a load's identity
 
-**Found by** an independent tester of daily work with the clients (a model).
+**Found by** an independent tester of daily work with the clients, and testers of the first fixes (models).
 
-**Symptom.** `run=2/output/rows.csv` was added again after `run=1` was created or deleted.
+**Symptom.** `run=2/output/rows.csv` was added again after `run=1` was created or deleted. An equal file of a second partition was skipped or refused.
 
-**Cause.** A `key=value` directory above a plain one counts only if it has a sibling, and the keys that count are hashed into the load's id.
+**Cause.** A `key=value` directory above a plain one counted only if it had a sibling, and the keys that count are hashed into the load's id.
 
-**Fix.** A load is looked up with and without each such key, so the ids of 0.4.0 stay. An id without the key also fits an equal file of a new sibling. The `state_dir` records which directory was loaded without siblings, and only its files take that id. Without the record, the files of the oldest directory are refused, and the others get their own id.
+**Fix.** The id of a new load depends on the file's rows and on all keys in its path, and on nothing else in the file system. A key that the table lacks [needs a flag](bug-lost-partition-keys.md), which says whether it counts.
 
-**Failed attempt.** A file took the id unless a sibling had an older file of the same bytes. An independent tester of that fix (a model) had a new partition skipped, once because gzip's header differed and once because the first partition had been deleted. Giving the id to the oldest directory failed too, once the first one was deleted before the second was loaded.
+A load of 0.4.0 is also looked up without each such key. That id fits the equal files of all partitions, so the `state_dir` records the keys of the first file that finds it while its directory has no sibling. Other partitions then get their own ids. Without the record, a file whose directory has siblings is refused.
 
-**Limit.** Without the record, a copy of the tree can change which directory is the oldest. The file is then refused, or added again if it has further keys.
+| Failed attempt | Why |
+|---|---|
+| Keep giving new loads the id without the key | Each rule for whose it is failed |
+| The file takes that id unless a sibling has an older one of the same bytes | A new partition was skipped if gzip's header differed, or the first partition was deleted |
+| The oldest directory takes it | A partition that was exported again was added again |
 
-**Rejected.** With every key in the id, a copy of `/home/user=ann/exports/rows.csv` elsewhere would be added again. With none, equal files of two partitions would be one load. Always refusing the file would block its whole directory from then on.
+**Limit.** If the directory that 0.4.0 loaded was deleted before this release saw it, an equal file in a directory without siblings takes its id and is skipped, as in 0.4.0.
 
-**Cost.** Twice the look-ups for each such key.
+**Cost.** Twice the look-ups for each such key. Under `--ignore-extra-columns`, a file below `/home/user=ann` and its later copy elsewhere are two loads.
 
-**Test.** `test_sibling_directory_does_not_change_a_load` in `tests/test_load_checks.py`.
-
-**Open.** If the key is its only one, an equal file of a second partition is refused, as in 0.4.0: the first load has the id that release 0.3 gave both. `test_equal_file_of_a_second_partition_is_loaded` is expected to fail.
+**Tests.** `test_rows_and_keys_alone_identify_a_file`, a seeded model, and `test_load_of_release_0_4_belongs_to_one_partition` in `tests/test_load_partitions.py`.

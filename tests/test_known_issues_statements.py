@@ -2,7 +2,6 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 
@@ -24,24 +23,6 @@ def check_query_succeeds(user: User, sql: str, known_error: str) -> None:
     result = attempt_command(user, "sql", sql, timeout_seconds=TIMEOUT_SECONDS)
     assert result.returncode == 0 or known_error in result.stderr, result.stderr
     check_promise(result.returncode == 0, result.stderr)
-
-
-@mark_open_bug("lost-partition-keys")
-def test_load_refuses_a_partition_key_that_the_table_lacks(owner: User, tmp_path: Path) -> None:
-    owner.run_sql("CREATE TABLE arrivals (weight INTEGER)")
-    partition_directory = tmp_path / "port=NLRTM"
-    (partition_directory / "bucket").mkdir(parents=True)
-    direct_path, nested_path = partition_directory / "0.csv", partition_directory / "bucket/0.csv"
-    direct_path.write_text("weight\n1\n")
-    nested_path.write_text("weight\n2\n")
-    assert "port" in owner.run_command("load", "arrivals", direct_path, expected_code=2).stderr
-
-    result = attempt_command(
-        owner, "load", "arrivals", nested_path, timeout_seconds=TIMEOUT_SECONDS
-    )
-    assert result.returncode == 0 or "port" in result.stderr, result.stderr
-    rows = owner.query_rows("SELECT * FROM arrivals")
-    check_promise(not rows, f"load saved {rows} without the partition key port=NLRTM")
 
 
 @mark_open_bug("thresholds-disclose-measure")

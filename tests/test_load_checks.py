@@ -13,9 +13,9 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from known_issues import check_promise, mark_open_bug, run_small_network
+from known_issues import run_small_network
 from network import TIMEOUT_SECONDS, Network, User, wait_until
-from test_load_partitions import write_files
+from test_load_partitions import copy_user, write_files
 from test_proxy_messages import SYNC, build_execution, exchange_messages
 
 FUTURE_DAY = "2999-01-01"
@@ -114,18 +114,16 @@ def test_sibling_directory_does_not_change_a_load(owner: User, tmp_path: Path, t
     if table == "altered":
         owner.run_sql("ALTER TABLE altered ADD teu INT")
     assert load_directory("") == 2
-    owner.run_command("load", table, tmp_path / "b")
+    assert load_directory("b") == 2
     write_files(tmp_path, {"a/run=1/out/port=A/1.json": '{"id": 1}'})
     assert [load_directory("a/run=1"), load_directory("")] == [3, 3]
     shutil.rmtree(tmp_path / "a/run=2")
     write_files(tmp_path, {"a/run=3/out/port=A/0.csv": "id\n1\n"})
     assert load_directory("a") == 4
-    # The oldest remaining directory need not be the one that had no siblings.
     write_files(tmp_path, {f"a/run={run}/out/port=A/0.csv": "id\n1\n" for run in (4, 5)})
     for run in (1, 3):
         shutil.rmtree(tmp_path / f"a/run={run}")
-    command = ["load", "--ignore-extra-columns", table, tmp_path / "a"]
-    assert "without siblings" in owner.run_command(*command, expected_code=2).stderr
+    assert load_directory("a") == 6
 
 
 def test_table_from_a_named_pipe_has_its_partition_column(owner: User, tmp_path: Path) -> None:
@@ -294,21 +292,26 @@ def test_grown_file_blocks_no_directory_and_no_refresh(owner: User, tmp_path: Pa
     assert owner.query_rows("SELECT DISTINCT id FROM logs ORDER BY 1") == [[1], [2], [3]]
 
 
-@mark_open_bug("advice-repeats-grown-file")
-def test_feed_remembers_the_loaded_rows_that_it_skipped(owner: User, tmp_path: Path) -> None:
-    owner.run_sql("CREATE TABLE replayed (id INT)")
+@pytest.mark.parametrize("partial_line", ["", "2"])
+def test_feed_remembers_the_loaded_rows_that_it_skipped(
+    owner: User, tmp_path: Path, partial_line: str
+) -> None:
+    table, code = f"replayed_{partial_line}", 2 * bool(partial_line)
+    owner.run_sql(f"CREATE TABLE {table} (id INT)")
     (path := tmp_path / "rows.csv").write_text("id\n1\n")
-    for flags in ([], ["--feed=log"]):
-        owner.run_command("load", *flags, "replayed", path)
-    owner.run_command("load", "--feed=log", "replayed", "-", stdin=path.read_text())
-    check_promise(count_rows(owner, "replayed") == 1, "the replay added the row again")
+    owner.run_command("load", table, path)
+    path.write_text(f"id\n1\n{partial_line}")
+    owner.run_command("load", "--feed=log", table, path, expected_code=code)
+    other, command = copy_user(owner, table), ["load", "--feed=log", table, "-"]
+    assert "differs" in other.run_command(*command, stdin="id\n7\n2\n", expected_code=2).stderr
+    for text in ("id\n1\n", "id\n1\n2\n", "id\n1\n2\n3\n"):
+        other.run_command(*command, stdin=text)
+    assert owner.query_rows(f"SELECT id FROM {table} ORDER BY 1") == [[1], [2], [3]]
 
 
-@mark_open_bug("sibling-directory-repeats-load")
 def test_equal_file_of_a_second_partition_is_loaded(owner: User, tmp_path: Path) -> None:
     owner.run_sql("CREATE TABLE runs (id INT)")
     for run in (1, 2):
         write_files(tmp_path, {f"run={run}/out/0.csv": "id\n1\n"})
-        with owner.start_command("load", "--ignore-extra-columns", "runs", tmp_path) as process:
-            report = process.communicate()[1]
-        check_promise(count_rows(owner, "runs") == run, report)
+        owner.run_command("load", "--ignore-extra-columns", "runs", tmp_path)
+        assert count_rows(owner, "runs") == run

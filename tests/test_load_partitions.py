@@ -1,5 +1,7 @@
 """The directories of a Hive-partitioned dataset are columns, and part of each file's identity."""
 
+import random
+import shutil
 from datetime import date
 from pathlib import Path
 
@@ -18,6 +20,13 @@ def write_files(directory: Path, contents: dict[str, str]) -> None:
     for name, content in contents.items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / name).write_text(content)
+
+
+def copy_user(user: User, name: str) -> User:
+    """Return the same key with the empty `state_dir` of another machine."""
+    profile = user.profile.with_stem(name)
+    profile.write_text(f'{user.profile.read_text()}state_dir = "{name}-state"\n')
+    return User(profile)
 
 
 @pytest.mark.parametrize("writer", ["pyarrow", "polars", "parquet", "csv", "json"])
@@ -106,14 +115,68 @@ def test_file_that_was_loaded_without_its_keys_is_not_added_again(
     assert owner.query_rows(f"SELECT teu FROM {table}") == [[5]]
 
 
-def test_directory_without_a_sign_of_a_dataset_is_no_partition(owner: User, tmp_path: Path) -> None:
+def test_key_above_a_plain_directory_is_not_ignored(owner: User, tmp_path: Path) -> None:
     write_files(tmp_path, dict.fromkeys(["user=ann/exports/0.csv", "copy.csv"], "teu\n5\n"))
     owner.run_sql('CREATE TABLE plain (teu INT); CREATE TABLE keyed (teu INT, "user" TEXT)')
     path = tmp_path / "user=ann/exports/0.csv"
-    owner.run_command("load", "plain", path)
+    error = owner.run_command("load", "plain", path, expected_code=2).stderr
+    assert '"user=ann" names a column that the table lacks' in error and "--no-partitions" in error
+    owner.run_command("load", "--no-partitions", "plain", path)
     owner.run_command("load", "plain", tmp_path / "copy.csv")
     assert owner.query_rows("SELECT * FROM plain") == [[5]]
     owner.run_command("load", "keyed", path)
     assert owner.query_rows("SELECT * FROM keyed") == [[5, "ann"]]
-    (tmp_path / "user=bob").mkdir()
-    assert "--no-partitions" in owner.run_command("load", "plain", path, expected_code=2).stderr
+
+
+@pytest.mark.parametrize(("seed", "inner_path"), [(0, "out"), (1, "out/port=A")])
+def test_rows_and_keys_alone_identify_a_file(
+    owner: User, tmp_path: Path, seed: int, inner_path: str
+) -> None:
+    """Neither siblings, their ages, the `state_dir` nor an added column change a load."""
+    generator, table = random.Random(seed), f"runs_{seed}"
+    users = [owner, copy_user(owner, table)]
+    owner.run_sql(f"CREATE TABLE {table} (n INT{', port TEXT' * ('port' in inner_path)})")
+    present: dict[int, int] = {}
+    loaded: set[tuple[int, int]] = set()
+    for step in range(12):
+        run = generator.randrange(3)
+        for removed in {run, generator.randrange(4)} & present.keys():
+            shutil.rmtree(tmp_path / f"run={removed}")
+            del present[removed]
+        present[run] = generator.choice([1, 1, 1, 2])
+        write_files(tmp_path, {f"run={run}/{inner_path}/0.csv": f"n\n{present[run]}\n"})
+        if step == 6:
+            owner.run_sql(f"ALTER TABLE {table} ADD teu INT")
+        runs = generator.choice([[run], sorted(present)])
+        paths = [tmp_path / f"run={x}" for x in runs]
+        generator.choice(users).run_command("load", "--ignore-extra-columns", table, *paths)
+        loaded |= {(x, present[x]) for x in runs}
+        expected = sorted([n] for _, n in loaded)
+        assert owner.query_rows(f"SELECT n FROM {table} ORDER BY 1") == expected, step
+
+
+@pytest.mark.parametrize(("table", "inner_path"), [("old_flat", ""), ("old_nested", "port=A/")])
+def test_load_of_release_0_4_belongs_to_one_partition(
+    owner: User, tmp_path: Path, table: str, inner_path: str
+) -> None:
+    def write_run(directory: str) -> None:
+        write_files(tmp_path, {f"{directory}/out/{inner_path}0.csv": "n\n1\n"})
+
+    def load_directory(user: User, name: str, expected_code: int = 0) -> str:
+        arguments = "load", "--ignore-extra-columns", table, tmp_path / name
+        return user.run_command(*arguments, expected_code=expected_code).stderr
+
+    owner.run_sql(f"CREATE TABLE {table} (n INT{', port TEXT' * bool(inner_path)})")
+    # Release 0.4 gave both files the ids that they have without their keys.
+    for directory in ("plain/a", "plain/b", "runs/a/run=1", "runs/b/run=7"):
+        write_run(directory)
+    load_directory(owner, "plain")
+    assert load_directory(owner, "runs").count("0 rows saved") == 2
+    write_run("runs/a/run=2")
+    other = copy_user(owner, table)
+    assert 'without the key of "run=1"' in load_directory(other, "runs", expected_code=2)
+    assert load_directory(owner, "runs").count("0 rows saved") == 2
+    shutil.rmtree(tmp_path / "runs/a")
+    write_run("runs/a/run=3")
+    assert load_directory(owner, "runs").count("0 rows saved") == 1
+    assert owner.query_rows(f"SELECT count(*) FROM {table}") == [[4]]

@@ -6,7 +6,10 @@
 use tallyhouse_client::{ClientError, LoadHistory, LoadOrigin};
 use tallyhouse_schema::TableSchema;
 
-use crate::{CheckedFile, EmptyRows, ReadOptions, ReaderVersion};
+use crate::{
+    CheckedFile, EmptyRows, ReadOptions, ReaderVersion,
+    loaded_paths::{LoadedPaths, RecordKey},
+};
 
 /// Returns the options with which `version` may have loaded a file that now has `options`: the same,
 /// and those without the ones that only today's errors ask for.
@@ -79,6 +82,12 @@ async fn find_earlier_reading(
     else {
         return Ok(None);
     };
+    // The load is known to be that of an equal file in another partition.
+    let record =
+        LoadedPaths::from_history(history).read_record(RecordKey::Load(earlier.rows_digest));
+    if record.is_some() && !file.source.partition_keys.is_empty() {
+        return Ok(None);
+    }
     let Some(origin) = history.find_load(earlier.rows_digest).await? else {
         return Ok(None);
     };

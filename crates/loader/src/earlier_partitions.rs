@@ -1,16 +1,23 @@
 //! Recognizes a file whose load started with other partition keys in its id.
 //!
-//! A key without a column, above a plain directory, is in a load's id only if it has a sibling then.
-//! Siblings come and go, so the load is looked up with and without each such key.
+//! The id of a new load depends on the file's rows and on all keys in its path, and not on the
+//! directories around it. Release 0.4 omitted a key without a column, above a plain directory, if it had
+//! no sibling then. Such an id also fits the equal files of other partitions, so the `state_dir` records
+//! whose it is.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
-use tallyhouse_client::{ClientError, LoadHistory};
+use tallyhouse_client::{ClientError, LoadHistory, hash_record};
+use tallyhouse_primitives::codec;
 use tallyhouse_schema::TableSchema;
 
 use crate::{
-    CheckedFile, ReadOptions, columns::find_column, earlier_schemas::find_earlier_schema_load,
-    error::quote_text, loaded_paths::LoadedPaths, partitions::PartitionKey,
+    CheckedFile, ReadOptions,
+    columns::find_column,
+    earlier_schemas::find_earlier_schema_load,
+    error::quote_text,
+    loaded_paths::{LoadedPaths, RecordKey},
+    partitions::PartitionKey,
 };
 
 /// Each doubles the look-ups.
@@ -83,6 +90,43 @@ pub(crate) fn list_key_selections(
     subsets.into_iter().map(select_keys).collect()
 }
 
+/// As [`find_started_load`] for `file`, whose id omits keys, without the loads of other partitions. Fails
+/// if the partition of such a load is unknown.
+async fn find_load_without_keys(
+    history: &LoadHistory,
+    schemas: &[TableSchema],
+    mut file: CheckedFile,
+) -> Result<Option<(usize, CheckedFile)>, ClientError> {
+    let records = LoadedPaths::from_history(history);
+    let omitted = Vec::from_iter((file.all_partition_keys.iter()).filter(|key| !key.is_in_load_id));
+    let names = Vec::from_iter(omitted.iter().map(|key| &key.directory_name));
+    let partition = [hash_record(&codec::encode(&names)), 0];
+    while let Some((version, earlier)) = find_started_load(history, schemas, file.clone()).await? {
+        let id = earlier.derive_load_id(earlier.rows_digest, version);
+        match records.read_record(RecordKey::Load(id)) {
+            Some(recorded) if recorded == partition => return Ok(Some((version, earlier))),
+            // One command numbered the equal files of all partitions together.
+            Some(_) => {
+                for digest in BTreeSet::from_iter(&file.prefix_digests) {
+                    *file.copy_indexes.entry(*digest).or_default() += 1;
+                }
+            }
+            None if let Some(key) = omitted.iter().find(|key| key.has_sibling()) => {
+                return Err(ClientError::invalid(format!(
+                    "an earlier load had these rows without the key of {}, as release 0.4 read a directory without siblings, and that may have been another one; to record which, repeat that load once in a directory that has its name and no siblings",
+                    quote_text(&key.directory_name)
+                )));
+            }
+            None => {
+                // Without the record, the file is refused once its directory has a sibling.
+                _ = records.write_record(RecordKey::Load(id), partition);
+                return Ok(Some((version, earlier)));
+            }
+        }
+    }
+    Ok(None)
+}
+
 /// As [`find_earlier_schema_load`], under each set of keys that the id of `file` may have had.
 pub(crate) async fn find_partition_load(
     history: &LoadHistory,
@@ -93,29 +137,14 @@ pub(crate) async fn find_partition_load(
     if selections.len() == 1 && !file.all_partition_keys.iter().any(|key| key.is_from_link) {
         return find_earlier_schema_load(history, schemas, file).await;
     }
-    let records = LoadedPaths {
-        session: history.session(),
-        table: &history.table().definition.name,
-    };
-    for selected in selections {
-        // An id without a key also fits the equal files of other partitions.
-        let unproved = (selected.iter().zip(&file.all_partition_keys))
-            .filter(|(key, actual)| !key.is_in_load_id && actual.is_in_load_id)
-            .filter(|(key, _)| records.read_record(&key.directory).is_none());
-        let unproved = Vec::from_iter(unproved.map(|(_, actual)| actual));
-        if !unproved.iter().all(|key| key.is_oldest_sibling()) {
-            continue;
-        }
-        let load = find_started_load(history, schemas, file.select_keys(selected)).await?;
-        match (load, unproved.first()) {
-            (None, _) => {}
-            (load, None) => return Ok(load),
-            (Some(_), Some(key)) => {
-                return Err(ClientError::invalid(format!(
-                    "an earlier load had these rows under a directory without siblings, which may be {} or one that is gone; to skip or finish that load, repeat it once with the siblings moved away, or else load this file alone with --allow-duplicates",
-                    quote_text(&key.directory_name)
-                )));
-            }
+    for keys in selections {
+        let has_all_keys = keys.iter().all(|key| key.is_in_load_id);
+        let load = match has_all_keys {
+            true => find_started_load(history, schemas, file.select_keys(keys)).await?,
+            false => find_load_without_keys(history, schemas, file.select_keys(keys)).await?,
+        };
+        if load.is_some() {
+            return Ok(load);
         }
     }
     check_linked_keys(history, schemas, file).await?;

@@ -5,7 +5,10 @@ use std::ops::Range;
 use tallyhouse_client::{ClientError, LoadHistory};
 use tallyhouse_schema::{RowBatch, TableSchema};
 
-use crate::{CheckedFile, Loader, ReadOptions, Source, loaded_paths::LoadedPaths};
+use crate::{
+    CheckedFile, Loader, ReadOptions, Source,
+    loaded_paths::{LoadedPaths, RecordKey},
+};
 
 /// The start of a file, whose load has begun.
 pub(crate) struct LoadedPrefix {
@@ -41,8 +44,8 @@ impl Loader {
             .then_some(LoadedPaths { session, table })
     }
 
-    /// Records the length of `file`, its rows as a stream counts them, and the directories whose keys
-    /// its id lacks. Without the record, a grown file is added in full.
+    /// Records the length of `file`, and its rows as a stream counts them. Without the record, a grown
+    /// file is added in full.
     pub fn record_length(&self, file: &CheckedFile) -> std::io::Result<()> {
         let source = &file.source;
         let (Some(records), Some(path), Some(length)) = (
@@ -52,11 +55,8 @@ impl Loader {
         ) else {
             return Ok(());
         };
-        for key in file.all_partition_keys.iter().filter(|x| !x.is_in_load_id) {
-            records.write_record(&key.directory, [0; 2])?;
-        }
         let row_count = file.row_count + file.count_skipped_records(u64::MAX) as u64;
-        records.write_record(path, [length, row_count])
+        records.write_record(RecordKey::Path(path), [length, row_count])
     }
 
     /// Returns the recorded length of `source`, unless that had at most `min_row_count` rows.
@@ -67,7 +67,7 @@ impl Loader {
         min_row_count: u64,
     ) -> Option<u64> {
         let records = self.open_records(source, schema)?;
-        let [length, row_count] = records.read_record(source.path.as_ref()?)?;
+        let [length, row_count] = records.read_record(RecordKey::Path(source.path.as_ref()?))?;
         (row_count > min_row_count).then_some(length)
     }
 

@@ -3,28 +3,55 @@
 //! The ledger finds a load only by the digest of all its rows. These records are hints for that look-up,
 //! in a sparse hash table whose slots later paths can take.
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
 
-use tallyhouse_client::Session;
+use tallyhouse_client::{LoadHistory, Session};
 use tallyhouse_ledger::TableName;
 use tallyhouse_primitives::Digest;
 
 const FILE_NAME: &str = "loaded-lengths";
 const SLOT_COUNT: u64 = 1 << 18;
 
-/// Eight bytes of a path's digest, and two numbers.
+/// Eight bytes of a key's digest, and two numbers.
 type Slot = [[u8; 8]; 3];
+
+pub(crate) enum RecordKey<'a> {
+    /// Its record has the length and the row count with which the file was loaded.
+    Path(&'a Path),
+    /// The id of a load that lacks partition keys. Its record has the digest of those keys.
+    Load(Digest),
+}
 
 pub(crate) struct LoadedPaths<'a> {
     pub session: &'a Session,
     pub table: &'a TableName,
 }
 
-impl LoadedPaths<'_> {
-    /// Returns the offset and the tag of the slot of `path`.
-    fn find_slot(&self, path: &Path) -> Option<(u64, [u8; 8])> {
-        let path = path.canonicalize().ok()?;
-        let key = (self.session.identity(), self.table, path.as_os_str());
+impl<'a> LoadedPaths<'a> {
+    pub fn from_history(history: &'a LoadHistory) -> Self {
+        Self {
+            session: history.session(),
+            table: &history.table().definition.name,
+        }
+    }
+
+    /// Returns the offset and the tag of the slot of `key`.
+    fn find_slot(&self, key: RecordKey<'_>) -> Option<(u64, [u8; 8])> {
+        let (path, load_id) = match key {
+            RecordKey::Path(path) => (path.canonicalize().ok()?, None),
+            RecordKey::Load(id) => (PathBuf::new(), Some(id)),
+        };
+        let key = (
+            self.session.identity(),
+            self.table,
+            path.as_os_str(),
+            load_id,
+        );
         let digest = Digest::hash_value("tallyhouse/loaded-path/v5", &key);
         let ([index, tag, ..], _) = digest.0.as_chunks() else {
             return None;
@@ -33,8 +60,8 @@ impl LoadedPaths<'_> {
         Some((index * size_of::<Slot>() as u64, *tag))
     }
 
-    pub fn write_record(&self, path: &Path, numbers: [u64; 2]) -> io::Result<()> {
-        let Some((offset, tag)) = self.find_slot(path) else {
+    pub fn write_record(&self, key: RecordKey<'_>, numbers: [u64; 2]) -> io::Result<()> {
+        let Some((offset, tag)) = self.find_slot(key) else {
             return Ok(());
         };
         let (directory, mut options) = (self.session.state_directory(), File::options());
@@ -44,8 +71,8 @@ impl LoadedPaths<'_> {
         file.write_all_at([tag, first, second].as_flattened(), offset)
     }
 
-    pub fn read_record(&self, path: &Path) -> Option<[u64; 2]> {
-        let ((offset, tag), mut slot) = (self.find_slot(path)?, Slot::default());
+    pub fn read_record(&self, key: RecordKey<'_>) -> Option<[u64; 2]> {
+        let ((offset, tag), mut slot) = (self.find_slot(key)?, Slot::default());
         let file = File::open(self.session.state_directory().join(FILE_NAME)).ok()?;
         file.read_exact_at(slot.as_flattened_mut(), offset).ok()?;
         (slot[0] == tag).then(|| [slot[1], slot[2]].map(u64::from_le_bytes))

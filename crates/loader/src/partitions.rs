@@ -28,10 +28,8 @@ pub(crate) struct PartitionKey {
     pub directory: PathBuf,
     /// Whether all directories between it and the file are keys too.
     pub is_adjacent: bool,
-    /// Whether the directory shows no sign of a dataset, as in `/home/user=ann/exports/rows.csv`:
-    /// it is not adjacent, and no sibling has its key.
-    is_isolated: bool,
-    /// Whether a load's id covers the key even if the table lacks its column.
+    /// Whether the key counts even if the table lacks its column. Only the look-up of a load that
+    /// release 0.4 began clears it.
     pub is_in_load_id: bool,
     /// Whether only a link in the path of the working directory has this name.
     pub is_from_link: bool,
@@ -59,7 +57,6 @@ impl PartitionKey {
                 directory_name,
                 directory: PathBuf::new(),
                 is_adjacent: true,
-                is_isolated: false,
                 is_in_load_id: true,
                 is_from_link: false,
             })),
@@ -75,25 +72,13 @@ impl PartitionKey {
         self.is_in_load_id || find_column(schema, options, &self.name).is_some()
     }
 
-    /// Returns the entries beside the directory that have the same key.
-    fn iter_siblings(&self) -> impl Iterator<Item = PathBuf> {
+    /// Returns whether an entry beside the directory has the same key.
+    pub fn has_sibling(&self) -> bool {
         let entries = (self.directory.parent()).and_then(|parent| parent.read_dir().ok());
-        entries.into_iter().flatten().flatten().filter_map(|entry| {
-            let other = Self::parse(entry.file_name().as_bytes())?.ok()?;
-            Some(entry.path()).filter(|path| *path != self.directory && other.name == self.name)
+        entries.into_iter().flatten().flatten().any(|entry| {
+            let other = Self::parse(entry.file_name().as_bytes()).and_then(Result::ok);
+            other.is_some_and(|x| x.name == self.name) && entry.path() != self.directory
         })
-    }
-
-    /// Returns whether the directory was created before all of its siblings, and so may once have had none.
-    pub fn is_oldest_sibling(&self) -> bool {
-        let read_age = |path: PathBuf| {
-            let time = path
-                .metadata()
-                .and_then(|x| x.created().or_else(|_| x.modified()));
-            (time.ok(), path)
-        };
-        let age = read_age(self.directory.clone());
-        self.iter_siblings().all(|sibling| age < read_age(sibling))
     }
 
     pub fn parse_value(
@@ -154,9 +139,7 @@ fn parse_path_keys(file_path: &Path) -> Result<Vec<PartitionKey>, InputError> {
         let name = directory.file_name().unwrap_or_default();
         match PartitionKey::parse(name.as_bytes()).transpose()? {
             Some(mut key) => {
-                key.directory = directory.to_owned();
-                key.is_isolated = !is_adjacent && key.iter_siblings().next().is_none();
-                (key.is_adjacent, key.is_in_load_id) = (is_adjacent, !key.is_isolated);
+                (key.directory, key.is_adjacent) = (directory.to_owned(), is_adjacent);
                 keys.insert(0, key);
             }
             None => is_adjacent = false,
@@ -200,7 +183,7 @@ pub(crate) fn build_parsers(
     for key in keys.iter().filter(|key| key.applies_to(schema, options)) {
         let parser = match find_column(schema, options, &key.name) {
             Some(column) => &mut parsers[column],
-            None if options.ignores_extra_columns || key.is_isolated => continue,
+            None if options.ignores_extra_columns => continue,
             None => {
                 return Err(key.build_error(&format!(
                     "names a column that the table lacks, expected one of {}; use --ignore-extra-columns to skip it, or",
