@@ -10,7 +10,7 @@
 
 **Rejected.** The ledger alone cannot find the load of a prefix: it lists no loads, and each length has another id. Adding the new rows as a plain load would give them an id that no other machine can derive, so the same file would be added again there.
 
-**Limits.** Without the record, a grown file is still added in full: on another machine, under another path, after a load by 0.4.0, or after one of 262,144 slots was taken by another path. An edited file, a pipe and a data frame have no identity but their rows. A feed that has only skipped rows has no position yet, so its replay from elsewhere adds them.
+**Limits.** Without the record, a grown file is still added in full: on another machine, under another path, after a load by 0.4.0, or after one of 262,144 slots was taken by another path. An edited file, a pipe and a data frame have no identity but their rows.
 
 **Narrowed.** An independent tester of this fix (a model) showed that a feed omitted rows that had been deleted, and that one grown file blocked its directory for good. Mutable tables and commands with several files or a directory therefore add a grown file in full, as the manual says.
 
@@ -18,4 +18,4 @@
 
 **Tests.** `test_grown_file_repeats_no_row` and `test_replaced_file_is_added_in_full` in `tests/test_load_checks.py`.
 
-**Open.** `test_feed_remembers_the_loaded_rows_that_it_skipped` is expected to fail. A position is saved only with a row.
+**A feed that only skipped rows.** A position is saved only with a row, so a replay from a pipe or another machine added the skipped rows. A tester of the fix (a model) found that. Such a run now saves its checkpoint after those rows as a [source mark](source-marks.md), which later runs treat as a position. They ignore it if a lane has rows from before it, which only a process that did not know the mark can have saved. In format 4 the mark is in the `state_dir`. Opening a feed without a key reads one more session, concurrently with the others. The tests are `test_feed_remembers_the_loaded_rows_that_it_skipped` and `a_loaded_prefix_counts_unless_a_lane_has_rows_of_it`.

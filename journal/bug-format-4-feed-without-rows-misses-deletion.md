@@ -10,4 +10,4 @@
 
 **What remains.** With another `state_dir`, nothing distinguishes that run from a first one until the network has format 5.
 
-**Test.** `test_deletion_in_a_feed_without_rows_is_an_error` in `tests/test_kafka_format_4.py`.
+**Test.** `test_deletion_in_a_feed_without_rows_is_an_error` in `tests/test_kafka_format_4.py`. `test_new_state_directory_reports_a_deletion_in_a_feed_without_rows` is expected to fail.

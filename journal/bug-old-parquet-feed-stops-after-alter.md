@@ -6,8 +6,12 @@
 
 **Cause.** Such a position has only a digest of the values in the table's columns of that time. The digest of the file's own values comes with the feed's next row.
 
-**Fix.** For such a position, the replay's values are also hashed in each earlier schema. A dropped column takes the values of a new one of its name.
+**Fix.** For such a position, a file's start is first read in the table's earlier schemas, as for a [repeated load](bug-altered-table-repeats-load.md), until one has the saved values.
 
-**What remains.** The digest cannot be computed if a dropped column has no such replacement, or one that stores other values. A new feed name with `--skip-ranges` for the saved rows then continues.
+**Failed attempt.** Hashing the new column's values in place of the dropped one's failed if their types differ.
 
-**Test.** `a_position_without_texts_matches_its_values_in_an_earlier_schema` in `crates/client/src/write/feed_cursor.rs`.
+**Limits.** A pipe can be read only once, so name the file until the feed has saved a row. An input that no longer has the dropped field differs from the saved rows, as it does for any feed.
+
+**Cost.** Until the feed's next row, up to one more pass over the saved rows for each reading.
+
+**Test.** `a_feed_without_texts_continues_after_a_column_is_replaced` in `crates/cli/tests/warehouse/column_changes.rs`.

@@ -20,6 +20,8 @@
 
 **What remains.** Kafka has no order between messages of different partitions whose timestamps are equal, or contradict the order within a partition.
 
-**Cost.** With `--upsert` and several partitions: a request to each leader for each flush, up to 128 MiB of waiting messages, and no progress while one partition is unreachable or has an open transaction. Each key whose last two rows are close together in different partitions costs a round trip through consensus: 300 such keys took 135 s instead of 3 s, with wrong rows before. Only one position for all partitions would avoid that. Producers should set the message's key.
+**Cost.** With `--upsert` and several partitions: a request to each leader for each flush, up to 128 MiB of waiting messages, and no progress while one partition is unreachable or has an open transaction. Producers should set the message's key.
 
-**Tests.** `test_upsert_keeps_the_last_row_of_a_key_that_changes_its_partition` and the next two in `tests/test_kafka_faults.py`, and those of `crates/kafka/src/merger.rs`. Only the tester's script has an open transaction, since librdkafka's mock does not hide one.
+**Keys that keep moving.** At first, each key whose last two rows were close together in different partitions stopped all partitions for a round trip through consensus: 300 such keys took 135 s instead of 3 s, with wrong rows before. Now each partition advances in every round as far as its own rows allow. Keys that move in one direction, as between two partitions, take two rounds for a whole flush. If they move in a cycle, as under a round-robin producer with three partitions and two messages for each key, the positions must advance in lockstep, and a round saves only about one key for each partition. Only one position for all partitions would avoid that. `keys_that_move_in_a_cycle_share_their_rounds` is the expected failure.
+
+**Tests.** `test_upsert_keeps_the_last_row_of_a_key_that_changes_its_partition` and the next two in `tests/test_kafka_faults.py`, and those of `merger.rs` and `key_order.rs` in `crates/kafka/src`. Only the tester's script has an open transaction, since librdkafka's mock does not hide one.

@@ -95,7 +95,10 @@ def test_topic_recreated_under_a_consumer_is_an_error(owner: User, cluster: Mock
 
 @pytest.mark.parametrize(
     ("kind", "has_ids"),
-    [("equal", True), ("deleted", True), ("row", False), ("tombstone", False), ("marker", False)],
+    [
+        *[(kind, True) for kind in ("equal", "deleted")],
+        *[(kind, False) for kind in ("equal", "row", "tombstone", "marker")],
+    ],
 )
 def test_replaced_topic_is_refused_before_any_row(
     owner: User, cluster: MockCluster, kind: str, has_ids: bool
@@ -105,7 +108,8 @@ def test_replaced_topic_is_refused_before_any_row(
         if not has_ids:
             cluster.disable_topic_ids()
             other_cluster.disable_topic_ids()
-        old, new = (Topic(owner, x, f"replaced_{kind}", 2) for x in (cluster, other_cluster))
+        name = f"replaced_{kind}_{has_ids:d}"
+        old, new = (Topic(owner, x, name, 2) for x in (cluster, other_cluster))
         old.send_numbers([0, 1])
         old.consume_messages()
         for partition in range(2):

@@ -6,8 +6,10 @@ from pathlib import Path
 import pytest
 
 from kafka_mock import MockCluster, run_mock_cluster
-from network import User, wait_until
-from test_kafka_faults import Topic
+from known_issues import attempt_command, check_promise, mark_open_bug
+from network import TIMEOUT_SECONDS, User, wait_until
+from test_kafka_faults import Topic, send_revisions
+from test_load_partitions import copy_user
 from validators import ValidatorNetwork, run_network_in_format
 
 DELETION_ERROR = "but this feed has only reached"
@@ -43,14 +45,6 @@ def replace_topic(topic: Topic) -> None:
     topic.cluster.create_topic(topic.name)
 
 
-def copy_owner(network: ValidatorNetwork, name: str) -> User:
-    """Return the owner with an empty `state_dir`."""
-    original = network.owner.profile
-    profile = original.with_stem(name)
-    profile.write_text(f'{original.read_text()}state_dir = "{name}-state"\n')
-    return User(profile)
-
-
 def test_marks_move_to_the_ledger_at_an_upgrade(tmp_path: Path, cluster: MockCluster) -> None:
     with run_network_in_format(tmp_path, 4) as network:
         running, stopped = (Topic(network.owner, cluster, x) for x in ("running", "stopped"))
@@ -65,7 +59,7 @@ def test_marks_move_to_the_ledger_at_an_upgrade(tmp_path: Path, cluster: MockClu
             wait_until(lambda: running.read_numbers() == [0, 1, 2])
             process.terminate()
             assert "was interrupted" in process.communicate()[1]
-        running.owner = copy_owner(network, "elsewhere")
+        running.owner = copy_user(network.owner, "elsewhere")
         for topic, numbers in [(running, [100, 101, 2, 103]), (stopped, [0, 101])]:
             replace_topic(topic)
             topic.send_numbers(numbers)
@@ -81,6 +75,8 @@ def test_replaced_topic_with_the_same_last_message_is_refused(
     replace_topic(topic)
     topic.send_numbers([100, 1, 102])
     assert "was replaced" in topic.consume_messages(expected_code=2)
+    topic.owner = copy_user(owner, "without_id")
+    assert "the message differs" in topic.consume_messages(expected_code=2)
 
 
 def test_deletion_flag_does_not_accept_a_replaced_topic(
@@ -93,7 +89,7 @@ def test_deletion_flag_does_not_accept_a_replaced_topic(
     # The commit marker takes the last saved offset, as if compaction had removed its message.
     topic.send_numbers([100], has_marker=True)
     topic.send_numbers([102])
-    topic.owner = copy_owner(network, "elsewhere")
+    topic.owner = copy_user(network.owner, "elsewhere")
     error = topic.consume_messages("--allow-deleted-messages", expected_code=2)
     assert "use another name with --feed" in error
     assert topic.read_numbers() == [0, 1]
@@ -120,3 +116,36 @@ def test_deletion_in_a_feed_without_rows_is_an_error(owner: User, cluster: MockC
     cluster.delete_records(topic.name, 0, 1)
     assert DELETION_ERROR in topic.consume_messages(expected_code=2)
     assert topic.read_numbers() == []
+
+
+def check_refusal_elsewhere(topic: Topic) -> None:
+    other = copy_user(topic.owner, topic.name)
+    arguments = *topic.list_arguments(), "--until-end"
+    result = attempt_command(other, *arguments, timeout_seconds=TIMEOUT_SECONDS)
+    assert result.returncode in (0, 2), result.stderr
+    check_promise(result.returncode == 2, f"consume saved only {topic.read_numbers()}")
+
+
+@mark_open_bug("format-4-feed-without-rows-misses-deletion")
+def test_new_state_directory_reports_a_deletion_in_a_feed_without_rows(
+    owner: User, cluster: MockCluster
+) -> None:
+    topic = Topic(owner, cluster, "rowless_elsewhere")
+    topic.consume_messages()
+    for n in range(2):
+        topic.send_numbers([n])
+    cluster.delete_records(topic.name, 0, 1)
+    check_refusal_elsewhere(topic)
+
+
+@mark_open_bug("replaced-topic-accepted")
+def test_new_state_directory_refuses_a_replaced_topic_with_an_equal_timestamp(
+    owner: User, cluster: MockCluster
+) -> None:
+    topic = Topic(owner, cluster, "same_timestamp")
+    send_revisions(topic, [(0, 0, 1), (0, 0, 2)])
+    topic.flags = ["--ignore-extra-columns"]
+    topic.consume_messages()
+    replace_topic(topic)
+    send_revisions(topic, [(0, 0, 100), (0, 0, 2), (0, 0, 102)])
+    check_refusal_elsewhere(topic)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem::replace, ops::Range, sync::Arc, time::Duration};
 
 use tallyhouse_client::{ClientError, Feed, FeedRecords, SourceMark, SourceMarks};
-use tallyhouse_loader::MessageParser;
+use tallyhouse_loader::{Message, MessageParser};
 use tokio::time::Instant;
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     metadata::MetadataClient,
     probe::monitor_partitions,
     queue::PartitionQueue,
-    reader::{Flush, Message, TopicReader, is_offset_lost},
+    reader::{Flush, TopicReader, is_offset_lost},
     start::check_topic_id,
 };
 
@@ -158,17 +158,10 @@ impl Dispatcher<'_> {
     async fn parse_messages(
         &self,
         partition: usize,
-        messages: Vec<Message>,
+        mut messages: Vec<Message>,
     ) -> Result<(FeedRecords, Option<(u64, ClientError)>), ClientError> {
         let options = &self.client.brokers.options;
-        let messages = Vec::from_iter(messages.into_iter().filter_map(
-            |Message { offset, value, .. }| {
-                Some((
-                    offset,
-                    value.filter(|_| !options.is_skipped(partition, offset))?,
-                ))
-            },
-        ));
+        messages.retain(|x| x.value.is_some() && !options.is_skipped(partition, x.offset));
         if messages.is_empty() {
             return Ok(Default::default());
         }
@@ -209,16 +202,13 @@ impl Dispatcher<'_> {
                 }
             }
         }
-        let barriers = (self.key_order.as_mut()).map(|x| x.find_barriers(order, &records));
-        let mut start = 0;
-        for end in barriers.into_iter().flatten() {
-            self.send_rows(&order[replace(&mut start, end)..end], &mut records)
-                .await;
-            for queue in &mut self.queues {
+        let rounds = (self.key_order.as_mut()).map(|x| x.plan_rounds(order, &records));
+        for (index, last_offsets) in rounds.into_iter().flatten().enumerate() {
+            for queue in self.queues.iter_mut().filter(|_| index > 0) {
                 queue.wait_until_saved().await?;
             }
+            self.send_rows(last_offsets, &mut records).await;
         }
-        self.send_rows(&order[start..], &mut records).await;
         if let Some((partition, offset, _)) = failure {
             ends = BTreeMap::from([(partition, (offset, false))]);
         }
@@ -231,14 +221,12 @@ impl Dispatcher<'_> {
         failure.map_or(Ok(()), |(.., error)| Err(error))
     }
 
-    /// Removes the rows of the messages in `order` from the start of `records`, and sends them.
+    /// Removes each partition's rows up to its one of `last_offsets` from `records`, and sends them.
     async fn send_rows(
         &mut self,
-        order: &[(usize, u64)],
+        last_offsets: BTreeMap<usize, u64>,
         records: &mut BTreeMap<usize, FeedRecords>,
     ) {
-        let mut last_offsets = BTreeMap::new();
-        last_offsets.extend(order.iter().copied());
         for (&partition, records) in records {
             let last_offset = last_offsets.get(&partition);
             let row_count = records.offsets.partition_point(|x| Some(x) <= last_offset);

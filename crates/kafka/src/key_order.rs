@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     hash::{BuildHasher, RandomState},
+    mem::take,
 };
 
 use tallyhouse_client::FeedRecords;
@@ -13,8 +14,16 @@ const MAX_TRACKED_KEYS: usize = 1 << 20;
 pub(crate) struct KeyOrder {
     key_columns: Vec<usize>,
     hasher: RandomState,
-    /// The partition of each key since the last barrier, or `None` if it has had several.
-    partitions: HashMap<u64, Option<usize>>,
+    /// Of each key that may have an unsaved row.
+    last_rounds: HashMap<u64, KeyRound>,
+}
+
+/// The last round in which a key has rows.
+#[derive(Clone, Copy)]
+struct KeyRound {
+    round: usize,
+    /// That of those rows, or `None` if they have several.
+    partition: Option<usize>,
 }
 
 impl KeyOrder {
@@ -28,17 +37,18 @@ impl KeyOrder {
                 .map(usize::from))
             .collect(),
             hasher: RandomState::new(),
-            partitions: HashMap::new(),
+            last_rounds: HashMap::new(),
         }
     }
 
-    /// Returns the indexes in `order` before which every earlier row must be saved. `order` has the
-    /// partition and offset of the next messages, and `records` their rows.
-    pub fn find_barriers(
+    /// Divides the next messages into rounds, each of which is sent once all earlier ones are saved. The
+    /// first round continues the last one of the previous call. `order` has the partition and offset of
+    /// each message, and `records` their rows. A round has the last offset of each partition in it.
+    pub fn plan_rounds(
         &mut self,
         order: &[(usize, u64)],
         records: &BTreeMap<usize, FeedRecords>,
-    ) -> Vec<usize> {
+    ) -> Vec<BTreeMap<usize, u64>> {
         let hash_key = |(index, (partition, offset)): (usize, &(usize, u64))| {
             let records = records.get(partition)?;
             let row = records.offsets.binary_search(offset).ok()?;
@@ -51,18 +61,106 @@ impl KeyOrder {
         let keys = Vec::from_iter(order.iter().enumerate().filter_map(hash_key));
         // The order among the other rows of a key has no lasting effect.
         let last_indexes: HashMap<_, _> = keys.iter().copied().collect();
-        let mut barriers = Vec::new();
+        let first_round = usize::from(self.last_rounds.len() >= MAX_TRACKED_KEYS);
+        let (mut rounds, mut partition_rounds) = (vec![BTreeMap::new()], HashMap::new());
         for (key, index) in keys {
-            let partition = Some(order[index].0);
-            let has_moved = self.partitions.get(&key).is_some_and(|x| *x != partition);
-            if has_moved && last_indexes[&key] == index || self.partitions.len() >= MAX_TRACKED_KEYS
-            {
-                barriers.push(index);
-                self.partitions.clear();
+            let (partition, offset) = order[index];
+            let round = partition_rounds.entry(partition).or_insert(first_round);
+            let last = self.last_rounds.entry(key).or_insert(KeyRound {
+                round: 0,
+                partition: Some(partition),
+            });
+            let has_moved = last.partition != Some(partition);
+            if last_indexes[&key] == index {
+                *round = (last.round + usize::from(has_moved)).max(*round);
             }
-            let tracked = self.partitions.entry(key).or_insert(partition);
-            *tracked = partition.filter(|_| *tracked == partition);
+            if *round > last.round {
+                (last.round, last.partition) = (*round, Some(partition));
+            } else if *round == last.round && has_moved {
+                last.partition = None;
+            }
+            rounds.resize_with(rounds.len().max(*round + 1), BTreeMap::new);
+            rounds[*round].insert(partition, offset);
         }
-        barriers
+        if rounds.len() > 1 {
+            (self.last_rounds).retain(|_, last| take(&mut last.round) + 1 == rounds.len());
+        }
+        rounds
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    use tallyhouse_schema::{RowBatch, Value};
+
+    use super::*;
+
+    /// Returns the round of each message, which is a partition and a key, in flushes of `flush_length`.
+    fn list_rounds(messages: &[(usize, i128)], flush_length: usize) -> Vec<usize> {
+        let mut key_order = KeyOrder {
+            key_columns: vec![0],
+            hasher: RandomState::new(),
+            last_rounds: HashMap::new(),
+        };
+        let (mut message_rounds, mut first_round) = (Vec::new(), 0);
+        for flush in messages.chunks(flush_length) {
+            let (mut order, mut records) = (Vec::new(), BTreeMap::new());
+            for (offset, &(partition, key)) in (message_rounds.len() as u64..).zip(flush) {
+                let records = records.entry(partition).or_insert_with(|| FeedRecords {
+                    rows: RowBatch {
+                        columns: vec![Vec::new()],
+                    },
+                    ..FeedRecords::default()
+                });
+                records.rows.columns[0].push(Value::Integer(key));
+                records.offsets.push(offset);
+                order.push((partition, offset));
+            }
+            let rounds = key_order.plan_rounds(&order, &records);
+            for (partition, offset) in order {
+                let round = (rounds.iter()).position(|x| x.get(&partition) >= Some(&offset));
+                message_rounds.push(first_round + round.unwrap());
+            }
+            first_round += rounds.len() - 1;
+        }
+        message_rounds
+    }
+
+    #[test]
+    fn the_last_row_of_a_key_follows_the_rounds_of_its_rows_in_other_partitions() {
+        for seed in 0..500 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let key_count = random.random_range(1..60);
+            let build_message = |_| (random.random_range(0..4), random.random_range(0..key_count));
+            let messages = Vec::from_iter((0..100).map(build_message));
+            let rounds = list_rounds(&messages, random.random_range(1..100));
+            let last_indexes: HashMap<_, _> = messages.iter().map(|x| x.1).zip(0..).collect();
+            for (&(partition, key), round) in messages.iter().zip(&rounds) {
+                let last_index: usize = last_indexes[&key];
+                let has_moved = messages[last_index].0 != partition;
+                let min_round = round + usize::from(has_moved);
+                assert!(rounds[last_index] >= min_round, "seed {seed}, key {key}");
+            }
+        }
+    }
+
+    /// Each of 300 keys has two consecutive messages of a round-robin producer.
+    fn count_rounds(partition_count: usize) -> usize {
+        let messages = Vec::from_iter((0..600).map(|x| (x % partition_count, x as i128 / 2)));
+        1 + list_rounds(&messages, 600).into_iter().max().unwrap()
+    }
+
+    #[test]
+    fn keys_that_move_in_one_direction_share_their_rounds() {
+        assert_eq!([2, 4, 12].map(count_rounds), [2; 3]);
+    }
+
+    /// An open bug: see `journal/bug-upsert-across-partitions.md`.
+    #[test]
+    #[should_panic(expected = "rounds for 300 keys")]
+    fn keys_that_move_in_a_cycle_share_their_rounds() {
+        let round_count = count_rounds(3);
+        assert!(round_count <= 10, "{round_count} rounds for 300 keys");
     }
 }

@@ -10,7 +10,9 @@ use std::{
     ops::Range,
 };
 
-use crate::reader::{Flush, Message, PartitionMessages};
+use tallyhouse_loader::Message;
+
+use crate::reader::{Flush, PartitionMessages};
 
 /// A partition is paused while it has more than its share of this.
 const MAX_BUFFERED_BYTES: usize = 128 << 20;

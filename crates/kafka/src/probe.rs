@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use rdkafka::error::KafkaResult;
 use tallyhouse_client::ClientError;
+use tallyhouse_loader::Message;
 use tokio::time::sleep;
 
 use crate::{
     metadata::MetadataClient,
-    reader::{FLUSH_INTERVAL, Message, TopicReader},
+    reader::{FLUSH_INTERVAL, TopicReader},
 };
 
 /// Returns the message that each partition has at its one of `offsets`, if it has one there.

@@ -3,9 +3,10 @@
 use std::{mem::take, ops::Range};
 
 use tallyhouse_client::{ClientError, FeedRecords, FeedWriter};
+use tallyhouse_loader::Message;
 use tokio::sync::{mpsc, watch};
 
-use crate::reader::{Message, PartitionMessages};
+use crate::reader::PartitionMessages;
 
 const MAX_QUEUED_FLUSHES: usize = 2;
 

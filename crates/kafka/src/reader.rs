@@ -12,6 +12,7 @@ use rdkafka::{
     error::{KafkaError, KafkaResult, RDKafkaErrorCode},
 };
 use tallyhouse_client::ClientError;
+use tallyhouse_loader::Message;
 
 use crate::{brokers::run_blocking, metadata::MetadataClient};
 
@@ -24,13 +25,6 @@ const MAX_FLUSH_BYTES: usize = 16 << 20;
 pub(crate) struct TopicReader {
     client: Arc<MetadataClient>,
     consumer: Arc<BaseConsumer>,
-}
-
-pub(crate) struct Message {
-    pub offset: u64,
-    pub timestamp_ms: Option<i64>,
-    /// A tombstone has none.
-    pub value: Option<Vec<u8>>,
 }
 
 /// What one flush has of a partition.

@@ -62,10 +62,6 @@ pub(crate) async fn find_unread_offsets(
     let messages = fetch_messages(client, last_offsets.clone()).await?;
     let mut messages = messages.map_err(|error| client.brokers.convert_error(error))?;
     for (partition, offset) in last_offsets {
-        let is_same = |value: Vec<u8>| {
-            let (records, _) = parser.parse_messages(&[(offset, value)], offset + 1);
-            writers[partition].has_last_record(&records)
-        };
         let has_same_id = marks
             .get_mark(partition)
             .and_then(|x| x.source_id)
@@ -75,7 +71,8 @@ pub(crate) async fn find_unread_offsets(
             None if has_same_id || options.is_skipped(partition, offset) => {}
             None => absent.push(format!("{partition}:{offset}")),
             Some(message) => {
-                if !message.value.is_some_and(is_same) {
+                let (records, _) = parser.parse_messages(&[message], offset + 1);
+                if !writers[partition].has_last_record(&records) {
                     return Err(ClientError::invalid(format!(
                         "partition {partition}, offset {offset}: the message differs from the one that this feed has saved; {REPLACEMENT_ADVICE}"
                     )));

@@ -41,16 +41,16 @@ fn can_truncate_columns(file: &CheckedFile, earlier: &TableSchema) -> bool {
 }
 
 /// A way in which an earlier load may have read a file.
-struct Reading {
+pub(crate) struct Reading {
     /// The index of that load's schema.
     version: usize,
     /// It has the columns of that schema, but may have later names.
-    schema: TableSchema,
-    options: ReadOptions,
+    pub schema: TableSchema,
+    pub options: ReadOptions,
 }
 
 /// Returns the readings of a file that has `options` now. Consecutive ones mostly share a pass over it.
-fn list_readings(schemas: &[TableSchema], options: &ReadOptions) -> Vec<Reading> {
+pub(crate) fn list_readings(schemas: &[TableSchema], options: &ReadOptions) -> Vec<Reading> {
     let versions = (0..schemas.len()).rev();
     let build_reading = |version: usize| Reading {
         version,

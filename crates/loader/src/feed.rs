@@ -1,6 +1,6 @@
 //! Loads of pipes and growing files, which continue at a position in the signed state.
 
-use std::{ops::Range, pin::pin};
+use std::ops::Range;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tallyhouse_client::{
@@ -12,6 +12,7 @@ use tallyhouse_schema::TableSchema;
 use crate::{
     Loader, ReadOptions, SkippedLine, Source,
     column_changes::{describe_position_changes, list_shifted_columns},
+    earlier_schemas::list_readings,
     load::report_interrupt,
     stream::{Flush, RowCollector, merge_ranges},
 };
@@ -85,6 +86,32 @@ impl Loader {
         Ok(report)
     }
 
+    /// Returns the rows of `collector`, the first of which has `first_offset` in `feed`.
+    fn read_records(
+        &self,
+        feed: &Feed,
+        collector: RowCollector<'_>,
+        first_offset: u64,
+    ) -> impl Stream<Item = Result<FeedRecords, ClientError>> {
+        let flushes = Box::pin(collector.read_flushes(|| feed.read_current_definition()));
+        stream::try_unfold((flushes, None), move |(mut flushes, end)| async move {
+            if let Some(result) = end {
+                return Result::map(result, |()| None);
+            }
+            // An interrupt may be what ended the input.
+            let flush = self.interrupt.run_until_cancelled(flushes.next()).await;
+            let Flush { mut records, end } = (flush.flatten())
+                .filter(|_| !self.interrupt.is_cancelled())
+                .ok_or_else(report_interrupt)?;
+            let offsets = records
+                .offsets
+                .iter_mut()
+                .chain(&mut records.skipped_offsets);
+            offsets.for_each(|offset| *offset += first_offset);
+            Ok(Some((records, (flushes, end))))
+        })
+    }
+
     async fn run_feed(
         &self,
         input: FeedInput<'_>,
@@ -123,9 +150,31 @@ impl Loader {
                 let report = Box::pin(self.load_file(&prefix.file, |_| {})).await?;
                 added_count = report.row_count - report.skipped_row_count;
             }
+            writer.set_loaded_prefix(first_offset + prefix.get_stream_rows().end);
             skipped_rows.push(prefix.get_stream_rows());
         }
         let skipped_rows = merge_ranges(&skipped_rows);
+        let schemas = feed.table().definition.list_schemas();
+        let schemas = schemas.map_err(ClientError::invalid)?;
+        // `ALTER TABLE` can change the values of the same fields.
+        if writer.lacks_texts() && schemas.len() > 1 && !input.source.is_stream() {
+            for mut reading in list_readings(&schemas, &options) {
+                reading.options.ignores_extra_columns = true;
+                reading.options.allows_missing_columns = true;
+                let (schema, skipped_rows) = (&reading.schema, skipped_rows.clone());
+                let collector = RowCollector::new(
+                    input.source,
+                    schema,
+                    &reading.options,
+                    skipped_rows,
+                    &|_| {},
+                );
+                let records = self.read_records(&feed, collector, first_offset);
+                if writer.match_earlier_values(schema, records).await {
+                    break;
+                }
+            }
+        }
         let collector = RowCollector::new(
             input.source,
             schema,
@@ -133,23 +182,7 @@ impl Loader {
             skipped_rows,
             &report_skipped_line,
         );
-        let flushes = pin!(collector.read_flushes(|| feed.read_current_definition()));
-        let records = stream::try_unfold((flushes, None), |(mut flushes, end)| async move {
-            if let Some(result) = end {
-                return Result::map(result, |()| None);
-            }
-            // An interrupt may be what ended the input.
-            let flush = self.interrupt.run_until_cancelled(flushes.next()).await;
-            let Flush { mut records, end } = (flush.flatten())
-                .filter(|_| !self.interrupt.is_cancelled())
-                .ok_or_else(report_interrupt)?;
-            let offsets = records
-                .offsets
-                .iter_mut()
-                .chain(&mut records.skipped_offsets);
-            offsets.for_each(|offset| *offset += first_offset);
-            Ok(Some((records, (flushes, end))))
-        });
+        let records = self.read_records(&feed, collector, first_offset);
         let changes =
             describe_position_changes(&feed.table().definition)?.filter(|_| options.is_headerless);
         if changes.is_some() {

@@ -55,7 +55,7 @@ pub use feed::FeedInput;
 pub use file_set::FileSet;
 pub use inference::{SchemaProposal, propose_schema};
 pub use load::{CheckedFile, Loader};
-pub use messages::MessageParser;
+pub use messages::{Message, MessageParser};
 pub use options::{
     DateOrder, EmptyRows, EpochUnit, Format, QuotedEmpty, ReadOptions, ReaderVersion, ShellLines,
 };

@@ -10,6 +10,13 @@ use crate::{
     text::ValueParser,
 };
 
+pub struct Message {
+    pub offset: u64,
+    pub timestamp_ms: Option<i64>,
+    /// A tombstone has none.
+    pub value: Option<Vec<u8>>,
+}
+
 pub struct MessageParser {
     parser: JsonParser,
     column_count: usize,
@@ -33,31 +40,36 @@ impl MessageParser {
     /// Those before `saved_offset` need not be valid in today's columns.
     pub fn parse_messages(
         &self,
-        messages: &[(u64, Vec<u8>)],
+        messages: &[Message],
         saved_offset: u64,
     ) -> (FeedRecords, Option<(u64, InputError)>) {
         let (mut rows, mut targets) = (ParsedRows::new(self.column_count), HashMap::new());
-        let (mut offsets, mut failure) = (Vec::new(), None);
-        for (offset, bytes) in messages {
+        let (mut offsets, mut timestamps_ms, mut failure) = (Vec::new(), Vec::new(), None);
+        for message in messages {
+            let (offset, Some(bytes)) = (message.offset, &message.value) else {
+                continue;
+            };
             let text = str::from_utf8(bytes).map(|text| text.trim_start_matches('\u{feff}'));
             let result = (text
                 .map_err(|_| InputError::new("the value is not UTF-8, expected JSON")))
             .and_then(|text| self.parser.parse_line(text, &mut targets, &mut rows));
             match result {
                 Ok(()) => {}
-                Err(error) if *offset < saved_offset => rows.record_invalid_row(error),
+                Err(error) if offset < saved_offset => rows.record_invalid_row(error),
                 Err(error) => {
-                    failure = Some((*offset, error));
+                    failure = Some((offset, error));
                     break;
                 }
             }
             rows.record_row_text(text.unwrap_or_default());
-            offsets.resize(rows.row_count, *offset);
+            offsets.resize(rows.row_count, offset);
+            timestamps_ms.resize(rows.row_count, message.timestamp_ms);
         }
         let rows = rows.finish(None);
         let records = FeedRecords {
             rows: rows.rows,
             offsets,
+            timestamps_ms,
             text_hashes: rows.notes.text_hashes,
             ..FeedRecords::default()
         };

@@ -161,6 +161,7 @@ impl<'a> RowCollector<'a> {
             offsets: indexes.collect(),
             text_hashes: self.text_hashes.drain(..hash_count).collect(),
             context_hash: self.context_hash,
+            timestamps_ms: Vec::new(),
         };
         Flush { records, end }
     }

@@ -1,9 +1,12 @@
 //! `ALTER TABLE` under a writer with the first schema, with views, generations and audits.
 
-use tallyhouse_client::TableWriter;
+use futures::stream;
+use tallyhouse_client::{FeedRecords, TableWriter};
 use tallyhouse_deploy::NetworkOptions;
-use tallyhouse_schema::Value;
+use tallyhouse_loader::{FeedInput, Loader, ReadOptions, Source};
+use tallyhouse_schema::{RowBatch, Value};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::{fixture::*, generations::wait_until};
 
@@ -132,4 +135,55 @@ async fn views_audits_and_earlier_writers_outlive_column_changes() {
         format_rows(&saved.verify(fixture.network.genesis()).await.unwrap()),
         format_rows(&earlier)
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_without_texts_continues_after_a_column_is_replaced() {
+    let fixture = Fixture::start_network(NetworkOptions {
+        nodes_per_cluster: 1,
+        ..NetworkOptions::default()
+    })
+    .await;
+    let loader = Loader {
+        session: fixture.owner.session().clone(),
+        table: fixture.get_table_name(),
+        timeout: TIMEOUT,
+        allows_duplicates: false,
+        is_upsert: false,
+        interrupt: CancellationToken::new(),
+    };
+    // Release 0.4 saved the rows of Parquet files without hashes of their texts.
+    let values = [Some(1), None, None, Some(5), None];
+    let columns = values.map(|x| vec![x.map_or(Value::Null, Value::Integer)]);
+    let records = FeedRecords {
+        rows: RowBatch {
+            columns: columns.into(),
+        },
+        offsets: vec![0],
+        ..FeedRecords::default()
+    };
+    let feed = loader.open_feed("log").await.unwrap();
+    let writer = feed.open_writer(None).await.unwrap();
+    let save = writer.save_records(stream::iter([Ok(records)]), |_| {});
+    save.await.unwrap();
+    fixture
+        .run_statements(&["ALTER TABLE calls DROP dwell, ADD dwell DECIMAL(9, 2)"])
+        .await;
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (dwell, expected) in [(6, "1,NULL"), (5, "1,NULL 2,7.50")] {
+        let text = format!("{{\"id\":1,\"dwell\":{dwell}}}\n{{\"id\":2,\"dwell\":7.5}}\n");
+        std::fs::write(&file, text).unwrap();
+        let input = FeedInput {
+            name: "log",
+            source: &Source::from_path(file.path()).unwrap(),
+            options: &ReadOptions::default(),
+            first_row: None,
+            skipped_rows: &[],
+        };
+        let result = loader.load_feed(input, |_| {}, |_| {}).await;
+        assert_eq!(result.is_ok(), dwell == 5, "{result:?}");
+        let rows = query_lines(&fixture.owner, "SELECT id, dwell FROM calls ORDER BY 1").await;
+        assert_eq!(rows.join(" "), expected);
+    }
 }

@@ -21,6 +21,7 @@ pub(super) struct Checkpoint {
     /// `ALTER TABLE` cannot change this one, and another spelling cannot change `value_digest`.
     text_digest: u64,
     value_digest: u64,
+    /// It also covers a message's timestamp, which tells the equal messages of two topics apart.
     last_text_hash: u32,
     pub routing: Routing,
 }
@@ -53,6 +54,10 @@ pub fn hash_record(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
 }
 
+fn hash_timestamp(timestamp_ms: Option<i64>) -> u32 {
+    timestamp_ms.map_or(0, |x| (x ^ x >> u32::BITS) as u32)
+}
+
 impl Checkpoint {
     pub fn add_record(&mut self, offset: u64, text_hash: u64, value_hash: u64) {
         let extend = |digest: u64, hash: u64| {
@@ -62,6 +67,11 @@ impl Checkpoint {
         self.text_digest = extend(self.text_digest, text_hash);
         self.value_digest = extend(self.value_digest, value_hash);
         self.last_text_hash = text_hash as u32;
+    }
+
+    /// `timestamp_ms` is that of the record that was just added.
+    pub fn add_timestamp(&mut self, timestamp_ms: Option<i64>) {
+        self.last_text_hash ^= hash_timestamp(timestamp_ms);
     }
 
     /// Makes the text digest of the later records depend on `context_hash`. No record may precede it.
@@ -96,8 +106,10 @@ impl Checkpoint {
         self.offset > 0 && self.text_digest == self.value_digest
     }
 
-    pub fn has_last_record(&self, offset: u64, text_hash: u64) -> bool {
-        offset + 1 == self.offset && text_hash as u32 == self.last_text_hash
+    /// The positions of release 0.4 cover no timestamp.
+    pub fn has_last_record(&self, offset: u64, text_hash: u64, timestamp_ms: Option<i64>) -> bool {
+        let difference = text_hash as u32 ^ self.last_text_hash;
+        offset + 1 == self.offset && [0, hash_timestamp(timestamp_ms)].contains(&difference)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, Stream, StreamExt,
-    future::{BoxFuture, join_all},
+    future::{BoxFuture, OptionFuture, join, join_all},
     stream::FuturesOrdered,
 };
 use tallyhouse_ledger::{
@@ -17,14 +17,14 @@ use tallyhouse_ledger::{
     TableName, build_session_id,
 };
 use tallyhouse_primitives::{Digest, FormatRules};
-use tallyhouse_schema::{RowBatch, Value};
+use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio::{
     sync::{Semaphore, watch},
     time::Instant,
 };
 
 use super::{
-    LoadReport,
+    LoadReport, SourceMarks,
     checkpoint::{Checkpoint, FEED_LANES, LanePosition, PositionCipher},
     encoder::{BatchCutter, PackedBatch, TableEncoder},
     feed_cursor::{FeedCursor, FeedRecords, PlannedRecords},
@@ -65,6 +65,8 @@ pub struct FeedWriter {
     /// For each of [`FEED_LANES`].
     senders: Vec<BatchSender>,
     cursor: FeedCursor,
+    /// Stores [`FeedCursor::loaded_prefix`], if the source can be a file that was loaded without a key.
+    prefix_marks: Option<SourceMarks<Checkpoint>>,
     /// All rows before it are saved.
     confirmed: Checkpoint,
     confirmed_offset: watch::Sender<u64>,
@@ -144,14 +146,14 @@ impl Feed {
     pub async fn open_writer(&self, partition: Option<&str>) -> Result<FeedWriter, ClientError> {
         let secret = self.derive_secret(partition);
         let nonce = Digest::hash_value("tallyhouse/feed-session/v4", &secret);
-        let schemas = self.table().definition.list_schemas();
         let mut writer = FeedWriter {
             feed: self.clone(),
             nonce: std::array::from_fn(|index| nonce.0[index]),
             cipher: PositionCipher::new(secret).into(),
             keyed_position_tag: PositionTag::default(),
             senders: Vec::new(),
-            cursor: FeedCursor::new(&schemas.map_err(ClientError::invalid)?),
+            cursor: FeedCursor::default(),
+            prefix_marks: None,
             confirmed: Checkpoint::default(),
             confirmed_offset: watch::Sender::default(),
             allows_deletions: false,
@@ -162,9 +164,19 @@ impl Feed {
             report: LoadReport::default(),
             allows_short_input: false,
         };
-        writer
-            .read_positions(self.encoder.get_snapshot().header().height)
-            .await?;
+        let open_marks = (partition.is_none() && self.keyed.is_none())
+            .then(|| SourceMarks::open_partitions(self, vec![None]));
+        let height = self.encoder.get_snapshot().header().height;
+        let (marks, result) = join(
+            OptionFuture::from(open_marks),
+            writer.read_positions(height),
+        )
+        .await;
+        writer.prefix_marks = result.and(marks.transpose())?;
+        if let Some(prefix) = (writer.prefix_marks.as_ref()).and_then(|marks| marks.get_mark(0)) {
+            writer.cursor.loaded_prefix = *prefix;
+            writer.seek_to_offset(0)?;
+        }
         Ok(writer)
     }
 }
@@ -179,7 +191,8 @@ impl FeedWriter {
     pub fn has_last_record(&self, records: &FeedRecords) -> bool {
         match (&records.offsets[..], &records.text_hashes[..]) {
             (&[offset], &[text_hash]) => {
-                (self.cursor.get_last_checkpoint()).has_last_record(offset, text_hash)
+                let checkpoint = self.cursor.get_last_checkpoint();
+                checkpoint.has_last_record(offset, text_hash, records.get_timestamp(0))
             }
             _ => false,
         }
@@ -218,6 +231,36 @@ impl FeedWriter {
     /// `shifted_columns`, unless that list is empty.
     pub fn require_same_context(&mut self, shifted_columns: Vec<usize>) {
         self.cursor.shifted_columns = Some(shifted_columns);
+    }
+
+    /// Declares that the records before `end_offset` are skipped because a load has saved their rows.
+    /// Later runs then skip them too, even if this one saves no row.
+    pub fn set_loaded_prefix(&mut self, end_offset: u64) {
+        self.cursor.new_loaded_prefix = (end_offset, None);
+    }
+
+    /// Returns whether only the values of its input can match the saved position, as for the Parquet
+    /// rows that release 0.4 saved.
+    pub fn lacks_texts(&self) -> bool {
+        self.cursor.lacks_texts()
+    }
+
+    /// Returns whether `input`, the start of this writer's input in the columns of the earlier `schema`,
+    /// has the saved values. The writer then does not compare the current ones.
+    pub async fn match_earlier_values(
+        &mut self,
+        schema: &TableSchema,
+        input: impl Stream<Item = Result<FeedRecords, ClientError>>,
+    ) -> bool {
+        let (mut input, mut cursor) = (pin!(input), self.cursor.clone());
+        while !cursor.is_verified() {
+            let records = input.next().await.and_then(Result::ok);
+            if records.is_none_or(|records| cursor.plan_records(records, schema).is_err()) {
+                return false;
+            }
+        }
+        self.cursor.accept_positions();
+        true
     }
 
     /// Lets a later writer seek to this one's start, until a writer with another start saves rows.
@@ -271,6 +314,7 @@ impl FeedWriter {
             }
             self.confirmed_offset.send_replace(self.confirmed.offset);
         }
+        self.save_loaded_prefix().await?;
         end.unwrap_or(Ok(()))?;
         if !self.allows_short_input {
             self.cursor.check_input_end()?;
@@ -297,6 +341,20 @@ impl FeedWriter {
     /// Fails if the records so far end before the saved ones.
     pub fn check_input_end(&self) -> Result<(), ClientError> {
         self.cursor.check_input_end()
+    }
+
+    /// Saves the prefix in a mark, unless the position of a row covers it.
+    async fn save_loaded_prefix(&mut self) -> Result<(), ClientError> {
+        let is_new = |x: &Checkpoint| self.report.row_count == 0 && x.offset > self.get_position();
+        let prefix = self.cursor.new_loaded_prefix.1.filter(is_new);
+        let select_later = |_, saved: Option<&Checkpoint>| {
+            Ok(prefix.filter(|prefix| saved.is_none_or(|x| x.offset < prefix.offset)))
+        };
+        match &mut self.prefix_marks {
+            // This also moves a mark of format 4 to the ledger.
+            Some(marks) => marks.update_marks(select_later).await,
+            None => Ok(()),
+        }
     }
 
     /// Continues both sessions from a state of at least `min_height`, and the cursor from `confirmed`.

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use tallyhouse_schema::{Column, RowBatch, TableSchema, Value};
+use tallyhouse_schema::{RowBatch, TableSchema, Value};
 
 use super::checkpoint::{Checkpoint, LanePosition, hash_record};
 use crate::ClientError;
@@ -16,6 +16,8 @@ pub struct FeedRecords {
     pub offsets: Vec<u64>,
     /// The [`hash_record`] of each record's text, or none if the source has only values.
     pub text_hashes: Vec<u64>,
+    /// That of each record's message, or none if the source has no messages.
+    pub timestamps_ms: Vec<Option<i64>>,
     /// Those of `offsets` whose rows are never saved.
     pub skipped_offsets: Vec<u64>,
     /// The hash of what else gives the texts their meaning, such as a header, or 0. Only that of the
@@ -35,7 +37,7 @@ pub(super) struct PlannedRecords {
     pub end: Checkpoint,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct FeedCursor {
     /// After the records so far. Before `resume`, its routing is undefined.
     current: Checkpoint,
@@ -47,18 +49,18 @@ pub(super) struct FeedCursor {
     context_hash: u64,
     /// See [`super::FeedWriter::require_same_context`]. It is emptied at the first value in one of them.
     pub shifted_columns: Option<Vec<usize>>,
-    /// For each earlier schema: the current index of each of its columns, and `current` in those columns.
-    earlier_values: Vec<(Vec<usize>, Checkpoint)>,
+    /// The saved checkpoints that the source has matched in the columns of an earlier schema.
+    matched: Vec<Checkpoint>,
+    /// After the records that an earlier run has skipped because a load had saved them.
+    pub loaded_prefix: Checkpoint,
+    /// The offset after this run's such records, and the checkpoint there once it is reached.
+    pub new_loaded_prefix: (u64, Option<Checkpoint>),
 }
 
-/// Returns the hash of the values of `columns` at `index`. `bytes` is a buffer.
-fn hash_values<'a>(
-    columns: impl Iterator<Item = &'a Vec<Value>>,
-    index: usize,
-    bytes: &mut Vec<u8>,
-) -> u64 {
+/// Returns the hash of the row `index` of `rows`. `bytes` is a buffer.
+fn hash_values(rows: &RowBatch, index: usize, bytes: &mut Vec<u8>) -> u64 {
     bytes.clear();
-    for (column, values) in columns.enumerate() {
+    for (column, values) in rows.columns.iter().enumerate() {
         if values[index] != Value::Null {
             bytes.push(column as u8);
             values[index].append_digest_input(bytes);
@@ -95,10 +97,15 @@ impl FeedRecords {
             all.rows.append_rows(part.rows);
             all.offsets.extend(part.offsets);
             all.text_hashes.extend(part.text_hashes);
+            all.timestamps_ms.extend(part.timestamps_ms);
             all.skipped_offsets.extend(part.skipped_offsets);
             all
         };
         parts.reduce(append_part).unwrap_or_default()
+    }
+
+    pub(super) fn get_timestamp(&self, index: usize) -> Option<i64> {
+        *self.timestamps_ms.get(index)?
     }
 
     pub(super) fn select_rows(&self, indexes: impl Iterator<Item = usize> + Clone) -> RowBatch {
@@ -120,6 +127,7 @@ impl FeedRecords {
             },
             offsets: self.offsets.split_off(index),
             text_hashes: (self.text_hashes).split_off(index.min(self.text_hashes.len())),
+            timestamps_ms: (self.timestamps_ms).split_off(index.min(self.timestamps_ms.len())),
             skipped_offsets: self.skipped_offsets.split_off(skipped_index),
             context_hash: self.context_hash,
         }
@@ -137,23 +145,14 @@ impl FeedRecords {
 }
 
 impl FeedCursor {
-    /// `schemas` are all that the table has had, the current one last.
-    pub fn new(schemas: &[TableSchema]) -> Self {
-        let (current, earlier) = schemas.split_last().expect("a table has a schema");
-        // The field of a dropped column may now fill a new column of that name.
-        let find_column = |(index, column): (usize, &Column)| {
-            let is_replacement = |x: &Column| x.name == column.name && !x.history.is_dropped;
-            let is_dropped =
-                current.columns()[index].history.is_dropped && !column.history.is_dropped;
-            let replacement = current.columns().iter().position(is_replacement);
-            replacement.filter(|_| is_dropped).unwrap_or(index)
-        };
-        let indexes = (earlier.iter())
-            .map(|x| Vec::from_iter(x.columns().iter().enumerate().map(find_column)));
-        Self {
-            earlier_values: indexes.map(|x| (x, Checkpoint::default())).collect(),
-            ..Self::default()
-        }
+    /// Returns whether a position that remains to be compared has only a digest of values.
+    pub fn lacks_texts(&self) -> bool {
+        self.unverified.iter().any(Checkpoint::lacks_texts)
+    }
+
+    /// Accepts the positions that remain to be compared, because a copy of this cursor has matched them.
+    pub fn accept_positions(&mut self) {
+        self.matched.clone_from(&self.unverified);
     }
 
     pub fn get_resume_offset(&self) -> u64 {
@@ -182,8 +181,14 @@ impl FeedCursor {
         positions: [LanePosition; 2],
     ) -> Result<(), ClientError> {
         (self.current, self.positions) = (start, positions);
-        (self.earlier_values.iter_mut()).for_each(|(_, checkpoint)| *checkpoint = start);
-        for checkpoint in positions.iter().flat_map(|x| [x.base, x.end]) {
+        // A process that did not know of the load may have saved rows of its prefix.
+        let prefix = Some(self.loaded_prefix).filter(|prefix| {
+            (0..2).all(|lane| {
+                positions[lane].end.offset > prefix.offset
+                    || self.count_saved_rows(lane) == prefix.routing.row_counts[lane]
+            })
+        });
+        for checkpoint in positions.iter().flat_map(|x| [x.base, x.end]).chain(prefix) {
             let is_complete = (0..2)
                 .all(|lane| checkpoint.routing.row_counts[lane] <= self.count_saved_rows(lane));
             // Of two at one offset, the one with fewer rows has given up deleted records.
@@ -314,7 +319,7 @@ impl FeedCursor {
                 // The positions of release 0.4 have no context.
                 None => {
                     has_same_values
-                        || (self.earlier_values.iter()).any(|(_, x)| x.has_same_values(saved))
+                        || self.matched.contains(saved)
                         || (self.current.remove_context(self.context_hash)).has_same_texts(saved)
                 }
             }
@@ -343,14 +348,18 @@ impl FeedCursor {
         let columns = &records.rows.columns;
         let (mut lanes, mut bytes) = ([Vec::new(), Vec::new()], Vec::new());
         for (index, &offset) in records.offsets.iter().enumerate() {
-            let value_hash = hash_values(columns.iter(), index, &mut bytes);
+            let value_hash = hash_values(&records.rows, index, &mut bytes);
             let text_hash = records
                 .text_hashes
                 .get(index)
                 .copied()
                 .unwrap_or(value_hash);
             if offset < self.current.offset {
-                match self.current.has_last_record(offset, text_hash) {
+                match (self.current).has_last_record(
+                    offset,
+                    text_hash,
+                    records.get_timestamp(index),
+                ) {
                     true => continue,
                     false => return Err(report_difference(self.current.offset)),
                 }
@@ -365,12 +374,7 @@ impl FeedCursor {
                 shifted.clear();
             }
             self.current.add_record(offset, text_hash, value_hash);
-            if self.unverified.iter().any(Checkpoint::lacks_texts) {
-                for (indexes, checkpoint) in &mut self.earlier_values {
-                    let hash = hash_values(indexes.iter().map(|x| &columns[*x]), index, &mut bytes);
-                    checkpoint.add_record(offset, hash, hash);
-                }
-            }
+            self.current.add_timestamp(records.get_timestamp(index));
             if self.is_routed(&records, offset) {
                 let lane = self.current.routing.route_row(read_day(index));
                 if self.current.routing.row_counts[lane] > self.count_saved_rows(lane) {
@@ -381,6 +385,9 @@ impl FeedCursor {
                 }
             }
             self.verify_reached_checkpoints()?;
+            if self.current.offset == self.new_loaded_prefix.0 && self.is_verified() {
+                self.new_loaded_prefix.1 = Some(self.current);
+            }
         }
         drop(read_day);
         Ok(PlannedRecords {
@@ -394,7 +401,7 @@ impl FeedCursor {
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
-    use tallyhouse_schema::{DataType, Role};
+    use tallyhouse_schema::{Column, DataType, Role};
 
     use super::*;
 
@@ -493,34 +500,24 @@ mod tests {
     }
 
     #[test]
-    fn a_position_without_texts_matches_its_values_in_an_earlier_schema() {
-        let build_column = |name| Column::new(name, DataType::Integer, Role::Plain);
-        let mut columns = vec![build_column("n"), build_column("v")];
-        let earlier = TableSchema::new(columns.clone()).unwrap();
-        columns[1].history.is_dropped = true;
-        columns.extend([build_column("skipped"), build_column("v")]);
-        let schemas = [earlier, TableSchema::new(columns).unwrap()];
-        let build_records = |values: &[Option<i128>], text_hashes| FeedRecords {
-            rows: RowBatch {
-                columns: Vec::from_iter(
-                    values
-                        .iter()
-                        .map(|x| vec![x.map_or(Value::Null, Value::Integer)]),
-                ),
-            },
-            offsets: vec![0],
-            text_hashes,
-            ..FeedRecords::default()
-        };
-        let saved = build_records(&[Some(1), Some(2)], Vec::new());
-        let saved = FeedCursor::default().plan_records(saved, &schemas[0]);
-        let (base, end) = (Checkpoint::default(), saved.unwrap().end);
-        for value in [2, 3] {
-            let mut cursor = FeedCursor::new(&schemas);
+    fn a_loaded_prefix_counts_unless_a_lane_has_rows_of_it() {
+        let source = Source::from_iter((0..5).map(|offset| (offset, 10)));
+        let rows = &plan_source(Default::default(), &source)[1].1.lanes[0];
+        let mut loaded_prefix = Checkpoint::default();
+        loaded_prefix.offset = 3;
+        for (end, expected) in [
+            (Checkpoint::default(), 3),
+            (rows[0].end, 1),
+            (rows[4].end, 5),
+        ] {
+            let mut cursor = FeedCursor {
+                loaded_prefix,
+                ..FeedCursor::default()
+            };
+            let base = Checkpoint::default();
             let positions = [LanePosition { base, end }, LanePosition::default()];
             cursor.restart_at(base, positions).unwrap();
-            let replay = build_records(&[Some(1), None, Some(7), Some(value)], vec![99]);
-            assert_eq!(cursor.plan_records(replay, &schemas[1]).is_ok(), value == 2);
+            assert_eq!(cursor.get_resume_offset(), expected);
         }
     }
 

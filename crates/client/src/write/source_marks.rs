@@ -3,7 +3,7 @@
 
 use std::{cmp::Reverse, ops::Range, sync::Arc, time::Duration};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_ledger::{
     FeedLink, MAX_OPERATIONS, Operation, PositionTag, Rejection, SessionId, StateQuery, StateReader,
 };
@@ -27,20 +27,20 @@ pub struct SourceMark {
 }
 
 /// The marks of a feed's partitions. Before format 5, only the `state_dir` can store them.
-pub struct SourceMarks {
+pub struct SourceMarks<T = SourceMark> {
     encoder: Arc<TableEncoder>,
     is_in_ledger: bool,
-    partitions: Vec<MarkSession>,
+    partitions: Vec<MarkSession<T>>,
 }
 
-struct MarkSession {
+struct MarkSession<T> {
     nonce: [u8; 16],
     cipher: PositionCipher,
-    cell: StateCell<SourceMark>,
+    cell: StateCell<T>,
     /// That of the mark in the ledger, if it has one.
     tag: Option<PositionTag>,
     /// That of the ledger, or else that of `cell`.
-    mark: Option<SourceMark>,
+    mark: Option<T>,
 }
 
 impl SourceMark {
@@ -69,8 +69,18 @@ impl SourceMark {
 impl SourceMarks {
     /// Reads the marks from a state that is at least as new as the positions of all open writers.
     pub async fn open(feed: &Feed, partitions: &[String]) -> Result<Self, ClientError> {
-        let build_session = |partition: &String| {
-            let secret = feed.derive_secret(Some(partition));
+        Self::open_partitions(feed, Vec::from_iter(partitions.iter().map(|x| Some(&**x)))).await
+    }
+}
+
+impl<T: Serialize + DeserializeOwned + Clone + PartialEq> SourceMarks<T> {
+    /// A source without partitions has `None`.
+    pub(super) async fn open_partitions(
+        feed: &Feed,
+        partitions: Vec<Option<&str>>,
+    ) -> Result<Self, ClientError> {
+        let build_session = |partition| {
+            let secret = feed.derive_secret(partition);
             let secret = Digest::hash_value("tallyhouse/source-mark-secret/v5", &secret);
             let nonce = Digest::hash_value("tallyhouse/source-mark-session/v5", &secret);
             let name = Digest::hash_value("tallyhouse/source-mark-cell/v4", &secret);
@@ -87,7 +97,7 @@ impl SourceMarks {
         let mut marks = Self {
             encoder: feed.encoder.clone(),
             is_in_ledger: false,
-            partitions: (partitions.iter().map(build_session))
+            partitions: (partitions.into_iter().map(build_session))
                 .collect::<Result<_, ClientError>>()?,
         };
         marks.follow_format().await.map(|()| marks)
@@ -115,7 +125,7 @@ impl SourceMarks {
         Ok(())
     }
 
-    pub fn get_mark(&self, partition_index: usize) -> Option<&SourceMark> {
+    pub fn get_mark(&self, partition_index: usize) -> Option<&T> {
         self.partitions[partition_index].mark.as_ref()
     }
 
@@ -123,7 +133,7 @@ impl SourceMarks {
     /// another process changes a mark first, `update` is called again.
     pub async fn update_marks(
         &mut self,
-        update: impl Fn(usize, Option<&SourceMark>) -> Result<Option<SourceMark>, ClientError>,
+        update: impl Fn(usize, Option<&T>) -> Result<Option<T>, ClientError>,
     ) -> Result<(), ClientError> {
         self.follow_format().await?;
         if !self.is_in_ledger {
