@@ -3,6 +3,7 @@
 mod cancellation;
 mod differential;
 mod distant_dates;
+mod divided_sums;
 mod earlier_formats;
 mod freight;
 mod grant_options;
