@@ -20,6 +20,30 @@ fn disable_read_copies(fixture: &mut Fixture) {
 }
 
 #[test]
+fn a_table_without_copies_keeps_its_streamed_rows_on_their_lanes_candidates() {
+    run_simulated(async {
+        let fixture = &mut Fixture::start(7, 1, 1, 0).await;
+        disable_read_copies(fixture);
+        let writer = Writer::new(0, LaneId::Stream(2), 0);
+        fixture.save_batch(&writer, 0..150).await;
+        fixture.wait_for_seconds(5).await;
+        let candidates = fixture.get_lane(writer.lane).candidates;
+        let coordinators = fixture.get_state().list_coordinators(fixture.table);
+        assert!(
+            coordinators
+                .unwrap()
+                .iter()
+                .any(|x| !candidates.contains(x))
+        );
+        for (_, unit) in fixture.list_units() {
+            for (id, node) in &fixture.network.nodes {
+                assert!(candidates.contains(id) || !node.store.has_unit(unit.content));
+            }
+        }
+    });
+}
+
+#[test]
 fn a_returning_holder_leaves_no_surplus_copy() {
     run_simulated(async {
         let fixture = &mut Fixture::start(4, 1, 1, 0).await;
