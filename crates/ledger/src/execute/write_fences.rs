@@ -4,8 +4,8 @@ use tallyhouse_primitives::Identity;
 
 use super::Executor;
 use crate::{
-    BatchInfo, Contribution, Privilege, Rejection, State, StateReader, TableId,
-    state::entry::Contributions,
+    BatchInfo, Contribution, Grantee, Privilege, Rejection, State, StateReader, TableId,
+    state::entry::{Contributions, Grants},
 };
 
 impl State {
@@ -26,8 +26,16 @@ impl Executor {
     ) -> Result<(), Rejection> {
         // Only a key that could write may add an entry to the state.
         if self.state.get_contribution(table, writer) == Contribution::default() {
+            let owner = self.load_definition(table)?.get_owner();
             let check_writer = |privilege| {
-                self.state.check_privilege(table, writer, privilege)?;
+                // A dropped table denies all access, but `UNDROP` would admit the writer's batches again.
+                let has_grant = |x| self.state.get::<Grants>(&table, &(x, privilege)).is_some();
+                if writer != owner
+                    && !has_grant(Grantee::Key(writer))
+                    && !has_grant(Grantee::Public)
+                {
+                    self.state.check_privilege(table, writer, privilege)?;
+                }
                 self.check_activity_capacity(table, writer, privilege)
             };
             check_writer(Privilege::Insert)

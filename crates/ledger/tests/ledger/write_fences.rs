@@ -43,3 +43,18 @@ fn a_fence_voids_a_certified_chunk_of_only_its_writer() {
         Some(expected)
     );
 }
+
+#[test]
+fn a_fence_in_a_dropped_table_voids_a_first_batch_after_the_recovery() {
+    let (mut fixture, writer) = (Fixture::new(), derive_user_key(1));
+    let table = fixture.table;
+    fixture.add_grant(Grantee::Key(writer.identity()), Grant::Insert);
+    let batch = fixture.build_batch(writer.identity(), 5);
+    (fixture.execute_as_owner(Operation::SoftDropTable { table })).unwrap();
+    _ = (fixture.chain).execute_operation(&writer, Operation::FenceWrites { table });
+    (fixture.execute_as_owner(Operation::UndropTable { table })).unwrap();
+    assert_eq!(
+        fixture.append_batches(STREAM, &[batch]),
+        Err(Rejection::BatchFenced)
+    );
+}
