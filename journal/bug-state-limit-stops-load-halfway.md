@@ -12,4 +12,8 @@
 
 **Cost.** A rule of format 3. Tables can take 5% more of the budget.
 
-**What remains.** A load still fails halfway if the state grows by more than that 5% beyond its plan, as through a concurrent large load. Counting all reservations would let a paused load, or a free key under a `PUBLIC` grant, block the loads of every table. `of_concurrent_loads_above_the_limit_the_refused_one_adds_no_value` is expected to fail.
+**Concurrent loads** that each fitted still failed halfway, since no check counted the other's plan. From format 5 on (`has_reserved_memory`), a new reservation must also fit beside all current ones. Otherwise it gets `ValuesReserved`, and its write waits as it does for dictionary capacity: until the other has ended or expired, and it is then accepted or refused before its first value. Refusing it at once was rejected, because the other may be killed or add the same values. `of_concurrent_loads_above_the_limit_the_refused_one_adds_no_value` was an expected failure.
+
+That costs one pass over the reservations in each block that has a new one. Near the limit, a paused load delays other tables' large loads by up to 120 s. Writes of one transaction never wait.
+
+**What remains.** A load can still fail halfway if others take over 5% of the budget meanwhile without a counted reservation: rows, small writes, or a load that has declared an overlap. The last is not counted because a false overlap could claim any amount.

@@ -18,6 +18,7 @@ Format 5 has only fixes. `FormatRules` names each, and a network that stays in f
 | `has_complete_noise_handovers` | Retiring with a secret's last copy | Shows it in `status` |
 | `has_optional_tail_copies` | [Copies that the owner has turned off](bug-coordinators-copy-open-segments.md) | Keeps the bug |
 | `has_expiry_priority` | [Expiry that waits for other tables](bug-expiry-waits-for-other-tables.md) | Keeps the bug |
+| `has_reserved_memory` | [Concurrent loads that fail halfway](bug-state-limit-stops-load-halfway.md) | Keeps the bug |
 
 The forged sums beside a percentile needed no rule: every format refuses that proof.
 

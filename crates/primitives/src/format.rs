@@ -234,6 +234,8 @@ define_format_rules! {
         has_optional_tail_copies,
         /// The tables whose rows must leave answers precede those that only have expired units left.
         has_expiry_priority,
+        /// A new reservation of dictionary capacity must fit the state's memory together with all others.
+        has_reserved_memory,
         /// A subquery that is joined on a hidden key can have the MIN and MAX of a table with retractions.
         has_joined_histograms,
         /// With `SELECT` access, a sum of quotients that the query compares has the rounding of each row.

@@ -13,10 +13,10 @@ use tallyhouse_primitives::{Identity, NodeId};
 
 use super::{Executor, MAX_TABLE_DELETIONS};
 use crate::{
-    Account, Grant, GrantUpdate, Grantee, MAX_TRANSACTION_VALUES, Operation, Privilege, Quota,
-    QuotaKind, Rejection, State, StateReader, TableId,
+    Account, DictionaryUsage, Grant, GrantUpdate, Grantee, MAX_TRANSACTION_VALUES, Operation,
+    Privilege, Quota, QuotaKind, Rejection, State, StateReader, TableId,
     internal::check_limit,
-    state::entry::{Accounts, Entry, Grants, NodeVersions, TableDefinitions},
+    state::entry::{Accounts, Entry, Grants, NodeVersions, TableDefinitions, ValueReservations},
 };
 
 /// The bounds on the share of the memory budget up to which tables may grow.
@@ -171,6 +171,9 @@ pub(super) struct MemoryUsage {
     parent_catalog_bytes: Arc<OnceLock<u64>>,
     budget_bytes: Arc<OnceLock<u64>>,
     added_catalog_bytes: i64,
+    /// The bytes that the parent's reservations of dictionary capacity will add, and those of this block.
+    parent_reserved_bytes: Arc<OnceLock<u64>>,
+    added_reserved_bytes: u64,
     /// The parent's evictable tables in the order of their drops, and the index of the next to evict.
     evictable_tables: Arc<OnceLock<Vec<(u64, TableId)>>>,
     eviction_index: usize,
@@ -183,6 +186,8 @@ impl MemoryUsage {
             parent_catalog_bytes: Arc::default(),
             budget_bytes: Arc::default(),
             added_catalog_bytes: 0,
+            parent_reserved_bytes: Arc::default(),
+            added_reserved_bytes: 0,
             evictable_tables: Arc::default(),
             eviction_index: 0,
         }
@@ -205,6 +210,12 @@ impl MemoryUsage {
         let estimate_bytes = || self.parent.estimate_memory(self.parent.list_table_ids());
         (self.parent_catalog_bytes.get_or_init(estimate_bytes))
             .saturating_add_signed(self.added_catalog_bytes)
+    }
+
+    fn get_reserved_bytes(&self) -> u64 {
+        let estimate_bytes = || self.parent.estimate_reserved_bytes();
+        (self.parent_reserved_bytes.get_or_init(estimate_bytes))
+            .saturating_add(self.added_reserved_bytes)
     }
 
     fn get_budget_bytes(&self) -> u64 {
@@ -284,6 +295,27 @@ impl State {
 
     fn estimate_entry_bytes(&self, category: EntryCategory) -> u64 {
         (self.entries.count_items(category as usize) * ENTRY_BYTES) as u64
+    }
+
+    /// Returns the bytes that the values of `usage` would add to `table`.
+    fn estimate_planned_bytes(&self, table: TableId, usage: &DictionaryUsage) -> Option<u64> {
+        let dictionaries = self.get_dictionaries(table)?;
+        let sizes = usage.value_counts.iter().map(|(column, count)| {
+            let length = dictionaries.get(column).map_or(0, |x| x.len() as usize);
+            estimate_dictionary_bytes(length + *count as usize) - estimate_dictionary_bytes(length)
+        });
+        Some((usage.byte_count).saturating_add(sizes.sum::<usize>() as u64))
+    }
+
+    /// Omits the reservations that overlap another, since no quota of their table bounds their sum.
+    fn estimate_reserved_bytes(&self) -> u64 {
+        let tables = self.list::<ValueReservations>(&());
+        let sizes = tables.iter().flat_map(|(table, reservations)| {
+            (reservations.iter())
+                .filter(|x| x.expires_at_ms > self.header.timestamp_ms && x.overlap.is_none())
+                .filter_map(|x| self.estimate_planned_bytes(*table, &x.usage))
+        });
+        sizes.fold(0, u64::saturating_add)
     }
 
     /// Returns the bytes of the entries of all tables, and of the content of `tables`.
@@ -489,17 +521,22 @@ impl Executor {
         for operation in operations {
             if let Operation::ReserveValues { table, usage, .. } = operation
                 && !usage.value_counts.is_empty()
-                && let Some(dictionaries) = self.state.get_dictionaries(*table)
+                && let Some(planned_bytes) = self.state.estimate_planned_bytes(*table, usage)
             {
-                let sizes = usage.value_counts.iter().map(|(column, count)| {
-                    let length = dictionaries.get(column).map_or(0, |x| x.len() as usize);
-                    estimate_dictionary_bytes(length + *count as usize)
-                        - estimate_dictionary_bytes(length)
-                });
-                let planned_bytes = (usage.byte_count).saturating_add(sizes.sum::<usize>() as u64);
                 self.reserve_catalog_capacity(planned_bytes, margin_percent)?;
+                if margin_percent == 0 && self.get_rules().has_reserved_memory {
+                    self.add_reserved_bytes(planned_bytes)?;
+                }
             }
         }
+        Ok(())
+    }
+
+    /// Makes a new write wait while it fits only without the values that other writes have yet to register.
+    fn add_reserved_bytes(&mut self, planned_bytes: u64) -> Result<(), Rejection> {
+        let total_bytes = planned_bytes.saturating_add(self.memory.get_reserved_bytes());
+        (self.check_catalog_capacity(total_bytes, 0)).map_err(|_| Rejection::ValuesReserved)?;
+        self.memory.added_reserved_bytes += planned_bytes;
         Ok(())
     }
 

@@ -585,17 +585,26 @@ fn a_load_near_the_limit_adds_all_of_its_values_or_none() {
     assert!((1_500..1_600).contains(&accepted_count.unwrap()));
 }
 
-/// An open bug: journal/bug-state-limit-stops-load-halfway.md.
 #[test]
-#[should_panic(expected = "an accepted load is refused")]
 fn of_concurrent_loads_above_the_limit_the_refused_one_adds_no_value() {
-    let mut chain = TestChain::new(4, 1);
-    let mut tables = Vec::from(["t", "u"].map(|name| create_table(&mut chain, name)));
-    report_budgets(&mut chain, [1; 4]);
-    tables.retain(|table| register_load_batch(&mut chain, *table, 0..10, 1_400).is_ok());
-    for table in tables {
-        register_load_batch(&mut chain, table, 10..1_400, 1_400)
-            .expect("an accepted load is refused");
+    for is_first_killed in [false, true] {
+        let mut chain = TestChain::new(4, 1);
+        let [first, second] = ["t", "u"].map(|name| create_table(&mut chain, name));
+        report_budgets(&mut chain, [1; 4]);
+        register_load_batch(&mut chain, first, 0..10, 1_400).unwrap();
+        assert_eq!(
+            register_load_batch(&mut chain, second, 0..10, 1_400),
+            Err(Rejection::ValuesReserved)
+        );
+        if is_first_killed {
+            chain.next_timestamp_ms += tallyhouse_ledger::VALUE_RESERVATION_LIFETIME_MS;
+            report_budgets(&mut chain, [1; 4]);
+            register_load_batch(&mut chain, second, 0..10, 1_400).unwrap();
+            register_load_batch(&mut chain, second, 10..1_400, 1_400).unwrap();
+        } else {
+            register_load_batch(&mut chain, first, 10..1_400, 1_400).unwrap();
+            assert_memory_limit(register_load_batch(&mut chain, second, 0..10, 1_400));
+        }
     }
 }
 
