@@ -4,7 +4,7 @@ use tallyhouse_ledger::{
     Header, Operation, Rejection, Retention, StateQuery, StateReader, Table, WriterRows,
 };
 use tallyhouse_primitives::Identity;
-use tallyhouse_schema::CohortId;
+use tallyhouse_schema::{CohortId, ColumnChange};
 use tallyhouse_sql::{ColumnChanges, LifetimeOptions, ReplicationOptions, TableName};
 use tokio::time::Instant;
 
@@ -167,15 +167,20 @@ impl Client {
             if !header.get_rules().has_column_changes {
                 return Err(report_missing_upgrade("changing a column", header.version));
             }
+            let changes = changes.resolve_changes(&table.definition.schema)?;
+            let has_drop = (changes.iter()).any(|x| matches!(x, ColumnChange::Drop { .. }));
             let operation = Operation::ChangeColumns {
                 table: table.id,
-                changes: changes.resolve_changes(&table.definition.schema)?,
+                changes,
             };
             let scope = StatementScope::Table(table.id);
             if self
                 .execute_in_schema(header, scope, &table, operation, deadline)
                 .await?
             {
+                if has_drop {
+                    self.session().wait_for_drop_checks(deadline).await;
+                }
                 return Ok(Response::from_tag("ALTER TABLE"));
             }
         }

@@ -10,9 +10,18 @@ use super::{
     draft::DraftBatch,
     encoder::{PackedBatch, TableEncoder},
 };
-use crate::{ClientError, retry_until};
+use crate::{ClientError, Session, retry_until};
 
 const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Session {
+    /// Follows a `DROP COLUMN`. Waits until every running write has read the table again, or until `deadline`.
+    pub(crate) async fn wait_for_drop_checks(&self, deadline: Instant) {
+        // The node that a writer reads from can be behind the one that confirmed the statement.
+        let lag = Duration::from_millis(self.genesis().parameters().max_clock_skew_ms);
+        tokio::time::sleep_until(deadline.min(Instant::now() + DROP_CHECK_INTERVAL + lag)).await;
+    }
+}
 
 impl TableEncoder {
     /// Returns the encoder's schema, without the columns that it knows to be dropped.
