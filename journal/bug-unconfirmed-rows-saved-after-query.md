@@ -4,5 +4,7 @@
 - **Symptom:** With two of four clusters paused, an `append` timed out with 2,048 rows saved and 8,192 unconfirmed. After the clusters resumed, a query counted 2,048 rows, and 1.3 s later 8,192. A user who resends what the first query lacks duplicates rows. With `allow_duplicates=False`, a retry gave exactly the 60,000 rows. A stream's unconfirmed rows were saved too.
 - **Cause:** A signed batch stays valid until its session expires. A stream and a default `append` have random sessions, so a retry cannot recognize them. The error of a stream said only that a query shows the outcome.
 - **Fix:** At first only the error and the manual said so. From format 5 on, the next query or write with the same key and `state_dir` first voids those batches with a [fence](write-fences.md), which lists what remains.
-- **Tests:** `test_timed_out_insert_does_not_follow_a_delete` and `test_query_voids_a_killed_pipe_but_not_a_running_one`.
-- **Cost:** One transaction after an unconfirmed write.
+- **Other machines** have no marker, so a write that times out now sends a fence itself, and waits 1 s for it. If the chain has stopped, the validators keep the fence for 5 minutes and execute it when they resume.
+- **Open:** A killed or cancelled write, or one whose client is cut off, sends none. It can still follow a `DELETE` or query from another `state_dir`. An expiry time in each batch was designed and not built: it would not help until a killed writer's timeout had passed, and each batch that outlasts it would void a chunk of all writers and change the sequencer.
+- **Tests:** `test_timed_out_insert_does_not_follow_a_delete`, `test_timed_out_writes_do_not_follow_a_delete_from_another_machine` and `test_query_voids_a_killed_pipe_but_not_a_running_one`. `test_killed_insert_does_not_follow_a_delete_from_another_machine` is expected to fail.
+- **Cost:** One transaction after an unconfirmed write, and two after a timeout, which is reported up to 1 s later.

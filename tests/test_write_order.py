@@ -10,7 +10,13 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from known_issues import attempt_command, create_user, run_small_network
+from known_issues import (
+    attempt_command,
+    check_promise,
+    create_user,
+    mark_open_bug,
+    run_small_network,
+)
 from network import TIMEOUT_SECONDS, Network, User, run_network, wait_until
 
 # Long enough for a write to reach the candidates of its lane.
@@ -86,6 +92,48 @@ def test_timed_out_update_does_not_undo_a_load_from_another_machine(
         # It needs no batch, so it ends before the UPDATE could be saved.
         network.owner.run_command("load", "--timeout", TIMEOUT_SECONDS, "updated", path)
     assert list_final_rows(network, "updated") == [[1, 10], [2, 20]]
+
+
+def kill_statement(user: User, sql: str) -> None:
+    with user.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as process:
+        time.sleep(QUEUE_SECONDS)
+        process.kill()
+
+
+def test_timed_out_writes_do_not_follow_a_delete_from_another_machine(network: Network) -> None:
+    create_table(network, "remote")
+    other_machine = create_user(network, "inserter", key_name="owner")
+    with hold_batches(network):
+        arguments = "load", "--timeout", QUEUE_SECONDS, "remote", "-"
+        network.writer.run_command(*arguments, stdin="id,usd\n4,40\n", expected_code=4)
+        time_out_statement(other_machine, "INSERT INTO remote VALUES (3, 30)")
+        assert "DELETE 0" in network.owner.run_sql("DELETE FROM remote WHERE id > 2").stderr
+    # The writer's next statement would send a fence too.
+    last_writer = create_user(network, "last-writer", key_name="writer")
+    last_writer.run_sql("INSERT INTO remote VALUES (5, 50)")
+    assert network.owner.query_rows("SELECT id FROM remote ORDER BY id") == [[1], [2], [5]]
+
+
+def test_killed_update_does_not_undo_a_load_from_another_machine(
+    network: Network, tmp_path: Path
+) -> None:
+    create_table(network, "abandoned", "PRIMARY KEY")
+    (path := tmp_path / "rows.csv").write_text("id,usd\n2,20\n")
+    with hold_batches(network):
+        other_machine = create_user(network, "killed-updater", key_name="owner")
+        kill_statement(other_machine, "UPDATE abandoned SET usd = 0 WHERE id = 2")
+        network.owner.run_command("load", "--timeout", TIMEOUT_SECONDS, "abandoned", path)
+    assert list_final_rows(network, "abandoned") == [[1, 10], [2, 20]]
+
+
+@mark_open_bug("unconfirmed-rows-saved-after-query", is_deterministic=False)
+def test_killed_insert_does_not_follow_a_delete_from_another_machine(network: Network) -> None:
+    create_table(network, "killed")
+    with hold_batches(network):
+        other_machine = create_user(network, "killed-inserter", key_name="owner")
+        kill_statement(other_machine, "INSERT INTO killed VALUES (3, 30)")
+        assert "DELETE 0" in network.owner.run_sql("DELETE FROM killed WHERE id = 3").stderr
+    check_promise(list_final_rows(network, "killed") == [[1, 10], [2, 20]], "the row was saved")
 
 
 def test_timed_out_insert_does_not_follow_a_delete(network: Network) -> None:

@@ -9,6 +9,7 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use futures::future::try_join_all;
@@ -17,6 +18,11 @@ use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
 use crate::{ClientError, Session, retry_until};
+
+/// How long a write waits for its fence after it has timed out.
+const FENCE_WAIT: Duration = Duration::from_secs(1);
+/// For this long the nodes keep that fence, so that it is in the first blocks after an outage.
+const FENCE_LIFETIME: Duration = Duration::from_secs(300);
 
 /// The file of one session's unsaved batches. Dropping it abandons them.
 pub(super) struct WriteMarker {
@@ -79,6 +85,14 @@ impl Session {
     fn get_marker_directory(&self) -> PathBuf {
         let key_directory = self.state_directory.join(self.identity().to_string());
         key_directory.join("unsaved-writes")
+    }
+
+    /// Fences a write to `table` that has just timed out, because statements from another `state_dir` cannot.
+    /// Its marker remains, since the fence may not reach a validator.
+    pub(super) async fn fence_timed_out_write(&self, table: TableId) {
+        let operations = vec![Operation::FenceWrites { table }];
+        let fence = self.commit_transaction(operations, Instant::now() + FENCE_LIFETIME);
+        _ = tokio::time::timeout(FENCE_WAIT, Box::pin(fence)).await;
     }
 
     /// Afterwards, each write of this key and `state_dir` that has ended is in every later read, or is

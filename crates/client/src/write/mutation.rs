@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{FutureExt, future::join_all};
 use tallyhouse_ledger::{LaneId, MAX_RETRACTED_WRITERS, Retention, RowId, SessionId, StateReader};
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::messages::state::StateEvidence;
@@ -211,11 +212,12 @@ pub(crate) async fn save_mutation(
             .clone()
             .try_acquire_owned()
             .expect("each batch has a permit");
-        outcomes.push((ids, sender.send_batch_until(batch, permit, deadline)));
+        let outcome = sender.send_batch_until(batch, permit, deadline);
+        outcomes.push(outcome.map(|outcome| (ids, outcome)));
     }
     let mut result = Ok(());
-    for (ids, outcome) in outcomes {
-        match outcome.await {
+    for (ids, outcome) in join_all(outcomes).await {
+        match outcome {
             Ok(_) => saved_ids.extend(ids),
             Err(failure) => {
                 result = result.and(Err(ClientError {

@@ -111,6 +111,8 @@ pub(super) struct SenderConfig {
     pub window: Option<Arc<CongestionWindow>>,
     /// Whether saved batches must have the bytes of this process's, and not only their row counts.
     pub compares_content: bool,
+    /// Whether the network's format has write fences.
+    pub has_fences: bool,
     /// The session fails if it has unsaved batches and none is saved for this long.
     pub timeout: Duration,
 }
@@ -184,6 +186,17 @@ struct Abandonment {
     client: Arc<crate::Session>,
     table: TableId,
     is_abandoned: AtomicBool,
+    has_fences: bool,
+    /// The batches of one statement share their deadline, and one fence.
+    fenced_deadline: Mutex<Option<Instant>>,
+}
+
+impl Abandonment {
+    async fn fence_once(&self, deadline: Instant) {
+        if self.has_fences && self.fenced_deadline.lock().replace(deadline) != Some(deadline) {
+            self.client.fence_timed_out_write(self.table).await;
+        }
+    }
 }
 
 /// Abandons a batch if it is dropped before the batch has an outcome.
@@ -218,6 +231,8 @@ impl BatchSender {
             client: config.client.clone(),
             table: config.table,
             is_abandoned: AtomicBool::new(false),
+            has_fences: config.has_fences,
+            fenced_deadline: Mutex::default(),
         });
         let task = SessionTask::new(config, mark, min_height);
         let (last_errors, saved_count) = (task.last_errors.clone(), task.saved_count.clone());
@@ -278,7 +293,8 @@ impl BatchSender {
         })
     }
 
-    /// As [`Self::send_batch`]. At `deadline` the batch is reported as unconfirmed.
+    /// As [`Self::send_batch`]. At `deadline` the batch is fenced and reported as unconfirmed. Poll all
+    /// batches of a statement together, or the session signs the others again.
     pub fn send_batch_until(
         &self,
         batch: PackedBatch,
@@ -287,15 +303,19 @@ impl BatchSender {
     ) -> impl Future<Output = BatchOutcome> + use<> {
         let last_errors = self.last_errors.clone();
         let timeout = Duration::from_millis((deadline - Instant::now()).as_millis() as u64);
-        timeout_at(deadline, self.send_batch(batch, permit)).map(move |outcome| {
-            outcome.unwrap_or_else(|_| {
-                Err(BatchFailure {
-                    cause: last_errors.lock().report_timeout(timeout),
-                    is_unconfirmed: true,
-                    conflict_height: None,
-                })
+        let (abandonment, outcome) = (self.abandonment.clone(), self.send_batch(batch, permit));
+        async move {
+            if let Ok(outcome) = timeout_at(deadline, outcome).await {
+                return outcome;
+            }
+            let cause = last_errors.lock().report_timeout(timeout);
+            abandonment.fence_once(deadline).await;
+            Err(BatchFailure {
+                cause,
+                is_unconfirmed: true,
+                conflict_height: None,
             })
-        })
+        }
     }
 }
 
@@ -445,6 +465,12 @@ impl SessionTask {
             self.conflict_height.is_some() || cause.cause == Some(ErrorCause::RowRetracted);
         if let Some(marker) = self.marker.take().filter(|_| has_conflict) {
             marker.remove();
+        } else if self.config.has_fences
+            && self.mark.next_sequence < self.sent_end
+            && Instant::now() >= self.deadline
+        {
+            let SenderConfig { client, table, .. } = &self.config;
+            client.fence_timed_out_write(*table).await;
         }
         let fail = |reply: oneshot::Sender<_>, is_unconfirmed| {
             let _ = reply.send(Err(BatchFailure {
