@@ -2,9 +2,9 @@
 
 **Found by** a reviewer of the recorded bugs (a model), by reading (K16). A ledger test then showed it.
 
-**Symptom.** Three tables each had 400 expired segments at midnight. The third kept its expired rows in answers until the first two had removed nearly all of theirs.
+**Symptom.** Three tables each had 400 expired segments at midnight. One kept its expired rows in answers until the other two had removed nearly all of theirs.
 
-**Cause.** A block removes about 256 units, and took the pending tables in the order of their ids. Two large tables thus used up every block.
+**Cause.** A block removes about 256 units, and took the pending tables in a fixed order. Two large tables thus used up every block.
 
 **Fix.** With `has_expiry_priority` (format 5), the tables whose first day has yet to advance come first.
 

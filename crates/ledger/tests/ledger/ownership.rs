@@ -206,6 +206,22 @@ fn dropped_tables_are_bounded_by_their_count_and_by_unspent_deposits() {
     assert_eq!(fixture.get_holdings(0), (2 * deposit, deposit, 1));
 }
 
+/// An open bug: journal/bug-taken-name-blocks-undrop.md.
+#[test]
+#[should_panic(expected = "another key has blocked the recovery")]
+fn the_key_of_the_namespace_cannot_block_the_recovery_of_a_transferred_table() {
+    let mut fixture = Fixture::new();
+    let (table, owner) = (fixture.table, derive_user_key(1).identity());
+    for user in [0, 1] {
+        (fixture.execute_as_user(user, SetOwner { table, owner })).unwrap();
+    }
+    fixture.execute_as_user(1, SoftDropTable { table }).unwrap();
+    let (name, schema) = ("events".into(), build_schema());
+    _ = fixture.execute_as_owner(CreateTable { name, schema });
+    (fixture.execute_as_user(1, UndropTable { table }))
+        .expect("another key has blocked the recovery");
+}
+
 #[test]
 fn an_accepted_offer_moves_the_deposit_and_every_right_of_the_owner() {
     let mut fixture = Fixture::new();
