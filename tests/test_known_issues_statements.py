@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 import pytest
 
-from known_issues import attempt_command, check_promise, mark_open_bug, run_small_network
-from network import TIMEOUT_SECONDS, Network, User
+from known_issues import check_promise, mark_open_bug, run_small_network
+from network import Network
 
 SECRET_WEIGHT = 181
 MAX_WEIGHT = 255
@@ -16,13 +16,6 @@ MAX_WEIGHT = 255
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
     with run_small_network(tmp_path_factory.mktemp("statements")) as running_network:
         yield running_network
-
-
-def check_query_succeeds(user: User, sql: str, known_error: str) -> None:
-    """Promise that `sql` succeeds. Only an error that contains `known_error` is expected."""
-    result = attempt_command(user, "sql", sql, timeout_seconds=TIMEOUT_SECONDS)
-    assert result.returncode == 0 or known_error in result.stderr, result.stderr
-    check_promise(result.returncode == 0, result.stderr)
 
 
 @mark_open_bug("thresholds-disclose-measure")
@@ -68,25 +61,3 @@ def test_join_columns_do_not_disclose_the_row_of_a_guessed_key(network: Network)
     [[joined_total]] = buyer.query_rows(f"{sql} JOIN {guesses} USING (id)")
     weight = int(total) - int(joined_total)
     check_promise(weight != SECRET_WEIGHT, f"the buyer derived weight {weight} of id {secret_id}")
-
-
-@mark_open_bug("joined-extremes-after-delete")
-def test_maximum_in_a_joined_subquery_succeeds_after_a_delete(network: Network) -> None:
-    buyer_identity = network.buyer.get_identity()
-    options = "exact = true, min_group_size = 1, min_max = true, identifier_counts = true"
-    network.owner.run_sql(f"""
-        CREATE TABLE ships (id BIGINT NOT NULL) WITH (identifiers = 'id');
-        CREATE TABLE invoices (ship BIGINT NOT NULL, amount INTEGER, firm VARCHAR) WITH (
-            identifiers = 'ship', measures = 'amount', writer_column = 'firm', mutable = true);
-        INSERT INTO ships VALUES (1), (2);
-        INSERT INTO invoices (ship, amount) VALUES (1, 10), (1, 20), (2, 30), (2, 40);
-        GRANT AGGREGATE ON ships TO '{buyer_identity}' WITH ({options}, join_columns = 'id');
-        GRANT AGGREGATE ON invoices TO '{buyer_identity}'
-            WITH ({options}, join_columns = 'ship')""")
-    sql = """
-        SELECT sum(largest) FROM ships
-        JOIN (SELECT ship, max(amount) AS largest FROM invoices GROUP BY ship) i ON ship = id"""
-    assert int(network.buyer.query_rows(sql)[0][0]) == 60
-    network.owner.run_sql("DELETE FROM invoices WHERE amount = 40")
-    check_query_succeeds(network.buyer, sql, known_error="which has deleted or updated rows")
-    assert int(network.buyer.query_rows(sql)[0][0]) == 50

@@ -30,3 +30,23 @@ def test_rows_that_remain_after_a_large_delete_can_be_read(owner: User, tmp_path
     [load_id] = re.findall(r"load_id\W+([0-9a-f]+)", messages)
     owner.run_sql(f"DELETE FROM pruned WITH (load_id = '{load_id}')")
     assert owner.query_rows("SELECT * FROM pruned") == [[0, 0, owner.get_identity()]]
+
+
+def test_maximum_in_a_joined_subquery_succeeds_after_a_delete(network: Network) -> None:
+    buyer_identity = network.buyer.get_identity()
+    options = "exact = true, min_group_size = 1, min_max = true, identifier_counts = true"
+    network.owner.run_sql(f"""
+        CREATE TABLE ships (id BIGINT NOT NULL) WITH (identifiers = 'id');
+        CREATE TABLE invoices (ship BIGINT NOT NULL, amount INTEGER, firm VARCHAR) WITH (
+            identifiers = 'ship', measures = 'amount', writer_column = 'firm', mutable = true);
+        INSERT INTO ships VALUES (1), (2);
+        INSERT INTO invoices (ship, amount) VALUES (1, 10), (1, 20), (2, 30), (2, 40);
+        GRANT AGGREGATE ON ships TO '{buyer_identity}' WITH ({options}, join_columns = 'id');
+        GRANT AGGREGATE ON invoices TO '{buyer_identity}'
+            WITH ({options}, join_columns = 'ship')""")
+    sql = """
+        SELECT sum(largest) FROM ships
+        JOIN (SELECT ship, max(amount) AS largest FROM invoices GROUP BY ship) i ON ship = id"""
+    assert int(network.buyer.query_rows(sql)[0][0]) == 60
+    network.owner.run_sql("DELETE FROM invoices WHERE amount = 40")
+    assert int(network.buyer.query_rows(sql)[0][0]) == 50

@@ -18,11 +18,6 @@ fn exclude_negative_sums(bounds: &mut Interval) {
     }
 }
 
-/// As [`QueryCircuit::bound_live_sums`], for the count of one side of a join.
-pub(crate) fn bound_live_count(table: &mut TableSources) {
-    (table.shape.sum_bounds.iter_mut().take(1)).for_each(exclude_negative_sums);
-}
-
 impl QueryCircuit {
     /// Returns the circuit for a table that has retractions.
     pub fn with_retractions(self) -> Result<Self, CircuitError> {
@@ -52,6 +47,22 @@ impl QueryCircuit {
         }
         for sum in &mut terms.sums {
             *sum = Term::from_constant(0).subtract(sum.clone());
+        }
+        Ok(())
+    }
+
+    /// As [`Self::bound_live_sums`], for the counts in the `tables` of both sides of a join.
+    pub(crate) fn bound_live_counts(
+        &self,
+        tables: &mut [TableSources],
+    ) -> Result<(), CircuitError> {
+        for table in tables.iter_mut() {
+            (table.shape.sum_bounds.iter_mut().take(1)).for_each(exclude_negative_sums);
+        }
+        if let Some((join, right)) = self.join.as_ref().zip(tables.get_mut(1)) {
+            for sample in &join.right_partials.histograms {
+                exclude_negative_sums(right.shape.sum_bounds.try_get_mut(sample.count)?);
+            }
         }
         Ok(())
     }

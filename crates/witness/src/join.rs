@@ -9,6 +9,7 @@ use tallyhouse_circuit::{
     merge::join::{JoinCircuit, PairClass, pairs::Pairing},
     solver::Groups,
 };
+use tallyhouse_plan::JoinKind;
 use tallyhouse_primitives::{I256, IntVector};
 
 use crate::secret::SecretTable;
@@ -137,7 +138,7 @@ pub(crate) fn choose_pair_class(
     join: &JoinCircuit,
     [left, right]: [&[(&SecretTable, Range<usize>)]; 2],
 ) -> PairClass {
-    if join.right_partials.group_key_count == join.key_count {
+    if join.kind == JoinKind::Mark || join.right_partials.group_key_count == join.key_count {
         return PairClass::UniqueKeys;
     }
     let state = RandomState::default();

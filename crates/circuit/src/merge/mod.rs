@@ -26,7 +26,6 @@ use crate::{
     builder::{Builder, CircuitProof, FormatVersion},
     partial::{OutputTable, commit_outputs},
     query::Partials,
-    retractions::bound_live_count,
 };
 
 pub use ranges::{Cut, MAX_RANGE_COUNT};
@@ -109,7 +108,7 @@ impl MergeStatement {
         let mut inputs = reader.read_tables(self)?;
         match self.reduction {
             None => {}
-            Some(Reduction::Join(_)) => inputs.iter_mut().for_each(bound_live_count),
+            Some(Reduction::Join(_)) => query.bound_live_counts(&mut inputs)?,
             Some(reduction) => query.bound_live_sums(reduction.get_first_table(), &mut inputs)?,
         }
         let inputs = match (self.reduction, &query.outer) {

@@ -38,7 +38,7 @@ pub struct MergeStatement {
 pub struct TableSlice<'a> {
     /// The index among the tables of all pieces.
     pub index: usize,
-    /// 0 for the totals, and from 1 on for the histograms. In a join, 1 for the right table's totals.
+    /// 0 for the totals, and from 1 on for the histograms. In a join, the right table's start at 1.
     pub partial: usize,
     pub table: &'a OutputTable,
     /// Those of the table's piece.
@@ -162,7 +162,9 @@ impl MergeStatement {
         (self.pieces.iter().enumerate()).flat_map(move |(piece, outputs)| {
             let renumber = move |partial: usize| match (self.find_origin(piece), self.reduction) {
                 (Some(origin), _) => origin.get_first_table().checked_add(partial),
-                (None, Some(Reduction::Join(_))) => Some(self.is_right_piece(piece).into()),
+                (None, Some(Reduction::Join(_))) => {
+                    partial.checked_add(self.is_right_piece(piece).into())
+                }
                 (None, Some(own)) => {
                     (own.reads_table(partial)).then(|| partial - own.get_first_table())
                 }
@@ -224,7 +226,8 @@ impl MergeStatement {
         }
         for (side, Cut { commitments, .. }) in self.range.iter().flat_map(KeyRange::iter_cuts) {
             let mask_bounds = std::iter::repeat_n(Interval::BOOLEAN, slices.len());
-            let totals = (slices.iter()).filter(|x| x.partial == 0 || self.is_right_piece(x.piece));
+            let totals =
+                (slices.iter()).filter(|x| x.partial == usize::from(self.is_right_piece(x.piece)));
             let columns = (mask_bounds.chain(unite_key_bounds(totals))).zip(commitments);
             pages.extend(columns.enumerate().map(|(index, (bounds, point))| Page {
                 id: PageId::Cut(side, index),

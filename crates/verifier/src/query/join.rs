@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tallyhouse_circuit::{CircuitError, QueryCircuit, query::round_code_limit};
 use tallyhouse_ledger_types::{Genesis, Table};
 use tallyhouse_plan::{PlanError, QueryPlan, TableBounds};
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, FormatRules};
 use tallyhouse_schema::Dictionaries;
 
 use super::{CircuitInputs, CompiledQuery};
@@ -17,13 +17,21 @@ impl CircuitInputs<'_> {
         plan: &QueryPlan,
         right: &Self,
     ) -> Result<QueryCircuit, CircuitError> {
+        let has_right_histograms =
+            right.has_retractions && FormatRules::new(right.format_version).has_joined_histograms;
         let build_circuit = |round: fn(u32) -> u32| {
             let bounds = [self, right].map(|side| {
                 let get_max_code = |x| round(side.max_codes.get(&x).copied().unwrap_or_default());
                 TableBounds::new(side.schema, get_max_code, Some(side.days))
             });
             let schemas = [self.schema, right.schema];
-            QueryCircuit::for_join(self.geometry, plan, schemas, bounds.each_ref())
+            QueryCircuit::for_join(
+                self.geometry,
+                plan,
+                schemas,
+                bounds.each_ref(),
+                has_right_histograms,
+            )
         };
         build_circuit(round_code_limit).or_else(|_| build_circuit(std::convert::identity))
     }

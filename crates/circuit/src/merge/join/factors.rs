@@ -13,7 +13,7 @@ use tallyhouse_proof::ProgramError;
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 
 use super::{JoinCircuit, SideCounts};
-use crate::{CircuitError, QueryCircuit};
+use crate::{CircuitError, QueryCircuit, packing::MAX_WORD_BITS};
 
 /// One side's columns among those of the outer aggregation.
 struct SideColumns<'a> {
@@ -62,12 +62,14 @@ impl SideColumns<'_> {
 }
 
 impl QueryCircuit {
-    /// Validates a `plan` with a join. The circuit's pieces are those of the left table.
+    /// Validates a `plan` with a join. The circuit's pieces are those of the left table. With
+    /// `has_right_histograms`, the right table's MIN and MAX are percentiles, which allow retractions.
     pub fn for_join(
         geometry: Geometry,
         plan: &QueryPlan,
         schemas: [&TableSchema; 2],
         bounds: [&TableBounds; 2],
+        has_right_histograms: bool,
     ) -> Result<Self, CircuitError> {
         if !geometry.is_supported() {
             return Err(ProgramError::UnsupportedGeometry(geometry).into());
@@ -86,10 +88,22 @@ impl QueryCircuit {
         let mut key_columns = outer.list_nonlinear_columns();
         key_columns.extend((0..join.key_count).chain(left_count..left_count + right_key_count));
 
+        // The histogram of a text is not proved to be in order.
+        let is_number = |x: &Aggregate| {
+            let values = JoinSide::Right
+                .select_item(bounds)
+                .bound_expression(&x.argument);
+            values.is_ok_and(|values| values.fits_bits(MAX_WORD_BITS))
+        };
+        let has_right_histograms = has_right_histograms && join.aggregates.iter().all(is_number);
+        let get_side_plan = |side| match plan.to_side_plan(side) {
+            Some(input) if has_right_histograms => Ok(input.replace_extremes()),
+            input => input.ok_or(PlanError::Malformed("it has no join")),
+        };
         let mut column_keys = Vec::new();
         let [left, right] = JoinSide::BOTH.map(|side| {
             let columns = SideColumns {
-                input: (plan.to_side_plan(side)).ok_or(PlanError::Malformed("it has no join"))?,
+                input: get_side_plan(side)?,
                 first_column: side.select_item([0, left_count]),
                 key_columns: &key_columns,
             };
@@ -114,9 +128,7 @@ impl QueryCircuit {
         }
         let own_parts = right.aggregates.into_iter().skip(sum_factors.len());
         let join = JoinCircuit {
-            right_aggregates: join
-                .aggregates
-                .iter()
+            right_aggregates: (get_side_plan(JoinSide::Right)?.aggregates.iter())
                 .map(|x| x.function)
                 .zip(own_parts)
                 .collect(),

@@ -73,7 +73,7 @@ impl PairClass {
 
 impl MergeStatement {
     /// Returns the sources of the outer aggregation's tables. `inputs` has the totals of the left table,
-    /// and then those of the right one unless no piece of it has outputs.
+    /// and then the totals and histograms of the right one unless no piece of it has outputs.
     pub(super) fn join_groups<'a>(
         &self,
         reader: &PageReader<'a>,
@@ -95,8 +95,8 @@ impl MergeStatement {
                 "a mark join repeats a right key, or a range has too many pairs",
             ));
         }
-        let sides = (inputs.try_get(0)?, inputs.get(1));
-        let pairs = PairTable::new(reader, key_range, join, range.pair_class, sides)?;
+        let sides = (inputs.try_get(0)?, inputs.try_get(1..)?);
+        let pairs = PairTable::new(reader, key_range, (query, join), range.pair_class, sides)?;
         let [left, right] = &pairs.sides;
         let table = left.table;
 

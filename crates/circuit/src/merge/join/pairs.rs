@@ -9,10 +9,11 @@ use tallyhouse_primitives::{IntVector, InvariantError};
 
 use super::{JoinCircuit, PairClass};
 use crate::{
+    QueryCircuit,
     builder::{TableRef, Wire},
     gadgets::{GroupShape, GroupTable, Grouping, Rows, assert_increasing_where},
     interval::IntervalExt,
-    merge::{inputs::PageReader, ranges::KeyRange},
+    merge::{aggregates::Aggregator, inputs::PageReader, ranges::KeyRange},
     partial::TableSources,
     solver::Groups,
 };
@@ -156,12 +157,26 @@ impl<'a> EntryTable<'a> {
     /// entry has the exact sums of its key.
     fn compute_aggregates(
         &self,
-        join: &JoinCircuit,
-        sources: Option<&TableSources<'a>>,
+        (query, join): (&QueryCircuit, &JoinCircuit),
+        tables: &[TableSources<'a>],
     ) -> Result<Vec<[Wire<'a>; 2]>, InvariantError> {
+        let groups = GroupTable {
+            rows: self.rows.clone(),
+            is_active: self.is_active,
+        };
+        let mut aggregator = match tables {
+            [totals, histograms @ ..] if !histograms.is_empty() => {
+                let partials = &join.right_partials;
+                let aggregator = Aggregator::new(query, partials, &groups, totals, histograms)?;
+                aggregator.match_histogram_totals(partials);
+                Some(aggregator)
+            }
+            _ => None,
+        };
         let mut columns = Vec::new();
         for (function, parts) in &join.right_aggregates {
-            let value = match (function, sources) {
+            let value = match (function, tables.first()) {
+                _ if let Some(x) = &mut aggregator => x.compute_value(*function, *parts)?,
                 (_, None) => self.rows.table.add_constant(0),
                 (AggregateFunction::Min | AggregateFunction::Max, Some(sources)) => {
                     let counts = [parts.contributing_count];
@@ -177,6 +192,7 @@ impl<'a> EntryTable<'a> {
             let has_value = self.rows.get_sum(parts.contributing_count).is_positive();
             columns.push([has_value * value, has_value]);
         }
+        aggregator.into_iter().for_each(Aggregator::finish);
         Ok(columns)
     }
 }
@@ -223,11 +239,11 @@ impl<'a> PairTable<'a> {
     pub fn new(
         reader: &PageReader<'a>,
         range: &KeyRange,
-        join: &JoinCircuit,
+        (query, join): (&QueryCircuit, &JoinCircuit),
         class: PairClass,
-        (left, right): (&TableSources<'a>, Option<&TableSources<'a>>),
+        (left, right_tables): (&TableSources<'a>, &[TableSources<'a>]),
     ) -> Result<Self, InvariantError> {
-        let (builder, key_count) = (reader.builder, join.key_count);
+        let (builder, key_count, right) = (reader.builder, join.key_count, right_tables.first());
         let (left_sources, right_sources) = (
             left.list_rows(),
             right.map_or(Vec::new(), TableSources::list_rows),
@@ -264,7 +280,9 @@ impl<'a> PairTable<'a> {
         let mut keys = Vec::from_iter(join_keys.iter().map(|key| *key * is_matched));
         keys.extend((entries.rows.keys.iter().skip(key_count)).map(|x| lookup.read_column(*x)));
         let sums = Vec::from_iter(entries.rows.sums.iter().map(|x| lookup.read_column(*x)));
-        let aggregates = entries.compute_aggregates(join, right)?.into_iter();
+        let aggregates = entries
+            .compute_aggregates((query, join), right_tables)?
+            .into_iter();
         let aggregates = aggregates
             .map(|x| x.map(|column| lookup.read_column(column)))
             .collect();

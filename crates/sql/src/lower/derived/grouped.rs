@@ -255,10 +255,14 @@ impl GroupedJoin {
         let is_extreme = |(_, call): &(_, AggregateCall)| {
             matches!(call.kind, AggregateKind::Min | AggregateKind::Max)
         };
-        if input.scan.table.has_retractions && calls.iter().any(is_extreme) {
+        let table = &input.scan.table;
+        if table.has_retractions
+            && !table.get_rules().has_joined_histograms
+            && calls.iter().any(is_extreme)
+        {
             bail!(
                 Unsupported,
-                "a subquery that is joined on a hidden key cannot have the min or max of {}, which has deleted or updated rows",
+                "a subquery that is joined on a hidden key cannot have the min or max of {}, which has deleted or updated rows, before format 5",
                 input.scan.name.name
             );
         }
