@@ -13,3 +13,12 @@
 
 **Test.** An audit of two runs passes with `f` = 2 while two holders never answer. Its timeout is long, so it does not show
 the gain. A unit test covers the delays.
+
+**Measured after the fix (K61).** An index over 100 small segments, 96 of them in five runs, on four clusters of two nodes, at a load average of about 150 on 32 cores. Each figure is the seconds of one audit, and all 16 passed.
+
+| One cluster | None faulty | `never-answer` | `slow` | `wrong-result` | `stale-state` | Paused | Paused midway | Killed |
+|---|---|---|---|---|---|---|---|---|
+| First | 30 | 45 | 24 | 24 | 21 | 33 | 27 | 23 |
+| Second | 29 | 29 | 30 | 23 | 28 | 21 | 23 | 21 |
+
+So a fault now adds no more than the machine's load varies. An audit of 32 segments took 2 to 3 s, and twice about 15 s with a paused cluster at a load average of 200, but 3 s at a lower one. No stream was running.

@@ -9,4 +9,6 @@
 **Still open**, by reading. A failed comparison of fingerprints names no unit, so it still requires one more equal list. From `f = 2` on, faulty holders that send
 valid proofs of false commitments can thus make the audit time out, as can a wrong view whose faulty holders are silent. No wrong view passes.
 
-**Test.** `faulty_clusters_cannot_displace_the_candidate_of_one_honest_holder`.
+Trying the holders' lists in turn does not help there, since the client would have to try every combination over the units.
+
+**Tests.** `faulty_clusters_cannot_displace_the_candidate_of_one_honest_holder`. `failed_comparisons_require_no_more_clusters_than_hold_a_unit_honestly` is expected to fail.

@@ -101,8 +101,6 @@ define_format_rules! {
 
         /// Parameters, `IN` lists, casts and namespaces are bound as in PostgreSQL.
         has_postgres_binding,
-        /// The copies of a shared subquery read their rows with one plan.
-        has_shared_row_reads,
         /// Interval aggregates and group keys keep the fields and rounding of PostgreSQL.
         has_exact_intervals,
         /// A sum of quotients rounds that of each row.

@@ -323,7 +323,8 @@ impl QueryService {
         };
         build_sources(self.choose_views(query, piece)?)
             .or_else(|error: AnswerError| {
-                tracing::warn!(%error, "proving a piece without its views");
+                let statement = query.ticket.log_id;
+                tracing::warn!(statement, %error, "proving a piece without its views");
                 build_sources(piece.units.iter().map(|_| None).collect())
             })
             .map_err(|error| match error {

@@ -52,7 +52,7 @@ pub struct SourcePlanner<'a> {
     /// The number of aggregates in each of [`Request::parts`], if the plan is split.
     pub part_aggregate_count: Option<usize>,
     /// The aggregation of the groups that the plan also proves. It needs an aggregate grant. Such a
-    /// plan has no parts and no guards, which both read the inner groups.
+    /// plan has no parts and no tests for failing rows, which both read the inner groups.
     pub outer: Option<OuterQuery>,
 }
 
@@ -127,10 +127,13 @@ impl SourcePlanner<'_> {
         };
         let mut result = self.plan_with_options(source.clone(), node, Strategy::LookUp);
         if source.scan.table.access != Access::Select
-            && self.outer.is_none()
             && result.as_ref().is_err_and(SqlError::is_data_error)
         {
-            result = self.plan_with_options(source.clone(), node, Strategy::GuardedLookUp);
+            let guarded = self.plan_with_options(source.clone(), node, Strategy::GuardedLookUp);
+            let is_unsupported = |error: &SqlError| error.state == SqlState::Unsupported;
+            if self.outer.is_none() || !guarded.as_ref().is_err_and(is_unsupported) {
+                result = guarded;
+            }
         }
         if can_join_locally && is_too_large(&result) {
             result = self.plan_with_options(source.clone(), node, Strategy::JoinLocally);
@@ -173,6 +176,12 @@ impl SourcePlanner<'_> {
                 grouping,
                 self.allocator,
             ));
+        }
+        if self.outer.is_some() && matches!(&check, Some(Node::Filter(x)) if !x.is_empty()) {
+            bail!(
+                Unsupported,
+                "a failing row of a hidden group cannot be detected"
+            );
         }
         let node = &*node;
         let (filter, filter_failure) = source.take_filter(&lowerer);

@@ -97,3 +97,66 @@ fn a_buyer_joins_on_a_text_dimension_that_is_not_null() {
         assert_eq!(output.rows[0][0].to_string(), expected, "{sql}");
     }
 }
+
+#[test]
+fn all_references_to_proved_last_rows_break_ties_alike() {
+    let mut database = ReferenceDatabase::default();
+    for sql in [
+        "CREATE TABLE events (container INTEGER, port VARCHAR, fee INTEGER, day INTEGER) \
+         WITH (identifiers = 'container', dimensions = 'port', measures = 'fee, day')",
+        "GRANT AGGREGATE ON events TO PUBLIC WITH (all_options = true)",
+    ] {
+        database.run_statement(User::Owner, sql).unwrap();
+    }
+    let build_column = |get_value: fn(i128) -> Value| (0..ROW_COUNT).map(get_value).collect();
+    let columns = vec![
+        // The first row's container is alone in its port, which a buyer does not see.
+        build_column(|row| Value::Integer(if row == 0 { -1 } else { row.max(2) / 2 })),
+        build_column(|row| {
+            Value::Text(
+                if row == 0 {
+                    "C"
+                } else {
+                    ["A", "B"][row as usize % 2]
+                }
+                .into(),
+            )
+        }),
+        build_column(|row| {
+            Value::Integer(if row == 0 {
+                0
+            } else {
+                [100, 1][row as usize % 2]
+            })
+        }),
+        build_column(|_| Value::Integer(7)),
+    ];
+    database
+        .append_batch("events", &RowBatch { columns })
+        .unwrap();
+    let totals = [
+        (User::Buyer, "(SELECT sum(fee) FROM t)"),
+        (User::Buyer, "sum(sum(fee)) OVER ()"),
+        (User::Owner, "(SELECT sum(fee) FROM t)"),
+        // The client selects the rows of this copy.
+        (
+            User::Owner,
+            "(SELECT sum(fee) FROM (SELECT fee FROM t OFFSET 0) f)",
+        ),
+    ];
+    for selection in [
+        "SELECT DISTINCT ON (container) * FROM events ORDER BY container, day DESC",
+        "SELECT DISTINCT ON (container) * FROM events",
+        "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY container ORDER BY day) AS n FROM events) e WHERE n = 1",
+    ] {
+        for (user, total) in totals {
+            let sql = format!(
+                "WITH t AS ({selection}) SELECT sum(fee), {total} FROM t GROUP BY port ORDER BY 1 DESC"
+            );
+            let rows = database.run_statement(user, &sql).expect(&sql).rows;
+            let plans = std::mem::take(&mut *database.executed_plans.lock());
+            assert!(plans.iter().any(|plan| plan.outer.is_some()), "{sql}");
+            assert_eq!(rows[0][0].to_string(), rows[0][1].to_string(), "{sql}");
+        }
+    }
+}

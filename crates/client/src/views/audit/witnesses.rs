@@ -175,6 +175,22 @@ mod tests {
         assert!(witnesses.disputed_indexes.is_empty());
     }
 
+    /// An open bug: journal/bug-two-liars-block-audit.md.
+    #[test]
+    #[should_panic(expected = "honest holders cannot confirm")]
+    fn failed_comparisons_require_no_more_clusters_than_hold_a_unit_honestly() {
+        let (mut witnesses, honest_holder_count) = (Witnesses::default(), 2);
+        for _ in 0..2 {
+            witnesses.commitments.insert(0, Vec::new());
+            witnesses.require_confirmation(2);
+        }
+        let is_reachable = witnesses.confirmation_count < honest_holder_count;
+        assert!(
+            is_reachable,
+            "honest holders cannot confirm the commitments"
+        );
+    }
+
     #[test]
     fn commitments_that_an_honest_cluster_has_confirmed_have_no_conflicts() {
         let mut witnesses = Witnesses::default();
