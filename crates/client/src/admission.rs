@@ -69,7 +69,7 @@ impl StatementProgress {
         self.has_reply.store(true, Ordering::Relaxed);
     }
 
-    /// Returns whether a coordinator has proved a plan of the statement, in any attempt.
+    /// Returns whether a coordinator has proved a plan of the statement or found it too large, in any attempt.
     pub fn has_reply(&self) -> bool {
         self.has_reply.load(Ordering::Relaxed)
     }

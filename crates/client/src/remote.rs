@@ -275,6 +275,8 @@ impl<'a> RemoteSource<'a> {
                 }
                 // The query may do with parts of the plan, or with the rows of a derived table.
                 Err(error) if error.is_memory_refusal() && query.source_plan.is_none() => {
+                    // The refusal can follow the proof of every piece, which the parts continue.
+                    self.progress.record_reply();
                     // Nodes would divide it into key ranges if those did not reveal withheld groups.
                     let is_divisible = query.query.circuit().allows_second_group_limit();
                     (self.oversized_plans.lock())
