@@ -206,7 +206,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A damaged directory is refused as another network's](bug-damaged-directory-is-foreign.md)
 - [N120: JDBC's `setDate` failed west of UTC](bug-date-with-negative-offset.md)
 - [A `DELETE` removed rows that it never selected](bug-delete-reads-own-deletions.md)
-- [After a large `DELETE`, the remaining rows are refused for memory](bug-deleted-keys-refuse-select.md)
+- [After a large `DELETE`, the remaining rows were refused for memory](bug-deleted-keys-refuse-select.md)
 - [After DROP COLUMN, deleted rows stay in the noise](bug-deleted-rows-stay-in-noise.md)
 - [H17: A node without `units/` stores no row, and `status` reports no fault](bug-deleted-units-directory.md)
 - [After a kill and a deletion, a Kafka feed could not continue](bug-deletion-between-lanes.md)
@@ -224,7 +224,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [`DISTINCT` reported perturbed values as exact](bug-distinct-margins.md)
 - [H28: `COUNT(DISTINCT text)` was refused at a sixth of the documented limit](bug-distinct-texts-refused.md)
 - [N153: Distinct counts of timestamps were denied under grants that allow them](bug-distinct-timestamps-denied.md)
-- [N162, N163: Two free queries with very many groups are still refused](bug-divided-query-is-refused.md)
+- [K59, N162, N163: queries with very many groups were still refused](bug-divided-query-is-refused.md)
 - [A short or removed `drop_delay` shortened the recovery period](bug-drop-delay-shortens-recovery.md)
 - [N54: `DROP INDEX` dropped a materialized view](bug-drop-ignores-kind.md)
 - [D8: `DROP TABLE` made escrows and revenue unrecoverable](bug-drop-table-strands-credits.md)
@@ -296,6 +296,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A buyer's join failed if the grant hid that one side was empty](bug-hidden-empty-join-side.md)
 - [N26: A latency of 0.6 s between validators halted the chain](bug-high-latency-halts-chain.md)
 - [One lying holder made `DELETE` and `UPDATE` skip a row](bug-holder-hides-row-from-delete.md)
+- [K57: a coordinator rejected honest workers' proofs in joins](bug-honest-join-ranges-rejected.md)
 - [N140: `load` read the digits after a date and a hyphen as an offset](bug-hyphen-after-date-is-offset.md)
 - [J12: Free keys filled a coordinator's table of buyers](bug-idle-buyers-accumulate.md)
 - [An index with `INCLUDE` is accepted in format 3](bug-include-index-in-format-3.md)
@@ -303,6 +304,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Lead: Unnamed indexes shared a name, and three statements ignored a namespace](bug-index-names-and-namespaces.md)
 - [Leads: `--create` and the flags for text changed values](bug-inference-changes-numbers.md)
 - [N23: A forked worker hung when it dropped an inherited connection](bug-inherited-connection-hangs.md)
+- [Over hidden inner groups, `sum(coalesce(x, 0))` was NULL in place of 0](bug-inner-coalesce-sum-is-null.md)
+- [Over hidden inner groups, `40 / teu` failed although `WHERE teu <> 0` excluded the value](bug-inner-division-ignores-filter.md)
 - [N128: A load that used up all inodes stopped the chain](bug-inodes-stop-chain.md)
 - [H25: An `INSERT` runs for nearly twice its timeout](bug-insert-exceeds-timeout.md)
 - [N87: Different `INSERT`s shared one reservation of dictionary capacity](bug-inserts-share-reservation.md)
@@ -324,7 +327,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A top-N by the count of a join omitted its largest group](bug-join-counts-hide-withheld-groups.md)
 - [An owner's join never finishes if its refusal takes over 9 s](bug-join-fallback-never-runs.md)
 - [N92: a first breakdown was denied when it joined a table that the buyer writes to](bug-join-uses-up-breakdown.md)
-- [After a `DELETE`, `MIN` and `MAX` are refused in a joined subquery](bug-joined-extremes-after-delete.md)
+- [After a `DELETE`, `MIN` and `MAX` were refused in a joined subquery](bug-joined-extremes-after-delete.md)
 - [A measure times a joined value is withheld at random](bug-joined-factor-under-noise.md)
 - [A5: A joined 1 month became another row's 30 days](bug-joined-intervals-merged.md)
 - [A message that failed its checksum was saved](bug-kafka-checksum-ignored.md)
@@ -355,7 +358,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N159: `localnet down` exited with 0 and left nodes running](bug-localnet-down-leaves-nodes.md)
 - [`localnet` omits a node that an operator has added](bug-localnet-omits-added-node.md)
 - [J8: Gaps of 10 s and more between headers with six faulty clusters of 60](bug-long-gaps-under-pressure.md)
-- [An owner's long join never finishes under a stream](bug-long-join-starves-under-stream.md)
+- [Work that outlived its header started again from nothing](bug-long-join-starves-under-stream.md)
 - [N94: A sum of 70 columns was refused](bug-long-sum-exceeds-plan-depth.md)
 - [H10: `SELECT * ... LIMIT 1` over long texts exceeded the budget, and failed](bug-long-texts-exceed-budget.md)
 - [New: a cluster's healthy node never replaced its lost one](bug-lost-node-not-replaced-in-cluster.md)
@@ -398,6 +401,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N132: A write to another column made two accepted loads block each other](bug-other-column-blocks-loads.md)
 - [N150: An outer aggregate in a subquery's `WHERE` was reported as misplaced](bug-outer-aggregate-error.md)
 - [An outer join reported a withheld group as an exact 0](bug-outer-join-margins.md)
+- [A buyer's left join on a text dimension was a "malformed plan"](bug-outer-join-on-text-dimension.md)
 - [N105: Concurrent loads of common values blocked each other halfway](bug-overlapping-loads-deadlock.md)
 - [Overlapping key rotations stopped the chain](bug-overlapping-rotations-stop-chain.md)
 - [N44: One load that exceeded the free disk space stopped the chain](bug-oversized-load-stops-chain.md)
@@ -427,7 +431,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [The proxy misread parameters and ran stale statements](bug-proxy-differs-on-the-wire.md)
 - [The proxy ignored another schema or encoding in the connection options](bug-proxy-ignores-connection-options.md)
 - [J32: the proxy ignored the state of a transaction](bug-proxy-ignores-transaction-state.md)
-- [The proxy ignores an unknown setting](bug-proxy-ignores-unknown-settings.md)
+- [The proxy ignored an unknown setting](bug-proxy-ignores-unknown-settings.md)
 - [D21: the proxy saved U+FFFD for bytes that are not UTF-8](bug-proxy-replaces-invalid-utf8.md)
 - [Lead: `statement_timeout=1.5s` was fatal, and `pg_settings` lacked settings](bug-proxy-settings-differ.md)
 - [X25: a new `PUBLIC` grant left a key without any unlimited dimension](bug-public-grant-blocks-own-grant.md)
@@ -473,6 +477,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Right answers of 0.1.0 failed verification](bug-right-answers-of-format-1.md)
 - [Lead: The error of `ROLLBACK` hid the original error](bug-rollback-hides-error.md)
 - [ROLLBACK failed after a statement that changed no row](bug-rollback-without-write.md)
+- [K21: a node logged "a rollup lacks a key or a sum"](bug-rollup-lacks-key.md)
 - [The default grant refused every scan of a table with six measures](bug-row-keys-refuse-wide-tables.md)
 - [D12: rows above a later, wider header were skipped](bug-rows-above-header-are-skipped.md)
 - [D12, N78: Rows that resemble comments, labels or headings were skipped](bug-rows-resemble-titles.md)
@@ -536,7 +541,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [One streamed piece of 487 KB took the client to 4.4 GiB](bug-streamed-day-ranges-exhaust-client.md)
 - [One streamed piece hung the client or exhausted its memory](bug-streamed-layout-exhausts-client.md)
 - [N74, N75: Two kinds of subquery raise needless errors](bug-subqueries-raise-needless-errors.md)
-- [Sums of `x / 3.0` that PostgreSQL separates are equal](bug-sum-of-quotients.md)
+- [Sums of `x / 3.0` that PostgreSQL separates were equal](bug-sum-of-quotients.md)
 - [N81: Superset's time grains of several minutes or seconds were refused under every aggregate grant](bug-superset-grains-refused.md)
 - [H33: a short outage left a surplus copy for good](bug-surplus-copies-after-outage.md)
 - [N62: Two owners' tables of one name could not be joined without aliases](bug-tables-of-one-name-are-refused.md)
