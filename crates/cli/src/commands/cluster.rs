@@ -316,6 +316,12 @@ impl Arguments {
                 key,
             } => {
                 let key = sign_claim(&change, key, node.cluster)?;
+                if node.index == 0 && change.request.is_none() {
+                    let connection = &change.connection;
+                    (connection.open_session()?)
+                        .wait_for_quorum_without(node.cluster, connection.get_deadline())
+                        .await?;
+                }
                 change
                     .apply_change(MembershipChange::RotateNode { node, key })
                     .await?;

@@ -1,16 +1,21 @@
 //! An operator's changes of the membership, and the waits for their effects.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use tallyhouse_ledger::{
     MemberStatus, Membership, MembershipAction, MembershipProposal, Operation, Rebalancing,
     StateQuery, StateReader,
 };
-use tokio::time::Instant;
+use tallyhouse_primitives::{ClusterId, NodeId};
+use tallyhouse_rpc::{MAX_ROUND_TRIP, messages::chain::GetStatus};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{ClientError, Session, StatementScope, retry_until};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Covers the TCP handshake, the TLS handshake and one call.
+const STATUS_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(3);
 
 /// The verified membership at one height, with its unfinished changes.
 pub struct MembershipState {
@@ -95,6 +100,43 @@ impl Session {
             proposals,
             rebalancing,
         })
+    }
+
+    /// Waits until a quorum of validators that lacks that of `cluster` reports that it votes. A change
+    /// that stops that validator then leaves the chain running.
+    pub async fn wait_for_quorum_without(
+        &self,
+        cluster: ClusterId,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        let membership = self.read_membership_state(0, deadline).await?.membership;
+        loop {
+            let others = (membership.list_voting_clusters()).filter(|(id, _)| *id != cluster);
+            let mut missing =
+                BTreeSet::from_iter(others.map(|(cluster, _)| NodeId { cluster, index: 0 }));
+            let spare_count = missing
+                .len()
+                .saturating_sub(membership.compute_approval_quorum());
+            let read_status = async |node| {
+                let status = self.pool.call(node, &GetStatus, STATUS_TIMEOUT).await;
+                (node, status.is_ok_and(|x| x.is_voting))
+            };
+            let mut statuses =
+                FuturesUnordered::from_iter(missing.iter().copied().map(read_status));
+            while let Ok(Some((node, is_voting))) = timeout_at(deadline, statuses.next()).await {
+                if is_voting && missing.remove(&node) && missing.len() <= spare_count {
+                    return Ok(());
+                }
+            }
+            if Instant::now() + 2 * POLL_INTERVAL > deadline {
+                let names = Vec::from_iter(missing.iter().map(NodeId::to_string));
+                return Err(ClientError::unavailable(format!(
+                    "the chain would stop until node {cluster}.0 has restarted, because these validators do not vote: {}; wait for them, or propose the change with --request",
+                    names.join(", ")
+                )));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Executes `action` with the session's key as the operator key, and returns a state after it.

@@ -116,17 +116,20 @@ impl Executor {
         self.execute_change(membership, change)
     }
 
-    /// Fails if the chain would stop without the validator of `rotating` and those that have yet to restart.
+    /// Fails if this rotation overlaps others, and `f` faulty validators could then stop the chain.
     fn check_remaining_quorum(&self, rotating: ClusterId) -> Result<(), Rejection> {
         let membership = self.state.membership();
         let others = (membership.list_voting_clusters()).filter(|(id, _)| *id != rotating);
         let (pending, running): (Vec<_>, Vec<_>) = others
             .map(|(cluster, _)| NodeId { cluster, index: 0 })
             .partition(|node| self.state.is_restart_pending(*node));
+        // A validator that is overdue for its restart is one of the `f`.
+        let overdue = pending.iter().filter(|x| self.state.is_node_inactive(**x));
+        let spare_count = (membership.max_faulty_clusters()).saturating_sub(overdue.count());
         match pending.first() {
-            Some(node) if running.len() < membership.compute_approval_quorum() => {
+            Some(node) if running.len() < membership.compute_approval_quorum() + spare_count => {
                 Err(Rejection::PolicyViolation(format!(
-                    "node {node} has yet to restart with its new key, so another rotation would stop the chain; wait until it is ready, or propose the change"
+                    "node {node} has yet to restart with its new key, so another rotation could stop the chain; wait until it is ready, or propose the change"
                 )))
             }
             _ => Ok(()),

@@ -183,22 +183,36 @@ fn replaced_keys_lose_their_authority_and_never_return() {
     assert_eq!(chain.state.header().get_next_epoch(), 2);
 }
 
+fn rotate_keys(chain: &mut TestChain, index: u16) -> Result<(), Rejection> {
+    let (cluster, node) = (ClusterId(index), get_node(index, 0));
+    let key = claim_key(chain, 100 + index, cluster);
+    // A second attempt finds the operator key replaced.
+    _ = chain.execute_as_operator(
+        cluster,
+        Apply(MembershipChange::RotateOperator { cluster, key }),
+    );
+    let key = claim_key(chain, 200 + index, cluster);
+    let action = Apply(MembershipChange::RotateNode { node, key });
+    let operator = derive_user_key((100 + index).into());
+    chain.execute_operation(&operator, Operation::Membership(action.into()))
+}
+
+#[test]
+fn a_validator_that_never_restarts_counts_as_a_fault() {
+    let mut chain = TestChain::new(7, 1);
+    rotate_keys(&mut chain, 0).unwrap();
+    assert_refused(rotate_keys(&mut chain, 1), "node 0.0 has yet to restart");
+    while !chain.state.is_node_inactive(get_node(0, 0)) {
+        chain.commit_records(&[]);
+    }
+    rotate_keys(&mut chain, 1).unwrap();
+    assert_refused(rotate_keys(&mut chain, 2), "node 0.0 has yet to restart");
+}
+
 #[test]
 fn rotations_leave_a_quorum_of_running_validators() {
-    let mut chain = TestChain::new(7, 1);
-    let rotate_keys = |chain: &mut TestChain, index: u16| {
-        let (cluster, node) = (ClusterId(index), get_node(index, 0));
-        let key = claim_key(chain, 100 + index, cluster);
-        // A second attempt finds the operator key replaced.
-        _ = chain.execute_as_operator(
-            cluster,
-            Apply(MembershipChange::RotateOperator { cluster, key }),
-        );
-        let key = claim_key(chain, 200 + index, cluster);
-        let action = Apply(MembershipChange::RotateNode { node, key });
-        let operator = derive_user_key((100 + index).into());
-        chain.execute_operation(&operator, Operation::Membership(action.into()))
-    };
+    // A quorum is 7, and one more validator may be down.
+    let mut chain = TestChain::new(10, 1);
     rotate_keys(&mut chain, 0).unwrap();
     rotate_keys(&mut chain, 1).unwrap();
     assert_refused(rotate_keys(&mut chain, 2), "node 0.0 has yet to restart");
