@@ -8,6 +8,6 @@
 
 **Fix.** A node that has left submits users' records with `SubmitRecord`, as any user can.
 
-**What remains.** If that node stops first, its vouchers wait for `credits close`.
+If that node stops first, [the buyer submits them](bug-acknowledged-voucher-is-lost.md).
 
 **Test.** `test_answers_of_an_expelled_coordinator_are_settled` in `tests/test_node_recovery.py`.

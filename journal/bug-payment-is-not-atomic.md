@@ -6,7 +6,7 @@
 
 **What was tried.** One key bought 80 answers on four nodes without faults. With its `state_dir` deleted between the commands, it paid for 80. With the directory deleted at random times during them, it paid for 78. The record of 175 credits also had wiped nodes, and does not show which answer was unpaid.
 
-**Cause.** Returning the rows and [storing the payment](payment-states.md) cannot be one step. So a payment is stored first, and owed if its process ends, even if that process would have aborted it. Until a voucher is settled, it exists only in the `state_dir` and then also at the coordinator. It is lost if every copy is.
+**Cause.** Returning the rows and [storing the payment](payment-states.md) cannot be one step. So a payment is stored first, and owed if its process ends, even if that process would have aborted it. Until a voucher is settled, it exists only in the `state_dir` and then also at the coordinator. It is lost if every copy is. The loss of [the coordinator's alone](bug-acknowledged-voucher-is-lost.md) was a bug, and is fixed.
 
 **Why it is open.** Each remedy makes a worse error possible.
 

@@ -8,8 +8,8 @@
 
 **Fix.** The settled answers of clusters that no longer coordinate fill the current coordinators' remaining budgets, in order of cluster.
 
-**Test.** `test_replaced_coordinator_does_not_add_a_budget`, which fails without the fix, and the seeded `replacements_leave_exactly_one_budget_for_each_coordinator`. The first was an expected failure, and now waits for the settlement before it kills the coordinator.
+**Test.** `test_replaced_coordinator_does_not_add_a_budget`, which fails without the fix, and the seeded `replacements_leave_exactly_one_budget_for_each_coordinator`. The first kills the coordinator before its settlement, since [the buyer submits its vouchers too](bug-acknowledged-voucher-is-lost.md).
 
 **Cost.** Answers that read replicas gave before the budget was set now count too.
 
-**What remains.** The ledger does not know a replaced coordinator's unsettled and unpaid answers. Only that coordinator and the buyer do, and either may be gone or lying. Counting its whole budget as used would deny answers that are promised. `test_coordinator_replaced_before_its_settlement_adds_no_answer` is the earlier form of the test, and is expected to fail.
+**What remains.** The ledger does not know a replaced coordinator's unpaid answers, nor the vouchers that a changed client withholds. Only that coordinator and the buyer do, and either may be gone or lying. Counting its whole budget as used would deny answers that are promised. `test_unpaid_answers_of_a_replaced_coordinator_count_against_the_budget` is expected to fail.

@@ -29,6 +29,7 @@ The disk can stall, the process can be killed, and `state_dir` can be copied at 
 | Prepared | `prepared`, which no voucher counts | The client then checks the answer's age, and decides without I/O. A task commits it, or it is aborted |
 | Committed | `debt` | Added to the latest totals, under the coordinator's lock |
 | Signed | `signed`, and the machine's subtotal | Sent. Vouchers are cumulative, so sending twice is harmless |
+| Sent | The same | Settled. Until a verified state has it, the client [submits it too](bug-acknowledged-voucher-is-lost.md) |
 | Recovered | The same, under an embargo | A process finds a prepared or committed payment whose file lock nobody holds. It adds it to the *stored* totals, which exclude it |
 
 A copy cannot tell whether its original runs, so both sign the payment. They count it twice only if one adds it to totals that include the other's signature. A recovery never does, and two rules keep the original from it:

@@ -2,8 +2,10 @@
 
 import itertools
 from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from known_issues import (
@@ -55,6 +57,33 @@ def find_account_file(network: Network, buyer: User) -> tuple[int, Path]:
     return int(node.removesuffix(".0")), path
 
 
+@contextmanager
+def run_buyer_process(network: Network, sql: str) -> Iterator[None]:
+    """Yield once the coordinator has the vouchers for `sql`, and then kill the buyer's process."""
+
+    def is_paid() -> bool:
+        # The file ends with five counters of 8 bytes, of which the first is the unpaid answers.
+        with suppress(ValueError, FileNotFoundError):
+            return find_account_file(network, network.buyer)[1].read_bytes()[-40:-32] == bytes(8)
+        return False
+
+    with network.buyer.start_command("proxy", "--listen", "127.0.0.1:0") as process:
+        try:
+            assert process.stdout is not None
+            with psycopg.connect(process.stdout.readline().strip(), autocommit=True) as connection:
+                connection.execute(sql.encode())
+            poll_condition(is_paid, SETTLEMENT_SECONDS)
+            yield
+        finally:
+            process.kill()
+
+
+def buy_with_killed_process(network: Network, sql: str) -> None:
+    """Leave the settlement to the coordinator. A process that exits submits its vouchers too."""
+    with run_buyer_process(network, sql):
+        pass
+
+
 def request_answers(buyer: User, table: str) -> Iterator[bool]:
     """Yield whether the budget allows a query. Each plan has its own order of coordinators."""
     for day_count in itertools.count():
@@ -62,9 +91,9 @@ def request_answers(buyer: User, table: str) -> Iterator[bool]:
         yield is_query_allowed(buyer, sql, denial="budget")
 
 
-def exhaust_budget(outcomes: Iterator[bool]) -> None:
-    """Use a `query_budget` of 1 at every coordinator."""
-    for _ in range(COORDINATOR_COUNT):
+def exhaust_budget(outcomes: Iterator[bool], coordinator_count: int = COORDINATOR_COUNT) -> None:
+    """Use a `query_budget` of 1 at every coordinator that has it left."""
+    for _ in range(coordinator_count):
         wait_until(lambda: next(outcomes))
 
 
@@ -89,12 +118,13 @@ def test_new_key_does_not_renew_the_budget_of_a_public_grant(network: Network) -
 
 
 @mark_open_bug("replaced-coordinator-adds-budget", is_deterministic=False)
-def test_coordinator_replaced_before_its_settlement_adds_no_answer(tmp_path: Path) -> None:
+def test_unpaid_answers_of_a_replaced_coordinator_count_against_the_budget(tmp_path: Path) -> None:
     with run_small_network(tmp_path, "--clusters=5") as network:
         create_table(network, "budgets", "price = 5, query_budget = 1")
-        outcomes = request_answers(network.buyer, "budgets")
-        exhaust_budget(outcomes)
+        network.buyer.run_sql("SELECT 1 / (count(*) - 40) FROM budgets", expected_code=2)
         cluster, _ = find_account_file(network, network.buyer)
+        outcomes = request_answers(network.buyer, "budgets")
+        exhaust_budget(outcomes, COORDINATOR_COUNT - 1)
         network.kill_clusters([cluster])
         is_answered = poll_condition(lambda: next(outcomes), REPLACEMENT_SECONDS)
         check_promise(not is_answered, "the replacement gave an answer beyond all budgets")

@@ -11,10 +11,11 @@ from datetime import datetime
 from pathlib import Path
 
 from known_issues import (
+    attempt_command,
     poll_condition,
     run_small_network,
 )
-from network import EXECUTABLE, Network, run_command, wait_until
+from network import EXECUTABLE, TIMEOUT_SECONDS, Network, User, run_command, wait_until
 from test_cluster_management import (
     find_free_addresses,
     read_statuses,
@@ -23,6 +24,7 @@ from test_cluster_management import (
 )
 from test_known_issues_payment import (
     SETTLEMENT_SECONDS,
+    buy_with_killed_process,
     count_settled_answers,
     create_table,
     find_account_file,
@@ -54,13 +56,20 @@ def read_log(directory: Path) -> str:
     return (directory / "node.log").read_text()
 
 
-def rotate_validator_key(network: Network, cluster: int) -> None:
+def prepare_rotation(network: Network, cluster: int) -> tuple[User, Path]:
+    """Give `cluster` a separate operator key. Return its operator, and a new key for node 0."""
     operator, directory = network.get_operator(cluster), network.directory / f"nodes/{cluster}.0"
     operator_key, node_key = directory / "new-operator.key", directory / "new.key"
     for key in (operator_key, node_key):
         run_command("keygen", "--output", key)
     run_operation(operator, "cluster", "rotate-operator", operator_key)
     replace_setting(operator.profile, "key", str(operator_key))
+    return operator, node_key
+
+
+def rotate_validator_key(network: Network, cluster: int) -> None:
+    operator, node_key = prepare_rotation(network, cluster)
+    directory = node_key.parent
     run_operation(operator, "cluster", "rotate-node", f"{cluster}.0", node_key)
     network.kill_clusters([cluster])
     replace_setting(directory / "node.toml", "key", node_key.name)
@@ -146,6 +155,19 @@ def test_wiped_validator_restores_the_quorum_after_key_rotations(tmp_path: Path)
             network.owner.run_sql("CREATE TABLE t (id INT)")
 
 
+def test_rotation_waits_for_a_quorum_of_other_validators(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        operator, node_key = prepare_rotation(network, 0)
+        rotation = ("cluster", "rotate-node", "0.0", node_key)
+        network.kill_clusters([3])
+        result = attempt_command(operator, *rotation, timeout_seconds=5)
+        assert result.returncode == 4, result.stderr
+        network.owner.run_sql("CREATE TABLE t (id INT)")
+        with operator.start_command(*rotation, "--timeout", TIMEOUT_SECONDS) as process:
+            network.start_nodes()
+            assert "executed" in process.communicate()[1]
+
+
 def test_admitted_validator_votes_without_a_stop_of_the_chain(tmp_path: Path) -> None:
     with run_small_network(tmp_path) as network:
         # The new quorum needs the admitted validator.
@@ -168,9 +190,10 @@ def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
         # The expulsion must follow the last answers before the next periodic settlement.
         network.buyer.run_sql(query)
         poll_condition(lambda: count_settled_answers(network, "t") >= 2, SETTLEMENT_SECONDS)
-        network.buyer.run_sql(query * 5)
+        buy_with_killed_process(network, query * 5)
         run_operation(last, "network", "approve", proposal_id)
         wait_until(lambda: read_statuses(network).get(f"{cluster}.0", "retired") == "retired")
+        wait_until(lambda: count_settled_answers(network, "t") == 7)
         network.buyer.run_sql(query)
         wait_until(lambda: count_settled_answers(network, "t") >= 8)
 
@@ -178,7 +201,7 @@ def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
 def test_voucher_in_an_unreadable_file_is_settled_once_it_is_readable(tmp_path: Path) -> None:
     with run_small_network(tmp_path) as network:
         create_table(network, "t", "price = 10")
-        network.buyer.run_sql("SELECT sum(weight) FROM t")
+        buy_with_killed_process(network, "SELECT sum(weight) FROM t")
         cluster, path = find_account_file(network, network.buyer)
         network.kill_clusters([cluster])
         # A link to a directory fails to read, even for root.
@@ -197,7 +220,7 @@ def test_renamed_account_file_does_not_replace_a_newer_voucher(tmp_path: Path) -
         query = "SELECT sum(weight) FROM t;"
         network.buyer.run_sql(query)
         old_account = find_account_file(network, network.buyer)[1].read_bytes()
-        network.buyer.run_sql(query * 5)
+        buy_with_killed_process(network, query * 5)
         cluster, path = find_account_file(network, network.buyer)
         network.kill_clusters([cluster])
         account = path.read_bytes()

@@ -1,5 +1,6 @@
 """Budgets and payments hold when a coordinator fails."""
 
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -10,11 +11,13 @@ from test_credits import run_credits
 from test_known_issues_payment import (
     COORDINATOR_COUNT,
     REPLACEMENT_SECONDS,
+    buy_with_killed_process,
     count_settled_answers,
     create_table,
     exhaust_budget,
     find_account_file,
     request_answers,
+    run_buyer_process,
 )
 
 
@@ -23,16 +26,32 @@ def test_replaced_coordinator_does_not_add_a_budget(tmp_path: Path) -> None:
         create_table(network, "budgets", "price = 5, query_budget = 1")
         outcomes = request_answers(network.buyer, "budgets")
         exhaust_budget(outcomes)
-        wait_until(lambda: count_settled_answers(network, "budgets") == COORDINATOR_COUNT)
         cluster, _ = find_account_file(network, network.buyer)
         network.kill_clusters([cluster])
         assert not poll_condition(lambda: next(outcomes), REPLACEMENT_SECONDS)
 
 
+@pytest.mark.parametrize("buyer_state", ["exited", "running", "killed"])
+def test_answer_is_settled_although_its_coordinator_fails(tmp_path: Path, buyer_state: str) -> None:
+    with run_small_network(tmp_path) as network, ExitStack() as buyer_process:
+        create_table(network, "vouchers", "price = 5")
+        sql = "SELECT sum(weight) FROM vouchers"
+        if buyer_state == "exited":
+            network.buyer.run_sql(sql)
+        else:
+            buyer_process.enter_context(run_buyer_process(network, sql))
+        network.kill_clusters([find_account_file(network, network.buyer)[0]])
+        if buyer_state == "killed":
+            buyer_process.close()
+            network.buyer.run_sql(sql)
+        expected_count = 2 if buyer_state == "killed" else 1
+        wait_until(lambda: count_settled_answers(network, "vouchers") == expected_count)
+
+
 def test_closing_escrows_pays_the_vouchers_that_a_coordinator_lost(tmp_path: Path) -> None:
     with run_small_network(tmp_path) as network:
         create_table(network, "vouchers", "price = 5")
-        network.buyer.run_sql("SELECT sum(weight) FROM vouchers")
+        buy_with_killed_process(network, "SELECT sum(weight) FROM vouchers")
         cluster, _ = find_account_file(network, network.buyer)
         network.kill_clusters([cluster])
         run_credits(network.buyer, "close", "vouchers")
@@ -68,7 +87,7 @@ def lose_first_voucher(network: Network) -> str:
     for index in range(3):
         table = f"vouchers_{index}"
         create_table(network, table, "price = 5")
-        network.buyer.run_sql(f"SELECT sum(weight) FROM {table}")
+        buy_with_killed_process(network, f"SELECT sum(weight) FROM {table}")
         # A power loss, which loses the unsynced file of the account.
         cluster, path = find_account_file(network, network.buyer)
         network.kill_clusters([cluster])
@@ -102,7 +121,7 @@ def test_coordinators_forget_free_vouchers_whose_grant_has_ended(tmp_path: Path)
         for statement in [revocation, revocation, "DROP TABLE samples"]:
             network.owner.run_sql("DROP TABLE IF EXISTS samples")
             create_table(network, "samples", "price = 0")
-            network.buyer.run_sql("SELECT sum(weight) FROM samples")
+            buy_with_killed_process(network, "SELECT sum(weight) FROM samples")
             network.owner.run_sql(statement)
         # Without a restart, the accounts that were used today are kept.
         network.kill_clusters(range(COORDINATOR_COUNT))

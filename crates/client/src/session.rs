@@ -220,7 +220,7 @@ impl Session {
         })
     }
 
-    fn get_read_nodes(&self) -> Vec<NodeId> {
+    pub(crate) fn get_read_nodes(&self) -> Vec<NodeId> {
         let (membership, mut read_nodes) = (self.get_membership(), self.read_nodes.lock());
         if read_nodes.0 < membership.version {
             self.pool.update_membership(&membership);

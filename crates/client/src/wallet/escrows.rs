@@ -288,7 +288,7 @@ impl Wallet {
     }
 
     async fn refill_escrows(
-        &self,
+        self: &Arc<Self>,
         table: TableId,
         price: u64,
         budget: Option<u64>,
@@ -302,7 +302,7 @@ impl Wallet {
     /// Spreads the balance over the escrows that are low. Returns `false` if another transaction has
     /// lowered the balance or changed the escrows meanwhile.
     async fn try_refill_escrows(
-        &self,
+        self: &Arc<Self>,
         table: TableId,
         price: u64,
         budget: Option<u64>,
@@ -313,6 +313,7 @@ impl Wallet {
         let (header, initial_balance) = self
             .read_funds(table, self.get_funds_height(table), deadline)
             .await?;
+        self.watch_stored_vouchers(table);
         let mut balance = initial_balance;
         let coordinators = &self.list_within_budget(table, budget, coordinators)?;
         if coordinators.is_empty() {

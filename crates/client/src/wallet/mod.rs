@@ -7,6 +7,7 @@ mod account;
 mod discards;
 mod escrows;
 mod prepared;
+mod settlements;
 mod storage;
 mod subtotals;
 mod vouchers;
@@ -68,6 +69,7 @@ pub(crate) struct Wallet {
     pending_payments: Mutex<HashMap<(TableId, NodeId), File>>,
     /// The end of the latest embargo of any account.
     embargo_end_ms: AtomicU64,
+    unsettled: Mutex<settlements::UnsettledVouchers>,
     tasks: TaskTracker,
 }
 
@@ -81,6 +83,7 @@ impl Wallet {
             pending_payments: Mutex::default(),
             refill_targets: Mutex::default(),
             embargo_end_ms: AtomicU64::new(0),
+            unsettled: Mutex::default(),
             tasks: TaskTracker::new(),
         }
     }
@@ -161,5 +164,6 @@ impl Wallet {
         self.tasks.close();
         let embargo = self.compute_delay(self.embargo_end_ms.load(Ordering::Relaxed));
         let _ = tokio::time::timeout(embargo + FLUSH_TIMEOUT, self.tasks.wait()).await;
+        self.submit_unsettled_vouchers().await;
     }
 }

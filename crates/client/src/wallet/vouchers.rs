@@ -21,7 +21,12 @@ const PAYMENT_TIMEOUT: Duration = Duration::from_secs(300);
 pub(super) const LOCK_CALL_TIMEOUT: Duration = ACCOUNT_LOCK_TIMEOUT.saturating_add(CALL_TIMEOUT);
 
 impl Wallet {
-    fn sign_totals(&self, table: TableId, cluster: ClusterId, totals: Totals) -> Signed<Voucher> {
+    pub(super) fn sign_totals(
+        &self,
+        table: TableId,
+        cluster: ClusterId,
+        totals: Totals,
+    ) -> Signed<Voucher> {
         self.session.sign(Voucher {
             table,
             cluster,
@@ -115,6 +120,8 @@ impl Wallet {
             let (lock, latest) = lock.map(|lock| (lock.id, lock.voucher)).unzip();
             let voucher = wallet.sign_debt(table, coordinator.cluster, latest.flatten())?;
             drop(payer_lock);
+            let totals = Totals::new(voucher.message.answer_count, voucher.message.amount);
+            wallet.watch_settlement(table, coordinator.cluster, totals);
             // A coordinator that gave no lock is probably down, and the process may be exiting.
             if lock.is_none() {
                 let settlement = SubmitRecord(Record::Settlement(voucher.clone()));
@@ -124,6 +131,7 @@ impl Wallet {
             if wallet.send_voucher(coordinator, payment).await?
                 && let Some(totals) = wallet.reconcile_subtotals(table, coordinator).await?
             {
+                wallet.watch_settlement(table, coordinator.cluster, totals);
                 let (voucher, lock) =
                     (wallet.sign_totals(table, coordinator.cluster, totals), None);
                 (wallet.send_voucher(coordinator, PayVoucher { voucher, lock })).await?;
