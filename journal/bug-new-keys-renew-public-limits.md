@@ -4,7 +4,7 @@
 
 **Found by** developers (models), by reading. The test below first showed it on real nodes.
 
-**Symptom.** After one key had used its `query_budget` at every coordinator, a new key without credits got another answer. By the code, each new key also gets a new credit window, so a client that never signs a voucher need never pay. That half needs a changed client, and was not run.
+**Symptom.** After one key had used its `query_budget` at every coordinator, a new key without credits got another answer. By the code, each new key also gets a new credit window, so a client that never signs a voucher need never pay. That half needs a changed client.
 
 **Cause.** Both limits are counted for each key, and keys are free.
 
@@ -18,6 +18,6 @@
 
 Grants to named keys are not affected.
 
-**Test.** `test_new_key_does_not_renew_the_budget_of_a_public_grant`, which is expected to fail.
+**Tests.** `test_new_key_does_not_renew_the_budget_of_a_public_grant` and `a_buyer_that_never_pays_gains_nothing_from_a_new_key`, which are expected to fail.
 
-**Review.** An independent reviewer (a model) checked this argument against the promises and the code, by reading. It holds: a key's first answer must precede its payment, and `check_admission` asks only for an escrow, which the buyer gets back. The table omits two changes. Validators could release the payment once they have verified an encrypted answer, which pays no faulty coordinator. But a buyer would then pay for an answer that it had cancelled or got too late. A window of one answer for keys that have never paid would only make each free answer cost a new key, and would end an honest buyer's 16 free discards. The test shows the budget, which the manual promises only for each key. The half that breaks the brief, never paying, has no test.
+**Review.** An independent reviewer (a model) checked this argument against the promises and the code, by reading. It holds: a key's first answer must precede its payment, and `check_admission` asks only for an escrow, which the buyer gets back. The table omits two changes. Validators could release the payment once they have verified an encrypted answer, which pays no faulty coordinator. But a buyer would then pay for an answer that it had cancelled or got too late. A window of one answer for keys that have never paid would only make each free answer cost a new key, and would end an honest buyer's 16 free discards.

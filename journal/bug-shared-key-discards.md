@@ -21,3 +21,11 @@ Those that were fetched and never verified cannot be paid for, and count in the 
 **Cost.** Under a budget an operator risks 32 answers a day, as promised, instead of 32 in all.
 
 **Open.** The lock-out for the rest of the day. A coordinator cannot tell a lost answer from one that a changed client kept, and may deliver only 32 unpaid ones. The next delivery therefore needs a payment, and the buyer has no verified answer to pay for. Paying ahead would end the lock-out, but a faulty coordinator would keep that price for nothing. Fetching the lost answers again fails too: they expire with their header, and a later process lacks their plans. `answers_that_killed_processes_lost_do_not_lock_a_buyer_out` is expected to fail.
+
+A later attempt reasoned through three more designs, and built none:
+
+| Design | Why not |
+|---|---|
+| Keep one verified answer unpaid as a reserve, or deliver the last slots one at a time | Each kill still takes a slot, so it only takes more kills |
+| Deliver the same plan and version again without a slot | It fails under a stream, and a coordinator would deliver more than 32 unpaid answers |
+| The coordinator stores the answer that fills the window, with its signed request. A later process verifies it and pays ahead for it | It keeps every promise, if the last slot needs the buyer's latest voucher, which proves that the answer is unpaid. But the stored answer must be whole, with its pieces, dictionaries and header, for each of any number of keys. That is a new protocol and file |

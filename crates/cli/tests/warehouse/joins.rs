@@ -8,13 +8,13 @@ use tallyhouse_plan::{
     Aggregate, AggregatePolicy, Expr, Join, JoinKind, OuterAggregation, OuterSource, QueryPlan,
 };
 use tallyhouse_primitives::codec;
-use tallyhouse_rpc::credentials::decode_verifier_key;
+use tallyhouse_rpc::{credentials::decode_verifier_key, messages::query::FetchAnswer};
 use tallyhouse_verifier::{
     Answer, AnswerError, CompiledQuery, FinalStep, JoinStep, NoCache, verify_answer,
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::fixture::*;
+use crate::{fixture::*, payments::fund_escrow};
 
 /// Fee `n` is for call `2 * (n / 3)`.
 const FEE_COUNT: i64 = 3_000;
@@ -195,6 +195,52 @@ async fn a_join_pays_and_claims_on_both_tables_and_follows_their_changes() {
     for (name, amount) in [(fixture.get_table_name(), 3 * 5), (fees_name, 2 * 7)] {
         assert_eq!(tables.wait_for_settlement(&name, amount).await, amount);
     }
+}
+
+/// An open bug: journal/bug-join-opens-credit-windows.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "another table's coordinator delivered an unpaid answer")]
+async fn only_the_coordinators_of_a_table_risk_its_unpaid_answers() {
+    let tables = TwoTables::start().await;
+    let (fixture, plan) = (&tables.fixture, tables.build_plan());
+    let (buyer, session) = (&fixture.buyer, fixture.buyer.session());
+    let statement = "ALTER TABLE calls SET (max_read_replicas = 0)";
+    run_sql(&fixture.owner, statement).await.unwrap();
+    (fixture.grant_aggregate("price = 5, join_columns = 'id'")).await;
+    let own_coordinators = fixture.list_coordinators(&*fixture.read_table(buyer).await);
+    let (name, owner) = (
+        Table::find_joined_name(&plan).unwrap(),
+        tables.fee_owner.session(),
+    );
+    // Each new table has other coordinators.
+    let coordinator = loop {
+        for sql in [
+            "DROP TABLE #",
+            "CREATE TABLE # (id BIGINT) WITH (identifiers = 'id')",
+            "GRANT SELECT ON # TO PUBLIC",
+        ] {
+            tables.change_fees(sql).await;
+        }
+        let choice = HeaderChoice::from_min_height(fixture.read_table(buyer).await.header().height);
+        let fees = retry_until(Instant::now() + TIMEOUT, || owner.read_table(&name, choice)).await;
+        let mut coordinators = fixture.list_coordinators(&fees.unwrap()).into_iter();
+        if let Some(node) = coordinators.find(|x| !own_coordinators.contains(x)) {
+            break node;
+        }
+    };
+    fund_escrow(fixture, coordinator, 5).await;
+    let take_answer = || async {
+        let mut call = fixture.sign_request(buyer, &*fixture.read_table(buyer).await, &plan);
+        call.request.message.coordinator = coordinator;
+        call.request = session.sign(call.request.message);
+        let request = FetchAnswer(fixture.send_request(&call).await?.ticket.unwrap());
+        Ok(session.pool().call(coordinator, &request, TIMEOUT).await?)
+    };
+    let result = retry_until(Instant::now() + TIMEOUT, take_answer).await;
+    assert!(
+        result.is_err(),
+        "another table's coordinator delivered an unpaid answer"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

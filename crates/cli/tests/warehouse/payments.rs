@@ -11,7 +11,7 @@ use std::{
 use futures::future::{BoxFuture, join_all};
 use tallyhouse_client::{Client, ErrorKind, Profile, parse_table_name, retry_until};
 use tallyhouse_ledger::{Account, Operation, Parameters, StateQuery, StateReader, Voucher};
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{NodeId, codec};
 use tallyhouse_rpc::{
     Rpc, RpcError,
     messages::{
@@ -280,6 +280,19 @@ async fn take_answer(fixture: &Fixture, coordinator_index: usize) -> Option<Vec<
         .unwrap()
 }
 
+/// Funds the buyer's escrow for `calls` at the cluster of `coordinator`.
+pub async fn fund_escrow(fixture: &Fixture, coordinator: NodeId, balance: u64) {
+    let operations = vec![Operation::FundEscrows {
+        table: fixture.read_table(&fixture.buyer).await.table.id,
+        clusters: vec![coordinator.cluster],
+        balance,
+    }];
+    (fixture.buyer.session())
+        .execute_transaction(operations, Instant::now() + TIMEOUT)
+        .await
+        .unwrap();
+}
+
 async fn count_taken_answers(fixture: &Fixture, attempt_count: u64) -> u64 {
     let answers = join_all((0..attempt_count).map(|_| take_answer(fixture, 0))).await;
     answers.iter().flatten().count() as u64
@@ -295,16 +308,7 @@ async fn a_buyer_gets_no_more_unpaid_answers_than_the_credit_window() {
     let window = fixture.network.genesis().parameters().credit_window_answers;
     let table = fixture.read_table(&fixture.buyer).await;
     let (table, coordinator) = (table.table.id, fixture.list_coordinators(&table)[0]);
-    let (clusters, balance) = (vec![coordinator.cluster], 5 * 10 * window);
-    let fund = vec![Operation::FundEscrows {
-        table,
-        clusters,
-        balance,
-    }];
-    session
-        .execute_transaction(fund, Instant::now() + TIMEOUT)
-        .await
-        .unwrap();
+    fund_escrow(&fixture, coordinator, 5 * 10 * window).await;
     let get_day = || Parameters::get_credit_day(session.clock().now_ms());
     let first_day = get_day();
 
@@ -341,6 +345,23 @@ async fn a_buyer_gets_no_more_unpaid_answers_than_the_credit_window() {
         assert_eq!(taken_counts, [window, 12, 0]);
     }
     assert!(taken_counts.iter().sum::<u64>() <= 2 * window + 12);
+}
+
+/// An open bug: journal/bug-new-keys-renew-public-limits.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a new key has a new credit window")]
+async fn a_buyer_that_never_pays_gains_nothing_from_a_new_key() {
+    let mut fixture = Fixture::start_with_rows().await;
+    let grant = "GRANT AGGREGATE ON calls TO PUBLIC WITH (exact = true, price = 5)";
+    run_sql(&fixture.owner, grant).await.unwrap();
+    let window = fixture.network.genesis().parameters().credit_window_answers;
+    let coordinator = fixture.list_coordinators(&*fixture.read_table(&fixture.buyer).await)[0];
+    fund_escrow(&fixture, coordinator, 5 * 2 * window).await;
+    assert!(count_taken_answers(&fixture, window + 1).await >= window);
+    fixture.buyer = fixture.open_client("writer");
+    fund_escrow(&fixture, coordinator, 5).await;
+    let answer = take_answer(&fixture, 0).await;
+    assert!(answer.is_none(), "a new key has a new credit window");
 }
 
 /// An open bug: journal/bug-shared-key-discards.md.
