@@ -229,7 +229,8 @@ impl Store {
 
     /// Replaces the snapshot by one that has been read back, and deletes the logs that it covers.
     pub fn write_snapshot(&self, block: &Finalized) -> io::Result<()> {
-        self.tracker.save_file()?;
+        // Without the logs, only that file has the validators that signed the snapshot.
+        self.tracker.rewrite_file()?;
         let temporary_path = self.directory.join("snapshot.tmp");
         if let Err(error) = write_verified_snapshot(&self.tracker, block, &temporary_path) {
             // On a full disk, the partial file would take the space that logs and votes need.

@@ -67,6 +67,26 @@ fn snapshot_that_does_not_load_replaces_no_file() {
 }
 
 #[test]
+fn snapshot_repairs_the_membership_file() {
+    let (mut chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+    let (genesis, path) = (chain.genesis.clone(), directory.path());
+    let tracker = Arc::new(MembershipTracker::open(genesis.clone(), path));
+    let pool = Pool::new(genesis.clone(), None);
+    let sink = Arc::new(Submitter::new(tracker.clone(), pool, PEER));
+    let replica = Replica::new(tracker, Clock::default(), sink);
+    let (store, _) = Store::open(path, &replica).unwrap();
+    chain.admit_cluster(1);
+    replica.publish_block(take_head(&mut chain));
+    let name = format!("membership-{}.v1", genesis.network_id());
+    assert!(path.join(&name).exists());
+    fs::write(path.join(name), "damaged").unwrap();
+    chain.commit_records(&[]);
+    store.write_snapshot(&take_head(&mut chain)).unwrap();
+    let state = crate::read_stored_state(path, genesis).unwrap();
+    assert_eq!(state.header(), chain.state.header());
+}
+
+#[test]
 fn unreadable_files_are_skipped() {
     let (mut chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
     let replica = create_replica(&chain);

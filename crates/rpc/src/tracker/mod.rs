@@ -181,6 +181,12 @@ impl MembershipTracker {
         Ok(())
     }
 
+    /// As [`Self::save_file`], but also replaces a file that was damaged or deleted since it was saved.
+    pub fn rewrite_file(&self) -> io::Result<()> {
+        *self.saved_position.lock() = Default::default();
+        self.save_file()
+    }
+
     fn save_or_warn(&self) {
         if let Err(error) = self.save_file() {
             tracing::warn!(path = ?self.path, %error, "cannot store the membership");
