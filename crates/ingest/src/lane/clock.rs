@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyhouse_ledger::{Lane, State, StateReader, TableId};
+use tallyhouse_ledger::{Lane, LaneId, State, StateReader, TableId};
 use tallyhouse_primitives::Level;
 use tallyhouse_rpc::compute_link_time;
 use tallyhouse_schema::{Encoding, Layout};
@@ -27,7 +27,9 @@ const TEXT_COMMIT_TIME: Duration = Duration::from_micros(30);
 pub(super) const DIGITS_PER_TEXT: usize = 15;
 /// The part of that estimate which the watchdog's timeouts cover.
 const COVERED_BUILD_TIME: Duration = Duration::from_secs(16);
-/// The longest time for which the clock stops for one block of a streaming lane's backlog.
+/// An allowance ends before a batch that is not resent leaves the queue, which would end this clock.
+const MAX_BUILD_ALLOWANCE: Duration = Duration::from_millis(SESSION_TIMEOUT_MS / 5 * 4);
+/// The longest time for which the clock stops for one block of each backlog of a streaming sequencer.
 const MAX_BACKLOG_TIME: Duration = Duration::from_secs(30);
 /// The node measures its uplink once the clock has stopped for this long for a transfer.
 const MIN_MEASURED_TRANSFER_TIME: Duration = Duration::from_millis(300);
@@ -75,6 +77,8 @@ pub(super) struct LaneClock {
     /// For how long the clock has stopped for the sequencer's backlog since the epoch started or a
     /// block of rows was completed.
     used_backlog_time: Duration,
+    /// The most other stream lanes of the table that have waited for the same sequencer in that period.
+    other_lane_count: u32,
 }
 
 fn count_unsaved_bytes(shared: &LaneState) -> usize {
@@ -107,11 +111,10 @@ pub(super) fn estimate_digit_count(state: &State, table: TableId, row_count: usi
     row_count * (texts.count() * DIGITS_PER_TEXT + layout.vector_count())
 }
 
-/// The allowance ends before a batch that is not resent leaves the queue, which would end this clock.
 fn compute_block_allowance(state: &State, lane: &Lane) -> Duration {
     (TEXT_COMMIT_TIME.mul_f64(estimate_block_cost(state, lane) as f64))
         .saturating_sub(COVERED_BUILD_TIME)
-        .min(Duration::from_millis(SESSION_TIMEOUT_MS / 5 * 4))
+        .min(MAX_BUILD_ALLOWANCE)
 }
 
 /// Returns `maximum`, or less if this node needs much less for `item_count` bytes or values.
@@ -135,6 +138,7 @@ impl LaneClock {
             block_cost: estimate_block_cost(&state, lane),
             block_time: compute_block_allowance(&state, lane),
             used_backlog_time: Duration::ZERO,
+            other_lane_count: 0,
         }
     }
 
@@ -148,9 +152,11 @@ impl LaneClock {
         !self.block_time.is_zero() || !is_bulk_lane(lane.id)
     }
 
-    /// Counts the rows that share the sequencer's uplink. The caller must hold no lane's lock.
+    /// Counts the lanes and rows that share the sequencer's processor and uplink. The caller must hold
+    /// no lane's lock.
     pub fn record_sequencer_load(&mut self, node: &Node, state: &State, lane: &Lane) {
-        if self.used_maximum.transfer_time < MIN_MEASURED_TRANSFER_TIME {
+        let is_transferring = self.used_maximum.transfer_time >= MIN_MEASURED_TRANSFER_TIME;
+        if !is_transferring && self.used_backlog_time.is_zero() {
             return;
         }
         let mut lanes = Vec::from_iter(node.lanes.lock().values().cloned());
@@ -158,8 +164,18 @@ impl LaneClock {
             (state.get_lane(active.table, active.id))
                 .is_ok_and(|other| other.get_sequencer() == lane.get_sequencer())
         });
-        let byte_counts = lanes.iter().map(|x| count_unsaved_bytes(&x.shared.lock()));
-        self.sequencer_byte_count = self.sequencer_byte_count.max(byte_counts.sum());
+        let (mut total_byte_count, mut stream_lane_count) = (0, 0);
+        for other in lanes {
+            let byte_count = count_unsaved_bytes(&other.shared.lock());
+            total_byte_count += byte_count;
+            // A sequencer must not gain time by writing to tables of its own.
+            let is_same_stream = other.table == lane.table && matches!(other.id, LaneId::Stream(_));
+            stream_lane_count += u32::from(is_same_stream && other.id != lane.id && byte_count > 0);
+        }
+        self.other_lane_count = self.other_lane_count.max(stream_lane_count);
+        if is_transferring {
+            self.sequencer_byte_count = self.sequencer_byte_count.max(total_byte_count);
+        }
     }
 
     /// Adds the node's progress time since the last call to `shared.clock_ms`.
@@ -208,7 +224,8 @@ impl LaneClock {
         }
         // A full chunk has the pages of one block, and completes a block.
         let sample = request_processor_sample(node, lane.id);
-        limit_by_sample(MAX_BACKLOG_TIME, sample, 2 * self.block_cost)
+        let chunk_time = limit_by_sample(MAX_BACKLOG_TIME, sample, 2 * self.block_cost);
+        MAX_BUILD_ALLOWANCE.min((1 + self.other_lane_count) * chunk_time)
     }
 
     fn record_position(&mut self, node: &Node, lane: &Lane, shared: &mut LaneState) {
@@ -219,7 +236,7 @@ impl LaneClock {
         let block_bits = node.context.genesis.geometry().row_bits(Level::Block);
         if (previous.0, previous.1 >> block_bits) != (lane.epoch, lane.get_position() >> block_bits)
         {
-            self.used_backlog_time = Duration::ZERO;
+            (self.used_backlog_time, self.other_lane_count) = (Duration::ZERO, 0);
         }
         // The reported chunk may be the saved one. A further stall causes another probe.
         shared.working_epoch = None;

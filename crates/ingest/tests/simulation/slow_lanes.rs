@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use tallyhouse_ledger::{LaneId, testing::derive_user_key};
+use tallyhouse_ledger::{
+    LaneId,
+    testing::{build_genesis_config, derive_user_key},
+};
+use tallyhouse_primitives::Level;
 use tallyhouse_rpc::{Misbehavior, messages::ingest::Batch};
 use tallyhouse_schema::{Column, DataType, Role, RowBatch, TableSchema, Value};
 use tallyhouse_storage::pack_rows;
@@ -256,5 +260,33 @@ fn lanes_that_share_the_uplink_of_their_sequencer_keep_it() {
                 .iter()
                 .all(|lane| fixture.get_lane(lane.id).epoch == 0)
         );
+    });
+}
+
+#[test]
+fn stream_lanes_that_share_the_processor_of_their_sequencer_keep_it() {
+    run_simulated(async {
+        let mut config = build_genesis_config(4, 1);
+        config.parameters.stream_lane_count = 16;
+        let mut fixture = Fixture::from_config(config, 0).await;
+        // A chunk with a full block takes 16 s.
+        let row_count = (fixture.network.genesis().geometry()).row_capacity(Level::Block) as u32;
+        for node in fixture.network.nodes.values() {
+            (node.processor).set_digit_time(Duration::from_secs(8) / row_count);
+        }
+        let sequencer = fixture.get_lane(LaneId::Stream(0)).get_sequencer();
+        let lanes = (0..16).map(|index| fixture.get_lane(LaneId::Stream(index)));
+        let lanes = Vec::from_iter(lanes.filter(|x| x.get_sequencer() == sequencer));
+        assert_eq!(lanes.len(), 4);
+        for lane in &lanes {
+            let batch = [fixture.sign_batch(&Writer::new(0, lane.id, 0), 0, 0..row_count.into())];
+            for candidate in &lane.candidates {
+                tokio::spawn(fixture.submit_batches(*candidate, lane.id, &batch));
+            }
+        }
+        let is_saved = |x: &Fixture| lanes.iter().all(|lane| x.get_lane(lane.id).row_count > 0);
+        fixture.wait_until(3 * TIMEOUT, is_saved).await;
+        let epochs = Vec::from_iter(lanes.iter().map(|lane| fixture.get_lane(lane.id).epoch));
+        assert_eq!(epochs, [0; 4]);
     });
 }
