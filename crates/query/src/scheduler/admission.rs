@@ -6,7 +6,7 @@
 //! Coordinators that decide at the same moment all see the same idle workers. So the first pieces of a
 //! query carry the backlog that its admission allows, and workers refuse them behind a longer one.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, future::pending, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_primitives::{Digest, NodeId};
@@ -19,7 +19,7 @@ use super::{
     cost_model::WorkClass,
     intake::QuerySlot,
     jobs::compute_hedge_delay,
-    load::{Capacity, RANK_COUNT},
+    load::{Capacity, RANK_COUNT, compute_max_delay},
     messages::JobState,
     placement::{Assignment, Candidate, Placement, assign_jobs},
     teams::choose_teams,
@@ -32,6 +32,8 @@ const MAX_LOCAL_SECONDS: f64 = 0.12;
 const JOB_OVERHEAD_SECONDS: f64 = 0.01;
 /// A hedge must start before its header expires, or one coordinator could withhold a long query.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(6);
+/// A node counts as overloaded for this long after it has refused a query that is no hedge.
+const OVERLOAD_PERIOD: Duration = Duration::from_secs(1);
 
 /// What would happen if a query started now.
 struct Forecast {
@@ -163,6 +165,9 @@ impl Scheduler {
             self.metrics.refusals.inc();
             let planning_time = ticket.state.lock().used_time;
             (self.intake).record_refusal(ticket.accounts[0], ticket.is_continuation, planning_time);
+            if ticket.client_wait.is_zero() {
+                self.last_refusal.send_replace(Some(Instant::now()));
+            }
             return Err(RpcError::over_capacity(format!(
                 "the query needs {query_seconds:.2} s of CPU time, and would wait {delay:.1} s for other queries"
             )));
@@ -180,7 +185,11 @@ impl Scheduler {
         self.record_assignment(ticket, &forecast);
         let mut state = ticket.state.lock();
         (state.query_seconds, state.later_seconds) = (query_seconds, later_seconds);
-        state.admitted_at.get_or_insert_with(Instant::now);
+        let is_first = state.admitted_at.is_none();
+        let admitted_at = *state.admitted_at.get_or_insert_with(Instant::now);
+        let max_delay = compute_max_delay(final_seconds / final_capacity.cores, false);
+        state.start_deadline = (is_first && jobs.is_empty() && !ticket.is_continuation)
+            .then(|| admitted_at + Duration::from_secs_f64(max_delay));
         state.final_estimate = Some(final_step.cpu_time);
         let keys = jobs.iter().map(|job| job.key);
         (state.placements).extend(keys.zip(forecast.assignment.placements));
@@ -192,6 +201,24 @@ impl Scheduler {
             }
         }
         Ok(forecast.teams)
+    }
+
+    /// Returns a refusal once the proof of a query has not started within the delay that admission allows,
+    /// and the node still refuses new queries. At the onset of an overload the forecasts are too low, since
+    /// they lack the speed of a busy machine. Such a refusal wastes no proof.
+    pub(super) async fn wait_for_late_refusal(&self, ticket: &Ticket) -> RpcError {
+        let Some(deadline) = ticket.state.lock().start_deadline.take() else {
+            return pending().await;
+        };
+        sleep_until(deadline).await;
+        let is_recent =
+            |time: &Option<Instant>| time.is_some_and(|x| x.elapsed() < OVERLOAD_PERIOD);
+        _ = self.last_refusal.subscribe().wait_for(is_recent).await;
+        self.metrics.refusals.inc();
+        RpcError::over_capacity(format!(
+            "the query has waited {:.1} s for other queries",
+            ticket.arrival.elapsed().as_secs_f64()
+        ))
     }
 
     /// Refuses a job of `ticket` if this machine's backlog for it exceeds `max_backlog_ms`.
@@ -234,6 +261,7 @@ impl Scheduler {
         kind: TaskKind,
         job: &JobDescription,
     ) -> Placement {
+        ticket.state.lock().start_deadline = None;
         if let Some(placement) = ticket.state.lock().placements.remove(&job.key) {
             return placement;
         }

@@ -41,7 +41,10 @@ use prometheus_client::registry::Registry;
 use tallyhouse_primitives::{FormatRules, NodeId};
 use tallyhouse_rpc::{Failover, Pool, Router, RpcError};
 use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reclaimable, Reservation};
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::{oneshot, watch},
+    time::Instant,
+};
 
 use self::{
     cost_model::{CostModel, WorkClass},
@@ -106,6 +109,8 @@ pub struct Scheduler {
     executor: Arc<Executor>,
     costs: CostModel,
     intake: Intake,
+    /// When admission last refused a query that was no hedge.
+    last_refusal: watch::Sender<Option<Instant>>,
     max_faulty_clusters: usize,
     stall_timeouts: StallTimeouts,
     peer_loads: Mutex<PeerLoads>,
@@ -173,6 +178,7 @@ impl Scheduler {
             executor: Executor::new(thread_count),
             costs: CostModel::new(),
             intake: Intake::new(thread_count),
+            last_refusal: watch::Sender::default(),
             max_faulty_clusters,
             stall_timeouts: StallTimeouts::new(),
             peer_loads: PeerLoads::new(thread_count).into(),
@@ -355,8 +361,13 @@ impl Scheduler {
             reservation: None,
             cpu_time: None,
         };
+        let size = tokio::select! {
+            biased;
+            size = entry.gate.wait_for_start() => size,
+            error = self.wait_for_late_refusal(ticket), if kind == TaskKind::Final => return Err(error),
+        };
         let pool_kind = PoolKind {
-            size: entry.gate.wait_for_start().await,
+            size,
             is_scan: query_seconds.max(cpu_seconds) > MIN_SCAN_SECONDS,
         };
         let queue_time = start.elapsed();

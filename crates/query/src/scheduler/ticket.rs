@@ -50,6 +50,8 @@ pub(super) struct TicketState {
     /// The uncorrected estimate of the final step with which the query was admitted.
     pub final_estimate: Option<Duration>,
     pub admitted_at: Option<Instant>,
+    /// If only the final step needs a proof, the time by which the query's admission expects its start.
+    pub start_deadline: Option<Instant>,
     /// The CPU time of the merges that have begun, which the estimate of the later steps may have missed.
     merge_seconds: f64,
     /// The measured CPU time of its tasks on this node.

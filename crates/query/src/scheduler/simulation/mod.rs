@@ -308,6 +308,30 @@ async fn admission_corrects_a_low_estimate_of_the_final_step() {
     assert!(slowest < 8.0);
 }
 
+/// Other processes take most of each core, which a node learns only from its first tasks.
+#[tokio::test(start_paused = true)]
+async fn queries_that_were_admitted_by_a_wrong_forecast_are_refused_before_their_header_expires() {
+    let mut topology = Topology::TEN_MACHINES;
+    topology.speed = 0.2;
+    let (network, mut traffic) = (
+        Network::start_with_topology(topology, LOCAL_ROUND_TRIP),
+        Traffic::new(8),
+    );
+    traffic.add_queries(0.0..20.0, 200.0, Mix(0.0, 0.0));
+    let client = Client::new(&network);
+    let send_query = async |(due_seconds, query): &(f64, Query)| {
+        sleep(Duration::from_secs_f64(*due_seconds)).await;
+        let start = Instant::now();
+        let result = client.send_to_coordinator(0, query).await;
+        (start.elapsed().as_secs_f64(), result.is_ok())
+    };
+    let outcomes = join_all(traffic.queries.iter().map(send_query)).await;
+    let slowest = compute_quantile(outcomes.iter().map(|x| x.0), 1.0);
+    let answer_count = outcomes.iter().filter(|x| x.1).count();
+    println!("slowest {slowest:.1}, {answer_count} answers");
+    assert!(slowest < 9.0 && answer_count > 100);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_job_whose_hedges_have_expired_fails_and_then_avoids_its_stalled_worker() {
     let (network, mut traffic) = (Network::start(LOCAL_ROUND_TRIP), Traffic::new(9));
