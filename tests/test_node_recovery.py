@@ -209,8 +209,14 @@ def test_voucher_in_an_unreadable_file_is_settled_once_it_is_readable(tmp_path: 
         target.symlink_to(tmp_path)
         path.symlink_to(target)
         network.start_nodes()
+        # If the settlement preceded the kill, the node deletes the account as soon as it reads it.
+        is_settled = count_settled_answers(network, "t") == 1
         saved_path.replace(target)
-        wait_until(lambda: any(x.is_file() and not x.is_symlink() for x in path.parent.iterdir()))
+        wait_until(
+            lambda: (
+                is_settled or any(x.is_file() and not x.is_symlink() for x in path.parent.iterdir())
+            )
+        )
         wait_until(lambda: count_settled_answers(network, "t") == 1)
 
 
