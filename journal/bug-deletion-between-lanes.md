@@ -11,11 +11,11 @@
 | Rejected | Why |
 |---|---|
 | Continue only if all those records are deleted | The first fix. Compaction never deletes all |
-| Always wait | A tester's backlog of 300 days took 124 s instead of 3 s |
+| Wait at most once in 10 s | It kept a backlog of many days fast, and left the bug in it. A compacted topic then stopped for good |
 | Try every current day between both positions | Up to 15 rows can stay ambiguous, and a guess repeats or loses them |
 
-**Cost.** A consumer waits for its unconfirmed rows when the current day changes beside a late row, at most 8 times and then once in 10 s.
+**Cost.** A consumer waits for its unconfirmed rows when the current day changes beside a late row. That is one round trip through consensus for each such day of a partition's backlog: a tester's 6,000 messages over 300 days took 124 s instead of 3 s.
 
-**What remains.** A faster backlog is sent without waiting, as the previous release sent everything. If such a run is killed between its lanes and only some of those records are deleted, the feed stops until all are deleted or skipped. It saves nothing wrong.
+**What remains.** Release 0.4 sent without waiting. If such a run was killed between its lanes and only some of those records are deleted, the feed stops until all are deleted or skipped. It saves nothing wrong.
 
-**Test.** `interrupted_runs_save_each_remaining_record_once_despite_deletions` in `crates/client/src/write/feed_cursor.rs`. The next test there is the expected failure.
+**Tests.** `a_backlog_of_many_days_continues_after_one_lane_failed_and_records_were_deleted` in `crates/client/tests/statements/feeds.rs`, and `interrupted_runs_save_each_remaining_record_once_despite_deletions` in `crates/client/src/write/feed_cursor.rs`. The next test there is the expected failure.

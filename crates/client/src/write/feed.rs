@@ -39,10 +39,6 @@ use crate::{ClientError, Session, retry_until};
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 const MAX_PENDING_WRITES: usize = 32;
 const MAX_WAITING_BATCHES: usize = 4;
-/// Each split of the records at a new day costs a round trip through consensus, and a backlog can have
-/// thousands. So a writer makes one in each such interval, and saves up for a burst.
-const SPLIT_INTERVAL: Duration = Duration::from_secs(10);
-const MAX_SPLIT_BURST: u32 = 8;
 
 /// A named source of one writer's rows in one table.
 #[derive(Clone)]
@@ -72,8 +68,6 @@ pub struct FeedWriter {
     confirmed_offset: watch::Sender<u64>,
     /// See [`Self::allow_deletions`].
     allows_deletions: bool,
-    /// The end of the [`SPLIT_INTERVAL`]s that have been used.
-    split_time: Instant,
     /// Replaces `confirmed` as the base of positions.
     pinned_base: Option<Checkpoint>,
     /// The records after `confirmed`. The first ones have been sent, and each has one of `outcomes`.
@@ -157,7 +151,6 @@ impl Feed {
             confirmed: Checkpoint::default(),
             confirmed_offset: watch::Sender::default(),
             allows_deletions: false,
-            split_time: Instant::now(),
             pinned_base: None,
             unconfirmed: VecDeque::new(),
             outcomes: FuturesOrdered::new(),
@@ -213,8 +206,8 @@ impl FeedWriter {
     /// Declares a source that can delete records, and an input that starts at [`Self::get_position`].
     /// Its first item must have every record that remains before [`Self::get_end_offset`].
     ///
-    /// A row is then sent only if the lanes of all unconfirmed rows can be found without the others,
-    /// unless the current day changes too often for that.
+    /// A row is then sent only if the lanes of all unconfirmed rows can be found without the others.
+    /// That costs a round trip through consensus for each day that has a late row.
     pub fn allow_deletions(&mut self) -> Result<(), ClientError> {
         // Another process may have read later records.
         (self.allows_deletions, self.allows_short_input) = (true, true);
@@ -416,16 +409,10 @@ impl FeedWriter {
     }
 
     async fn add_records(&mut self, records: FeedRecords) -> Result<(), ClientError> {
-        let mut parts = match self.allows_deletions {
+        let parts = match self.allows_deletions {
             true => (self.cursor).split_records(records, self.feed.encoder.schema()),
             false => vec![records],
         };
-        let (now, split_count) = (Instant::now(), parts.len() as u32 - 1);
-        self.split_time = (self.split_time.max(now) + SPLIT_INTERVAL * split_count)
-            .min(now + SPLIT_INTERVAL * 2 * MAX_SPLIT_BURST);
-        if !self.keeps_rows_independent() {
-            parts = vec![FeedRecords::concatenate(parts.into_iter())];
-        }
         for records in parts {
             let planned = (self.cursor).plan_records(records, self.feed.encoder.schema())?;
             self.enqueue_records(planned);
@@ -441,16 +428,11 @@ impl FeedWriter {
         }
     }
 
-    fn keeps_rows_independent(&self) -> bool {
-        self.allows_deletions
-            && self.split_time <= Instant::now() + SPLIT_INTERVAL * MAX_SPLIT_BURST
-    }
-
     fn can_send_records(&self) -> bool {
         let Some(next) = self.unconfirmed.get(self.outcomes.len()) else {
             return false;
         };
-        let must_wait = self.keeps_rows_independent()
+        let must_wait = self.allows_deletions
             && !self.outcomes.is_empty()
             && !(self.confirmed.routing).has_independent_rows(&next.end.routing);
         self.cursor.is_verified() && !must_wait

@@ -246,7 +246,7 @@ impl FeedCursor {
         let lane = usize::from(self.positions[1].end.offset < end.offset);
         if !records.offsets.is_empty() && !start.routing.has_independent_rows(&end.routing) {
             return Err(ClientError::invalid(format!(
-                "a run was interrupted while it saved several days in the offsets {} to {}, and some of those have been deleted, so the saved ones cannot be identified; the feed continues once all are deleted or skipped",
+                "a run of release 0.4 was interrupted while it saved several days in the offsets {} to {}, and some of those have been deleted, so the saved ones cannot be identified; the feed continues once all are deleted or skipped",
                 start.offset,
                 end.offset - 1
             )));
@@ -484,7 +484,7 @@ mod tests {
         }
     }
 
-    /// An open bug: see `journal/bug-deletion-between-lanes.md`.
+    /// An open bug of the positions that release 0.4 left: see `journal/bug-deletion-between-lanes.md`.
     #[test]
     #[should_panic(expected = "the saved ones cannot be identified")]
     fn a_feed_continues_after_a_deletion_between_lanes_that_are_days_apart() {

@@ -168,6 +168,45 @@ async fn a_replay_adds_the_rows_of_a_lane_that_fell_behind_only_if_it_has_the_sa
     }
 }
 
+/// Saves the remaining `offsets` of a backlog, in which each day has ten records and a late one.
+async fn consume_backlog(
+    session: Arc<Session>,
+    table: &TableName,
+    offsets: Range<u64>,
+    timeout: Duration,
+) -> Result<LoadReport, ClientError> {
+    let feed = Feed::open(&session, table, "events", timeout).await?;
+    let mut writer = feed.open_writer(None).await?;
+    writer.allow_deletions()?;
+    let mut records = build_records(offsets.start.max(writer.get_position())..offsets.end);
+    for (day, offset) in records.rows.columns[1].iter_mut().zip(&records.offsets) {
+        if let Value::Integer(day) = day {
+            *day += i128::from(offset / 10) - 100;
+        }
+    }
+    (writer.save_records(stream::iter([Ok(records)]), |_| {})).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_many_days_continues_after_one_lane_failed_and_records_were_deleted() {
+    let mut fixture = Fixture::start().await;
+    let (table, state) = (fixture.name.clone(), &fixture.network.ledger.state);
+    let lane = state.get_lane(fixture.table, LaneId::Stream(0)).unwrap();
+    // The late lane's sequencer drops its batches, and the process fails before it sends them again.
+    for (id, node) in &fixture.network.nodes {
+        (node.misbehavior).set_mode((*id != lane.get_sequencer()).then_some(Misbehavior::Censor));
+    }
+    let short_timeout = Duration::from_millis(950);
+    let consume = consume_backlog(fixture.open_session(0), &table, 0..300, short_timeout);
+    fixture.network.run_until(consume).await.unwrap_err();
+    (fixture.network.nodes.values()).for_each(|node| node.misbehavior.set_mode(None));
+    (fixture.network.run_until(sleep(Duration::from_secs(5)))).await;
+    assert!(fixture.read_ids().starts_with(&[1, 2, 3]));
+    let consume = consume_backlog(fixture.open_session(0), &table, 3..300, TIMEOUT);
+    fixture.network.run_until(consume).await.unwrap();
+    assert_eq!(fixture.read_ids(), Vec::from_iter(1..=300));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_position_outlasts_the_lifetime_of_other_sessions() {
     let mut fixture = Fixture::start().await;
