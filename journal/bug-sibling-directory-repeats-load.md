@@ -8,7 +8,7 @@
 
 **Fix.** The id of a new load depends on the file's rows and on all keys in its path, and on nothing else in the file system. A key that the table lacks [needs a flag](bug-lost-partition-keys.md), which says whether it counts.
 
-A load of 0.4.0 is also looked up without each such key. That id fits the equal files of all partitions, so the `state_dir` records the keys of the first file that finds it while its directory has no sibling. Other partitions then get their own ids. Without the record, a file whose directory has siblings is refused.
+With a primary key that is the only id, because 0.4.0 gave such loads random ones. Otherwise a load of 0.4.0 is also looked up without each such key. That id fits the equal files of all partitions, so the `state_dir` records the keys of the first file that finds it while its directory has no sibling. Other partitions then get their own ids. Without the record, a file whose directory has siblings is refused.
 
 | Failed attempt | Why |
 |---|---|
@@ -20,4 +20,4 @@ A load of 0.4.0 is also looked up without each such key. That id fits the equal 
 
 **Cost.** Twice the look-ups for each such key. Under `--ignore-extra-columns`, a file below `/home/user=ann` and its later copy elsewhere are two loads.
 
-**Tests.** `test_rows_and_keys_alone_identify_a_file`, a seeded model, and `test_load_of_release_0_4_belongs_to_one_partition` in `tests/test_load_partitions.py`.
+**Tests.** `test_rows_and_keys_alone_identify_a_file`, a seeded model, and the next two in `tests/test_load_partitions.py`.

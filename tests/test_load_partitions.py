@@ -180,3 +180,13 @@ def test_load_of_release_0_4_belongs_to_one_partition(
     write_run("runs/a/run=3")
     assert load_directory(owner, "runs").count("0 rows saved") == 1
     assert owner.query_rows(f"SELECT count(*) FROM {table}") == [[4]]
+
+
+def test_partition_of_a_keyed_table_takes_no_other_load(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("""CREATE TABLE snapshots (id INT PRIMARY KEY, firm TEXT)
+        WITH (mutable = true, writer_column = 'firm')""")
+    for name in ("plain.csv", "day=1/out/0.csv", "day=2/out/0.csv"):
+        write_files(tmp_path, {name: "id\n1\n"})
+        owner.run_sql("DELETE FROM snapshots")
+        owner.run_command("load", "--ignore-extra-columns", "snapshots", tmp_path / name)
+        assert owner.query_rows("SELECT id FROM snapshots") == [[1]], name

@@ -66,10 +66,7 @@ async fn check_linked_keys(
 }
 
 /// Returns each set of keys that the id of `file` may have had.
-pub(crate) fn list_key_selections(
-    schemas: &[TableSchema],
-    file: &CheckedFile,
-) -> Vec<Vec<PartitionKey>> {
+fn list_key_selections(schemas: &[TableSchema], file: &CheckedFile) -> Vec<Vec<PartitionKey>> {
     let keys = &file.all_partition_keys;
     let is_optional = |index: &usize| {
         let lacks_column =

@@ -7,10 +7,7 @@ use tallyhouse_client::{ClientError, KeyedWriter, LoadReport, OnConflict, WriteE
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::RowBatch;
 
-use crate::{
-    CheckedFile, Loader, earlier_partitions::list_key_selections,
-    earlier_schemas::list_earlier_readings, load::report_interrupt,
-};
+use crate::{CheckedFile, Loader, earlier_schemas::list_earlier_readings, load::report_interrupt};
 
 /// Returns the rows of `file` in batches of `batch_rows`.
 fn read_full_batches(
@@ -57,13 +54,14 @@ impl Loader {
                     .definition
                     .list_schemas()
                     .map_err(ClientError::invalid)?;
-                let mut ids = Vec::new();
-                for keys in list_key_selections(&schemas, file) {
-                    let file = file.select_keys(keys);
-                    let readings = list_earlier_readings(&schemas, &file).await;
-                    ids.extend([&file].into_iter().chain(&readings).map(get_input_id));
-                }
-                OnConflict::SkipEqual(ids.into())
+                let readings = list_earlier_readings(&schemas, file).await;
+                OnConflict::SkipEqual(
+                    [file]
+                        .into_iter()
+                        .chain(&readings)
+                        .map(get_input_id)
+                        .collect(),
+                )
             }
         })
     }
