@@ -388,3 +388,15 @@ def test_upsert_saves_no_later_row_before_an_invalid_message(
     assert topic.read_numbers() == [1]
     topic.consume_messages("--upsert", "--skip-messages=0:0")
     assert topic.read_numbers() == [4]
+
+
+def test_names_with_different_symbols_share_no_column(owner: User, cluster: MockCluster) -> None:
+    topic = Topic(owner, cluster, "symbols")
+    producer = Producer({"bootstrap.servers": cluster.brokers})
+    for n, symbol in enumerate("$€$"):
+        producer.produce(topic.name, json.dumps({f"n {symbol}": n}), partition=0)
+    assert producer.flush(TIMEOUT_SECONDS) == 0
+    error = topic.consume_messages(expected_code=2)
+    assert "differ in a symbol" in error and "--skip-messages 0:1" in error
+    topic.consume_messages("--skip-messages=0:1")
+    assert topic.read_numbers() == [0, 2]

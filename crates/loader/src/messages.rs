@@ -1,13 +1,17 @@
 //! Messages of a broker, each of which is one JSON object.
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    sync::{Mutex, PoisonError},
+};
 
 use tallyhouse_client::FeedRecords;
 use tallyhouse_ledger::TableDefinition;
+use tallyhouse_schema::TableSchema;
 
 use crate::{
-    InputError, ReadOptions, json_lines::JsonParser, pipeline::ParsedRows, source::Pass,
-    text::ValueParser,
+    InputError, ReadOptions, json_lines::JsonParser, name_symbols::InputNames,
+    pipeline::ParsedRows, source::Pass, text::ValueParser,
 };
 
 pub struct Message {
@@ -19,7 +23,9 @@ pub struct Message {
 
 pub struct MessageParser {
     parser: JsonParser,
-    column_count: usize,
+    schema: TableSchema,
+    /// Those of all new messages so far.
+    names: Mutex<InputNames>,
 }
 
 impl MessageParser {
@@ -32,7 +38,8 @@ impl MessageParser {
                 options,
                 Pass::Load,
             ),
-            column_count: schema.columns().len(),
+            schema: schema.clone(),
+            names: Mutex::default(),
         })
     }
 
@@ -43,7 +50,8 @@ impl MessageParser {
         messages: &[Message],
         saved_offset: u64,
     ) -> (FeedRecords, Option<(u64, InputError)>) {
-        let (mut rows, mut targets) = (ParsedRows::new(self.column_count), HashMap::new());
+        let (mut rows, mut targets) =
+            (ParsedRows::new(self.schema.columns().len()), HashMap::new());
         let (mut offsets, mut timestamps_ms, mut failure) = (Vec::new(), Vec::new(), None);
         for message in messages {
             let (offset, Some(bytes)) = (message.offset, &message.value) else {
@@ -65,14 +73,21 @@ impl MessageParser {
             offsets.resize(rows.row_count, offset);
             timestamps_ms.resize(rows.row_count, message.timestamp_ms);
         }
-        let rows = rows.finish(None);
-        let records = FeedRecords {
+        let mut rows = rows.finish(None);
+        let is_new = |row: usize| offsets.get(row).is_some_and(|x| *x >= saved_offset);
+        rows.notes.names.retain(|(row, ..)| is_new(*row));
+        let mut names = self.names.lock().unwrap_or_else(PoisonError::into_inner);
+        let name_conflict = names.record_batch(&rows.notes, &self.schema).err();
+        let mut records = FeedRecords {
             rows: rows.rows,
             offsets,
             timestamps_ms,
             text_hashes: rows.notes.text_hashes,
             ..FeedRecords::default()
         };
+        if let Some((row, error)) = name_conflict {
+            failure = Some((records.split_off(row).offsets[0], error));
+        }
         (records, failure)
     }
 }
