@@ -74,7 +74,8 @@ impl OutputArguments {
             } else {
                 Cow::from(text)
             };
-            match text.is_empty()
+            // `load` skips a line of only unquoted spaces and delimiters.
+            match text.trim().is_empty()
                 || text == WITHHELD_MARKER
                 || text.contains([',', ';', '"', '\t', '\r', '\n'])
             {
