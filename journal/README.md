@@ -186,6 +186,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Concurrent conditional column changes fail](bug-conditional-column-change-fails.md)
 - [J32: a connection's time zone was ignored](bug-connection-time-zone-is-ignored.md)
 - [`consume` ignores `--timeout` if a partition cannot be fetched](bug-consume-ignores-timeout-of-fetch.md)
+- [`consume` saved `price $` and `price €` into one column](bug-consume-mixes-symbols.md)
 - [A consumer that runs across the upgrade to format 5 saves no marks](bug-consumer-across-upgrade-saves-no-marks.md)
 - [`consume` needed access to a consumer group](bug-consumer-needs-group.md)
 - [N59: `control.sh stop` left a node running if its `node.pid` was lost](bug-control-script-lost-pid-file.md)
@@ -254,6 +255,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [X26: EXPLAIN omitted the priced proofs of totals](bug-explain-omits-totals.md)
 - [N25: An answer was older than the version that `EXPLAIN` had named](bug-explain-version-goes-back.md)
 - [N158: `1.5e2` was saved as 1500 under a decimal comma](bug-exponent-is-digit-group.md)
+- [`load` skipped an exported row of NULLs and blank texts](bug-exported-blank-row-is-skipped.md)
 - [N33: One coordinator's full disk locked a buyer's credits](bug-failed-deliveries-lock-credits.md)
 - [X21, J30: a failed breakdown used up its claim, and its retry was denied](bug-failed-query-uses-claim.md)
 - [D18: a failed stream did not list all of its saved rows](bug-failed-stream-omits-saved-rows.md)
@@ -289,6 +291,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [D1 (trigger): the memory of a grant was not bounded](bug-grant-memory-not-counted.md)
 - [X1, X2: `GRANT` merged its options into terms that were no longer current](bug-grant-merges-stale-terms.md)
 - [N156: Five rare differences from PostgreSQL](bug-grouping-members-and-ntile.md)
+- [Five ways to repeat the start of a grown file](bug-grown-file-is-not-recognized.md)
 - [A feed without a header swapped columns after `ALTER TABLE`](bug-headerless-feed-swaps-columns.md)
 - [A partition's file without a header shifted its fields after `ADD COLUMN`](bug-headerless-partition-shifts-fields.md)
 - [N3: A client hedged while its answer was arriving](bug-hedges-saturate-downlink.md)
@@ -338,7 +341,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [With a primary key, a repeated load skipped rows that the table lacked](bug-keyed-load-skips-unsaved-rows.md)
 - [With a primary key, a longer retention did not apply to new rows](bug-keyed-table-ignores-longer-retention.md)
 - [X19: A buyer that is killed after it prints its rows never pays](bug-killed-buyer-forgets-debt.md)
-- [N164: A killed shell leaves the terminal in non-canonical mode](bug-killed-shell-keeps-terminal-mode.md)
+- [N164: A killed shell left the terminal in non-canonical mode](bug-killed-shell-keeps-terminal-mode.md)
 - [N19: Coordinators that lag by a block deny a buyer's first query](bug-lagging-coordinator-denies-escrow.md)
 - [D10, D11: lanes kept destroyed candidates for good](bug-lanes-keep-dead-candidates.md)
 - [H6: Over slow links between nodes, one large batch blocked its lane](bug-large-batch-blocks-lane.md)
@@ -362,7 +365,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N94: A sum of 70 columns was refused](bug-long-sum-exceeds-plan-depth.md)
 - [H10: `SELECT * ... LIMIT 1` over long texts exceeded the budget, and failed](bug-long-texts-exceed-budget.md)
 - [New: a cluster's healthy node never replaced its lost one](bug-lost-node-not-replaced-in-cluster.md)
-- [Three ways to lose a partition's key](bug-lost-partition-keys.md)
+- [Four ways to lose a partition's key](bug-lost-partition-keys.md)
 - [X15: Packet loss fills a buyer's credit windows](bug-lost-replies-fill-window.md)
 - [X12: A running proxy ignores a lowered price limit](bug-lowered-price-limit.md)
 - [N60: Files with damaged headers were never deleted](bug-malformed-files-remain.md)

@@ -237,6 +237,75 @@ def test_grown_file_repeats_no_row(
     assert owner.query_rows(f"SELECT id FROM {table} ORDER BY 1") == [[x] for x in expected]
 
 
+def test_grown_file_repeats_no_row_after_its_field_gets_a_column(
+    owner: User, tmp_path: Path
+) -> None:
+    owner.run_sql("CREATE TABLE widened (id INT)")
+    (path := tmp_path / "events.csv").write_text("id,extra\n1,1\n")
+    owner.run_command("load", "--ignore-extra-columns", "widened", path)
+    owner.run_sql("ALTER TABLE widened ADD extra INT")
+    path.write_text("id,extra\n1,1\n2,2\n")
+    for flags in ([], ["--feed=log"]):
+        error = owner.run_command("load", *flags, "widened", path, expected_code=2).stderr
+        assert "in its first 1 rows: a load before an ALTER TABLE" in error
+    owner.run_command("load", "--feed=log", "--ignore-extra-columns", "widened", path)
+    assert owner.query_rows("SELECT * FROM widened ORDER BY 1") == [[1, None], [2, 2]]
+
+
+def test_growth_before_the_check_is_recorded(owner: User, tmp_path: Path) -> None:
+    (path := tmp_path / "events.csv").write_text("id\n1\n")
+    os.mkfifo(pipe_path := tmp_path / "pipe.csv")
+    # `--create` opens the file, and checks it once it has read the pipe.
+    with owner.start_command("load", "--create", "early_growth", path, pipe_path) as process:
+        with pipe_path.open("w") as pipe:
+            path.write_text("id\n1\n2\n")
+            pipe.write("id\n0\n")
+        assert "2 rows saved" in process.communicate()[1]
+    path.write_text("id\n1\n2\n3\n")
+    owner.run_command("load", "--feed=log", "early_growth", path)
+    assert owner.query_rows("SELECT id FROM early_growth ORDER BY 1") == [[0], [1], [2], [3]]
+
+
+def test_advice_for_a_file_that_grows_during_its_load_adds_each_row_once(
+    owner: User, tmp_path: Path
+) -> None:
+    owner.run_sql("CREATE TABLE busy_log (id INT)")
+    row_count, path = 60_000, tmp_path / "events.csv"
+    path.write_text("id\n" + "".join(f"{row}\n" for row in range(row_count)))
+    with owner.start_command("load", "busy_log", path) as process:
+        wait_until(lambda: process.poll() is not None or count_rows(owner, "busy_log"))
+        with path.open("a") as file:
+            file.write(f"{row_count}\n")
+        process.send_signal(signal.SIGINT)
+        error = process.communicate()[1]
+    assert process.returncode == 0 or "--feed NAME adds only the missing ones" in error
+    owner.run_command("load", "--feed=log", "busy_log", path)
+    expected = [[row_count + 1, sum(range(row_count + 1))]]
+    assert owner.query_rows("SELECT count(*), sum(id) FROM busy_log") == expected
+
+
+def test_load_repeats_no_row_of_a_feed(owner: User, tmp_path: Path) -> None:
+    (path := tmp_path / "events.csv").write_text("id\n1\n")
+    owner.run_command("load", "--create", "--feed=log", "fed", path)
+    for text in ("id\n1\n", "id\n1\n2\n"):
+        path.write_text(text)
+        assert "a feed has saved" in owner.run_command("load", "fed", path, expected_code=2).stderr
+    path.write_text("id\n3\n4\n")
+    owner.run_command("load", "fed", path)
+    assert owner.query_rows("SELECT id FROM fed ORDER BY 1") == [[1], [3], [4]]
+
+
+def test_other_table_of_the_same_name_keeps_a_grown_file_known(owner: User, tmp_path: Path) -> None:
+    command = ["load", "--create", "undropped", path := tmp_path / "events.csv"]
+    for text in ("id\n1\n", "id\n1\n2\n"):
+        path.write_text(text)
+        owner.run_command(*command)
+        owner.run_sql("DROP TABLE undropped")
+    first_id = min(row[1] for row in owner.query_rows("SHOW DROPPED TABLES"))
+    owner.run_sql(f"UNDROP TABLE undropped WITH (table_id = {first_id})")
+    assert "has grown" in owner.run_command(*command, expected_code=2).stderr
+
+
 def test_replaced_file_is_added_in_full(owner: User, tmp_path: Path) -> None:
     owner.run_sql("CREATE TABLE replaced (id INT)")
     for text, flags in [("1", []), ("12", []), ("3\n4\n", []), ("3\n4\n5\n", ["--feed=all"])]:
@@ -315,3 +384,10 @@ def test_equal_file_of_a_second_partition_is_loaded(owner: User, tmp_path: Path)
         write_files(tmp_path, {f"run={run}/out/0.csv": "id\n1\n"})
         owner.run_command("load", "--ignore-extra-columns", "runs", tmp_path)
         assert count_rows(owner, "runs") == run
+
+
+def test_exported_blank_text_is_loaded_again(owner: User) -> None:
+    owner.run_sql("CREATE TABLE blanks (id INT, note TEXT)")
+    text = owner.run_sql("SELECT NULL::INT AS id, ' ' AS note", "--format=csv").stdout
+    owner.run_command("load", "blanks", "-", stdin=text)
+    assert owner.query_rows("SELECT * FROM blanks") == [[None, " "]]

@@ -138,13 +138,14 @@ impl Loader {
         };
         let (schema, mut added_count) = (&feed.table().definition.schema, 0);
         let find_prefix = Box::pin(self.find_loaded_prefix(
+            feed.table(),
             input.source,
             schema,
             &options,
             writer.get_position(),
         ));
         let prefix = self.interrupt.run_until_cancelled(find_prefix).await;
-        if let Some((prefix, _)) = prefix.ok_or_else(report_interrupt)?? {
+        if let Some(prefix) = prefix.ok_or_else(report_interrupt)?? {
             // That load may have been interrupted.
             if !is_dry_run {
                 let report = Box::pin(self.load_file(&prefix.file, |_| {})).await?;

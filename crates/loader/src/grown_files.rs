@@ -1,8 +1,9 @@
-//! Recognizes a file that has grown since its load, by the length at which its path was loaded.
+//! Recognizes a file whose start a load or a feed has saved, by the length that its path had then.
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
 use tallyhouse_client::{ClientError, LoadHistory};
+use tallyhouse_ledger::Table;
 use tallyhouse_schema::{RowBatch, TableSchema};
 
 use crate::{
@@ -37,22 +38,53 @@ async fn read_row(source: &Source, prefix: &CheckedFile, mut row: u64) -> Option
 }
 
 impl Loader {
-    /// Returns `None` unless loads of `source` have an id and no key.
-    fn open_records(&self, source: &Source, schema: &TableSchema) -> Option<LoadedPaths<'_>> {
-        let (session, table) = (&*self.session, &self.table);
-        (!self.allows_duplicates && !schema.has_primary_key() && !source.is_stream())
-            .then_some(LoadedPaths { session, table })
+    /// Returns `None` unless loads of `source` have an id, and `table` keeps their rows. Those of a mutable
+    /// one may have been deleted, as before a full refresh.
+    fn open_records(&self, table: &Table, source: &Source) -> Option<LoadedPaths<'_>> {
+        let records = LoadedPaths {
+            session: &self.session,
+            table: table.id,
+        };
+        (!self.allows_duplicates && !table.definition.is_mutable && !source.is_stream())
+            .then_some(records)
+    }
+
+    /// Returns whether a feed could continue the load of `file` once that has grown.
+    pub fn can_follow_growth(&self, table: &Table, file: &CheckedFile) -> bool {
+        self.read_length(table, &file.source, 0) == file.source.byte_count
+    }
+
+    /// Records that a feed has saved `source`. Without the record, a load adds it in full. It blocks.
+    pub fn record_feed(&self, table: &Table, source: &Source) -> io::Result<()> {
+        let records = self.open_records(table, source);
+        let Some(((records, path), length)) =
+            records.zip(source.path.as_ref()).zip(source.byte_count)
+        else {
+            return Ok(());
+        };
+        records.write_record(
+            RecordKey::FeedPath(path),
+            [length, source.hash_prefix(length)?],
+        )
+    }
+
+    /// Returns whether `source` starts with the bytes that a feed has saved from its path.
+    async fn has_feed_prefix(&self, table: &Table, source: &Source) -> Option<bool> {
+        let key = RecordKey::FeedPath(source.path.as_ref()?);
+        let [length, hash] = self.open_records(table, source)?.read_record(key)?;
+        let source = source.clone();
+        let task = tokio::task::spawn_blocking(move || source.hash_prefix(length));
+        Some(task.await.ok()?.ok()? == hash)
     }
 
     /// Records the length of `file`, and its rows as a stream counts them. Without the record, a grown
     /// file is added in full.
-    pub fn record_length(&self, file: &CheckedFile) -> std::io::Result<()> {
+    pub fn record_length(&self, table: &Table, file: &CheckedFile) -> io::Result<()> {
         let source = &file.source;
-        let (Some(records), Some(path), Some(length)) = (
-            self.open_records(source, &file.schema),
-            &source.path,
-            source.byte_count,
-        ) else {
+        let records = self.open_records(table, source);
+        let Some(((records, path), length)) =
+            records.zip(source.path.as_ref()).zip(source.byte_count)
+        else {
             return Ok(());
         };
         let row_count = file.row_count + file.count_skipped_records(u64::MAX) as u64;
@@ -60,27 +92,23 @@ impl Loader {
     }
 
     /// Returns the recorded length of `source`, unless that had at most `min_row_count` rows.
-    fn read_length(
-        &self,
-        source: &Source,
-        schema: &TableSchema,
-        min_row_count: u64,
-    ) -> Option<u64> {
-        let records = self.open_records(source, schema)?;
+    fn read_length(&self, table: &Table, source: &Source, min_row_count: u64) -> Option<u64> {
+        let records = self.open_records(table, source)?;
         let [length, row_count] = records.read_record(RecordKey::Path(source.path.as_ref()?))?;
         (row_count > min_row_count).then_some(length)
     }
 
     /// Returns the start of `source` that was loaded from its path, unless it has at most `min_row_count`
-    /// rows, and the table's loads.
+    /// rows. Fails if a repetition of that load would be refused.
     pub(crate) async fn find_loaded_prefix(
         &self,
+        table: &Table,
         source: &Source,
         schema: &TableSchema,
         options: &ReadOptions,
         min_row_count: u64,
-    ) -> Result<Option<(LoadedPrefix, LoadHistory)>, ClientError> {
-        let length = self.read_length(source, schema, min_row_count);
+    ) -> Result<Option<LoadedPrefix>, ClientError> {
+        let length = self.read_length(table, source, min_row_count);
         let Some(length) = length.filter(|length| Some(*length) <= source.byte_count) else {
             return Ok(None);
         };
@@ -93,35 +121,46 @@ impl Loader {
             return Ok(None);
         };
         let history = LoadHistory::open(&self.session, &self.table, self.timeout).await?;
-        // Its rows may have been deleted, as before a full refresh.
-        if history.table().definition.is_mutable {
+        let explain_refusal = |error: ClientError| match error.is_retryable() {
+            true => error,
+            false => ClientError {
+                message: format!("in its first {} rows: {error}", file.row_count),
+                ..error
+            },
+        };
+        if !(self.has_started(&history, &file).await).map_err(explain_refusal)? {
             return Ok(None);
-        }
-        match self.has_started(&history, &file).await {
-            Ok(true) => {}
-            Err(error) if error.is_retryable() => return Err(error),
-            _ => return Ok(None),
         }
         let last_row = file.row_count - 1;
         let is_complete = read_row(&file.source, &file, last_row).await
             == read_row(source, &file, last_row).await;
         let row_count = last_row + u64::from(is_complete);
-        Ok((row_count > 0).then_some((LoadedPrefix { file, row_count }, history)))
+        Ok((row_count > 0).then_some(LoadedPrefix { file, row_count }))
     }
 
-    /// Fails if loading `file` would repeat the rows that it had before it grew.
-    pub async fn check_growth(&self, file: &CheckedFile) -> Result<(), ClientError> {
-        if self.read_length(&file.source, &file.schema, 0) == file.source.byte_count {
+    /// Fails if loading `file` would repeat the rows that a feed has saved, or that it had before it grew.
+    pub async fn check_growth(&self, table: &Table, file: &CheckedFile) -> Result<(), ClientError> {
+        let source = &file.source;
+        let has_feed_prefix = self.has_feed_prefix(table, source).await == Some(true);
+        let length = self.read_length(table, source, 0);
+        if !has_feed_prefix && (length.is_none() || length >= source.byte_count) {
             return Ok(());
         }
-        match (self.find_loaded_prefix(&file.source, &file.schema, &file.options, 0)).await? {
-            Some((prefix, history)) if !self.has_started(&history, file).await? => {
-                Err(ClientError::invalid(format!(
-                    "the file has grown since an earlier load had its first {} rows; use --feed NAME to add only the missing rows, now and whenever it grows, or --allow-duplicates to add all rows again",
-                    prefix.row_count
-                )))
-            }
-            _ => Ok(()),
+        let history = LoadHistory::open(&self.session, &self.table, self.timeout).await?;
+        if self.has_started(&history, file).await? {
+            return Ok(());
+        }
+        if has_feed_prefix {
+            return Err(ClientError::invalid(
+                "a feed has saved rows of this file; use --feed with its name to add only the missing rows, or --allow-duplicates to add all rows again",
+            ));
+        }
+        match (self.find_loaded_prefix(table, source, &file.schema, &file.options, 0)).await? {
+            Some(prefix) => Err(ClientError::invalid(format!(
+                "the file has grown since an earlier load had its first {} rows; use --feed NAME to add only the missing rows, now and whenever it grows, or --allow-duplicates to add all rows again",
+                prefix.row_count
+            ))),
+            None => Ok(()),
         }
     }
 }

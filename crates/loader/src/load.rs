@@ -7,7 +7,7 @@ use std::{
     borrow::Cow,
     collections::{BTreeSet, HashMap},
     pin::pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
@@ -179,6 +179,9 @@ impl CheckedFile {
         if let Some((_, error)) = totals.find_total_row(schema, options) {
             return Err(error);
         }
+        // The file may have grown since it was opened.
+        let position = batches.position.load(Ordering::Relaxed);
+        file.source.byte_count = file.source.byte_count.map(|count| count.max(position));
         file.value_digests = hasher.compute_prefix_digests();
         file.add_partition_to_digests();
         Ok(file)

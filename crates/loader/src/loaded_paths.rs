@@ -6,12 +6,12 @@
 use std::{
     fs::File,
     io,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
+    os::unix::{ffi::OsStringExt, fs::FileExt},
+    path::Path,
 };
 
 use tallyhouse_client::{LoadHistory, Session};
-use tallyhouse_ledger::TableName;
+use tallyhouse_ledger::TableId;
 use tallyhouse_primitives::Digest;
 
 const FILE_NAME: &str = "loaded-lengths";
@@ -23,35 +23,33 @@ type Slot = [[u8; 8]; 3];
 pub(crate) enum RecordKey<'a> {
     /// Its record has the length and the row count with which the file was loaded.
     Path(&'a Path),
+    /// Its record has the length and the hash of the bytes that a feed has saved of the file.
+    FeedPath(&'a Path),
     /// The id of a load that lacks partition keys. Its record has the digest of those keys.
     Load(Digest),
 }
 
 pub(crate) struct LoadedPaths<'a> {
     pub session: &'a Session,
-    pub table: &'a TableName,
+    pub table: TableId,
 }
 
 impl<'a> LoadedPaths<'a> {
     pub fn from_history(history: &'a LoadHistory) -> Self {
         Self {
             session: history.session(),
-            table: &history.table().definition.name,
+            table: history.table().id,
         }
     }
 
     /// Returns the offset and the tag of the slot of `key`.
     fn find_slot(&self, key: RecordKey<'_>) -> Option<(u64, [u8; 8])> {
-        let (path, load_id) = match key {
-            RecordKey::Path(path) => (path.canonicalize().ok()?, None),
-            RecordKey::Load(id) => (PathBuf::new(), Some(id)),
+        let name = match key {
+            RecordKey::Path(path) => (0u8, path.canonicalize().ok()?.into_os_string().into_vec()),
+            RecordKey::FeedPath(path) => (1, path.canonicalize().ok()?.into_os_string().into_vec()),
+            RecordKey::Load(id) => (2, id.0.to_vec()),
         };
-        let key = (
-            self.session.identity(),
-            self.table,
-            path.as_os_str(),
-            load_id,
-        );
+        let key = (self.session.identity(), self.table, name);
         let digest = Digest::hash_value("tallyhouse/loaded-path/v5", &key);
         let ([index, tag, ..], _) = digest.0.as_chunks() else {
             return None;

@@ -3,7 +3,7 @@
 use std::{
     fmt,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     thread,
 };
 
@@ -283,6 +283,8 @@ pub struct Batches<T = RowBatch> {
     current: Option<oneshot::Receiver<TaskOutput<T>>>,
     error: Option<InputError>,
     has_failed: bool,
+    /// The bytes of the input that have been read in sequence.
+    pub(crate) position: Arc<AtomicU64>,
 }
 
 /// Decoders of binary formats can panic on a damaged file.
@@ -299,6 +301,7 @@ impl<T: Send + 'static> Batches<T> {
     pub(crate) fn start(
         open: impl FnOnce() -> Result<TaskReader, InputError> + Send + 'static,
         map: impl Fn(RowBatch) -> T + Send + Sync + 'static,
+        position: Arc<AtomicU64>,
     ) -> Self {
         // The threads of the global pool do not exist in a forked process.
         let pool = rayon::ThreadPoolBuilder::new()
@@ -348,6 +351,7 @@ impl<T: Send + 'static> Batches<T> {
             current: None,
             error: None,
             has_failed: false,
+            position,
         }
     }
 

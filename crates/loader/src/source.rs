@@ -1,6 +1,7 @@
 //! Opening of files and streams, and recognition of their format.
 
 use std::{
+    cmp,
     fs::File,
     io::{self, Cursor, Read, Seek},
     os::fd::{AsFd, AsRawFd},
@@ -13,6 +14,7 @@ use std::{
 
 use encoding_rs::Encoding;
 use flate2::read::MultiGzDecoder;
+use tallyhouse_client::hash_record;
 use tallyhouse_schema::{RowBatch, TableSchema};
 
 use crate::{
@@ -194,11 +196,11 @@ impl Source {
         self.byte_count.is_none()
     }
 
-    /// Returns whether a file has another length than when it was opened.
-    pub fn has_changed_length(&self) -> bool {
-        (self.path.as_ref().zip(self.byte_count)).is_some_and(|(path, count)| {
-            path.metadata()
-                .is_ok_and(|metadata| metadata.len() != count)
+    /// Compares a file's length with the one that it had when it was opened.
+    pub fn compare_length(&self) -> cmp::Ordering {
+        let metadata = (self.path.as_ref()).and_then(|path| path.metadata().ok());
+        (metadata.zip(self.byte_count)).map_or(cmp::Ordering::Equal, |(metadata, count)| {
+            metadata.len().cmp(&count)
         })
     }
 
@@ -221,6 +223,13 @@ impl Source {
             byte_count: Some(byte_count),
             ..self.clone()
         }
+    }
+
+    /// Returns a hash of the first `byte_count` bytes of this file. It blocks.
+    pub(crate) fn hash_prefix(&self, byte_count: u64) -> io::Result<u64> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_reader(self.select_prefix(byte_count).open_bytes()?)?;
+        Ok(hash_record(hasher.finalize().as_bytes()))
     }
 
     fn open_bytes(&self) -> io::Result<Box<dyn Read + Send>> {
@@ -315,7 +324,10 @@ impl Source {
         map: impl Fn(RowBatch) -> T + Send + Sync + 'static,
     ) -> Batches<T> {
         let (source, schema, options) = (self.clone(), schema.clone(), options.clone());
-        Batches::start(move || source.open_tasks(pass, &schema, &options), map)
+        let position = Arc::<AtomicU64>::default();
+        let task_position = position.clone();
+        let open = move || source.open_tasks(pass, &schema, &options, task_position);
+        Batches::start(open, map, position)
     }
 
     fn open_tasks(
@@ -323,8 +335,9 @@ impl Source {
         pass: Pass,
         schema: &TableSchema,
         options: &ReadOptions,
+        position: Arc<AtomicU64>,
     ) -> Result<TaskReader, InputError> {
-        let (position, byte_count) = (Arc::new(AtomicU64::new(0)), self.byte_count);
+        let byte_count = self.byte_count;
         let content = self.open_content(options, position.clone())?;
         let get_progress = move || {
             byte_count.map_or(0.0, |count| {

@@ -16,6 +16,7 @@ use tallyhouse_client::{
     StatementOptions, UNKNOWN_TABLE_SQLSTATE, WriteError, describe_expired_rows, parse_table_name,
     resolve_name,
 };
+use tallyhouse_ledger::Table;
 use tallyhouse_loader::{
     CheckedFile, FeedInput, FileSet, Loader, ReadOptions, SkippedLine, Source, list_directory,
 };
@@ -189,29 +190,27 @@ impl Arguments {
         let (client, mut options) = (self.profile.open_client()?, self.read.to_options());
         options.is_feed = self.feed.is_some();
         let name = parse_table_name(&self.table)?;
-        let existing_schema = match client
-            .find_table(&name, Instant::now() + self.timeout)
-            .await
-        {
+        let find_table = || client.find_table(&name, Instant::now() + self.timeout);
+        let existing_table = match find_table().await {
             Err(error) if error.sqlstate == UNKNOWN_TABLE_SQLSTATE && self.create => None,
             Err(error) if error.sqlstate == UNKNOWN_TABLE_SQLSTATE => {
                 anyhow::bail!("{error}; use --create to create it")
             }
             table => {
-                let definition = table?.definition;
-                options = options.apply_renames(&definition)?;
-                Some(definition.schema.clone())
+                let table = table?;
+                options = options.apply_renames(&table.definition)?;
+                Some(table)
             }
         };
-        let is_new_table = existing_schema.is_none();
+        let is_new_table = existing_table.is_none();
         let inputs = self.open_inputs(is_new_table || self.dry_run)?;
         ensure!(
             self.feed.is_none() || inputs.len() == 1,
             "--feed has {} inputs, expected one pipe or file; give each its own feed name",
             inputs.len()
         );
-        let schema = match existing_schema {
-            Some(schema) => schema,
+        let schema = match &existing_table {
+            Some(table) => table.definition.schema.clone(),
             None => {
                 let sources = Vec::from_iter(inputs.iter().map(|input| input.source.clone()));
                 block_in_place(|| infer_table_schema(&sources, &options, &self.dimensions))
@@ -245,11 +244,15 @@ impl Arguments {
             }
         }
         // A feed has one input, so a refusal among several files would block the others for good.
-        if let ([input], [Some(file)], false) = (&inputs[..], &checked_files[..], is_new_table)
+        if let ([input], [Some(file)], Some(table)) =
+            (&inputs[..], &checked_files[..], &existing_table)
             && !input.is_from_directory
         {
             let loader = self.create_loader(&client, CancellationToken::new())?;
-            let result = loader.check_growth(file).await.map_err(WriteError::from);
+            let result = loader
+                .check_growth(table, file)
+                .await
+                .map_err(WriteError::from);
             result.context(input.name.clone())?;
         }
         if self.dry_run {
@@ -258,33 +261,28 @@ impl Arguments {
             }
             return Ok(());
         }
-        if is_new_table {
-            let options = StatementOptions {
-                timeout: self.timeout,
-                ..StatementOptions::default()
-            };
-            if let Err(error) = client.execute(&create_statement, &options).await {
+        let table = match existing_table {
+            Some(table) => table,
+            None => {
+                let options = StatementOptions {
+                    timeout: self.timeout,
+                    ..StatementOptions::default()
+                };
                 // A concurrent load may have created the table that the inputs were checked against.
-                let find_table = client.find_table(&name, Instant::now() + self.timeout);
-                if error.sqlstate != DUPLICATE_TABLE_SQLSTATE
-                    || find_table.await?.definition.schema != schema
+                if let Err(error) = client.execute(&create_statement, &options).await
+                    && (error.sqlstate != DUPLICATE_TABLE_SQLSTATE
+                        || find_table().await?.definition.schema != schema)
                 {
                     return Err(error.into());
                 }
+                find_table().await?
             }
-        }
+        };
         let interrupt = handle_interrupts()?;
         early_exit.abort();
         let _ = early_exit.await;
-        self.save_inputs(
-            &client,
-            &schema,
-            &inputs,
-            checked_files,
-            &options,
-            interrupt,
-        )
-        .await
+        self.save_inputs(&client, &table, &inputs, checked_files, &options, interrupt)
+            .await
     }
 
     fn list_skipped_rows(&self) -> Vec<Range<u64>> {
@@ -475,13 +473,16 @@ impl Arguments {
     async fn save_inputs(
         &self,
         client: &Client,
-        schema: &TableSchema,
+        table: &Table,
         inputs: &[Input],
         files: Vec<Option<CheckedFile>>,
         options: &ReadOptions,
         interrupt: CancellationToken,
     ) -> anyhow::Result<()> {
-        let loader = self.create_loader(client, interrupt)?;
+        let (loader, schema) = (
+            self.create_loader(client, interrupt)?,
+            &table.definition.schema,
+        );
         for (index, (input, file)) in inputs.iter().zip(files).enumerate() {
             let details = if file.is_some() {
                 "{wide_bar} {human_pos}/{human_len} rows"
@@ -495,18 +496,29 @@ impl Arguments {
             )?;
             let report_progress = |row_count| bar.set_position(row_count);
             let report_line = |line: &SkippedLine| input.print_note(line);
-            let explain_failure = |error| self.explain_failure(error, inputs, index, file.as_ref());
+            let explain_failure = |error| {
+                let file =
+                    (file.as_ref()).map(|file| (file, loader.can_follow_growth(table, file)));
+                self.explain_failure(error, inputs, index, file)
+            };
+            let report_record = |result: io::Result<()>| {
+                if let Err(error) = result {
+                    input.print_note(format!("state_dir cannot record its length: {error}"));
+                }
+            };
             let (source, skipped_rows) = (&input.source, &self.list_skipped_rows());
             let report = match (&self.feed, &file) {
                 (Some(_), _) => {
                     let input = self.build_feed_input(input, options, skipped_rows);
                     let load = loader.load_feed(input, report_progress, report_line);
-                    load.await.map_err(explain_feed_failure)
+                    let result = load.await.map_err(explain_feed_failure);
+                    if result.as_ref().is_ok_and(|report| report.row_count > 0) {
+                        report_record(block_in_place(|| loader.record_feed(table, source)));
+                    }
+                    result
                 }
                 (None, Some(file)) => {
-                    if let Err(error) = loader.record_length(file) {
-                        input.print_note(format!("state_dir cannot record its length: {error}"));
-                    }
+                    report_record(loader.record_length(table, file));
                     let load = loader.load_file(file, report_progress);
                     load.await.map_err(explain_failure)
                 }
@@ -539,24 +551,29 @@ impl Arguments {
         Ok(())
     }
 
-    /// Adds how to continue without duplicates.
+    /// Adds how to continue without duplicates. `failed_file` says whether a feed can continue its load.
     fn explain_failure(
         &self,
         mut error: WriteError,
         inputs: &[Input],
         failed_index: usize,
-        failed_file: Option<&CheckedFile>,
+        failed_file: Option<(&CheckedFile, bool)>,
     ) -> ClientError {
-        let kinds = Vec::from_iter(inputs.iter().map(|input| match &input.source {
+        let mut kinds = Vec::from_iter(inputs.iter().map(|input| match &input.source {
             source if source.is_stream() => InputKind::Stream,
-            source if self.allow_duplicates || source.has_changed_length() && !self.upsert => {
+            source if self.allow_duplicates || source.compare_length().is_ne() && !self.upsert => {
                 InputKind::UnidentifiedFile
             }
             _ if input.copy.is_some() => InputKind::CopiedStream,
             _ => InputKind::ResumableFile,
         }));
-        if let (InputKind::UnidentifiedFile, Some(file)) = (kinds[failed_index], failed_file) {
+        if let (InputKind::UnidentifiedFile, Some((file, can_follow_growth))) =
+            (kinds[failed_index], failed_file)
+        {
             error = file.number_as_stream(error);
+            if can_follow_growth && inputs[failed_index].source.compare_length().is_gt() {
+                kinds[failed_index] = InputKind::GrownFile;
+            }
         }
         let advice = build_advice(&error, &self.list_skipped_rows(), &kinds, failed_index);
         let error = ClientError::from(error);

@@ -17,6 +17,8 @@ pub enum InputKind {
     ResumableFile,
     /// It adds all rows, because the file has changed or `--allow-duplicates` is given.
     UnidentifiedFile,
+    /// As `UnidentifiedFile`, but a feed can continue its load.
+    GrownFile,
     /// `--create` loaded it as a file, but would stream it into the table that now exists.
     CopiedStream,
     Stream,
@@ -100,7 +102,8 @@ pub fn build_advice(
                 "Loading this input"
             }
         ),
-InputKind::CopiedStream => ". Sending this input through a pipe again duplicates them. To add only the missing rows, write the same input to a file, beside the pipe if that is in a partition, and load it".to_owned(),
+        InputKind::GrownFile => ". The file has grown. If its earlier rows are unchanged, --feed NAME adds only the missing ones: a file that was edited is added in full".to_owned(),
+        InputKind::CopiedStream => ". Sending this input through a pipe again duplicates them. To add only the missing rows, write the same input to a file, beside the pipe if that is in a partition, and load it".to_owned(),
         _ if error.unconfirmed_rows.is_empty() => {
             format!(
                 ". To continue, {resend} {}",
