@@ -12,7 +12,7 @@
 
 **Second attempt.** An independent tester of this fix (a model) showed three flaws of its first version. The further load had no index, so it failed for good once the cohort's first day had advanced and the retention grew again. A mutable table failed on the cohort alone, which no remedy changes, and so stopped a directory's job. In format 4, one `DELETE` after any removed cohort gave a false error.
 
-**Deletions.** A cohort with a deletion or an update was still checked by the counts. A load's origin now also has the cohort's first day when it was saved. Earlier rows were never live, so nobody can have deleted them, and they are saved again. If later ones have expired too, the load fails whatever the counts, because their retractions are gone. The user must then leave that file out.
+**Deletions.** A cohort with a deletion or an update was still checked by the counts. A load's origin now also has the cohort's first day when it was saved. Earlier rows were never live, so nobody can have deleted them, and they are saved again. If later ones of the segment have expired too, the counts still decide, because their retractions are gone. Failing whatever the counts was built and undone: an independent tester (a model) showed that one unrelated `DELETE` then stopped a directory's job until its files were moved. `test_other_rows_do_not_hide_expired_ones_that_were_live` is expected to fail.
 
 **Limits.** Some segments are still checked by the counts, so the writer's other rows can hide missing ones: those saved in format 4 or across a change of the retention. With both an unknown cohort and deletions, only the days that a stored cohort has expired are counted.
 

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 
 import tallyhouse
-from known_issues import run_small_network
+from known_issues import attempt_command, check_promise, mark_open_bug, run_small_network
 from network import TIMEOUT_SECONDS, User, wait_until
 from validators import run_network_in_format
 
@@ -133,25 +133,42 @@ def check_mutable_load(owner: User, tmp_path: Path) -> None:
     assert "1 skipped" in owner.run_command("load", "mutable_reloaded", old).stderr
 
 
+def expire_rows_after_a_delete(owner: User, table: str, *paths: Path) -> None:
+    """Load `paths`, delete the rows that are 1 or 60 days old, and expire the others too early."""
+    create_table(owner, table, is_mutable=True)
+    owner.run_command("load", table, *paths)
+    owner.run_sql(f"DELETE FROM {table} WHERE day IN ('{get_day(1)}', '{get_day(60)}')")
+    set_retention(owner, table, 30)
+    owner.run_sql(f"ALTER TABLE {table} CONSENT TO (retention_days = 30)")
+    wait_until(lambda: count_rows(owner, table) == 0)
+    set_retention(owner, table, 365)
+
+
 def test_load_of_a_table_with_deletions_restores_or_names_expired_rows(
     owner: User, tmp_path: Path
 ) -> None:
-    create_table(owner, "erased", is_mutable=True)
     expired, aged = write_file(tmp_path / "a.csv", 100, 1), write_file(tmp_path / "b.csv", 50, 60)
-    owner.run_command("load", "erased", expired, aged)
-    owner.run_sql(f"DELETE FROM erased WHERE day IN ('{get_day(1)}', '{get_day(60)}')")
-    set_retention(owner, "erased", 30)
-    owner.run_sql("ALTER TABLE erased CONSENT TO (retention_days = 30)")
-    wait_until(lambda: count_rows(owner, "erased") == 0)
-    set_retention(owner, "erased", 365)
-    # The writer's other rows of those days must not count for them.
-    owner.run_command("load", "erased", write_file(tmp_path / "other.csv", 100, 50, 60))
+    expire_rows_after_a_delete(owner, "erased", expired, aged)
+    # The writer's other rows of that day must not count for it.
+    owner.run_command("load", "erased", write_file(tmp_path / "other.csv", 100))
     # A row that expired when it was saved cannot have been deleted.
     for report in ("1 row saved, 1 skipped", "2 skipped"):
         assert report in owner.run_command("load", "erased", expired).stderr
     error = owner.run_command("load", "erased", aged, expected_code=2).stderr
     assert f"from {get_day(60)} to {get_day(50)} expired" in error
-    assert count_rows(owner, "erased") == 4
+    assert count_rows(owner, "erased") == 2
+    owner.run_command("load", "erased", aged, "--allow-duplicates")
+    assert "2 skipped" in owner.run_command("load", "erased", aged).stderr
+
+
+@mark_open_bug("expired-load-is-skipped")
+def test_other_rows_do_not_hide_expired_ones_that_were_live(owner: User, tmp_path: Path) -> None:
+    path = write_file(tmp_path / "a.csv", 50, 1)
+    expire_rows_after_a_delete(owner, "hidden", path)
+    owner.run_command("load", "hidden", write_file(tmp_path / "other.csv", 50))
+    result = attempt_command(owner, "load", "hidden", path, timeout_seconds=TIMEOUT_SECONDS)
+    assert result.returncode in (0, 2), result.stderr
+    check_promise(result.returncode == 2 or count_rows(owner, "hidden") == 2, result.stderr)
 
 
 def test_format_4_names_the_rows_that_it_cannot_save(tmp_path: Path) -> None:

@@ -1,8 +1,8 @@
 """Random histories of loads into a table with a primary key, compared with a model.
 
 The invariant: `load` without `--upsert` skips a row exactly if an earlier run of the same file has
-confirmed it and its key has an unexpired version, live or deleted. Any other row is saved, is
-skipped as equal to the live row of its key, or fails the load before it saves anything.
+confirmed it and that version has not expired, whether it is live or deleted. Any other row is
+saved, is skipped as equal to the live row of its key, or fails the load before it saves anything.
 
 `KEYED_LOAD_SEEDS=0..20` runs other histories.
 """
@@ -43,6 +43,8 @@ class InputFile:
     batches: list[dict[int, Row]]
     own_keys: range
     confirmed_batch_count: int = 0
+    # The keys whose confirmed version has not expired.
+    confirmed_keys: set[int] = field(default_factory=set)
 
 
 @pytest.fixture(scope="module")
@@ -58,7 +60,7 @@ class History:
         self.today = datetime.now(UTC).date()
         self.files: list[InputFile] = []
         self.live_rows: dict[int, Row] = {}
-        self.deleted_rows: dict[int, Row] = {}
+        self.deleted_sources: dict[int, set[Path | None]] = {}
         self.has_note, self.has_long_retention = True, False
         self.run_sql(f"""
             CREATE TABLE $t (id INT PRIMARY KEY, day DATE NOT NULL, amount INT, note INT,
@@ -114,13 +116,13 @@ class History:
         for index, batch in enumerate(file.batches):
             for key, row in batch.items():
                 row = row if self.has_note else replace(row, note=None)
-                live_row, deleted_row = self.live_rows.get(key), self.deleted_rows.get(key)
-                is_confirmed = index < file.confirmed_batch_count and (live_row or deleted_row)
+                live_row = self.live_rows.get(key)
+                is_confirmed = key in file.confirmed_keys
                 if is_upsert or not (is_confirmed or live_row):
                     writes.append((index, key, row))
                 elif not is_confirmed and live_row != row:
                     errors.append("already exists")
-                elif deleted_row and not live_row and deleted_row.source not in (None, file.path):
+                elif not live_row and self.deleted_sources[key].isdisjoint({None, file.path}):
                     allowed_errors.append("have since been deleted")
         flags = ["--upsert"] * is_upsert + ["--ignore-extra-columns", "--timeout", TIMEOUT_SECONDS]
         is_killed &= bool(file.own_keys) and file.confirmed_batch_count < len(file.batches)
@@ -143,6 +145,8 @@ class History:
         batch_count = self.count_saved_batches(file) if file.own_keys else 1
         assert batch_count == len(file.batches) or process.returncode < 0
         file.confirmed_batch_count = batch_count
+        for batch in file.batches[:batch_count]:
+            file.confirmed_keys |= {key for key in batch if not self.is_expired(key)}
         for index, key, row in writes:
             if index < batch_count:
                 self.save_row(key, row)
@@ -172,7 +176,8 @@ class History:
     def delete_rows(self) -> None:
         keys = self.generator.sample(SHARED_KEYS, 3)
         self.run_sql(f"DELETE FROM $t WHERE id IN {tuple(keys)}")
-        self.deleted_rows |= {x: self.live_rows.pop(x) for x in keys if x in self.live_rows}
+        for key in self.live_rows.keys() & keys:
+            self.deleted_sources.setdefault(key, set()).add(self.live_rows.pop(key).source)
 
     def change_columns(self) -> None:
         self.run_sql(f"ALTER TABLE $t {'DROP note' if self.has_note else 'ADD note INT'}")
@@ -186,7 +191,9 @@ class History:
         self.run_sql(f"ALTER TABLE $t CONSENT TO {option}; ALTER TABLE $t SET {option}")
         for key in filter(self.is_expired, OLD_KEYS):
             self.live_rows.pop(key, None)
-            self.deleted_rows.pop(key, None)
+            self.deleted_sources.pop(key, None)
+            for file in self.files:
+                file.confirmed_keys.discard(key)
 
     def check_rows(self) -> None:
         note = "note" if self.has_note else "NULL"

@@ -180,6 +180,21 @@ def test_repeated_overlapping_files_restore_no_row(network: Network, tmp_path: P
     assert list_rows(network, "overlaps") == [[1, "A", 1], [2, "B", 2], [3, "A", 5], [4, "A", 1]]
 
 
+def test_a_withdrawn_later_load_does_not_fail_a_finished_one(
+    network: Network, tmp_path: Path
+) -> None:
+    create_table(network, "withdrawn")
+    writer, directory = network.writer, tmp_path / "daily"
+    write_rows(directory / "1.csv", [1, 2])
+    write_rows(directory / "2.csv", [2, 3])
+    writer.run_command("load", "withdrawn", directory)
+    writer.run_sql("DELETE FROM withdrawn WHERE id = 2")
+    load_id = load_and_parse_id(network, "withdrawn", write_rows(tmp_path / "wrong.csv", [2, 9]))
+    writer.run_sql(f"DELETE FROM withdrawn WITH ({load_id})")
+    writer.run_command("load", "withdrawn", directory)
+    assert list_rows(network, "withdrawn") == [[1, "A", 1], [3, "A", 1]]
+
+
 def test_a_repeated_load_restores_no_row_after_column_changes(
     network: Network, tmp_path: Path
 ) -> None:
@@ -312,6 +327,21 @@ def test_a_repeated_load_saves_the_rows_that_a_longer_retention_admits(
     owner.run_sql("ALTER TABLE history SET (retention_days = 365)")
     owner.run_command("load", "history", path)
     assert owner.query_rows("SELECT id FROM history ORDER BY id") == [[1], [2], [3]]
+
+
+def test_another_writes_row_does_not_count_for_one_that_expired_on_arrival(
+    network: Network, tmp_path: Path
+) -> None:
+    create_expiring_table(network, "backfilled")
+    owner, path = network.owner, write_dated_rows(tmp_path / "a.csv", {1: 100, 2: 100, 3: 5})
+    owner.run_command("load", "backfilled", path)
+    owner.run_sql("ALTER TABLE backfilled SET (retention_days = 365)")
+    owner.run_command("load", "backfilled", "-", stdin=path.read_text().rsplit("3,", 1)[0])
+    owner.run_sql("DELETE FROM backfilled WHERE id = 1")
+    assert "1 row saved, 2 skipped" in owner.run_command("load", "backfilled", path).stderr
+    # That run has found the second row equal.
+    owner.run_sql("DELETE FROM backfilled WHERE id = 2")
+    assert "3 skipped" in owner.run_command("load", "backfilled", path).stderr
 
 
 def test_only_a_live_row_of_an_earlier_file_conflicts(network: Network, tmp_path: Path) -> None:

@@ -48,7 +48,7 @@ pub use state::{
     accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
     dictionary_quota::DictionaryQuota,
     feeds::{FeedLink, FeedPosition, PositionTag, SessionTip},
-    finished_loads::{CompletionCheck, FinishedLoad, LoadFingerprint, RowOrigin},
+    finished_loads::{CompletionCheck, FinishedLoad, LoadFingerprint, LoadProgress, RowOrigin},
     governance::{MembershipProposal, Rebalancing, RebalancingPass},
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
     liveness::Liveness,

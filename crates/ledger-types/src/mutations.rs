@@ -8,7 +8,7 @@ use tallyhouse_primitives::{Digest, Identity, codec::Extension};
 use tallyhouse_schema::DayRange;
 
 use crate::{
-    BatchInfo, ChunkHeader, DayCounts, LaneId, Privilege, Retention, SessionId, Unit,
+    BatchInfo, ChunkHeader, DayCounts, LaneId, LoadProgress, Privilege, Retention, SessionId, Unit,
     build_session_id,
 };
 
@@ -68,10 +68,9 @@ pub struct Revisions {
 /// Describes a batch whose rows all go to the revision lane. The first ones replace retracted rows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct UpsertInfo {
-    /// Unless it is 0, saving the batch raises the [`RowOrigin::Keyed`](crate::RowOrigin::Keyed) of the
-    /// session's load to this count.
+    /// That of the session's load once the batch is saved.
     #[serde(with = "Extension::<5>")]
-    pub confirmed_row_count: u64,
+    pub progress: Option<LoadProgress>,
     /// The [`KeyHistory::version`] at which the writer looked the keys up.
     pub key_version: u64,
     pub replaced_count: u32,

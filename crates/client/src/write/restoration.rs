@@ -37,8 +37,6 @@ pub struct MissingRows(BTreeMap<u64, (LoadPlacer, i32)>);
 enum SegmentStatus {
     /// The load of its rows before the day is missing or incomplete.
     Restorable(LoadPlacer, i32),
-    /// Its rows before the day have expired too early, and some may have been deleted or updated before that.
-    Unrestorable(i32),
     /// Rows of these days may have expired too early. None is known to have.
     Undecided(DayCounts),
 }
@@ -104,7 +102,7 @@ impl LoadRecords<'_> {
     fn may_have_deletions(&self, origin: RowOrigin) -> bool {
         let (first, last) = match origin {
             RowOrigin::Cohorts { first, last, .. } => (first, last),
-            RowOrigin::Unknown | RowOrigin::Keyed(_) => (
+            RowOrigin::Unknown | RowOrigin::Keyed { .. } => (
                 1,
                 self.retention.get_current_cohort().map_or(1, |(id, _)| id),
             ),
@@ -118,7 +116,7 @@ impl LoadRecords<'_> {
         match origin {
             _ if !self.may_have_deletions(origin) => i32::MAX,
             RowOrigin::Cohorts { first_live_day, .. } => first_live_day,
-            RowOrigin::Unknown | RowOrigin::Keyed(_) => i32::MIN,
+            RowOrigin::Unknown | RowOrigin::Keyed { .. } => i32::MIN,
         }
     }
 
@@ -156,10 +154,10 @@ impl LoadRecords<'_> {
             let Some(saved) = placer.read_segment(0, self.height).await? else {
                 // A deleted row must not return.
                 let unchanged_count = count_rows(changed_day.max(self.first_day));
-                return Ok(match count_rows(end_day) > unchanged_count {
-                    true => SegmentStatus::Unrestorable(end_day),
-                    false => SegmentStatus::Restorable(placer, end_day),
-                });
+                match count_rows(end_day) > unchanged_count {
+                    true => break,
+                    false => return Ok(SegmentStatus::Restorable(placer, end_day)),
+                }
             };
             let has_same_rows = saved.row_count == count_rows(end_day);
             if has_same_rows && saved.saved_count < saved.row_count {
@@ -210,17 +208,10 @@ impl MissingRows {
             .try_collect()
             .await?;
         let (mut missing, mut undecided) = (Self::default(), DayCounts::new());
-        let (mut missing_days, mut is_restorable) = (BTreeSet::new(), true);
-        for ((index, counts), status) in day_counts.iter().zip(statuses) {
-            let list_days = |end_day| counts.range(records.first_day..end_day).map(|(x, _)| *x);
+        for (index, status) in day_counts.keys().zip(statuses) {
             match status {
-                SegmentStatus::Restorable(placer, end_day) => {
-                    missing_days.extend(list_days(end_day));
-                    missing.0.insert(*index, (placer, end_day));
-                }
-                SegmentStatus::Unrestorable(end_day) => {
-                    missing_days.extend(list_days(end_day));
-                    is_restorable = false;
+                SegmentStatus::Restorable(placer, day) => {
+                    _ = missing.0.insert(*index, (placer, day))
                 }
                 SegmentStatus::Undecided(counts) => {
                     for (day, count) in counts {
@@ -228,26 +219,6 @@ impl MissingRows {
                     }
                 }
             }
-        }
-        let report_days = |first_day, last_day, remedy: &str| {
-            let cause = match table.definition.is_mutable {
-                true => ", or were deleted",
-                false => "",
-            };
-            ClientError::invalid(format!(
-                "an earlier load saved this input, but its rows from {} to {} expired before retention_days was lengthened{cause}; to restore them, load an input that has only those rows and allow duplicates, {remedy}",
-                Datum::Date(first_day),
-                Datum::Date(last_day),
-            ))
-        };
-        if !is_restorable
-            && let Some((&first_day, &last_day)) = missing_days.first().zip(missing_days.last())
-        {
-            return Err(report_days(
-                first_day,
-                last_day,
-                "and in any case leave this input out",
-            ));
         }
         let Some((&first_day, _)) = undecided.first_key_value() else {
             return Ok(missing);
@@ -259,14 +230,19 @@ impl MissingRows {
             })
         };
         let deadline = Instant::now() + placer.encoder.timeout;
-        match retry_until(deadline, read).await?.value {
-            Some(last_day) => Err(report_days(
-                first_day,
-                last_day,
-                "or else leave this input out",
-            )),
-            None => Ok(missing),
-        }
+        let Some(last_day) = retry_until(deadline, read).await?.value else {
+            return Ok(missing);
+        };
+        Err(ClientError::invalid(format!(
+            "an earlier load saved this input, but its rows from {} to {} expired before retention_days was lengthened{}; to restore them, load an input that has only those rows and allow duplicates, or else leave this input out",
+            Datum::Date(first_day),
+            Datum::Date(last_day),
+            if table.definition.is_mutable {
+                ", or were deleted"
+            } else {
+                ""
+            },
+        )))
     }
 
     pub fn is_empty(&self) -> bool {

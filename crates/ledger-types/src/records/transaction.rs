@@ -265,12 +265,12 @@ pub enum Operation {
         table: TableId,
     },
     /// Raises the signer's [`RowOrigin::Keyed`](crate::RowOrigin::Keyed) under
-    /// [`SessionId::for_keyed_load`] to `confirmed_row_count`. Needs INSERT.
+    /// [`SessionId::for_keyed_load`] to `progress`. Needs INSERT.
     RecordKeyedLoad {
         #[serde(serialize_with = "Extension::<5>::serialize_variant")]
         table: TableId,
         load_id: u64,
-        confirmed_row_count: u64,
+        progress: crate::LoadProgress,
     },
 }
 

@@ -36,8 +36,19 @@ pub enum RowOrigin {
         /// The rows before this day expired when they were saved, so none of them was deleted or updated.
         first_live_day: i32,
     },
-    /// A load into a table with a primary key has saved, or found equal, this many first rows of its input.
-    Keyed(u64),
+    /// The fields of a [`LoadProgress`], which would take more memory as a struct.
+    Keyed { row_count: u64, cohort: CohortId },
+}
+
+/// How far a run of a load into a table with a primary key has come. The ledger keeps the greatest.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LoadProgress {
+    /// The run has saved, or found equal, this many first rows of its input.
+    pub row_count: u64,
+    /// The current cohort at the run's start. The rows that were live in it have not expired on arrival.
+    pub cohort: CohortId,
 }
 
 /// When the ledger next checks whether all rows of a reservation are saved.
@@ -65,11 +76,11 @@ impl LoadFingerprint {
 }
 
 impl RowOrigin {
-    /// Returns the count of [`Self::Keyed`], and otherwise 0.
-    pub fn count_confirmed_rows(self) -> u64 {
+    /// Returns the default, unless `self` is [`Self::Keyed`].
+    pub fn get_progress(self) -> LoadProgress {
         match self {
-            Self::Keyed(count) => count,
-            Self::Unknown | Self::Cohorts { .. } => 0,
+            Self::Keyed { row_count, cohort } => LoadProgress { row_count, cohort },
+            Self::Unknown | Self::Cohorts { .. } => LoadProgress::default(),
         }
     }
 

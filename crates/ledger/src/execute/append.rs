@@ -175,10 +175,10 @@ impl Executor {
             };
             session.origin = stored.map_or(origin, |x| x.origin.union(origin));
         }
-        if let Some(upsert) = batch.upsert.filter(|x| x.confirmed_row_count > 0) {
-            let (load_id, count) = (batch.session.get_load_id(), upsert.confirmed_row_count);
+        if let Some(progress) = batch.upsert.and_then(|x| x.progress) {
+            let load_id = batch.session.get_load_id();
             // A full page must not void a certified chunk.
-            _ = self.advance_keyed_load(batch.writer, chunk.table, load_id, count);
+            _ = self.advance_keyed_load(batch.writer, chunk.table, load_id, progress);
         }
         self.state
             .put::<Sessions>(chunk.table, (batch.writer, batch.session), session);

@@ -4,9 +4,9 @@ use tallyhouse_primitives::Identity;
 
 use super::Executor;
 use crate::{
-    CompletionCheck, FinishedLoad, Grantee, LoadFingerprint, MAX_DAYS_AHEAD, MILLISECONDS_PER_DAY,
-    Privilege, Rejection, Reservation, Retention, RowOrigin, SessionId, StateReader, TableId,
-    build_session_id, get_utc_day,
+    CompletionCheck, FinishedLoad, Grantee, LoadFingerprint, LoadProgress, MAX_DAYS_AHEAD,
+    MILLISECONDS_PER_DAY, Privilege, Rejection, Reservation, Retention, RowOrigin, SessionId,
+    StateReader, TableId, build_session_id, get_utc_day,
     internal::check_limit,
     state::entry::{
         Collection, Contributions, FinishedLoads, ReservationCounts, Reservations, Sessions,
@@ -173,7 +173,7 @@ impl Executor {
         writer: Identity,
         table: TableId,
         load_id: u64,
-        confirmed_row_count: u64,
+        progress: LoadProgress,
     ) -> Result<(), Rejection> {
         let (state, id) = (&self.state, SessionId::for_keyed_load(load_id));
         state.check_privilege(table, writer, Privilege::Insert)?;
@@ -188,7 +188,7 @@ impl Executor {
                     + state.parameters().compute_load_session_limit(),
             )?;
         }
-        self.advance_keyed_load(writer, table, load_id, confirmed_row_count)
+        self.advance_keyed_load(writer, table, load_id, progress)
     }
 
     /// Raises the [`RowOrigin::Keyed`] of `load_id`. Fails only if it has none and its page is full.
@@ -197,14 +197,15 @@ impl Executor {
         writer: Identity,
         table: TableId,
         load_id: u64,
-        confirmed_row_count: u64,
+        progress: LoadProgress,
     ) -> Result<(), Rejection> {
         let id = SessionId::for_keyed_load(load_id);
         let earlier_load = self.state.find_finished_load(table, writer, id);
-        let earlier_count = earlier_load.map_or(0, |x| x.origin.count_confirmed_rows());
+        let LoadProgress { row_count, cohort } =
+            earlier_load.map_or(progress, |x| x.origin.get_progress().max(progress));
         let load = FinishedLoad {
             fingerprint: LoadFingerprint::new(id),
-            origin: RowOrigin::Keyed(confirmed_row_count.max(earlier_count)),
+            origin: RowOrigin::Keyed { row_count, cohort },
             row_count: 0,
             last_day: self.compute_last_day(self.state.get_retention(table).is_some()),
         };
@@ -228,7 +229,7 @@ impl Executor {
         let mut page = (state.get::<FinishedLoads>(&table, &page_key).cloned()).unwrap_or_default();
         let earlier_count = page.len() as u64;
         let is_same_keyed_load = |x: &FinishedLoad| {
-            matches!(x.origin, RowOrigin::Keyed(_)) && x.fingerprint == load.fingerprint
+            matches!(x.origin, RowOrigin::Keyed { .. }) && x.fingerprint == load.fingerprint
         };
         if let Some(index) = page.iter().position(is_same_keyed_load) {
             page.remove(index);

@@ -40,7 +40,7 @@ impl State {
             upsert.replaced_count,
             batch.row_count,
         )?;
-        if upsert.confirmed_row_count > 0 && !self.header().get_rules().has_load_origins {
+        if upsert.progress.is_some() && !self.header().get_rules().has_load_origins {
             return Err(Rejection::UnsupportedFormat {
                 required: FormatRules::find_first_version(|rules| rules.has_load_origins),
                 current: self.header().version,

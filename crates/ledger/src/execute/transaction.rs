@@ -248,8 +248,8 @@ impl Executor {
             Operation::RecordKeyedLoad {
                 table,
                 load_id,
-                confirmed_row_count,
-            } => self.record_keyed_load(signer, table, load_id, confirmed_row_count),
+                progress,
+            } => self.record_keyed_load(signer, table, load_id, progress),
             Operation::ReserveRows(request) => self.reserve_rows(signer, request),
             Operation::SetReplication {
                 table,

@@ -70,7 +70,7 @@ impl MutableFixture {
         (info.row_count, info.upsert) = (
             1,
             Some(UpsertInfo {
-                confirmed_row_count: 0,
+                progress: None,
                 key_version,
                 replaced_count,
             }),

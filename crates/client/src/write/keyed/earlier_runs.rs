@@ -23,8 +23,8 @@ pub(super) const MAX_UNREPORTED_LOAD_ID: u64 = u64::MAX >> 16;
 pub(super) enum EarlierOutcome {
     /// A run has saved the row or found it. It may since have been deleted or updated.
     Saved,
-    /// The confirmed row had this id of another load, which now has no row. That deletion may have been
-    /// meant for the row, or only for the other load.
+    /// Only other loads had the confirmed row, such as the one with this id, and they now have no row. That
+    /// deletion may have been meant for the row, or only for those loads.
     SharedWithDeletedLoad(u64),
 }
 
@@ -60,7 +60,7 @@ impl KeyRetractions {
         let (mut outcomes, mut used_id, mut live_ids) = (EarlierOutcomes::default(), None, None);
         let table = &state.table.table;
         let confirmed_count =
-            (lookup.first_input_row).map_or(0, |x| state.confirmed_row_count.saturating_sub(x));
+            (lookup.first_input_row).map_or(0, |x| state.progress.row_count.saturating_sub(x));
         for (row, key) in lookup.keys.iter().enumerate() {
             let (live_row, retractions) =
                 (live_rows.get(key), self.0.get(key).map_or(&[][..], |x| x));
@@ -70,18 +70,26 @@ impl KeyRetractions {
                 outcomes.insert(*key, EarlierOutcome::Saved);
                 continue;
             }
-            // The confirmed version of the key has expired unless an entry has its day.
-            let has_same_day = |entry: &KeyEntry| {
-                table.head.retention.is_none()
-                    || get_row_day(&table.definition.schema, lookup.rows, row) == Some(entry.day)
-            };
-            if row as u64 >= confirmed_count || !entries().any(has_same_day) {
+            let retention = table.head.retention.as_ref();
+            let day = retention.and(get_row_day(&table.definition.schema, lookup.rows, row));
+            // The versions in later cohorts are not the confirmed one. Those in earlier ones expire with it.
+            let is_unexpired = retention.zip(day).is_none_or(|(retention, day)| {
+                let mut cohorts = retention.cohorts.range(..=state.progress.cohort);
+                cohorts.any(|(_, x)| day >= x.first_day)
+            });
+            let mut versions = entries().filter(|x| day.is_none_or(|day| x.day == day));
+            let version = (versions.clone().next())
+                .filter(|_| (row as u64) < confirmed_count && is_unexpired);
+            let Some(version) = version else {
                 continue;
-            }
+            };
             let list_ids = || foldhash::HashSet::from_iter(live_rows.values().map(|x| x.load_id));
-            let deleted_id = (retractions.last().map(|x| x.load_id))
-                .filter(|id| live_row.is_none() && *id > MAX_UNREPORTED_LOAD_ID)
-                .filter(|id| !live_ids.get_or_insert_with(list_ids).contains(id));
+            let is_withdrawn = |version: &KeyEntry| {
+                version.load_id > MAX_UNREPORTED_LOAD_ID
+                    && !(live_ids.get_or_insert_with(list_ids)).contains(&version.load_id)
+            };
+            let deleted_id =
+                (live_row.is_none() && versions.all(is_withdrawn)).then_some(version.load_id);
             outcomes.insert(
                 *key,
                 deleted_id.map_or(EarlierOutcome::Saved, EarlierOutcome::SharedWithDeletedLoad),

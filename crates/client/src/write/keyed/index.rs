@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tallyhouse_ledger::{KeyHistory, Rejection, RowId, SegmentId};
+use tallyhouse_ledger::{KeyHistory, LoadProgress, Rejection, RowId, SegmentId};
 use tallyhouse_plan::{Expr, StepFunction};
 use tallyhouse_primitives::{I256, Level};
 use tallyhouse_rpc::messages::state::StateEvidence;
@@ -43,8 +43,8 @@ pub(super) struct KeyState {
     pub update_privilege: Result<(), Rejection>,
     /// The ids that the earlier runs of a load may have had.
     pub load_ids: Vec<u64>,
-    /// The highest [`RowOrigin::Keyed`](tallyhouse_ledger::RowOrigin::Keyed) of those ids.
-    pub confirmed_row_count: u64,
+    /// The greatest of those ids.
+    pub progress: LoadProgress,
 }
 
 /// Rows to look up, with their keys.

@@ -22,8 +22,8 @@ use std::{
 };
 
 use tallyhouse_ledger::{
-    FeedPosition, LaneId, Operation, PositionTag, Privilege, SessionId, StateQuery, StateReader,
-    Table, TableName, UpsertInfo,
+    FeedPosition, LaneId, LoadProgress, Operation, PositionTag, Privilege, SessionId, StateQuery,
+    StateReader, Table, TableName, UpsertInfo,
 };
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::ErrorCause;
@@ -427,14 +427,13 @@ impl KeyedWriter {
                 (attempts.min_height, writer.has_fence) = (header.await?.height, true);
                 continue;
             }
-            let confirmed_row_count = (first_input_row.map(|x| x + row_count as u64))
-                .filter(|count| rules.has_load_origins && *count > state.confirmed_row_count)
-                .unwrap_or(0);
+            let progress = first_input_row
+                .map(|x| self.build_progress(x + row_count as u64))
+                .filter(|progress| rules.has_load_origins && *progress > state.progress);
             let revision_count = resolution.revisions.row_count();
             if revision_count == 0 {
-                if confirmed_row_count > 0 {
-                    self.record_progress(confirmed_row_count, attempts.deadline)
-                        .await?;
+                if let Some(progress) = progress {
+                    self.record_progress(progress, attempts.deadline).await?;
                 }
                 write.record_rows(counts);
                 return self.record_state(&mut write.report, &state).await;
@@ -451,7 +450,7 @@ impl KeyedWriter {
             if revision_count > max_rows {
                 return Err(report_size(format!("{max_rows} rows")));
             }
-            let batch = self.pack_batch(&state, resolution, confirmed_row_count);
+            let batch = self.pack_batch(&state, resolution, progress);
             let mut batch = wait_before_sending(write.get_deadline(), batch).await??;
             let fitting_count = row_count * (MAX_BATCH_BYTES / 4 * 3) / batch.rows.len();
             if row_count == row_limit && !is_statement || fitting_count < row_count {
@@ -519,17 +518,23 @@ impl KeyedWriter {
         }
     }
 
+    fn build_progress(&self, row_count: u64) -> LoadProgress {
+        let retention = self.table().head.retention.as_ref();
+        let cohort = (retention.and_then(|x| x.get_current_cohort())).map_or(0, |(id, _)| id);
+        LoadProgress { row_count, cohort }
+    }
+
     /// Confirms the first rows of the load's input without a batch.
     async fn record_progress(
         &self,
-        confirmed_row_count: u64,
+        progress: LoadProgress,
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let client = &self.encoder.client;
         let operation = Operation::RecordKeyedLoad {
             table: self.encoder.table.id,
             load_id: self.get_load_id(),
-            confirmed_row_count,
+            progress,
         };
         let header = client.execute_transaction(vec![operation], deadline);
         client.advance_write_height(header.await?.height)
@@ -615,7 +620,7 @@ impl KeyedWriter {
                     .filter_map(|id| state.find_finished_load(table, writer, id));
                 (
                     list_segments(state, &snapshot.table),
-                    loads.map(|x| x.origin.count_confirmed_rows()).max(),
+                    loads.map(|x| x.origin.get_progress()).max(),
                     history,
                     mark,
                     (attempts.lease).is_paused((state, snapshot.header()), &snapshot.table, writer),
@@ -624,7 +629,7 @@ impl KeyedWriter {
             },
         );
         let read = read.await?;
-        let (segments, confirmed_count, history, mark, is_paused, update_privilege) = read.value;
+        let (segments, progress, history, mark, is_paused, update_privilege) = read.value;
         Ok(KeyState {
             table: snapshot,
             evidence: read.evidence,
@@ -634,7 +639,7 @@ impl KeyedWriter {
             is_paused,
             update_privilege,
             load_ids,
-            confirmed_row_count: confirmed_count.unwrap_or(0),
+            progress: progress.unwrap_or_default(),
         })
     }
 
@@ -677,7 +682,7 @@ impl KeyedWriter {
         &self,
         state: &KeyState,
         resolution: Resolution,
-        confirmed_row_count: u64,
+        progress: Option<LoadProgress>,
     ) -> Result<PackedBatch, ClientError> {
         let Resolution {
             parts, revisions, ..
@@ -688,7 +693,7 @@ impl KeyedWriter {
         let draft = self.encoder.draft_batch(revisions, 0).await?;
         let batch = self.encoder.register_and_finalize(draft).await?;
         let upsert = UpsertInfo {
-            confirmed_row_count,
+            progress,
             key_version: state.history.version,
             replaced_count: parts.iter().map(|x| x.offsets.len() as u32).sum(),
         };
