@@ -194,7 +194,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H19: `control.sh stop` through a symbolic link stops nothing](bug-control-script-symbolic-link.md)
 - [N48: `control.sh start` waited 600 s behind a wrapper that does not `exec`](bug-control-script-wrapper.md)
 - [J4: a coordinator with an aggregate grant gets unsuppressed, unpaid results](bug-coordinator-reads-partial-results.md)
-- [Coordinators copy streamed rows although `replicated_segments = 0`](bug-coordinators-copy-open-segments.md)
+- [Coordinators copied streamed rows although `replicated_segments = 0`](bug-coordinators-copy-open-segments.md)
 - [N124, N134: A `state_dir` that was copied during a payment paid it twice](bug-copied-state-pays-twice.md)
 - [`COPY` drops a last CSV value `\.` and a leading U+FEFF](bug-copy-changes-values.md)
 - [A20: `COPY` took escape strings literally](bug-copy-takes-escape-strings-literally.md)
@@ -252,6 +252,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A row that expires at once made a later file's key a duplicate](bug-expired-key-refuses-later-file.md)
 - [A file whose rows had expired was skipped after a longer retention (partly open)](bug-expired-load-is-skipped.md)
 - [Some writes did not report rows that expired at once](bug-expired-rows-are-not-reported.md)
+- [Expired rows stayed in answers while other tables removed their units](bug-expiry-waits-for-other-tables.md)
 - [X26: EXPLAIN omitted the priced proofs of totals](bug-explain-omits-totals.md)
 - [N25: An answer was older than the version that `EXPLAIN` had named](bug-explain-version-goes-back.md)
 - [N158: `1.5e2` was saved as 1500 under a decimal comma](bug-exponent-is-digit-group.md)
@@ -351,8 +352,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [X23: A buyer's last credits fund a dead coordinator](bug-last-credits-dead-coordinator.md)
 - [The later pipe of one `load --no-header` swapped its fields](bug-later-pipe-swaps-fields.md)
 - [N51: the scan for inactive candidates halted a network of 300 nodes](bug-liveness-scan-halts-chain.md)
-- [A load without `--upsert` restores a deleted row that the same file had upserted](bug-load-after-upsert-restores-row.md)
-- [A repeated keyed load restores a deleted row that an `UPDATE` had made equal](bug-load-restores-corrected-row.md)
+- [A load without `--upsert` restored a deleted row that the same file had upserted](bug-load-after-upsert-restores-row.md)
+- [A repeated keyed load restored a deleted row that an `UPDATE` had made equal](bug-load-restores-corrected-row.md)
 - [H24: A load times out behind its own dictionary registrations](bug-load-waits-for-own-registrations.md)
 - [H14: With a small memory budget, concurrent loads deadlocked](bug-loads-deadlock-on-memory.md)
 - [Loads into other tables starve `UPDATE`, `DELETE` and upserts](bug-loads-starve-mutations.md)
@@ -549,6 +550,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H33: a short outage left a surplus copy for good](bug-surplus-copies-after-outage.md)
 - [N62: Two owners' tables of one name could not be joined without aliases](bug-tables-of-one-name-are-refused.md)
 - [N16: A restarted node on a slow link never caught up](bug-tail-copy-saturates-link.md)
+- [The key of a namespace can block `UNDROP` of a table that it has transferred](bug-taken-name-blocks-undrop.md)
 - [N6: A node exited if it could not delete a temporary file](bug-temporary-file-ends-node.md)
 - [H27: `text IN ('a', 'b')` was refused once a table had a full segment](bug-text-list-refused.md)
 - [N144: A `real` parameter in text format gained digits](bug-text-real-gains-digits.md)
@@ -566,6 +568,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Leads: an answer could name another source plan, or circuit version 1](bug-unchecked-answer-fields.md)
 - [J31: Unconfirmed rows can be saved after a query has missed them](bug-unconfirmed-rows-saved-after-query.md)
 - [D1: Legal grants made every node write a snapshot that it could not read](bug-undecodable-snapshot.md)
+- [`UNDROP` admitted a batch whose fence had been rejected](bug-undrop-admits-fenced-batch.md)
 - [J10: unfetched answers were outside the memory pool](bug-unfetched-answers-outside-pool.md)
 - [D2: After 1,024 notarized blocks without a finalization the chain halted for good](bug-unfinalized-blocks.md)
 - [A count over UNION ALL returns withheld groups as exact rows](bug-union-count-returns-withheld-groups.md)
