@@ -10,10 +10,15 @@
 
 | The other side | Result |
 |---|---|
-| Has a withheld count under noise, or no shown group | That for an empty side, flagged partial. An unflagged one would be wrong if a row is withheld |
+| Has a withheld count under noise, no shown group, or none that passes a perturbed condition | That for an empty side, flagged partial. An unflagged one would be wrong if a row is withheld |
 | Has a condition that the grant forbids | The denial, which the query has in any case. It names the option with which the query succeeds |
 | Has a shown row, or a withheld exact count | The error |
 
-**Cost.** One more answer for each grouped side, only in a query that has failed.
+A tester of that fix (a model) found two older bugs of the count:
 
-**Tests.** `crates/sql/tests/sql/hidden_join_inputs.rs`. The earlier expected failure asked for the result of a query whose condition its grant forbids.
+- A perturbed `HAVING` gave it the value 0 with an unknown margin. The side was removed, and a wrong result was flagged exact. Only an exact 0 now proves a side empty.
+- It lacks the query's grouping, so it took the grant's unlimited dimension for a query that was a breakdown, or was denied in place of the error. It is now skipped if it needs that choice.
+
+**Cost.** One more answer for each grouped side, only in a query that has failed. A query keeps its error if its empty side's count needs a dimension that is not unlimited yet.
+
+**Tests.** `crates/sql/tests/sql/hidden_join_inputs.rs`, and `test_failing_breakdown_with_a_join_takes_no_dimension`. The earlier expected failure asked for the result of a query whose condition its grant forbids.

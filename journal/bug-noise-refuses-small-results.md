@@ -14,6 +14,8 @@ Another tester (a model) found 16 sums of 300 rows refused on nodes with 4 GiB.
 
 **A wrong turn.** The smaller estimate was undone once, because a tester (a model) saw a node at 569 MiB of its 512. That included mapped files; its anonymous memory peaked at 417 MiB.
 
-**What remains.** That tester found that sums which need several halvings, such as 12 standard deviations of 1,500 groups on 512 MiB, time out while the table changes, and sometimes on a busy machine. The parts run in sequence, and each new attempt requests the refused plans again. The client would have to keep those refusals in `oversized_plans`. This has no test.
+**Under a stream.** That tester found that sums which need several halvings, such as 12 standard deviations of 1,500 groups on 512 MiB, timed out while the table changed. The parts ran in sequence, and each attempt requested the refused plans again. They now run concurrently, as continuations, and an attempt starts from the known parts.
 
-**Tests.** `tests/test_noise_memory.py`.
+**What remains.** All parts must be proved within one header's 10 s. With five to seven runnable threads for each core, that query succeeded in 2 of 8 runs, and was refused as an overload or timed out in the others. It was not run on an idle machine.
+
+**Tests.** `tests/test_noise_memory.py`, and `crates/sql/tests/sql/divided_sums.rs`.

@@ -1,6 +1,6 @@
 # N152: A buyer cannot get the variance of a `DECIMAL` of over 30 digits
 
-**Open.**
+**Open,** and a documented limit since 0.4.0.
 
 - **Found by:** an independent tester of SQL (a model), as a lead.
 - **Symptom:** Under an aggregate grant, `var_pop` of a `DECIMAL(38,5)` failed with `22003`, although no value overflowed.

@@ -253,3 +253,17 @@ def test_cells_of_random_queries_are_within_their_margins_in_every_client(
                         for candidate in normalize_rows(candidates)
                     ), (sql, row, row_margins, candidates)
     assert checked_count >= len(queries) // 2
+
+
+def test_failing_breakdown_with_a_join_takes_no_dimension(network: Network) -> None:
+    buyer, rows = network.buyer, (f"({i % 3}, 'F{i % 4}')" for i in range(360))
+    network.owner.run_sql(f"""
+        CREATE TABLE visits (zone INTEGER, firm VARCHAR) WITH (dimensions = 'zone, firm');
+        INSERT INTO visits VALUES {", ".join(rows)};
+        GRANT AGGREGATE ON visits TO PUBLIC""")
+    sql = """SELECT count(*) / berths FROM visits JOIN (VALUES (0, 0), (1, 2)) z (zone, berths)
+        USING (zone) WHERE zone IN (0, 1) GROUP BY zone, berths"""
+    # The second time, `firm` is the unlimited dimension.
+    for _ in range(2):
+        assert "division by zero" in buyer.run_sql(sql, expected_code=2).stderr
+        assert buyer.query_rows("SELECT count(*) FROM visits WHERE firm <> 'F1'")

@@ -599,6 +599,10 @@ impl AnswerSource for RemoteSource<'_> {
         self.oversized_plans.lock().get(plan_id) == Some(&true)
     }
 
+    fn takes_dimension(&self, table: &TableSnapshot, plan: &QueryPlan) -> bool {
+        self.needs_unlimited_claim(table, plan)
+    }
+
     fn find_rewrite(&self, table: &TableSnapshot, plan: &QueryPlan) -> Option<PlanRewrite> {
         self.choose_rewrite(table, plan)
     }

@@ -51,6 +51,12 @@ pub trait Catalog: Sync {
         true
     }
 
+    /// Returns whether `plan` needs unlimited use of a dimension that neither the grant nor the statement's
+    /// earlier plans have. That choice cannot be undone.
+    fn takes_dimension(&self, _name: &TableName, _plan: &QueryPlan) -> bool {
+        false
+    }
+
     /// Called when the query does without a plan for which [`Self::can_execute_plan`] is false.
     fn record_missing_plan(&self) {}
 

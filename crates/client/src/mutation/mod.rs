@@ -190,6 +190,10 @@ impl Catalog for MutationCatalog<'_> {
         MutationStatement::is_target(name) || self.remote.can_execute_plan(name, plan)
     }
 
+    fn takes_dimension(&self, name: &TableName, plan: &QueryPlan) -> bool {
+        !MutationStatement::is_target(name) && self.remote.takes_dimension(name, plan)
+    }
+
     fn record_missing_plan(&self) {
         self.remote.record_missing_plan();
     }

@@ -5,7 +5,7 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use tallyhouse_ledger::{Operation, TableId};
+use tallyhouse_ledger::{Access, Operation, TableId};
 use tallyhouse_plan::{DimensionUse, QueryPlan};
 use tallyhouse_rpc::ErrorCause;
 use tokio::time::Instant;
@@ -75,6 +75,21 @@ impl RemoteSource<'_> {
         }
         uses.dedup();
         Ok(Claim { uses, height: 0 })
+    }
+
+    /// Returns whether `plan` would be denied, or add an unlimited dimension, after the statement's claims.
+    pub(super) fn needs_unlimited_claim(&self, table: &TableSnapshot, plan: &QueryPlan) -> bool {
+        let claimed = self.claimed_access.lock().get(&table.table.id).cloned();
+        let mut access = claimed.unwrap_or_else(|| table.access.clone());
+        let count_unlimited = |x: &Access| {
+            x.allowances
+                .iter()
+                .map(|x| x.1.unlimited.len())
+                .sum::<usize>()
+        };
+        let previous_count = count_unlimited(&access);
+        access.add_plan_use(&table.table, plan).is_err()
+            || count_unlimited(&access) > previous_count
     }
 
     /// Submits `claim` once the statement's other plans have replies, if its rows can still be returned.

@@ -31,11 +31,19 @@ impl Execution {
         error: SqlError,
     ) -> Result<Result<QueryOutput, SqlError>, C::Error> {
         let is_available = |request: &Request| request.can_execute(catalog);
+        // A count lacks the query's grouping, so it may be no breakdown although the query is one.
+        let is_countable =
+            |x: &Request| is_available(x) && !catalog.takes_dimension(&x.table, &x.plan);
+        let is_zero = |count: &QueryOutput| count.rows == [[Datum::Integer(0)]];
         let (mut counted_inputs, mut hidden_inputs) = (Vec::new(), Vec::new());
         while let Some(input) = find_uncounted_input(&mut self.relation, &counted_inputs) {
             let count = self.build_count(input.clone());
-            match count.run(catalog, is_available).await? {
-                Ok(x) if x.rows == [[Datum::Integer(0)]] && x.partial_operation.is_none() => {
+            match count.run(catalog, is_countable).await? {
+                Ok(x)
+                    if is_zero(&x)
+                        && x.get_margin(0, 0) == Some(0.0)
+                        && x.partial_operation.is_none() =>
+                {
                     if let Some(output) = self.run_without_input(catalog, &input).await? {
                         return Ok(Ok(output));
                     }
@@ -46,9 +54,10 @@ impl Execution {
         }
         for (input, count) in hidden_inputs {
             let has_no_shown_row = match count {
+                Ok(x) if is_zero(&x) => true,
                 // An exact grant withholds no count of 0.
                 Ok(x) if is_source(&input) => x.margins.is_some() && x.rows == [[Datum::Withheld]],
-                // The query's own plan has the same conditions.
+                // The query's own plan has the same conditions, which need that option too.
                 Err(denial) if is_source(&input) && denial.state == SqlState::Denied => {
                     return Ok(Err(denial));
                 }

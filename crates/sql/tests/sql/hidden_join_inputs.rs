@@ -71,3 +71,29 @@ fn a_condition_that_the_grant_forbids_is_denied_with_the_option_that_allows_the_
         (vec![vec![Datum::Integer(0)]], None)
     );
 }
+
+#[test]
+fn an_input_that_only_noise_makes_empty_gives_no_exact_result() {
+    let busy = "(SELECT zone FROM parcels GROUP BY 1 HAVING count(*) >= 30) busy";
+    let failing = format!("SELECT count(*) FROM {busy} {FAILING_JOIN}");
+    // The owner gets 0 and 1.
+    let union = format!(
+        "SELECT count(*) FROM (SELECT zone FROM parcels WHERE zone = 9) p {FAILING_JOIN}
+         UNION ALL SELECT count(*) FROM (VALUES (1)) z (zone) JOIN {busy} USING (zone)"
+    );
+    let (mut database, mut empty_count) = (create_parcels("exact = false"), 0);
+    for key in 0..20 {
+        database.noise_key = key;
+        if let Ok(output) = database.run_statement(User::Buyer, &failing) {
+            assert!(output.partial_operation.is_some(), "key {key}");
+            empty_count += 1;
+        }
+        let output = database.run_statement(User::Buyer, &union).expect(&union);
+        let is_flagged = output.partial_operation.is_some() || output.get_margin(1, 0).is_none();
+        assert!(
+            is_flagged || output.rows[1] == [Datum::Integer(1)],
+            "key {key}"
+        );
+    }
+    assert!(empty_count > 0);
+}
