@@ -16,7 +16,7 @@
 
 Marking every such result as partial would make the proxy refuse queries without a failing row.
 
-**Fix.** The plan proves the fact itself. The aggregate `HasRows` is 1 if a row of the group passes its filter. It is exact, is shown with its group, and needs the same options as a count with that filter. It tells a buyer nothing new: whether a filtered sum equals the unfiltered one already shows that.
+**Fix.** The plan proves the fact itself. The aggregate `HasRows` is 1 if a row of the group passes its filter. It is exact, is shown with its group, and needs the same options as a count with that filter. It tells a buyer nothing new: whether a filtered sum equals the unfiltered one already shows that. It may have nothing but a filter: a tester (a model) noted that a count's test for NULL would show one row's.
 
 **Cost.** None in format 5: one count without noise replaces a filtered count and four sums. Format 4 keeps the first row of the table, since its [saved answers must verify](bug-saved-failing-rows.md). A row of a withheld group raises no error under any grant, because the error would show it.
 

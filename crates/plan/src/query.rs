@@ -61,7 +61,7 @@ pub enum AggregateFunction {
     /// The mean times [`AVERAGE_FACTOR`], rounded half up. Only an outer aggregation needs it.
     #[serde(serialize_with = "Extension::<4>::serialize_unit_variant")]
     Average,
-    /// 1 if a row contributes, and else 0. Only a perturbed plan has it, whose counts cannot tell that.
+    /// 1 if a row passes `filter`, and else 0. Only a perturbed plan has it, whose counts cannot tell that.
     /// It is exact, and shown with its group: comparing perturbed values reveals as much.
     #[serde(serialize_with = "Extension::<5>::serialize_unit_variant")]
     HasRows,
@@ -234,6 +234,14 @@ impl Aggregate {
                 if fraction.denominator == 0 || fraction.numerator > fraction.denominator =>
             {
                 Err(PlanError::Malformed("a percentile is not between 0 and 1"))
+            }
+            // A policy lets a count test a measure for NULL, which this function would show for one row.
+            AggregateFunction::HasRows
+                if self.is_valid != Expr::TRUE || self.argument != Expr::Constant(0) =>
+            {
+                Err(PlanError::Malformed(
+                    "a test for a contributing row has more than a filter",
+                ))
             }
             function if function.is_count() => Ok(()),
             AggregateFunction::Average if !argument.fits_bits(i128::BITS) => {

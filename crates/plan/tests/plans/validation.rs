@@ -105,3 +105,24 @@ fn the_nulls_of_an_identifier_cannot_be_counted() {
     let verdict = AggregatePolicy::default().check_plan(&plan, &create_schema());
     assert!(verdict.unwrap_err().usage.contains("identifier"));
 }
+
+/// With a filter for one row, `is_valid` would show whether its measure is NULL.
+#[test]
+fn a_test_for_a_contributing_row_has_only_a_filter_and_needs_noise() {
+    let bounds = TableBounds::new(&create_schema(), |_| 0, None);
+    let mut valid = create_plan();
+    valid.aggregates[0].function = AggregateFunction::HasRows;
+    valid.suppression.as_mut().unwrap().is_perturbed = true;
+    assert_eq!(valid.validate(&bounds), Ok(()));
+    let changes: [fn(&mut QueryPlan); 3] = [
+        |x| x.aggregates[0].is_valid = Expr::IsValid(WEIGHT),
+        |x| x.aggregates[0].argument = Expr::Value(WEIGHT),
+        |x| x.suppression = create_plan().suppression,
+    ];
+    for change in changes {
+        let mut plan = valid.clone();
+        change(&mut plan);
+        let error = plan.validate(&bounds).unwrap_err().to_string();
+        assert!(error.contains("contributing row"), "{error}");
+    }
+}
