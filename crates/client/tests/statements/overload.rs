@@ -208,6 +208,18 @@ async fn an_overloaded_lane_keeps_its_sequencer_if_each_batch_fills_a_chunk() {
     assert_eq!(fixture.get_lane(LaneId::Stream(0)).epoch, 0);
 }
 
+/// An open bug: journal/bug-shared-sequencer-is-replaced.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an honest sequencer was replaced")]
+async fn a_network_far_beyond_its_capacity_keeps_all_sequencers() {
+    let mut fixture = Fixture::start(10, 3, 16).await;
+    fixture.set_row_time(2 * SLOW_ROW_TIME, 1);
+    let stream = fixture.start_stream(600, 32, 30);
+    let lanes = list_used_lanes(&fixture.finish_stream(stream).await);
+    let is_kept = lanes.iter().all(|lane| fixture.get_lane(*lane).epoch == 0);
+    assert!(is_kept, "an honest sequencer was replaced");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_sequencer_that_reports_a_pending_chunk_for_too_long_is_replaced() {
     let mut fixture = Fixture::start(7, 2, 1).await;
