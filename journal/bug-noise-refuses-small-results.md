@@ -14,8 +14,8 @@ Another tester (a model) found 16 sums of 300 rows refused on nodes with 4 GiB.
 
 **A wrong turn.** The smaller estimate was undone once, because a tester (a model) saw a node at 569 MiB of its 512. That included mapped files; its anonymous memory peaked at 417 MiB.
 
-**Under a stream.** That tester found that sums which need several halvings, such as 12 standard deviations of 1,500 groups on 512 MiB, timed out while the table changed. The parts ran in sequence, and each attempt requested the refused plans again. They now run concurrently, as continuations, and an attempt starts from the known parts.
+**What remains.** That tester found that sums which need several halvings, such as 12 standard deviations of 1,500 groups on 512 MiB, time out while the table changes, and sometimes on a busy machine. All parts must be proved within one header's 10 s. A new attempt now starts from the known parts, and nodes rank those as continuations.
 
-**What remains.** All parts must be proved within one header's 10 s. With five to seven runnable threads for each core, that query succeeded in 2 of 8 runs, and was refused as an overload or timed out in the others. It was not run on an idle machine.
+**A second wrong turn.** Running the parts concurrently answered that query under a stream in 2 of 8 runs, on a machine with five to seven runnable threads for each core. But nodes refused each part for the work of the others, also on a table that did not change, where the sequence succeeds. It was undone. Neither was run on an idle machine, and the timeout has no test.
 
 **Tests.** `tests/test_noise_memory.py`, and `crates/sql/tests/sql/divided_sums.rs`.

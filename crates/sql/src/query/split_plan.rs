@@ -8,13 +8,6 @@ use tallyhouse_plan::{AggregateFunction, QueryPlan, ResultRow};
 
 use crate::{Catalog, PlanOutput, SqlError, error::bail, lower::Request};
 
-/// Consecutive aggregates of a plan.
-#[derive(Clone)]
-enum Part {
-    Pending(QueryPlan),
-    Answered(Arc<PlanOutput>),
-}
-
 /// Returns two plans with half of the perturbed sums of `plan` each. No draw depends on another aggregate.
 fn split_perturbed_sums(plan: &QueryPlan) -> Option<[QueryPlan; 2]> {
     let mut indexes = Vec::from_iter(0..plan.aggregates.len());
@@ -62,66 +55,31 @@ impl Request {
                 .is_some_and(|halves| halves.iter().all(|x| self.can_execute_halves(catalog, x)))
     }
 
-    /// Returns `plan`, or its parts if `catalog` can execute only those: an earlier attempt was refused for
-    /// memory, or a saved answer has them.
-    fn list_executable_parts(&self, catalog: &impl Catalog, plan: QueryPlan) -> Vec<QueryPlan> {
-        let needs_halves = self.may_split_sums
-            && !catalog.can_execute_plan(&self.table, &plan)
-            && self.can_execute_halves(catalog, &plan);
-        match split_perturbed_sums(&plan).filter(|_| needs_halves) {
-            Some(halves) => halves
-                .map(|x| self.list_executable_parts(catalog, x))
-                .concat(),
-            None => vec![plan],
-        }
-    }
-
     /// Executes the plan, and halves its perturbed sums until they fit the memory of a node. The parts run
-    /// concurrently, since they share one header.
+    /// in sequence, because busy nodes would refuse each for the work of the others.
     async fn execute_halves<C: Catalog>(&self, catalog: &C) -> Result<Arc<PlanOutput>, C::Error> {
-        let mut parts = vec![Part::Pending(self.plan.clone())];
-        loop {
-            let expand_part = |part| match part {
-                Part::Pending(plan) => Vec::from_iter(
-                    (self.list_executable_parts(catalog, plan).into_iter()).map(Part::Pending),
-                ),
-                answered => vec![answered],
-            };
-            let expanded = Vec::from_iter(parts.into_iter().flat_map(expand_part));
-            let futures =
-                Vec::from_iter(expanded.into_iter().map(|x| self.execute_part(catalog, x)));
-            parts = try_join_all(futures).await?.concat();
-            let outputs = parts.iter().map(|part| match part {
-                Part::Answered(output) => Some(output.clone()),
-                Part::Pending(_) => None,
-            });
-            match outputs.collect::<Option<Vec<_>>>().as_deref() {
-                Some([output]) => return Ok(output.clone()),
-                Some(outputs) => return Ok(merge_outputs(outputs)?),
-                None => {}
+        let (mut pending, mut outputs) = (vec![self.plan.clone()], Vec::new());
+        while let Some(part) = pending.pop() {
+            let halves = split_perturbed_sums(&part).filter(|_| self.may_split_sums);
+            // An earlier attempt was refused, or a saved answer has only the halves.
+            let needs_halves = halves.is_some()
+                && !catalog.can_execute_plan(&self.table, &part)
+                && self.can_execute_halves(catalog, &part);
+            if !needs_halves {
+                match catalog.execute_plan(&self.table, &part).await {
+                    Err(error) if halves.is_some() && catalog.is_memory_refusal(&error) => {}
+                    result => {
+                        outputs.push(result?);
+                        continue;
+                    }
+                }
             }
+            pending.extend(halves.into_iter().flatten().rev());
         }
-    }
-
-    /// Returns the answered `part`, or its halves if it is refused for memory.
-    async fn execute_part<C: Catalog>(
-        &self,
-        catalog: &C,
-        part: Part,
-    ) -> Result<Vec<Part>, C::Error> {
-        let Part::Pending(plan) = &part else {
-            return Ok(vec![part]);
-        };
-        match catalog.execute_plan(&self.table, plan).await {
-            Ok(output) => Ok(vec![Part::Answered(output)]),
-            Err(error) if self.may_split_sums && catalog.is_memory_refusal(&error) => {
-                Ok(split_perturbed_sums(plan)
-                    .ok_or(error)?
-                    .map(Part::Pending)
-                    .into())
-            }
-            Err(error) => Err(error),
-        }
+        Ok(match outputs.len() {
+            1 => outputs.remove(0),
+            _ => merge_outputs(&outputs)?,
+        })
     }
 
     /// Returns the output of the whole plan. Each part costs an answer, so they are the last resort.

@@ -56,7 +56,7 @@ impl<C: Catalog<Error = SqlError>> Catalog for LimitedCatalog<C> {
 }
 
 #[test]
-fn parts_run_concurrently_and_a_repetition_requests_no_refused_plan() {
+fn parts_run_in_sequence_and_a_repetition_requests_no_refused_plan() {
     let rows = Vec::from_iter((0..210).map(|x| format!("({}, {})", x % 7, 4i32.pow(x % 7))));
     let mut database = ReferenceDatabase::default();
     for sql in [
@@ -78,7 +78,7 @@ fn parts_run_concurrently_and_a_repetition_requests_no_refused_plan() {
         refused_plans: Mutex::default(),
         requests: Mutex::default(),
     };
-    for expected_rounds in [vec![vec![5], vec![2, 3], vec![1, 2]], vec![vec![2, 1, 2]]] {
+    for expected_rounds in [vec![[5], [2], [3], [1], [2]], vec![[2], [1], [2]]] {
         let (mut execution, mut rounds) = (pin!(query.execute(&catalog, &bindings)), Vec::new());
         let output = loop {
             match execution.as_mut().now_or_never() {
