@@ -512,6 +512,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [The field of a dropped or renamed column went to one with a similar name](bug-similar-name-takes-field.md)
 - [N40: With round trips of 260 ms, a partition or restart halted the chain](bug-simultaneous-dials.md)
 - [N63: One failed read of a snapshot let an older one replace it](bug-single-snapshot-read-error.md)
+- [A feed below a skipped key refuses a pipe after a column is replaced](bug-skipped-key-stops-feed.md)
 - [N79, N80: Skipping a stream's invalid row lost a row or saved a total](bug-skipped-rows-change-stream.md)
 - [X9: A client that is short of CPU pays for answers that it never returns](bug-slow-client-overpays.md)
 - [N100: One coordinator with a slow uplink made a query fail at every attempt](bug-slow-coordinator-starves-query.md)

@@ -10,7 +10,7 @@
 
 **Failed attempt.** Hashing the new column's values in place of the dropped one's failed if their types differ.
 
-**Limits.** A pipe can be read only once, so name the file until the feed has saved a row. An input that no longer has the dropped field differs from the saved rows, as it does for any feed.
+**Limits.** A pipe can be read only once, so name the file until the feed has saved a row, whose texts then cover both lanes. An input that no longer has the dropped field differs from the saved rows, as it does for any feed.
 
 **Cost.** Until the feed's next row, up to one more pass over the saved rows for each reading.
 

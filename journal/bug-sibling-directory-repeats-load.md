@@ -14,10 +14,11 @@ With a primary key that is the only id, because 0.4.0 gave such loads random one
 |---|---|
 | Keep giving new loads the id without the key | Each rule for whose it is failed |
 | The file takes that id unless a sibling has an older one of the same bytes | A new partition was skipped if gzip's header differed, or the first partition was deleted |
+| Any load without the key counts as one of 0.4.0, and every look-up records its partition | A partition took the load of an equal plain file of the same command, whose ids are now passed over. A dry run took another directory's load |
 | The oldest directory takes it | A partition that was exported again was added again |
 
 **Limit.** If the directory that 0.4.0 loaded was deleted before this release saw it, an equal file in a directory without siblings takes its id and is skipped, as in 0.4.0.
 
 **Cost.** Twice the look-ups for each such key. Under `--ignore-extra-columns`, a file below `/home/user=ann` and its later copy elsewhere are two loads.
 
-**Tests.** `test_rows_and_keys_alone_identify_a_file`, a seeded model, and the next two in `tests/test_load_partitions.py`.
+**Tests.** `test_rows_and_keys_alone_identify_a_file`, a seeded model, and the tests after it in `tests/test_load_partitions.py`.

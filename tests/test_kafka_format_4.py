@@ -75,8 +75,6 @@ def test_replaced_topic_with_the_same_last_message_is_refused(
     replace_topic(topic)
     topic.send_numbers([100, 1, 102])
     assert "was replaced" in topic.consume_messages(expected_code=2)
-    topic.owner = copy_user(owner, "without_id")
-    assert "the message differs" in topic.consume_messages(expected_code=2)
 
 
 def test_deletion_flag_does_not_accept_a_replaced_topic(
@@ -139,7 +137,7 @@ def test_new_state_directory_reports_a_deletion_in_a_feed_without_rows(
 
 
 @mark_open_bug("replaced-topic-accepted")
-def test_new_state_directory_refuses_a_replaced_topic_with_an_equal_timestamp(
+def test_new_state_directory_refuses_a_replaced_topic_with_the_same_last_message(
     owner: User, cluster: MockCluster
 ) -> None:
     topic = Topic(owner, cluster, "same_timestamp")

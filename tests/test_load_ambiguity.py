@@ -23,6 +23,12 @@ def test_text_row_is_not_shifted(owner: User, content: str) -> None:
     assert "may be one value" in error and "no rows were saved" in error
 
 
+def test_row_is_not_shifted_by_a_skipped_field(owner: User) -> None:
+    owner.run_sql("CREATE TABLE ages (name TEXT, age INT)")
+    command, rows = ["load", "--ignore-extra-columns", "ages", "-"], "name,code,age\nDoe,Jane,5,\n"
+    assert "may be one value" in owner.run_command(*command, stdin=rows, expected_code=2).stderr
+
+
 @pytest.mark.parametrize("title", ["Shipments\n", "Exported by:,Ann"])
 def test_skipped_lines_are_printed(owner: User, title: str) -> None:
     owner.run_sql("CREATE TABLE IF NOT EXISTS people (name TEXT, note TEXT, city TEXT)")

@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from known_issues import check_promise, mark_open_bug
 from network import User
 
 NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
@@ -171,6 +172,8 @@ def test_load_of_release_0_4_belongs_to_one_partition(
     for directory in ("plain/a", "plain/b", "runs/a/run=1", "runs/b/run=7"):
         write_run(directory)
     load_directory(owner, "plain")
+    write_run("unloaded/run=9")
+    owner.run_command("load", "--dry-run", "--ignore-extra-columns", table, tmp_path / "unloaded")
     assert load_directory(owner, "runs").count("0 rows saved") == 2
     write_run("runs/a/run=2")
     other = copy_user(owner, table)
@@ -190,3 +193,27 @@ def test_partition_of_a_keyed_table_takes_no_other_load(owner: User, tmp_path: P
         owner.run_sql("DELETE FROM snapshots")
         owner.run_command("load", "--ignore-extra-columns", "snapshots", tmp_path / name)
         assert owner.query_rows("SELECT id FROM snapshots") == [[1]], name
+
+
+@pytest.mark.parametrize("name", ["base", "tail"])
+def test_partition_takes_no_load_of_an_equal_plain_file(
+    owner: User, tmp_path: Path, name: str
+) -> None:
+    owner.run_sql(f"CREATE TABLE {name} (id INT)")
+    for row_count, directory in enumerate([name, "run=1/out", "run=2/out"], 1):
+        write_files(tmp_path, {f"{directory}/0.csv": "id\n1\n"})
+        owner.run_command("load", "--ignore-extra-columns", name, tmp_path)
+        assert owner.query_rows(f"SELECT count(*) FROM {name}") == [[row_count]]
+
+
+@mark_open_bug("skipped-key-stops-feed")
+def test_feed_below_a_skipped_key_continues_from_a_pipe(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE logs (id INT, a INT)")
+    write_files(tmp_path, {"env=prod/0.csv": "id,a\n1,5\n"})
+    command = "load", "--ignore-extra-columns", "--feed=log", "logs"
+    owner.run_command(*command, tmp_path / "env=prod/0.csv")
+    owner.run_sql("ALTER TABLE logs DROP a, ADD a INT")
+    with owner.start_command(*command, "-") as process:
+        report = process.communicate("id,a\n1,5\n2,6\n")[1]
+    assert process.returncode == 0 or "differs" in report
+    check_promise(process.returncode == 0, report)

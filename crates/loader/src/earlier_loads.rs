@@ -9,6 +9,7 @@ use tallyhouse_schema::TableSchema;
 use crate::{
     CheckedFile, EmptyRows, ReadOptions, ReaderVersion,
     loaded_paths::{LoadedPaths, RecordKey},
+    partitions::PartitionKey,
 };
 
 /// Returns the options with which `version` may have loaded a file that now has `options`: the same,
@@ -85,7 +86,9 @@ async fn find_earlier_reading(
     // The load is known to be that of an equal file in another partition.
     let record =
         LoadedPaths::from_history(history).read_record(RecordKey::Load(earlier.rows_digest));
-    if record.is_some() && !file.source.partition_keys.is_empty() {
+    let is_in_command = file.equal_files.count_files(&earlier.rows_digest) > 0;
+    let is_known = |key: &PartitionKey| record.is_some() || is_in_command && !key.is_adjacent;
+    if file.source.partition_keys.iter().any(is_known) {
         return Ok(None);
     }
     let Some(origin) = history.find_load(earlier.rows_digest).await? else {

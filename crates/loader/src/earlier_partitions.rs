@@ -93,11 +93,16 @@ async fn find_load_without_keys(
     history: &LoadHistory,
     schemas: &[TableSchema],
     mut file: CheckedFile,
+    starts_load: bool,
 ) -> Result<Option<(usize, CheckedFile)>, ClientError> {
     let records = LoadedPaths::from_history(history);
     let omitted = Vec::from_iter((file.all_partition_keys.iter()).filter(|key| !key.is_in_load_id));
     let names = Vec::from_iter(omitted.iter().map(|key| &key.directory_name));
     let partition = [hash_record(&codec::encode(&names)), 0];
+    // The first ids are those of the command's equal files that lack these keys.
+    for (digest, index) in &mut file.copy_indexes {
+        *index += file.equal_files.count_files(digest);
+    }
     while let Some((version, earlier)) = find_started_load(history, schemas, file.clone()).await? {
         let id = earlier.derive_load_id(earlier.rows_digest, version);
         match records.read_record(RecordKey::Load(id)) {
@@ -116,7 +121,9 @@ async fn find_load_without_keys(
             }
             None => {
                 // Without the record, the file is refused once its directory has a sibling.
-                _ = records.write_record(RecordKey::Load(id), partition);
+                if starts_load {
+                    _ = records.write_record(RecordKey::Load(id), partition);
+                }
                 return Ok(Some((version, earlier)));
             }
         }
@@ -129,6 +136,7 @@ pub(crate) async fn find_partition_load(
     history: &LoadHistory,
     schemas: &[TableSchema],
     file: &CheckedFile,
+    starts_load: bool,
 ) -> Result<Option<(usize, CheckedFile)>, ClientError> {
     let selections = list_key_selections(schemas, file);
     if selections.len() == 1 && !file.all_partition_keys.iter().any(|key| key.is_from_link) {
@@ -138,7 +146,10 @@ pub(crate) async fn find_partition_load(
         let has_all_keys = keys.iter().all(|key| key.is_in_load_id);
         let load = match has_all_keys {
             true => find_started_load(history, schemas, file.select_keys(keys)).await?,
-            false => find_load_without_keys(history, schemas, file.select_keys(keys)).await?,
+            false => {
+                find_load_without_keys(history, schemas, file.select_keys(keys), starts_load)
+                    .await?
+            }
         };
         if load.is_some() {
             return Ok(load);

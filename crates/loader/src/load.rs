@@ -26,6 +26,7 @@ use crate::{
     columns::{build_name_key, find_column},
     earlier_loads::resolve_earlier_load,
     earlier_partitions::find_partition_load,
+    file_set::EqualFiles,
     name_symbols::InputNames,
     partitions::PartitionKey,
     pipeline::RowNotes,
@@ -66,6 +67,7 @@ pub struct CheckedFile {
     value_digests: Vec<Digest>,
     /// For each of `prefix_digests`, the number of earlier files of its dataset that have it too.
     pub(crate) copy_indexes: HashMap<Digest, usize>,
+    pub(crate) equal_files: EqualFiles,
     /// The added columns up to the last one with a value.
     pub(crate) used_column_count: usize,
     /// Those of `source`, and those that do not apply to `schema`.
@@ -150,6 +152,7 @@ impl CheckedFile {
             skipped_records: Vec::new(),
             used_column_count: 0,
             copy_indexes: HashMap::new(),
+            equal_files: EqualFiles::default(),
             all_partition_keys,
             batch_hashes: Vec::new(),
             days: RowDays::default(),
@@ -234,6 +237,7 @@ impl CheckedFile {
                 file.rows_digest,
                 self.get_copy_index(file.rows_digest),
             )]),
+            equal_files: self.equal_files.clone(),
             earlier_source: self.earlier_source.clone(),
             differs_from_release_0_2: self.differs_from_release_0_2,
             ..file
@@ -393,7 +397,7 @@ impl Loader {
     ) -> Result<(), ClientError> {
         match self.is_keyed(file) {
             true => Ok(()),
-            false => self.find_reading(history, file).await.map(drop),
+            false => self.find_reading(history, file, false).await.map(drop),
         }
     }
 
@@ -403,7 +407,7 @@ impl Loader {
         history: &LoadHistory,
         file: &CheckedFile,
     ) -> Result<bool, ClientError> {
-        let (version, file) = self.find_reading(history, file).await?;
+        let (version, file) = self.find_reading(history, file, false).await?;
         let id = file.derive_load_id(file.rows_digest, version);
         Ok(history.find_load(id).await?.is_some())
     }
@@ -412,18 +416,22 @@ impl Loader {
         self.is_upsert || file.schema.has_primary_key()
     }
 
-    /// Returns the index of the schema in which `file` is loaded, and its rows there.
+    /// Returns the index of the schema in which `file` is loaded, and its rows there. Only a call that
+    /// `starts_load` changes the `state_dir`.
     async fn find_reading<'a>(
         &self,
         history: &LoadHistory,
         file: &'a CheckedFile,
+        starts_load: bool,
     ) -> Result<(usize, Cow<'a, CheckedFile>), ClientError> {
         let definition = &history.table().definition;
         let schemas = definition.list_schemas().map_err(ClientError::invalid)?;
         let mut file = file.convert_to_current(definition).await?;
         let mut version = schemas.len() - 1;
         if !self.allows_duplicates {
-            if let Some(earlier) = find_partition_load(history, &schemas, &file).await? {
+            if let Some(earlier) =
+                find_partition_load(history, &schemas, &file, starts_load).await?
+            {
                 (version, file) = (earlier.0, Cow::Owned(earlier.1));
             } else if let Some(earlier) = resolve_earlier_load(history, &schemas[0], &file).await? {
                 (version, file) = (0, Cow::Owned(earlier));
@@ -438,7 +446,7 @@ impl Loader {
         history: &LoadHistory,
         file: &'a CheckedFile,
     ) -> Result<(Load, Cow<'a, CheckedFile>), ClientError> {
-        let (version, file) = self.find_reading(history, file).await?;
+        let (version, file) = self.find_reading(history, file, true).await?;
         let options = LoadOptions {
             id: (!self.allows_duplicates).then(|| file.derive_load_id(file.rows_digest, version)),
             timeout: self.timeout,

@@ -14,10 +14,10 @@ const RECENT_DATE_RANGE: Range<f64> = 36_526.0..51_136.0;
 const DATE_WORDS: [&str; 8] = ["birthdate", "birthday", "date", "datetime", "datum", "dob", "fecha", "timestamp"];
 /// These name a date at the end of a name.
 #[rustfmt::skip]
-const FINAL_DATE_WORDS: [&str; 10] = ["at", "cutoff", "deadline", "dt", "expires", "expiry", "on", "since", "ts", "until"];
+const FINAL_DATE_WORDS: [&str; 8] = ["cutoff", "deadline", "dt", "expires", "expiry", "since", "ts", "until"];
 /// These also end the names of measures, such as `response_time`.
 #[rustfmt::skip]
-const FINAL_WORDS: [&str; 8] = ["day", "due", "end", "month", "period", "start", "time", "week"];
+const FINAL_WORDS: [&str; 10] = ["at", "day", "due", "end", "month", "on", "period", "start", "time", "week"];
 /// The same for names of one word, such as `orderdate` or `shipped`.
 #[rustfmt::skip]
 const WORD_SUFFIXES: [&str; 12] = [

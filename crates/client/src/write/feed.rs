@@ -159,7 +159,9 @@ impl Feed {
         };
         let open_marks = (partition.is_none() && self.keyed.is_none())
             .then(|| SourceMarks::open_partitions(self, vec![None]));
-        let height = self.encoder.get_snapshot().header().height;
+        let header = *self.encoder.get_snapshot().header();
+        let height = header.height;
+        writer.cursor.covers_timestamps = header.get_rules().has_source_marks;
         let (marks, result) = join(
             OptionFuture::from(open_marks),
             writer.read_positions(height),

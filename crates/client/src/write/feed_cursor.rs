@@ -49,6 +49,8 @@ pub(super) struct FeedCursor {
     context_hash: u64,
     /// See [`super::FeedWriter::require_same_context`]. It is emptied at the first value in one of them.
     pub shifted_columns: Option<Vec<usize>>,
+    /// Unset while release 0.4, which would refuse such a position, can still use the network.
+    pub covers_timestamps: bool,
     /// The saved checkpoints that the source has matched in the columns of an earlier schema.
     matched: Vec<Checkpoint>,
     /// After the records that an earlier run has skipped because a load had saved them.
@@ -145,9 +147,9 @@ impl FeedRecords {
 }
 
 impl FeedCursor {
-    /// Returns whether a position that remains to be compared has only a digest of values.
+    /// Returns whether the last position that remains to be compared has only a digest of values.
     pub fn lacks_texts(&self) -> bool {
-        self.unverified.iter().any(Checkpoint::lacks_texts)
+        self.unverified.first().is_some_and(Checkpoint::lacks_texts)
     }
 
     /// Accepts the positions that remain to be compared, because a copy of this cursor has matched them.
@@ -320,6 +322,8 @@ impl FeedCursor {
                 None => {
                     has_same_values
                         || self.matched.contains(saved)
+                        // The texts of a later position cover these records.
+                        || saved.lacks_texts() && !self.is_verified() && !self.lacks_texts()
                         || (self.current.remove_context(self.context_hash)).has_same_texts(saved)
                 }
             }
@@ -374,7 +378,8 @@ impl FeedCursor {
                 shifted.clear();
             }
             self.current.add_record(offset, text_hash, value_hash);
-            self.current.add_timestamp(records.get_timestamp(index));
+            let timestamp_ms = records.get_timestamp(index);
+            (self.current).add_timestamp(timestamp_ms.filter(|_| self.covers_timestamps));
             if self.is_routed(&records, offset) {
                 let lane = self.current.routing.route_row(read_day(index));
                 if self.current.routing.row_counts[lane] > self.count_saved_rows(lane) {
@@ -518,6 +523,34 @@ mod tests {
             let positions = [LanePosition { base, end }, LanePosition::default()];
             cursor.restart_at(base, positions).unwrap();
             assert_eq!(cursor.get_resume_offset(), expected);
+        }
+    }
+
+    #[test]
+    fn the_texts_of_a_later_position_replace_the_values_of_one_without_texts() {
+        let column = Column::new("day", DataType::Date, Role::Time);
+        let schema = TableSchema::new(vec![column]).unwrap();
+        let build_records = |days: [i128; 3], text_hashes: &[u64]| FeedRecords {
+            rows: RowBatch {
+                columns: vec![days.map(Value::Integer).into()],
+            },
+            offsets: vec![0, 1, 2],
+            text_hashes: text_hashes.into(),
+            ..FeedRecords::default()
+        };
+        let positions = [(0, &[7, 8, 9][..]), (1, &[])].map(|(lane, text_hashes)| {
+            let records = build_records([20, 10, 20], text_hashes);
+            let planned = FeedCursor::default().plan_records(records, &schema);
+            LanePosition {
+                base: Checkpoint::default(),
+                end: planned.unwrap().lanes[lane].last().unwrap().end,
+            }
+        });
+        for (text_hashes, is_accepted) in [([7, 8, 9], true), ([7, 0, 9], false)] {
+            let mut cursor = FeedCursor::default();
+            cursor.restart_at(Checkpoint::default(), positions).unwrap();
+            let replay = cursor.plan_records(build_records([20, 11, 20], &text_hashes), &schema);
+            assert_eq!(replay.is_ok(), is_accepted);
         }
     }
 

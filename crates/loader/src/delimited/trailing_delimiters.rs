@@ -148,8 +148,9 @@ impl CsvParser {
                 && count_open_brackets(&value) == 0;
             // A typed value after `Doe,Jane` proves nothing if the previous column accepts it too.
             let is_split_phrase = index + 1 < self.targets.len()
+                && self.targets[index..].iter().any(Option::is_some)
                 && [index, index + 1].iter().all(|index| {
-                    get_parser(*index).is_some_and(ValueParser::is_text)
+                    get_parser(*index).is_none_or(ValueParser::is_text)
                         && !is_typed_value(&fields[*index].text, &self.options)
                 })
                 && (index + 2..=self.targets.len())

@@ -424,7 +424,6 @@ fn serial_dates_are_not_proposed_as_numbers() {
         "id,end\n1,45306\n",
         "port,cutoff\nA,45292\nB,45293\n",
         "port,cutoff\nA,35292\nB,35293\n",
-        "id,shipped_at\n1,35292\n",
         "id,Date of birth\n1,21916\n",
         "{\"id\":1,\"OrderDate\":45306}\n",
     ] {
@@ -433,6 +432,7 @@ fn serial_dates_are_not_proposed_as_numbers() {
     }
     for content in [
         "id,salary\n1,45306\n",
+        "id,sold_at\n1,12000\n",
         "id,sales_to_date\n1,45306\n",
         "id,response_time\n1,45306\n2,800\n",
         "id,annual_pay\n1,45306\n",
