@@ -366,7 +366,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N94: A sum of 70 columns was refused](bug-long-sum-exceeds-plan-depth.md)
 - [H10: `SELECT * ... LIMIT 1` over long texts exceeded the budget, and failed](bug-long-texts-exceed-budget.md)
 - [New: a cluster's healthy node never replaced its lost one](bug-lost-node-not-replaced-in-cluster.md)
-- [Four ways to lose a partition's key](bug-lost-partition-keys.md)
+- [Three ways to lose a partition's key](bug-lost-partition-keys.md)
 - [X15: Packet loss fills a buyer's credit windows](bug-lost-replies-fill-window.md)
 - [X12: A running proxy ignores a lowered price limit](bug-lowered-price-limit.md)
 - [N60: Files with damaged headers were never deleted](bug-malformed-files-remain.md)

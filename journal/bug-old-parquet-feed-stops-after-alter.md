@@ -8,9 +8,9 @@
 
 **Fix.** For such a position, a file's start is first read in the table's earlier schemas, as for a [repeated load](bug-altered-table-repeats-load.md), until one has the saved values.
 
-**Failed attempt.** Hashing the new column's values in place of the dropped one's failed if their types differ.
+A pipe can be read only once. There, the new column's values are hashed in place of the dropped one's.
 
-**Limits.** A pipe can be read only once, so name the file until the feed has saved a row, whose texts then cover both lanes. An input that no longer has the dropped field differs from the saved rows, as it does for any feed.
+**Limits.** If their types differ, name the file until the feed has saved a row, whose texts then cover both lanes. An input that no longer has the dropped field differs from the saved rows, as it does for any feed.
 
 **Cost.** Until the feed's next row, up to one more pass over the saved rows for each reading.
 

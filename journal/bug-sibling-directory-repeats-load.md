@@ -6,13 +6,12 @@
 
 **Cause.** A `key=value` directory above a plain one counted only if it had a sibling, and the keys that count are hashed into the load's id.
 
-**Fix.** The id of a new load depends on the file's rows and on all keys in its path, and on nothing else in the file system. A key that the table lacks [needs a flag](bug-lost-partition-keys.md), which says whether it counts.
+**Fix.** Under `--ignore-extra-columns` or with a primary key, the id of a new load depends on the file's rows and on all keys in its path, and on nothing else in the file system. A key with a sibling and without a column needs that flag.
 
-With a primary key that is the only id, because 0.4.0 gave such loads random ones. Otherwise a load of 0.4.0 is also looked up without each such key. That id fits the equal files of all partitions, so the `state_dir` records the keys of the first file that finds it while its directory has no sibling. Other partitions then get their own ids. Without the record, a file whose directory has siblings is refused.
+Other loads, and those of 0.4.0, omit [such a key without a sibling](bug-lost-partition-keys.md), so a load without a primary key is also looked up without it. That id fits the equal files of all partitions. The `state_dir` records the keys of the first file that loads under it, and other partitions get their own ids. Without the record, a file whose directory has siblings is refused.
 
 | Failed attempt | Why |
 |---|---|
-| Keep giving new loads the id without the key | Each rule for whose it is failed |
 | The file takes that id unless a sibling has an older one of the same bytes | A new partition was skipped if gzip's header differed, or the first partition was deleted |
 | Any load without the key counts as one of 0.4.0, and every look-up records its partition | A partition took the load of an equal plain file of the same command, whose ids are now passed over. A dry run took another directory's load |
 | The oldest directory takes it | A partition that was exported again was added again |

@@ -114,7 +114,7 @@ def test_sibling_directory_does_not_change_a_load(owner: User, tmp_path: Path, t
     if table == "altered":
         owner.run_sql("ALTER TABLE altered ADD teu INT")
     assert load_directory("") == 2
-    assert load_directory("b") == 2
+    owner.run_command("load", table, tmp_path / "b")
     write_files(tmp_path, {"a/run=1/out/port=A/1.json": '{"id": 1}'})
     assert [load_directory("a/run=1"), load_directory("")] == [3, 3]
     shutil.rmtree(tmp_path / "a/run=2")
@@ -378,12 +378,16 @@ def test_feed_remembers_the_loaded_rows_that_it_skipped(
     assert owner.query_rows(f"SELECT id FROM {table} ORDER BY 1") == [[1], [2], [3]]
 
 
-def test_equal_file_of_a_second_partition_is_loaded(owner: User, tmp_path: Path) -> None:
-    owner.run_sql("CREATE TABLE runs (id INT)")
-    for run in (1, 2):
+@pytest.mark.parametrize("has_first_flag", [True, False])
+def test_equal_file_of_a_second_partition_is_loaded(
+    owner: User, tmp_path: Path, has_first_flag: bool
+) -> None:
+    table = f"runs_{has_first_flag:d}"
+    owner.run_sql(f"CREATE TABLE {table} (id INT)")
+    for run, has_flag in [(1, has_first_flag), (2, True)]:
         write_files(tmp_path, {f"run={run}/out/0.csv": "id\n1\n"})
-        owner.run_command("load", "--ignore-extra-columns", "runs", tmp_path)
-        assert count_rows(owner, "runs") == run
+        owner.run_command("load", *["--ignore-extra-columns"] * has_flag, table, tmp_path)
+        assert count_rows(owner, table) == run
 
 
 def test_exported_blank_text_is_loaded_again(owner: User) -> None:

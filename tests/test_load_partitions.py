@@ -116,17 +116,28 @@ def test_file_that_was_loaded_without_its_keys_is_not_added_again(
     assert owner.query_rows(f"SELECT teu FROM {table}") == [[5]]
 
 
-def test_key_above_a_plain_directory_is_not_ignored(owner: User, tmp_path: Path) -> None:
+def test_directory_without_a_sign_of_a_dataset_is_no_partition(owner: User, tmp_path: Path) -> None:
     write_files(tmp_path, dict.fromkeys(["user=ann/exports/0.csv", "copy.csv"], "teu\n5\n"))
     owner.run_sql('CREATE TABLE plain (teu INT); CREATE TABLE keyed (teu INT, "user" TEXT)')
     path = tmp_path / "user=ann/exports/0.csv"
-    error = owner.run_command("load", "plain", path, expected_code=2).stderr
-    assert '"user=ann" names a column that the table lacks' in error and "--no-partitions" in error
-    owner.run_command("load", "--no-partitions", "plain", path)
+    owner.run_command("load", "plain", path)
     owner.run_command("load", "plain", tmp_path / "copy.csv")
     assert owner.query_rows("SELECT * FROM plain") == [[5]]
     owner.run_command("load", "keyed", path)
     assert owner.query_rows("SELECT * FROM keyed") == [[5, "ann"]]
+    (tmp_path / "user=bob").mkdir()
+    assert "--no-partitions" in owner.run_command("load", "plain", path, expected_code=2).stderr
+
+
+@mark_open_bug("lost-partition-keys")
+def test_load_refuses_a_partition_key_that_the_table_lacks(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE arrivals (weight INTEGER)")
+    write_files(tmp_path, {"port=NLRTM/bucket/0.csv": "weight\n2\n"})
+    with owner.start_command("load", "arrivals", tmp_path) as process:
+        report = process.communicate()[1]
+    assert process.returncode == 0 or "port" in report, report
+    rows = owner.query_rows("SELECT * FROM arrivals")
+    check_promise(not rows, f"load saved {rows} without the partition key port=NLRTM")
 
 
 @pytest.mark.parametrize(("seed", "inner_path"), [(0, "out"), (1, "out/port=A")])
@@ -168,10 +179,10 @@ def test_load_of_release_0_4_belongs_to_one_partition(
         return user.run_command(*arguments, expected_code=expected_code).stderr
 
     owner.run_sql(f"CREATE TABLE {table} (n INT{', port TEXT' * bool(inner_path)})")
-    # Release 0.4 gave both files the ids that they have without their keys.
-    for directory in ("plain/a", "plain/b", "runs/a/run=1", "runs/b/run=7"):
+    for directory in ("runs/a/run=1", "runs/b/run=7"):
         write_run(directory)
-    load_directory(owner, "plain")
+    # Without the flag, the ids omit these keys, as in release 0.4, which left no record.
+    copy_user(owner, f"{table}_earlier").run_command("load", table, tmp_path / "runs")
     write_run("unloaded/run=9")
     owner.run_command("load", "--dry-run", "--ignore-extra-columns", table, tmp_path / "unloaded")
     assert load_directory(owner, "runs").count("0 rows saved") == 2

@@ -1,14 +1,13 @@
 //! Recognizes a file whose load started with other partition keys in its id.
 //!
-//! The id of a new load depends on the file's rows and on all keys in its path, and not on the
-//! directories around it. Release 0.4 omitted a key without a column, above a plain directory, if it had
-//! no sibling then. Such an id also fits the equal files of other partitions, so the `state_dir` records
-//! whose it is.
+//! Under `--ignore-extra-columns`, the id of a new load has all keys in the file's path. Otherwise, and in
+//! release 0.4, it omits a key without a column, above a plain directory, that has no sibling then. Such an
+//! id also fits the equal files of other partitions, so the `state_dir` records whose it is.
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use tallyhouse_client::{ClientError, LoadHistory, hash_record};
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_schema::TableSchema;
 
 use crate::{
@@ -87,18 +86,34 @@ fn list_key_selections(schemas: &[TableSchema], file: &CheckedFile) -> Vec<Vec<P
     subsets.into_iter().map(select_keys).collect()
 }
 
+/// Returns the record of a load whose id omits the same keys as that of `file`.
+fn hash_omitted_keys(file: &CheckedFile) -> [u64; 2] {
+    let omitted = (file.all_partition_keys.iter()).filter(|key| !key.is_in_load_id);
+    let names = Vec::from_iter(omitted.map(|key| &key.directory_name));
+    [hash_record(&codec::encode(&names)), 0]
+}
+
+/// Records that the load `id` is that of the partition of `file`, if the id omits keys and has no record.
+pub(crate) fn record_partition(history: &LoadHistory, id: Digest, file: &CheckedFile) {
+    let records = LoadedPaths::from_history(history);
+    if file.all_partition_keys.iter().any(|key| !key.is_in_load_id)
+        && records.read_record(RecordKey::Load(id)).is_none()
+    {
+        // Without the record, the file is refused once its directory has a sibling.
+        _ = records.write_record(RecordKey::Load(id), hash_omitted_keys(file));
+    }
+}
+
 /// As [`find_started_load`] for `file`, whose id omits keys, without the loads of other partitions. Fails
 /// if the partition of such a load is unknown.
 async fn find_load_without_keys(
     history: &LoadHistory,
     schemas: &[TableSchema],
     mut file: CheckedFile,
-    starts_load: bool,
 ) -> Result<Option<(usize, CheckedFile)>, ClientError> {
     let records = LoadedPaths::from_history(history);
     let omitted = Vec::from_iter((file.all_partition_keys.iter()).filter(|key| !key.is_in_load_id));
-    let names = Vec::from_iter(omitted.iter().map(|key| &key.directory_name));
-    let partition = [hash_record(&codec::encode(&names)), 0];
+    let partition = hash_omitted_keys(&file);
     // The first ids are those of the command's equal files that lack these keys.
     for (digest, index) in &mut file.copy_indexes {
         *index += file.equal_files.count_files(digest);
@@ -115,17 +130,11 @@ async fn find_load_without_keys(
             }
             None if let Some(key) = omitted.iter().find(|key| key.has_sibling()) => {
                 return Err(ClientError::invalid(format!(
-                    "an earlier load had these rows without the key of {}, as release 0.4 read a directory without siblings, and that may have been another one; to record which, repeat that load once in a directory that has its name and no siblings",
+                    "an earlier load had these rows without the key of {}, from a directory without siblings that may have been another one; to record which, repeat that load once in a directory that has its name and no siblings",
                     quote_text(&key.directory_name)
                 )));
             }
-            None => {
-                // Without the record, the file is refused once its directory has a sibling.
-                if starts_load {
-                    _ = records.write_record(RecordKey::Load(id), partition);
-                }
-                return Ok(Some((version, earlier)));
-            }
+            None => return Ok(Some((version, earlier))),
         }
     }
     Ok(None)
@@ -136,20 +145,17 @@ pub(crate) async fn find_partition_load(
     history: &LoadHistory,
     schemas: &[TableSchema],
     file: &CheckedFile,
-    starts_load: bool,
 ) -> Result<Option<(usize, CheckedFile)>, ClientError> {
     let selections = list_key_selections(schemas, file);
     if selections.len() == 1 && !file.all_partition_keys.iter().any(|key| key.is_from_link) {
         return find_earlier_schema_load(history, schemas, file).await;
     }
     for keys in selections {
-        let has_all_keys = keys.iter().all(|key| key.is_in_load_id);
+        let has_all_keys = (keys.iter().zip(&file.all_partition_keys))
+            .all(|(key, own)| key.is_in_load_id || !own.is_in_load_id);
         let load = match has_all_keys {
             true => find_started_load(history, schemas, file.select_keys(keys)).await?,
-            false => {
-                find_load_without_keys(history, schemas, file.select_keys(keys), starts_load)
-                    .await?
-            }
+            false => find_load_without_keys(history, schemas, file.select_keys(keys)).await?,
         };
         if load.is_some() {
             return Ok(load);

@@ -25,7 +25,7 @@ use crate::{
     column_changes::check_field_columns,
     columns::{build_name_key, find_column},
     earlier_loads::resolve_earlier_load,
-    earlier_partitions::find_partition_load,
+    earlier_partitions::{find_partition_load, record_partition},
     file_set::EqualFiles,
     name_symbols::InputNames,
     partitions::PartitionKey,
@@ -124,6 +124,9 @@ impl CheckedFile {
         options: &ReadOptions,
         report_progress: impl Fn(f64),
     ) -> Result<Self, InputError> {
+        for key in &mut source.partition_keys {
+            key.is_in_load_id |= schema.has_primary_key();
+        }
         let all_partition_keys = source.partition_keys.clone();
         source
             .partition_keys
@@ -397,7 +400,7 @@ impl Loader {
     ) -> Result<(), ClientError> {
         match self.is_keyed(file) {
             true => Ok(()),
-            false => self.find_reading(history, file, false).await.map(drop),
+            false => self.find_reading(history, file).await.map(drop),
         }
     }
 
@@ -407,7 +410,7 @@ impl Loader {
         history: &LoadHistory,
         file: &CheckedFile,
     ) -> Result<bool, ClientError> {
-        let (version, file) = self.find_reading(history, file, false).await?;
+        let (version, file) = self.find_reading(history, file).await?;
         let id = file.derive_load_id(file.rows_digest, version);
         Ok(history.find_load(id).await?.is_some())
     }
@@ -416,22 +419,18 @@ impl Loader {
         self.is_upsert || file.schema.has_primary_key()
     }
 
-    /// Returns the index of the schema in which `file` is loaded, and its rows there. Only a call that
-    /// `starts_load` changes the `state_dir`.
+    /// Returns the index of the schema in which `file` is loaded, and its rows there.
     async fn find_reading<'a>(
         &self,
         history: &LoadHistory,
         file: &'a CheckedFile,
-        starts_load: bool,
     ) -> Result<(usize, Cow<'a, CheckedFile>), ClientError> {
         let definition = &history.table().definition;
         let schemas = definition.list_schemas().map_err(ClientError::invalid)?;
         let mut file = file.convert_to_current(definition).await?;
         let mut version = schemas.len() - 1;
         if !self.allows_duplicates {
-            if let Some(earlier) =
-                find_partition_load(history, &schemas, &file, starts_load).await?
-            {
+            if let Some(earlier) = find_partition_load(history, &schemas, &file).await? {
                 (version, file) = (earlier.0, Cow::Owned(earlier.1));
             } else if let Some(earlier) = resolve_earlier_load(history, &schemas[0], &file).await? {
                 (version, file) = (0, Cow::Owned(earlier));
@@ -446,12 +445,15 @@ impl Loader {
         history: &LoadHistory,
         file: &'a CheckedFile,
     ) -> Result<(Load, Cow<'a, CheckedFile>), ClientError> {
-        let (version, file) = self.find_reading(history, file, true).await?;
+        let (version, file) = self.find_reading(history, file).await?;
         let options = LoadOptions {
             id: (!self.allows_duplicates).then(|| file.derive_load_id(file.rows_digest, version)),
             timeout: self.timeout,
             ..LoadOptions::default()
         };
+        if let Some(id) = options.id {
+            record_partition(history, id, &file);
+        }
         let mut load = history.start_load(version, options)?;
         load.check_dimensions(file.dimension_values.clone()).await?;
         Ok((load, file))

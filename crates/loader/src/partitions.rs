@@ -28,8 +28,10 @@ pub(crate) struct PartitionKey {
     pub directory: PathBuf,
     /// Whether all directories between it and the file are keys too.
     pub is_adjacent: bool,
-    /// Whether the key counts even if the table lacks its column. Only the look-up of a load that
-    /// release 0.4 began clears it.
+    /// Whether the directory shows no sign of a dataset, as in `/home/user=ann/exports/rows.csv`:
+    /// it is not adjacent, and no sibling has its key.
+    is_isolated: bool,
+    /// Whether a load's id covers the key even if the table lacks its column.
     pub is_in_load_id: bool,
     /// Whether only a link in the path of the working directory has this name.
     pub is_from_link: bool,
@@ -57,6 +59,7 @@ impl PartitionKey {
                 directory_name,
                 directory: PathBuf::new(),
                 is_adjacent: true,
+                is_isolated: false,
                 is_in_load_id: true,
                 is_from_link: false,
             })),
@@ -140,6 +143,8 @@ fn parse_path_keys(file_path: &Path) -> Result<Vec<PartitionKey>, InputError> {
         match PartitionKey::parse(name.as_bytes()).transpose()? {
             Some(mut key) => {
                 (key.directory, key.is_adjacent) = (directory.to_owned(), is_adjacent);
+                key.is_isolated = !is_adjacent && !key.has_sibling();
+                key.is_in_load_id = !key.is_isolated;
                 keys.insert(0, key);
             }
             None => is_adjacent = false,
@@ -183,7 +188,7 @@ pub(crate) fn build_parsers(
     for key in keys.iter().filter(|key| key.applies_to(schema, options)) {
         let parser = match find_column(schema, options, &key.name) {
             Some(column) => &mut parsers[column],
-            None if options.ignores_extra_columns => continue,
+            None if options.ignores_extra_columns || key.is_isolated => continue,
             None => {
                 return Err(key.build_error(&format!(
                     "names a column that the table lacks, expected one of {}; use --ignore-extra-columns to skip it, or",

@@ -184,10 +184,14 @@ impl Source {
         })
     }
 
-    /// Makes each directory such as `port=NLRTM` above the file a column of its rows.
-    pub fn read_partition_keys(&mut self) -> Result<(), InputError> {
+    /// Makes each directory such as `port=NLRTM` above the file a column of its rows. If `options`
+    /// skip extra columns, each key identifies the file, whatever its siblings.
+    pub fn read_partition_keys(&mut self, options: &ReadOptions) -> Result<(), InputError> {
         if let Some(path) = &self.path {
             self.partition_keys = list_partition_keys(path)?;
+        }
+        for key in &mut self.partition_keys {
+            key.is_in_load_id |= options.ignores_extra_columns;
         }
         Ok(())
     }

@@ -299,7 +299,9 @@ impl Arguments {
             };
             let mut source = Source::from_path(path).context(name.clone())?;
             if !self.no_partitions {
-                source.read_partition_keys().context(name.clone())?;
+                source
+                    .read_partition_keys(&self.read.to_options())
+                    .context(name.clone())?;
             }
             let is_resumable = self.files.len() == 1
                 && !needs_files

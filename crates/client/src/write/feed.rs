@@ -140,13 +140,14 @@ impl Feed {
     pub async fn open_writer(&self, partition: Option<&str>) -> Result<FeedWriter, ClientError> {
         let secret = self.derive_secret(partition);
         let nonce = Digest::hash_value("tallyhouse/feed-session/v4", &secret);
+        let schemas = self.table().definition.list_schemas();
         let mut writer = FeedWriter {
             feed: self.clone(),
             nonce: std::array::from_fn(|index| nonce.0[index]),
             cipher: PositionCipher::new(secret).into(),
             keyed_position_tag: PositionTag::default(),
             senders: Vec::new(),
-            cursor: FeedCursor::default(),
+            cursor: FeedCursor::new(&schemas.map_err(ClientError::invalid)?),
             prefix_marks: None,
             confirmed: Checkpoint::default(),
             confirmed_offset: watch::Sender::default(),
@@ -248,6 +249,7 @@ impl FeedWriter {
         input: impl Stream<Item = Result<FeedRecords, ClientError>>,
     ) -> bool {
         let (mut input, mut cursor) = (pin!(input), self.cursor.clone());
+        cursor.earlier_values.clear();
         while !cursor.is_verified() {
             let records = input.next().await.and_then(Result::ok);
             if records.is_none_or(|records| cursor.plan_records(records, schema).is_err()) {

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use tallyhouse_schema::{RowBatch, TableSchema, Value};
+use tallyhouse_schema::{Column, RowBatch, TableSchema, Value};
 
 use super::checkpoint::{Checkpoint, LanePosition, hash_record};
 use crate::ClientError;
@@ -49,6 +49,9 @@ pub(super) struct FeedCursor {
     context_hash: u64,
     /// See [`super::FeedWriter::require_same_context`]. It is emptied at the first value in one of them.
     pub shifted_columns: Option<Vec<usize>>,
+    /// For each earlier schema: the current index of each of its columns, and `current` in those columns.
+    /// A pipe has only these, because it cannot be read again for `matched`.
+    pub earlier_values: Vec<(Vec<usize>, Checkpoint)>,
     /// Unset while release 0.4, which would refuse such a position, can still use the network.
     pub covers_timestamps: bool,
     /// The saved checkpoints that the source has matched in the columns of an earlier schema.
@@ -59,10 +62,14 @@ pub(super) struct FeedCursor {
     pub new_loaded_prefix: (u64, Option<Checkpoint>),
 }
 
-/// Returns the hash of the row `index` of `rows`. `bytes` is a buffer.
-fn hash_values(rows: &RowBatch, index: usize, bytes: &mut Vec<u8>) -> u64 {
+/// Returns the hash of the values of `columns` at `index`. `bytes` is a buffer.
+fn hash_values<'a>(
+    columns: impl Iterator<Item = &'a Vec<Value>>,
+    index: usize,
+    bytes: &mut Vec<u8>,
+) -> u64 {
     bytes.clear();
-    for (column, values) in rows.columns.iter().enumerate() {
+    for (column, values) in columns.enumerate() {
         if values[index] != Value::Null {
             bytes.push(column as u8);
             values[index].append_digest_input(bytes);
@@ -147,6 +154,25 @@ impl FeedRecords {
 }
 
 impl FeedCursor {
+    /// `schemas` are all that the table has had, the current one last.
+    pub fn new(schemas: &[TableSchema]) -> Self {
+        let (current, earlier) = schemas.split_last().expect("a table has a schema");
+        // The field of a dropped column may now fill a new column of that name.
+        let find_column = |(index, column): (usize, &Column)| {
+            let is_replacement = |x: &Column| x.name == column.name && !x.history.is_dropped;
+            let is_dropped =
+                current.columns()[index].history.is_dropped && !column.history.is_dropped;
+            let replacement = current.columns().iter().position(is_replacement);
+            replacement.filter(|_| is_dropped).unwrap_or(index)
+        };
+        let indexes = (earlier.iter())
+            .map(|x| Vec::from_iter(x.columns().iter().enumerate().map(find_column)));
+        Self {
+            earlier_values: indexes.map(|x| (x, Checkpoint::default())).collect(),
+            ..Self::default()
+        }
+    }
+
     /// Returns whether the last position that remains to be compared has only a digest of values.
     pub fn lacks_texts(&self) -> bool {
         self.unverified.first().is_some_and(Checkpoint::lacks_texts)
@@ -183,6 +209,7 @@ impl FeedCursor {
         positions: [LanePosition; 2],
     ) -> Result<(), ClientError> {
         (self.current, self.positions) = (start, positions);
+        (self.earlier_values.iter_mut()).for_each(|(_, checkpoint)| *checkpoint = start);
         // A process that did not know of the load may have saved rows of its prefix.
         let prefix = Some(self.loaded_prefix).filter(|prefix| {
             (0..2).all(|lane| {
@@ -322,6 +349,7 @@ impl FeedCursor {
                 None => {
                     has_same_values
                         || self.matched.contains(saved)
+                        || (self.earlier_values.iter()).any(|(_, x)| x.has_same_values(saved))
                         // The texts of a later position cover these records.
                         || saved.lacks_texts() && !self.is_verified() && !self.lacks_texts()
                         || (self.current.remove_context(self.context_hash)).has_same_texts(saved)
@@ -352,7 +380,7 @@ impl FeedCursor {
         let columns = &records.rows.columns;
         let (mut lanes, mut bytes) = ([Vec::new(), Vec::new()], Vec::new());
         for (index, &offset) in records.offsets.iter().enumerate() {
-            let value_hash = hash_values(&records.rows, index, &mut bytes);
+            let value_hash = hash_values(columns.iter(), index, &mut bytes);
             let text_hash = records
                 .text_hashes
                 .get(index)
@@ -380,6 +408,12 @@ impl FeedCursor {
             self.current.add_record(offset, text_hash, value_hash);
             let timestamp_ms = records.get_timestamp(index);
             (self.current).add_timestamp(timestamp_ms.filter(|_| self.covers_timestamps));
+            if self.lacks_texts() {
+                for (indexes, checkpoint) in &mut self.earlier_values {
+                    let hash = hash_values(indexes.iter().map(|x| &columns[*x]), index, &mut bytes);
+                    checkpoint.add_record(offset, hash, hash);
+                }
+            }
             if self.is_routed(&records, offset) {
                 let lane = self.current.routing.route_row(read_day(index));
                 if self.current.routing.row_counts[lane] > self.count_saved_rows(lane) {
@@ -406,7 +440,7 @@ impl FeedCursor {
 #[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
-    use tallyhouse_schema::{Column, DataType, Role};
+    use tallyhouse_schema::{DataType, Role};
 
     use super::*;
 
@@ -551,6 +585,38 @@ mod tests {
             cursor.restart_at(Checkpoint::default(), positions).unwrap();
             let replay = cursor.plan_records(build_records([20, 11, 20], &text_hashes), &schema);
             assert_eq!(replay.is_ok(), is_accepted);
+        }
+    }
+
+    #[test]
+    fn a_position_without_texts_matches_its_values_in_an_earlier_schema() {
+        let build_column = |name| Column::new(name, DataType::Integer, Role::Plain);
+        let mut columns = vec![build_column("n"), build_column("v")];
+        let earlier = TableSchema::new(columns.clone()).unwrap();
+        columns[1].history.is_dropped = true;
+        columns.extend([build_column("skipped"), build_column("v")]);
+        let schemas = [earlier, TableSchema::new(columns).unwrap()];
+        let build_records = |values: &[Option<i128>], text_hashes| FeedRecords {
+            rows: RowBatch {
+                columns: Vec::from_iter(
+                    values
+                        .iter()
+                        .map(|x| vec![x.map_or(Value::Null, Value::Integer)]),
+                ),
+            },
+            offsets: vec![0],
+            text_hashes,
+            ..FeedRecords::default()
+        };
+        let saved = build_records(&[Some(1), Some(2)], Vec::new());
+        let saved = FeedCursor::default().plan_records(saved, &schemas[0]);
+        let (base, end) = (Checkpoint::default(), saved.unwrap().end);
+        for value in [2, 3] {
+            let mut cursor = FeedCursor::new(&schemas);
+            let positions = [LanePosition { base, end }, LanePosition::default()];
+            cursor.restart_at(base, positions).unwrap();
+            let replay = build_records(&[Some(1), None, Some(7), Some(value)], vec![99]);
+            assert_eq!(cursor.plan_records(replay, &schemas[1]).is_ok(), value == 2);
         }
     }
 
