@@ -8,6 +8,8 @@
 
 **Fix.** Searches are a consumer of their own, with the same limit. One of them may overdraw the shared region, as a proposal may.
 
+**Large budgets.** An independent tester of the core (a model) found by reading that only a search of over 1% of the budget could overdraw, so none from 8 GiB on. The unit test showed that, and now any search can. On real nodes of 8 GiB, ten loads queued at most 26 MB, far below the shared region, and no search was refused.
+
 **Rejected.** Refusing batches while a search waits would drain the whole queue for each search, and let a stream of upserts starve the loads. Sharing the memory of proposals would make replicas refuse those.
 
 **Cost.** While the shared region is full, a node's reservations can exceed its budget by one search: 80 MiB or 7%, whichever is less.

@@ -232,7 +232,7 @@ impl MemoryPool {
         let borrowed_bytes: u64 = Consumer::ALL.map(get_borrowed_bytes).iter().sum();
         let guaranteed_bytes = self.get_share(consumer).0;
         let may_overdraw = consumer.may_overdraw()
-            && byte_count > guaranteed_bytes.max(self.0.budget_bytes / 100)
+            && byte_count > guaranteed_bytes
             && reserved_bytes[consumer as usize] <= guaranteed_bytes;
         let exceeds_shared_region = get_borrowed_bytes(consumer) > 0
             && borrowed_bytes > self.0.budget_bytes / 100 * SHARED_PERCENT;
@@ -350,7 +350,9 @@ mod tests {
                 let (guaranteed, limit) = pool.get_share(consumer);
                 assert!((guaranteed..=limit).contains(&pool.get_used_bytes(consumer)));
             }
-            let expected = BUDGET_BYTES / 100 * (100 - BASELINE_PERCENT);
+            // One row search overdraws a shared region that is already full.
+            let overdrawn_bytes = 10 * u64::from(pool.get_used_bytes(Consumer::RowSearch) == 10);
+            let expected = BUDGET_BYTES / 100 * (100 - BASELINE_PERCENT) + overdrawn_bytes;
             assert_eq!(10 * reservations.len() as u64, expected);
         }
     }
@@ -371,8 +373,11 @@ mod tests {
         let pool = MemoryPool::new(BUDGET_BYTES);
         let consumers = [Consumer::BulkIngest, Consumer::BulkProposals];
         let _queues = consumers.map(|x| pool.try_reserve(x, pool.get_limit(x)).unwrap());
-        let _search = pool.try_reserve(Consumer::RowSearch, 300).unwrap();
-        assert!(pool.try_reserve(Consumer::RowSearch, 300).is_err());
+        // A search has a constant size, so its share of the budget can be arbitrarily small.
+        for byte_count in [300, 1] {
+            let _search = pool.try_reserve(Consumer::RowSearch, byte_count).unwrap();
+            assert!(pool.try_reserve(Consumer::RowSearch, byte_count).is_err());
+        }
     }
 
     #[tokio::test]
