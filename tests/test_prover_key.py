@@ -1,5 +1,6 @@
 """Changes to the prover key's files, and errors in reading them."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -90,6 +91,15 @@ def test_nodes_keep_working_while_the_key_directory_is_restored(tmp_path: Path) 
             os.truncate(path, 0)
         exit_codes = run_insert(network)
         assert exit_codes == [0, None, None, None, None]
+
+
+def test_node_starts_while_a_paused_process_locks_the_prover_key(tmp_path: Path) -> None:
+    with create_validators(tmp_path) as network, (network.directory / "prover.key").open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        network.start_nodes([0])
+        wait_until(lambda: network.read_endpoint(0, "/metrics") != "")
+        copy_path = find_key_copy(network.directory, network.processes[0].pid)
+        assert os.readlink(copy_path).startswith("/memfd:")
 
 
 def test_node_replaces_an_unreadable_key_copy_when_it_starts(tmp_path: Path) -> None:

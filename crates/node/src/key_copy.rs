@@ -4,19 +4,24 @@
 //! truncates the file. The copy is therefore a sealed file in memory, which also needs no disk space.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io,
     os::{
         fd::{AsRawFd, IntoRawFd},
         unix::fs::MetadataExt,
     },
     path::Path,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
 use tallyhouse_commit::ProverKey;
 
 use crate::NodeConfig;
+
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// Returns `key` as a mapping of a copy in memory. The nodes of one user and machine share a copy,
 /// if they can write in the original's directory.
@@ -33,9 +38,9 @@ fn load_copy(key: &ProverKey, original: &Path) -> anyhow::Result<ProverKey> {
     let name = original.file_name().context("prover_key is not a file")?;
     // Each line is the `/proc` path of one node's descriptor for its copy.
     let list_path = original.with_file_name(format!(".{}.copies", name.display()));
-    // Nodes that start together write one copy. Without locks, each writes its own.
+    // Nodes that start together write one copy. Without the lock, each writes its own.
     let mut source = File::open(original)?;
-    _ = source.lock();
+    wait_for_lock(&source);
     let (byte_count, list) = (
         source.metadata()?.len(),
         fs::read_to_string(&list_path).unwrap_or_default(),
@@ -54,6 +59,14 @@ fn load_copy(key: &ProverKey, original: &Path) -> anyhow::Result<ProverKey> {
     // If this fails, later nodes write their own copy.
     _ = fs::write(list_path, [&paths[..], &[&own_path]].concat().join("\n"));
     Ok(copy)
+}
+
+/// Locks `file`, unless its file system has no locks, or a paused process holds it for `LOCK_TIMEOUT`.
+fn wait_for_lock(file: &File) {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) && Instant::now() < deadline {
+        thread::sleep(LOCK_RETRY_DELAY);
+    }
 }
 
 /// Returns a file in memory with the content of `source`, which no process can change.
