@@ -12,9 +12,27 @@ That limit refuses only new entries of keys that rely on a `PUBLIC` grant. Repli
 
 **Tests.** Six in `crates/ledger/tests/ledger/state_memory.rs`, from `a_transfer_to_an_empty_account_is_limited` on. Each failed because nothing was refused. On real nodes with a budget of 4 MiB, after 560 free keys had inserted a row, the next one's `INSERT` and a free key's load are now refused, and those of the owner and of a key with credits are saved. Above the limit on payments, a transfer to an empty account is refused. Escrows and settlements were not run there.
 
-**Cost.** Rules of format 3. With 280,000 such entries for each GiB of the budget, keys without credits cannot start to write under a `PUBLIC` grant. With 420,000, no key can, or fund a new escrow under one. Totals and escrows are never deleted, so only a larger budget or a grant to the key ends that.
+**Cost.** Rules of format 3. With 280,000 such entries for each GiB of the budget, keys without credits cannot start to write under a `PUBLIC` grant. With 420,000, no key can, or fund a new escrow under one. Only a larger budget, a grant to the key, or the deletion of the tables with those entries ends that.
 
-**What remains.** Each has a test that is expected to fail.
+## Records of deleted tables
 
-- A user with a table's deposit can still add entries without bound: by creating and dropping tables, and through keys with their own grants. So can a faulty node, in unused lanes. A limit on those would refuse owners for good, since replay protection and owed revenue need the entries (`dropped_tables_do_not_outgrow_the_budget`).
-- Free keys can use up the share for all `PUBLIC` grants, since nothing tells them from new honest keys (`free_keys_do_not_block_a_new_writer_of_another_table`).
+**Symptom.** Each deleted table left its revenue, its entry in the namespace's list, and its writers' and buyers' totals. One deposit, used again and again, thus grew the state without bound (K52).
+
+**Fix.** From format 5 on, these records are pruned while they and the keys' other entries exceed 10% of the budget: when a table is deleted, or when an escrow of a deleted table pays out. Escrows with credits stop that. After the last one, the writers are paid what they could claim, the owner gets the rounding remainder, and everything is removed. Table ids are never reused, so no voucher or batch can be replayed.
+
+| Rejected | Why |
+|---|---|
+| Counting the records toward a limit | One deposit could refuse every owner's new tables |
+| Pruning always | On every network, a repeated `credits claim` would then fail, and a writer could not read the outcome of its last batch |
+| Pruning after a delay | It bounds the growth only by the chain's throughput |
+
+**Cost.** One more entry for each deleted table, and one for each buyer that has funded an escrow but not yet paid. The upgrade reads every entry once. A block removes at most 1,024 sessions, buyers and writers. Above the 10%, the two effects of the second row apply. Records from below it, or from format 4, stay.
+
+**Tests.** `crates/ledger/tests/ledger/record_pruning.rs`. `dropped_tables_do_not_outgrow_the_budget` and `free_keys_of_a_deleted_table_do_not_block_a_new_writer` were expected failures.
+
+## What remains
+
+Both have a test that is expected to fail.
+
+- An owner can add entries to a live table without bound, through keys with their own grants (`revoked_writers_do_not_outgrow_the_budget`). So can a faulty node, in unused lanes. Replay protection and revenue shares need the entries, and a limit would let one owner refuse every other's writes. One credit in an escrow keeps them after the table's deletion.
+- Free keys can use up the share for all `PUBLIC` grants until their table is deleted, since nothing tells them from new honest keys (`free_keys_do_not_block_a_new_writer_of_another_table`).

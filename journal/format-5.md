@@ -19,6 +19,8 @@ Format 5 has only fixes. `FormatRules` names each, and a network that stays in f
 | `has_optional_tail_copies` | [Copies that the owner has turned off](bug-coordinators-copy-open-segments.md) | Keeps the bug |
 | `has_expiry_priority` | [Expiry that waits for other tables](bug-expiry-waits-for-other-tables.md) | Keeps the bug |
 | `has_reserved_memory` | [Concurrent loads that fail halfway](bug-state-limit-stops-load-halfway.md) | Keeps the bug |
+| `has_record_pruning` | [Deleted tables that outgrow the budget](bug-entries-skip-state-limit.md#records-of-deleted-tables) | Keeps their records, also after the upgrade |
+| `has_override_grant_margin` | [A refused grant that restricts one key](bug-state-limit-refuses-override-grant.md) | Keeps the bug |
 
 The forged sums beside a percentile needed no rule: every format refuses that proof.
 

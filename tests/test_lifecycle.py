@@ -81,7 +81,9 @@ def test_quotas_show_their_use_and_remedy(network: Network) -> None:
     assert rows[:4] == ["rows", "counted", 2, 50_000_000_000]
     status = read_status(network).stdout
     assert re.search(r"quota rows \(\w+\): \d+ of \d+ used.*credits deposit", status)
-    assert re.search(r"quota table_memory_bytes .*memory_budget_mib", status)
+    # The limits on memory follow from the nodes' heartbeats.
+    pattern = r"quota table_memory_bytes .* of \d{1,12} used.*memory_budget_mib"
+    wait_until(lambda: re.search(pattern, read_status(network).stdout) is not None)
 
 
 def test_files_of_earlier_schemas_load_once(owner: User, tmp_path: Path) -> None:

@@ -238,5 +238,9 @@ define_format_rules! {
         has_joined_histograms,
         /// With `SELECT` access, a sum of quotients that the query compares has the rounding of each row.
         has_compared_quotients,
+        /// Above their share of the memory, the records of a deleted table are removed once its escrows are empty.
+        has_record_pruning,
+        /// At the limit on tables, a key can still get its own terms in place of a `PUBLIC` grant's.
+        has_override_grant_margin,
     }
 }

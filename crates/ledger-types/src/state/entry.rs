@@ -112,6 +112,7 @@ define_collections! {
     Revenues: (), TableId => Revenue;
     /// Grouped by table and buyer.
     Escrows: (TableId, Identity), ClusterId => Escrow;
+    /// From format 5 on, present for each buyer with an escrow.
     BuyerPurchases: TableId, Identity => Purchases;
     /// Absent until a holder of the AGGREGATE grant has claimed a dimension.
     Allowances: TableId, Grantee => DimensionAllowance;
@@ -131,7 +132,7 @@ define_collections! {
     NodeLiveness: (), () => Liveness;
     /// From format 3 on. Expired ones remain until the table's next reservation.
     ValueReservations: (), TableId => Vec<Arc<ValueReservation>>;
-    /// The dropped tables that may still have sessions without an expiry. From format 3 on.
+    /// The dropped tables that may still have sessions without an expiry, or records to prune. From format 3 on.
     SessionCleanups: (), TableId => ();
     /// Keyed by reservation and page index, and deleted with the reservation. From format 3 on.
     ValueFingerprints: TableId, (ValueReservationId, u16) => FingerprintPage;
@@ -168,6 +169,8 @@ define_collections! {
     RowRoots: TableId, (LaneId, u64) => RowRoot;
     /// Grouped by owner. From format 4 on.
     RecoverableTables: Identity, TableId => RecoverableTable;
+    /// The namespace of each deleted table whose records remain. From format 5 on.
+    DeletedTables: (), TableId => Identity;
 }
 
 /// The latest [`StatementOrder`](crate::StatementOrder) that has executed in a scope.

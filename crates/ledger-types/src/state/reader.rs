@@ -466,6 +466,8 @@ pub trait StateReader: EntrySource {
     }
 
     fn list_purchases(&self, table: TableId) -> Vec<(Identity, Purchases)> {
-        self.list::<BuyerPurchases>(&table)
+        let mut buyers = self.list::<BuyerPurchases>(&table);
+        buyers.retain(|(_, purchases)| *purchases != Purchases::default());
+        buyers
     }
 }

@@ -198,7 +198,8 @@ impl Executor {
         }
     }
 
-    /// Revenue, contributions and escrows remain, and so do sessions until their deletion time.
+    /// Unless they are pruned, revenue, contributions and escrows remain, and so do sessions until their
+    /// deletion time.
     pub(super) fn delete_table(&mut self, table: TableId) -> Result<(), Rejection> {
         let definition = self.load_definition(table)?;
         let owner = definition.get_owner();
@@ -209,7 +210,10 @@ impl Executor {
         if recoverable.is_none_or(|x| x.refunded_deposit.is_none()) {
             self.release_deposit(owner, table);
         }
-        self.delete_permanent_sessions(table);
+        if self.get_rules().has_record_pruning {
+            (self.state).put::<DeletedTables>((), table, definition.name.namespace);
+        }
+        self.clean_up_table(table);
         let state = &mut self.state;
         state.tables.remove(&table);
         state.remove::<TableDefinitions>(&(), &table);

@@ -21,6 +21,7 @@ mod payments;
 mod placement;
 mod proposals;
 mod rebalancing;
+mod record_pruning;
 mod repair;
 mod reservation;
 mod retention;

@@ -161,6 +161,7 @@ impl Executor {
             escrow.balance += amount;
             escrow.withdrawable_at_ms = None;
             self.state.put::<Escrows>((table, buyer), cluster, escrow);
+            self.index_buyer(table, buyer);
             if !is_in_use {
                 self.check_payment_capacity()?;
             }
@@ -206,6 +207,7 @@ impl Executor {
                 },
             );
         }
+        self.schedule_record_pruning(table);
         Ok(())
     }
 
@@ -288,7 +290,17 @@ impl Executor {
             revenue.unclaimed += contributor_share;
         }
         self.state.put::<Revenues>((), table, revenue);
+        self.schedule_record_pruning(table);
         Ok(())
+    }
+
+    /// Pays the owner what is left of the revenue of `table` after every writer's claim.
+    pub(super) fn pay_rounding_remainder(&mut self, table: TableId) {
+        if let Some(revenue) = self.state.get_revenue(table) {
+            self.credit_account(revenue.owner, revenue.unclaimed, |account| {
+                &mut account.contributor_revenue
+            });
+        }
     }
 
     pub(super) fn claim_revenue(

@@ -27,11 +27,17 @@ const WORKING_MEMORY_BYTES: u64 = 1 << 30;
 /// The further share for a write whose reservation was accepted. Its rows and fingerprints, and
 /// concurrent writes, grow the tables while it registers its values.
 const RESERVED_WRITE_PERCENT: u64 = 5;
+/// The further share for a key's own terms under a `PUBLIC` grant, which may be there to restrict it.
+const OVERRIDE_GRANT_PERCENT: u64 = RESERVED_WRITE_PERCENT + 1;
 /// The bounds on the share of accounts and escrows that hold credits.
 const MIN_PAYMENT_PERCENT: u64 = 10;
 const MAX_PAYMENT_PERCENT: u64 = 40;
 /// The share up to which accounts without credits keep their cumulative totals.
 const EMPTY_ACCOUNT_PERCENT: u64 = 10;
+/// The share of keys' records and deleted tables up to which the latter keep theirs.
+const RECORD_PERCENT: u64 = 10;
+/// Its namespace, its revenue, and its entry in the namespace's list.
+const DELETED_TABLE_ENTRIES: u64 = 3;
 /// The share of entries without credits up to which a PUBLIC grant lets a key add more, if that key
 /// has no credits or has some.
 const UNFUNDED_KEY_PERCENT: u64 = 20;
@@ -73,6 +79,7 @@ pub(crate) enum EntryCategory {
     EmptyAccount,
     /// A record of one key's writes or purchases, which locks no credits.
     Activity,
+    DeletedTable,
 }
 
 pub(super) fn is_account_empty(account: &Account) -> bool {
@@ -87,6 +94,7 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
             Some(EntryCategory::EmptyAccount)
         }
         Entry::Accounts(..) => Some(EntryCategory::Payment),
+        Entry::DeletedTables(..) => Some(EntryCategory::DeletedTable),
         Entry::Escrows(.., escrow) if escrow.balance > 0 => Some(EntryCategory::Payment),
         Entry::Escrows(..)
         | Entry::BuyerPurchases(..)
@@ -245,7 +253,8 @@ impl MemoryUsage {
 }
 
 impl State {
-    /// Returns the network's quotas, and for each kind of a table's quotas the fullest of any table.
+    /// Returns the network's quotas once its nodes have reported their budgets, and for each kind of a
+    /// table's quotas the fullest of any table.
     pub fn list_fullest_quotas(&self) -> Vec<Quota> {
         let memory = MemoryUsage::new(self);
         let payment_bytes = self.estimate_entry_bytes(EntryCategory::Payment);
@@ -270,13 +279,13 @@ impl State {
                 memory.compute_share(UNFUNDED_KEY_PERCENT),
             ),
         ];
+        let network_quotas = (network_quotas.into_iter())
+            .filter(|_| memory.get_budget_bytes() < u64::MAX)
+            .map(|(kind, used, limit)| kind.with_usage("the network", used, limit));
         let quotas = (self.list_table_ids())
             .filter(|table| self.find_recoverable_table(*table).is_none())
             .flat_map(|table| Quota::list_for_table(self, self.parameters(), table))
-            .chain(
-                network_quotas
-                    .map(|(kind, used, limit)| kind.with_usage("the network", used, limit)),
-            );
+            .chain(network_quotas);
         let mut fullest = BTreeMap::<_, Quota>::new();
         for quota in quotas {
             if (fullest.get(&quota.kind))
@@ -484,6 +493,13 @@ impl Executor {
         memory.check_capacity("accounts and escrows with credits", payment_bytes, limit)
     }
 
+    pub(super) fn exceeds_record_share(&self) -> bool {
+        let estimate_bytes = |category| self.state.estimate_entry_bytes(category);
+        estimate_bytes(EntryCategory::Activity)
+            + DELETED_TABLE_ENTRIES * estimate_bytes(EntryCategory::DeletedTable)
+            > self.memory.compute_share(RECORD_PERCENT)
+    }
+
     /// Deletes the account of `key` if it is empty and too many are, so that one credit cannot leave
     /// an account behind at each of any number of keys.
     pub(super) fn prune_account(&mut self, key: Identity) {
@@ -544,7 +560,7 @@ impl Executor {
         &mut self,
         signer: Identity,
         operation: &Operation,
-        margin_percent: u64,
+        mut margin_percent: u64,
     ) -> Result<(), Rejection> {
         let (table, is_exempt) = match *operation {
             Operation::CreateTable { .. }
@@ -562,7 +578,15 @@ impl Executor {
                 grantee,
                 ref terms,
                 ..
-            }) => (table, self.is_exempt_grant_change(table, grantee, terms)),
+            }) => {
+                if self.get_rules().has_override_grant_margin
+                    && grantee != Grantee::Public
+                    && (self.state.get_aggregate_terms(table, Grantee::Public)).is_some()
+                {
+                    margin_percent = OVERRIDE_GRANT_PERCENT;
+                }
+                (table, self.is_exempt_grant_change(table, grantee, terms))
+            }
             Operation::CreateView { table, .. }
             | Operation::ChangeColumns { table, .. }
             | Operation::Grant { table, .. }

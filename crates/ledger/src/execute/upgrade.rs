@@ -171,6 +171,9 @@ impl Executor {
                 }
             }
         }
+        if is_added(|rules| rules.has_record_pruning) {
+            self.index_all_buyers();
+        }
         self.schedule_upgrade();
     }
 

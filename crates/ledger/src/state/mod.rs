@@ -158,13 +158,17 @@ impl State {
     }
 
     pub(crate) fn remove_group<C: Collection>(&mut self, group: &C::Group) {
-        let prefix = C::compute_prefix(group);
-        for leaf in self.entries.list_items(&prefix) {
+        self.remove_subtree(&C::compute_prefix(group));
+    }
+
+    /// Removes the entries whose paths start with `prefix`, and cancels their scheduled deletions.
+    pub(crate) fn remove_subtree(&mut self, prefix: &[u8]) {
+        for leaf in self.entries.list_items(prefix) {
             if let Some(time_ms) = leaf.entry.get_deletion_time_ms() {
                 self.deletions.remove(&(time_ms, leaf.path));
             }
         }
-        self.entries.remove(&prefix);
+        self.entries.remove(prefix);
     }
 
     pub(crate) fn get_content(&self, table: TableId) -> Result<&TableContent, Rejection> {

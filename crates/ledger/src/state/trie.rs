@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use super::entry::get_bit;
 
-const CATEGORY_COUNT: usize = 4;
+const CATEGORY_COUNT: usize = 5;
 
 pub(crate) trait Item: Sized {
     type Summary;

@@ -22,6 +22,7 @@ mod payments;
 mod proofs;
 mod random_history;
 mod rebalancing;
+mod record_pruning;
 mod rejections;
 mod retention;
 mod run_indexes;

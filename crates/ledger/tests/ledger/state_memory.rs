@@ -12,7 +12,9 @@ use tallyhouse_plan::{AggregatePolicy, DimensionUse};
 use tallyhouse_primitives::{ClusterId, Digest, Level};
 use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema, Value};
 
-fn report_budgets(chain: &mut TestChain, budgets_mib: impl IntoIterator<Item = u64>) {
+const ENTRY_BYTES: usize = 768;
+
+pub fn report_budgets(chain: &mut TestChain, budgets_mib: impl IntoIterator<Item = u64>) {
     for _ in 0..=chain.state.membership().compute_heartbeat_interval() {
         chain.commit_records(&[]);
     }
@@ -226,7 +228,7 @@ fn default_budgets_admit_the_metadata_quota() {
     }
 }
 
-fn execute_operations(
+pub fn execute_operations(
     chain: &mut TestChain,
     user: u32,
     operations: Vec<Operation>,
@@ -246,7 +248,7 @@ fn build_default_terms() -> AggregateTerms {
 }
 
 /// Returns a table of two dimensions, with PUBLIC grants of INSERT and AGGREGATE.
-fn create_public_table(chain: &mut TestChain) -> TableId {
+pub fn create_public_table(chain: &mut TestChain) -> TableId {
     let columns = ["x", "y"].map(|name| Column::new(name, DataType::Integer, Role::Dimension));
     let schema = TableSchema::new(columns.into()).unwrap();
     let table = chain.create_table(&derive_user_key(0), "public", schema);
@@ -318,6 +320,47 @@ fn a_grant_can_be_narrowed_above_the_limit() {
 }
 
 #[test]
+fn one_key_can_be_restricted_under_a_public_grant_at_the_limit() {
+    let mut chain = TestChain::new(4, 1);
+    let (table, private_table) = (
+        create_public_table(&mut chain),
+        create_table(&mut chain, "t"),
+    );
+    report_budgets(&mut chain, [1; 4]);
+    register_values(&mut chain, table, 1_500).unwrap();
+    assert_memory_limit((1_501..1_600).try_for_each(|x| register_values(&mut chain, table, x)));
+    let mut restrict_key = |table, user| {
+        let operation = Operation::UpdateGrant(GrantUpdate {
+            table,
+            grantee: Grantee::Key(derive_user_key(user).identity()),
+            expected_digest: None,
+            terms: AggregateTerms {
+                query_budget: Some(1),
+                ..build_default_terms()
+            },
+            resets_claims: false,
+        });
+        execute_operations(&mut chain, 0, vec![operation])
+    };
+    assert_memory_limit(restrict_key(private_table, 1));
+    restrict_key(table, 1).unwrap();
+    assert_memory_limit((2..100).try_for_each(|user| restrict_key(table, user)));
+}
+
+#[test]
+fn the_networks_quotas_are_listed_once_its_budget_is_known() {
+    let mut chain = TestChain::new(4, 1);
+    assert_eq!(chain.state.list_fullest_quotas(), []);
+    report_budgets(&mut chain, [1; 4]);
+    let quotas = chain.state.list_fullest_quotas();
+    assert_eq!(quotas.len(), 3);
+    assert!(
+        quotas.iter().all(|quota| quota.limit < 1 << 20),
+        "{quotas:?}"
+    );
+}
+
+#[test]
 fn a_grant_can_be_narrowed_at_the_metadata_quota() {
     let mut config = build_genesis_config(4, 1);
     config.parameters.table_deposit = 1;
@@ -344,7 +387,7 @@ fn fund_escrow(
 }
 
 /// Settles `count` answers of one credit each with cluster 0.
-fn settle_answers(
+pub fn settle_answers(
     chain: &mut TestChain,
     table: TableId,
     buyer: u32,
@@ -408,7 +451,7 @@ fn above_the_limit_only_open_escrows_that_have_paid_are_refilled() {
     execute_operations(&mut chain, closed_buyer, withdrawal).unwrap();
 }
 
-fn build_first_batch(writer: u32, nonce: u8) -> BatchInfo {
+pub fn build_first_batch(writer: u32, nonce: u8) -> BatchInfo {
     BatchInfo {
         feed: None,
         upsert: None,
@@ -424,7 +467,7 @@ fn build_first_batch(writer: u32, nonce: u8) -> BatchInfo {
     }
 }
 
-fn save_batch(chain: &mut TestChain, table: TableId, batch: BatchInfo) {
+pub fn save_batch(chain: &mut TestChain, table: TableId, batch: BatchInfo) {
     let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
     let chunk = chain.build_synthetic_chunk(&mut lane, vec![batch], |_| DayRange::EMPTY);
     chain.commit_record(chain.certify_chunk(chunk)).unwrap();
@@ -608,24 +651,76 @@ fn of_concurrent_loads_above_the_limit_the_refused_one_adds_no_value() {
     }
 }
 
-/// An open bug: journal/bug-entries-skip-state-limit.md.
 #[test]
-#[should_panic(expected = "other keys have used up the share")]
-fn free_keys_do_not_block_a_new_writer_of_another_table() {
+fn free_keys_of_a_deleted_table_do_not_block_a_new_writer() {
     let mut chain = TestChain::new(4, 1);
     let table = create_public_table(&mut chain);
     fill_with_free_keys(&mut chain, |chain, x| settle_answers(chain, table, x, 1));
     execute_operations(&mut chain, 0, vec![Operation::DropTable { table }]).unwrap();
     let table = create_public_table(&mut chain);
-    (chain.state.check_batch(table, &build_first_batch(500, 0)))
-        .expect("other keys have used up the share");
+    (chain.state.check_batch(table, &build_first_batch(500, 0))).unwrap();
+}
+
+/// An open bug: journal/bug-entries-skip-state-limit.md.
+#[test]
+#[should_panic(expected = "other keys have used up the share")]
+fn free_keys_do_not_block_a_new_writer_of_another_table() {
+    let mut chain = TestChain::new(4, 1);
+    let (table, other_table) = (
+        create_public_table(&mut chain),
+        create_table(&mut chain, "t"),
+    );
+    let operation = Operation::Grant {
+        table: other_table,
+        grantee: Grantee::Public,
+        grant: Grant::Insert,
+    };
+    execute_operations(&mut chain, 0, vec![operation]).unwrap();
+    fill_with_free_keys(&mut chain, |chain, x| settle_answers(chain, table, x, 1));
+    (chain
+        .state
+        .check_batch(other_table, &build_first_batch(500, 0)))
+    .expect("other keys have used up the share");
 }
 
 /// An open bug: journal/bug-entries-skip-state-limit.md.
 #[test]
 #[should_panic(expected = "the entries exceed the budget")]
+fn revoked_writers_do_not_outgrow_the_budget() {
+    let mut chain = TestChain::new(4, 1);
+    let table = create_table(&mut chain, "t");
+    for writer in 100..800u32 {
+        if writer.is_multiple_of(25) {
+            report_budgets(&mut chain, [1; 4]);
+        }
+        let grantee = Grantee::Key(derive_user_key(writer).identity());
+        let grant = Operation::Grant {
+            table,
+            grantee,
+            grant: Grant::Insert,
+        };
+        _ = execute_operations(&mut chain, 0, vec![grant]);
+        let batch = build_first_batch(writer, 0);
+        if chain.state.check_batch(table, &batch).is_ok() {
+            save_batch(&mut chain, table, batch);
+        }
+        let revocation = Operation::Revoke {
+            table,
+            grantee,
+            privilege: Privilege::Insert,
+        };
+        execute_operations(&mut chain, 0, vec![revocation]).unwrap();
+    }
+    let writers = chain.state.list_contributions(table).into_iter();
+    let entry_count: usize = writers.map(|(_, x)| 1 + x.session_count as usize).sum();
+    assert!(
+        entry_count * ENTRY_BYTES <= 1 << 20,
+        "the entries exceed the budget"
+    );
+}
+
+#[test]
 fn dropped_tables_do_not_outgrow_the_budget() {
-    const ENTRY_BYTES: usize = 768;
     let mut chain = TestChain::new(4, 1);
     let column = Column::new("x", DataType::Integer, Role::Dimension);
     let (name, schema) = (String::from("t"), TableSchema::new(vec![column]).unwrap());
@@ -639,12 +734,12 @@ fn dropped_tables_do_not_outgrow_the_budget() {
                 Operation::DropTable { table },
             ]
         });
-        _ = execute_operations(&mut chain, 0, operations.collect());
+        execute_operations(&mut chain, 0, operations.collect()).unwrap();
     }
     let dropped_tables = (chain.state).list_dropped_tables(derive_user_key(0).identity());
     let revenues = (dropped_tables.iter()).filter_map(|table| chain.state.get_revenue(*table));
     let byte_count = (dropped_tables.len() + revenues.count()) * ENTRY_BYTES;
-    assert!(byte_count <= 1 << 20, "the entries exceed the budget");
+    assert!(byte_count <= (1 << 20) / 10, "{byte_count} bytes");
 }
 
 /// An open bug: journal/bug-metadata-quota-exceeds-small-nodes.md.
