@@ -8,7 +8,7 @@ use std::{
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tallyhouse_ledger::LaneId;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, TryAcquireError, oneshot};
 
 /// Enough that completing a block in each streaming lane does not delay the checks of batches.
 const MIN_STREAM_THREADS: usize = 4;
@@ -32,6 +32,8 @@ pub(crate) enum Executor {
         /// The free MiB for unpacked rows, of streaming and of bulk lanes.
         unpacked_memory: [Arc<Semaphore>; 2],
         max_unpacked_mib: usize,
+        /// Has one permit.
+        wide_precomputations: Arc<Semaphore>,
     },
     /// Runs all work on the calling thread, with seeded randomness.
     #[cfg(feature = "testing")]
@@ -60,6 +62,10 @@ impl InlineExecutor {
     }
 }
 
+fn compute_unpacked_mib(digit_count: usize) -> usize {
+    (digit_count * size_of::<u16>()) >> 20
+}
+
 impl Executor {
     pub fn start_threads(memory_budget_bytes: u64) -> anyhow::Result<Self> {
         let stream_pool = ThreadPoolBuilder::new()
@@ -83,6 +89,7 @@ impl Executor {
         Ok(Self::Threads {
             unpacked_memory: [(); 2].map(|()| Arc::new(Semaphore::new(max_unpacked_mib))),
             max_unpacked_mib,
+            wide_precomputations: Arc::new(Semaphore::new(1)),
             stream_pool,
             serial_jobs,
         })
@@ -104,7 +111,7 @@ impl Executor {
         lane: LaneId,
         digit_count: usize,
     ) -> Option<OwnedSemaphorePermit> {
-        let size_mib = (digit_count * size_of::<u16>()) >> 20;
+        let size_mib = compute_unpacked_mib(digit_count);
         match self {
             Self::Threads {
                 unpacked_memory,
@@ -118,6 +125,23 @@ impl Executor {
                     .ok()
             }
             _ => None,
+        }
+    }
+
+    /// Admits a precomputation of `digit_count` digits, unless it is wide and another wide one runs. It
+    /// is optional and takes seconds, so it neither waits nor takes the memory for which batches wait.
+    pub fn try_admit_precomputation(
+        &self,
+        digit_count: usize,
+    ) -> Result<Option<OwnedSemaphorePermit>, TryAcquireError> {
+        match self {
+            Self::Threads {
+                wide_precomputations,
+                ..
+            } if compute_unpacked_mib(digit_count) >= MIN_RESERVED_MIB => {
+                wide_precomputations.clone().try_acquire_owned().map(Some)
+            }
+            _ => Ok(None),
         }
     }
 
@@ -208,5 +232,17 @@ mod tests {
         assert!(try_reserve(LaneId::Bulk(0), wide_count).is_some());
         drop(first);
         assert!(try_reserve(LaneId::Late, wide_count).is_some());
+    }
+
+    #[test]
+    fn one_wide_precomputation_runs_at_a_time_and_delays_no_batch() {
+        let (executor, wide_count) = (Executor::start_threads(512 << 20).unwrap(), 64 << 20);
+        let first = executor.try_admit_precomputation(wide_count).unwrap();
+        assert!(executor.try_admit_precomputation(wide_count).is_err());
+        assert!(executor.try_admit_precomputation(1 << 20).is_ok());
+        let batch = executor.reserve_unpacked_rows(LaneId::Late, wide_count);
+        assert!(batch.now_or_never().is_some());
+        drop(first);
+        assert!(executor.try_admit_precomputation(wide_count).is_ok());
     }
 }

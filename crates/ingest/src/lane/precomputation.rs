@@ -22,8 +22,8 @@ pub(super) fn list_full_pages(geometry: Geometry, open_units: &[Arc<Unit>]) -> V
 
 impl ActiveLane {
     /// Starts to add the full pages among `open_units` to the lane's block prefix, unless they are
-    /// too few or an earlier step is still running.
-    pub(super) fn precompute_block(&self, node: &Arc<Node>, open_units: &[Arc<Unit>]) {
+    /// too few, or an earlier step or a wide one of another lane is still running.
+    pub(super) fn precompute_block(self: &Arc<Self>, node: &Arc<Node>, open_units: &[Arc<Unit>]) {
         let (state, geometry) = (node.get_state(), node.context.genesis.geometry());
         let (Ok(mut prefix), Some(table)) = (
             self.block_prefix.clone().try_lock_owned(),
@@ -37,8 +37,14 @@ impl ActiveLane {
             return;
         }
         let digit_count = estimate_digit_count(&state, self.table, new_count << geometry.page_bits);
+        let Ok(permit) = node.executor.try_admit_precomputation(digit_count) else {
+            return;
+        };
         let (lane, owner, worker) = (self.id, node.clone(), node.clone());
+        // An idle lane would otherwise end, and its next batch would start the same step again.
+        let guards = (self.clone(), permit);
         let cover_pages = move || {
+            let _guards = guards;
             let layout = Layout::new(&table.definition.schema);
             match prefix.cover_pages(&worker.context.prover_key, &worker.store, &layout, &pages) {
                 Ok(extended) => *prefix = extended,
