@@ -1,4 +1,4 @@
-//! Perturbed sums that exceed a node's memory. Their parts share one header, so they may not take long.
+//! Sums that exceed a node's memory. Their parts share one header, so they may not take long.
 
 use std::{
     pin::pin,
@@ -57,6 +57,17 @@ impl<C: Catalog<Error = SqlError>> Catalog for LimitedCatalog<C> {
 
 #[test]
 fn parts_run_in_sequence_and_a_repetition_requests_no_refused_plan() {
+    assert_sums_are_divided(User::Buyer);
+}
+
+/// An open bug: journal/bug-ungrouped-sums-exceed-memory.md.
+#[test]
+#[should_panic(expected = "the proof exceeds the memory")]
+fn the_ungrouped_sums_of_an_owner_are_divided() {
+    assert_sums_are_divided(User::Owner);
+}
+
+fn assert_sums_are_divided(user: User) {
     let rows = Vec::from_iter((0..210).map(|x| format!("({}, {})", x % 7, 4i32.pow(x % 7))));
     let mut database = ReferenceDatabase::default();
     for sql in [
@@ -68,13 +79,13 @@ fn parts_run_in_sequence_and_a_repetition_requests_no_refused_plan() {
     }
     let sums = Vec::from_iter((0..5).map(|lane| format!("sum(x) FILTER (WHERE lane = {lane})")));
     let sql = format!("SELECT {} FROM t", sums.join(", "));
-    let expected = database.run_statement(User::Buyer, &sql).unwrap();
+    let expected = database.run_statement(user, &sql).unwrap();
     let (Ok(Statement::Query(query)), bindings) = (parse_statement(&sql), Bindings::default())
     else {
         panic!("{sql} is no query");
     };
     let catalog = LimitedCatalog {
-        inner: database.get_catalog(User::Buyer),
+        inner: database.get_catalog(user),
         refused_plans: Mutex::default(),
         requests: Mutex::default(),
     };
