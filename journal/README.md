@@ -417,6 +417,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H8: Nested position( hung the parser](bug-parser-backtracking.md)
 - [H7: One paused client blocks all statements of its key](bug-paused-client-blocks-key.md)
 - [A1: Beside a paused process, a client returns an answer that is 20 s old](bug-paused-client-stale-answer.md)
+- [A node that was paused while it copied `prover.key` blocked the start of others](bug-paused-node-locks-prover-key.md)
 - [A killed process can pay for an unreturned answer, and a deleted `state_dir` can lose a payment](bug-payment-is-not-atomic.md)
 - [A histogram of perturbed values had exact, wrong counts](bug-perturbed-group-keys.md)
 - [Texts and counts that depend on a perturbed subquery were exact](bug-perturbed-subquery-margins.md)
@@ -534,11 +535,13 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A starting node ignores SIGTERM for up to 30 s](bug-starting-node-ignores-sigterm.md)
 - [After os.chdir, a connection forgot its state](bug-state-follows-working-directory.md)
 - [N136: At the limit on the chain's state, an owner could not narrow a grant](bug-state-limit-refuses-narrowing.md)
+- [At the limit on the chain's state, an owner could not restrict one key under a `PUBLIC` grant](bug-state-limit-refuses-override-grant.md)
 - [N96: The limit on the chain's state refused what the manual promises](bug-state-limit-refuses-valid-use.md)
 - [N135: A load just above the limit on the chain's state left its values behind](bug-state-limit-stops-load-halfway.md)
 - [D14: the proxy dropped the statement after a missing semicolon](bug-statement-after-begin-is-dropped.md)
 - [D6: `status` reports a node as repaired while its files are corrupt](bug-status-hides-corrupt-files.md)
 - [`status` showed a node as repaired while it lacked a noise secret](bug-status-omits-noise-secret.md)
+- [`status` showed limits of about 2^62 bytes on a new network](bug-status-shows-unknown-limits.md)
 - [H3: A validator whose clock was stepped and corrected did not vote](bug-stepped-clock.md)
 - [A run that ends with SIGINT or an invalid message does not save its marks](bug-stopped-consumer-loses-marks.md)
 - [Lead: a stream could not be resumed past an invalid row](bug-stream-cannot-skip-invalid-row.md)
@@ -572,6 +575,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [`UNDROP` admitted a batch whose fence had been rejected](bug-undrop-admits-fenced-batch.md)
 - [J10: unfetched answers were outside the memory pool](bug-unfetched-answers-outside-pool.md)
 - [D2: After 1,024 notarized blocks without a finalization the chain halted for good](bug-unfinalized-blocks.md)
+- [An owner's ungrouped sums can be refused for memory](bug-ungrouped-sums-exceed-memory.md)
 - [A count over UNION ALL returns withheld groups as exact rows](bug-union-count-returns-withheld-groups.md)
 - [N2: A writer that could not reach the sequencer saved under one batch a second](bug-unreachable-sequencer-throttles-writer.md)
 - [A4: A top-N over withheld groups was not flagged](bug-unreached-limit-not-partial.md)
