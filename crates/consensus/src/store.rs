@@ -60,7 +60,7 @@ pub(crate) struct Store {
     sync_lock: Mutex<()>,
     /// Whether the directory had a snapshot that did not load. The chain is then past its genesis.
     has_unreadable_snapshot: AtomicBool,
-    /// The files that failed with an I/O error. Their content may still be intact.
+    /// The files that failed with an I/O error or for an unknown epoch. Their content may still be intact.
     unreadable_paths: watch::Sender<Vec<PathBuf>>,
 }
 
@@ -116,7 +116,10 @@ impl Store {
             .all(|path| has_read_error(path))
         {
             true => Ok(Vec::new()),
-            false => self.load_files(replica),
+            false => {
+                self.tracker.reload_file();
+                self.load_files(replica)
+            }
         }
     }
 
@@ -138,7 +141,12 @@ impl Store {
             }
             tracing::warn!(path = %snapshot_path.display(), "ignoring the snapshot: {error:#}");
             self.has_unreadable_snapshot.store(true, Ordering::Relaxed);
-            if has_io_error {
+            // The snapshot may be intact, and only the tracker's file unreadable.
+            let has_unknown_epoch = matches!(
+                error.downcast_ref(),
+                Some(CertificateError::UnknownEpoch { .. })
+            );
+            if has_io_error || has_unknown_epoch {
                 unreadable_paths.push(snapshot_path);
             }
         }

@@ -1,5 +1,7 @@
 //! Stored snapshots that are large, unloadable or unreadable.
 
+use std::path::Path;
+
 use tallyhouse_ledger::{AggregateTerms, Grant, Grantee, testing::build_genesis_config};
 use tallyhouse_plan::{AggregatePolicy, Expr};
 
@@ -66,15 +68,53 @@ fn snapshot_that_does_not_load_replaces_no_file() {
     );
 }
 
+fn open_store_with_membership_file(chain: &TestChain, path: &Path) -> (Replica, Store) {
+    let tracker = Arc::new(MembershipTracker::open(chain.genesis.clone(), path));
+    let pool = Pool::new(chain.genesis.clone(), None);
+    let sink = Arc::new(Submitter::new(tracker.clone(), pool, PEER));
+    let replica = Replica::new(tracker, Clock::default(), sink);
+    let (store, _) = Store::open(path, &replica).unwrap();
+    (replica, store)
+}
+
+#[test]
+fn snapshot_is_kept_and_retried_while_the_membership_file_is_unreadable() {
+    for is_replaced in [false, true] {
+        let (mut chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+        let path = directory.path();
+        let (replica, store) = open_store_with_membership_file(&chain, path);
+        chain.admit_cluster(1);
+        let newer_membership = chain.state.membership().clone();
+        replica.publish_block(take_head(&mut chain));
+        chain.commit_records(&[]);
+        store.write_snapshot(&take_head(&mut chain)).unwrap();
+        // The file is a link, whose target is first a directory, which fails every read.
+        let file_path = path.join(format!("membership-{}.v1", chain.genesis.network_id()));
+        let (content, target) = (fs::read(&file_path).unwrap(), path.join("target"));
+        fs::remove_file(&file_path).unwrap();
+        fs::create_dir(&target).unwrap();
+        std::os::unix::fs::symlink(&target, file_path).unwrap();
+
+        let (replica, store) = open_store_with_membership_file(&chain, path);
+        store.retry_unreadable_files(&replica).unwrap();
+        assert_eq!(store.list_unreadable_files(), [path.join("snapshot.v1")]);
+        if is_replaced {
+            replica.tracker.adopt_membership(&newer_membership);
+            replica.tracker.save_file().unwrap();
+        }
+        fs::remove_dir(&target).unwrap();
+        fs::write(target, content).unwrap();
+        store.retry_unreadable_files(&replica).unwrap();
+        assert_eq!(&replica.get_header(), chain.state.header());
+        assert!(store.list_unreadable_files().is_empty());
+    }
+}
+
 #[test]
 fn snapshot_repairs_the_membership_file() {
     let (mut chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
     let (genesis, path) = (chain.genesis.clone(), directory.path());
-    let tracker = Arc::new(MembershipTracker::open(genesis.clone(), path));
-    let pool = Pool::new(genesis.clone(), None);
-    let sink = Arc::new(Submitter::new(tracker.clone(), pool, PEER));
-    let replica = Replica::new(tracker, Clock::default(), sink);
-    let (store, _) = Store::open(path, &replica).unwrap();
+    let (replica, store) = open_store_with_membership_file(&chain, path);
     chain.admit_cluster(1);
     replica.publish_block(take_head(&mut chain));
     let name = format!("membership-{}.v1", genesis.network_id());

@@ -14,6 +14,8 @@ use tallyhouse_primitives::{Digest, codec};
 use super::MembershipTracker;
 use crate::sync_parent_directory;
 
+const UNREADABLE_EXTENSION: &str = "unreadable";
+
 fn compute_checksum(body: &[u8]) -> Digest {
     Digest::hash_bytes("tallyhouse/membership-file/v1", body)
 }
@@ -28,7 +30,15 @@ fn read_file(path: &Path) -> io::Result<(Vec<EpochChange>, Arc<Membership>, Opti
 }
 
 impl MembershipTracker {
-    pub(super) fn merge_file(&self, path: &Path) {
+    /// Adds what the file has, and what the last one that was replaced while unreadable has.
+    pub fn reload_file(&self) {
+        if let Some(path) = &self.path {
+            _ = self.merge_file(path);
+            _ = self.merge_file(&path.with_extension(UNREADABLE_EXTENSION));
+        }
+    }
+
+    fn merge_file(&self, path: &Path) -> io::Result<()> {
         let result = read_file(path).and_then(|(changes, membership, conflicting_epoch)| {
             if let Some(epoch) = conflicting_epoch {
                 _ = self.conflicting_epoch.set(epoch);
@@ -42,10 +52,11 @@ impl MembershipTracker {
             self.adopt_membership(&membership);
             Ok(())
         });
-        if let Err(error) = result
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!(path = %path.display(), %error, "ignoring the stored membership");
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.inspect_err(|error| {
+                tracing::warn!(path = %path.display(), %error, "ignoring the stored membership");
+            }),
         }
     }
 
@@ -54,7 +65,10 @@ impl MembershipTracker {
         let lock = File::create(path.with_extension("lock"))?;
         lock.lock()?;
         // Another process may have stored later epochs.
-        self.merge_file(path);
+        if (self.merge_file(path)).is_err_and(|error| error.raw_os_error().is_some()) {
+            // It may have the only copy of those epochs.
+            fs::rename(path, path.with_extension(UNREADABLE_EXTENSION))?;
+        }
         let (epochs, membership) = (self.get_epochs(), self.get_membership());
         let body = codec::encode(&(
             Vec::from_iter(epochs.list_changes()),

@@ -52,10 +52,10 @@ impl MembershipTracker {
     pub fn open(genesis: Arc<Genesis>, directory: &Path) -> Self {
         let path = directory.join(format!("membership-{}.v1", genesis.network_id()));
         let tracker = Self {
-            path: Some(path.clone()),
+            path: Some(path),
             ..Self::new(genesis)
         };
-        tracker.merge_file(&path);
+        tracker.reload_file();
         *tracker.saved_position.lock() = tracker.get_position();
         tracker
     }
