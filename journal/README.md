@@ -180,6 +180,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N35: The namespace of `namespace.table.column` was ignored](bug-column-namespace-is-ignored.md)
 - [N53: `CREATE TABLE` ignored `AUTO_INCREMENT`](bug-column-options-are-ignored.md)
 - [N30: A command exited before its voucher reached the validators](bug-command-exits-before-paying.md)
+- [A command that had succeeded could end with SIGABRT](bug-command-aborts-at-exit.md)
 - [Top-N charts that no withheld group can enter were partial](bug-complete-top-charts.md)
 - [N116, N127: Concurrent `load --create` and `DROP ... IF EXISTS` failed](bug-concurrent-definitions-fail.md)
 - [N88: Concurrent first queries escrowed the whole balance](bug-concurrent-funding-empties-balance.md)

@@ -8,6 +8,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from network import EXECUTABLE, TIMEOUT_SECONDS, User, run_command
 
 PORT_QUERY = (
@@ -145,3 +147,14 @@ def test_replication_limits_are_set_at_creation_and_shown(owner: User) -> None:
     assert "replicated_segments: expected an integer from 0 to 255" in error.stderr
     assert owner.query_rows("SHOW REPLICATION ON limited") == [[0, 255, 0]]
     owner.run_sql("DROP TABLE limited")
+
+
+@pytest.mark.parametrize(("sql", "exit_code"), [("SELECT 1", 0), ("SELECT * FROM missing", 2)])
+def test_exit_runs_no_destructor_beside_live_threads(
+    owner: User, monkeypatch: pytest.MonkeyPatch, sql: str, exit_code: int
+) -> None:
+    """After the destructors of AWS-LC, a thread's first TLS handshake aborts the process."""
+    monkeypatch.setenv("LD_DEBUG", "libs")
+    loader_log = owner.run_sql(sql, expected_code=exit_code).stderr
+    assert "calling init" in loader_log
+    assert "calling fini" not in loader_log

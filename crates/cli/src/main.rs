@@ -4,7 +4,7 @@ mod allocator;
 mod commands;
 mod output;
 
-use std::process::ExitCode;
+use std::io::{self, Write};
 
 use clap::Parser;
 use tallyhouse_client::{ClientError, WriteError};
@@ -39,14 +39,22 @@ fn run_command(command: commands::Command) -> anyhow::Result<()> {
     command.run()
 }
 
-fn main() -> ExitCode {
+/// Exits without the destructors of C libraries. After those of AWS-LC, a thread that starts its
+/// first TLS handshake aborts the process, and the runtime's threads may still be running.
+fn exit_process(exit_code: u8) -> ! {
+    signal_hook::low_level::exit(exit_code.into())
+}
+
+fn main() {
     allocator::configure_allocator();
-    match run_command(Arguments::parse().command) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if output::is_closed_pipe(&error) => ExitCode::SUCCESS,
+    let exit_code = match run_command(Arguments::parse().command) {
+        Ok(()) => 0,
+        Err(error) if output::is_closed_pipe(&error) => 0,
         Err(error) => {
             output::print_error(&error);
-            ExitCode::from(find_exit_code(&error))
+            find_exit_code(&error)
         }
-    }
+    };
+    _ = io::stdout().flush();
+    exit_process(exit_code)
 }

@@ -1,6 +1,6 @@
 //! The flags and helpers that commands with a profile share.
 
-use std::{io, path::PathBuf, process, time::Duration};
+use std::{io, path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use tallyhouse_client::{Client, ErrorKind, Profile};
@@ -61,6 +61,6 @@ pub fn exit_after(
     tokio::spawn(async move {
         signal.await;
         print_note(format!("error: interrupted; {outcome}"));
-        process::exit(ErrorKind::Unavailable.to_exit_code().into());
+        crate::exit_process(ErrorKind::Unavailable.to_exit_code());
     })
 }
