@@ -96,11 +96,13 @@ class ValidatorNetwork:
 
     def wait_until_voting(self) -> None:
         names = ("node_ready", "validator_voting")
-        wait_until(
-            lambda: all(
-                self.read_metric(cluster, name) == 1 for cluster in self.processes for name in names
-            )
-        )
+
+        def is_voting(cluster: int) -> bool:
+            exit_code = self.processes[cluster].poll()
+            assert exit_code is None, f"exit code {exit_code}: {self.read_log(cluster)[-2000:]}"
+            return all(self.read_metric(cluster, name) == 1 for name in names)
+
+        wait_until(lambda: all(map(is_voting, self.processes)))
 
     def wait_for_blocks(self, cluster: int, block_count: int) -> None:
         height = self.read_metric(cluster, "chain_height")
