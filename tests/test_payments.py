@@ -21,6 +21,7 @@ from network import TIMEOUT_SECONDS, Network, User, run_command, run_network, wa
 
 COUNT_ROWS = "SELECT count(*) FROM cargo"
 ROW_COUNT = 81
+MAX_COUNT_NOISE = 4
 
 
 @pytest.fixture(scope="module")
@@ -46,16 +47,29 @@ def copy_profile(user: User, **settings: str) -> User:
     return User(path)
 
 
-def create_buyer(network: Network, grant_options: str, balance: int = 1_000_000) -> User:
+@pytest.fixture(params=[True, False], ids=["exact", "default"])
+def is_exact(request: pytest.FixtureRequest) -> bool:
+    return bool(request.param)
+
+
+def create_buyer(
+    network: Network, grant_options: str, balance: int = 1_000_000, *, is_exact: bool = True
+) -> User:
     key_path = network.directory / f"profiles/{uuid.uuid4().hex}.key"
     run_command("keygen", "--output", key_path)
     buyer = copy_profile(network.buyer, key=str(key_path))
     identity = buyer.get_identity()
     network.owner.run_command("credits", "transfer", identity, balance)
-    network.owner.run_sql(
-        f"GRANT AGGREGATE ON cargo TO '{identity}' WITH (exact = true, {grant_options})"
-    )
+    options = f"exact = true, {grant_options}" if is_exact else grant_options
+    network.owner.run_sql(f"GRANT AGGREGATE ON cargo TO '{identity}' WITH ({options})")
     return buyer
+
+
+def buy_row_count(buyer: User, *, is_exact: bool) -> None:
+    result = json.loads(buyer.run_sql(COUNT_ROWS, "--format=json").stdout)
+    assert result["is_exact"] == is_exact
+    [[row_count]] = result["rows"]
+    assert abs(row_count - ROW_COUNT) <= (0 if is_exact else MAX_COUNT_NOISE)
 
 
 def check_spent_credits(buyer: User, expected: int) -> None:
@@ -206,10 +220,10 @@ def test_discards_of_other_machines_do_not_lock_out_a_new_one(network: Network) 
     assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
 
 
-def test_first_discards_of_several_machines_are_free(network: Network) -> None:
-    buyer = create_buyer(network, "price = 1")
+def test_first_discards_of_several_machines_are_free(network: Network, is_exact: bool) -> None:
+    buyer = create_buyer(network, "price = 1", is_exact=is_exact)
     discard_answers([buyer, copy_profile(buyer)], 7)
-    assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+    buy_row_count(buyer, is_exact=is_exact)
     check_spent_credits(buyer, 1)
 
 
@@ -243,10 +257,14 @@ def test_running_proxy_funds_closed_escrows_again(network: Network) -> None:
             assert connection.execute(COUNT_ROWS).fetchall() == [(ROW_COUNT,)]
 
 
-def test_default_grant_allows_the_total_of_filtered_groups(network: Network) -> None:
+def test_default_grant_allows_the_total_of_filtered_groups(
+    network: Network, is_exact: bool
+) -> None:
     sql = "SELECT port, count(*) FROM cargo WHERE port IN ('A', 'B') GROUP BY ROLLUP (port)"
-    rows = create_buyer(network, "price = 0").query_rows(f"{sql} ORDER BY 1")
-    assert rows == [["A", 40], ["B", 40], [None, 80]]
+    rows = create_buyer(network, "price = 0", is_exact=is_exact).query_rows(f"{sql} ORDER BY 1")
+    assert [port for port, _ in rows] == ["A", "B", None]
+    tolerance = 0 if is_exact else MAX_COUNT_NOISE
+    assert [count for _, count in rows] == pytest.approx([40, 40, 80], rel=0, abs=tolerance)
 
 
 def test_excluded_divisor_raises_no_error_for_a_buyer(network: Network) -> None:
@@ -261,10 +279,12 @@ def test_excluded_divisor_raises_no_error_for_a_buyer(network: Network) -> None:
         assert rows == [(400,)]
 
 
-def test_repeated_query_uses_the_budget_of_every_coordinator(network: Network) -> None:
-    buyer = create_buyer(network, "price = 1, query_budget = 2")
+def test_repeated_query_uses_the_budget_of_every_coordinator(
+    network: Network, is_exact: bool
+) -> None:
+    buyer = create_buyer(network, "price = 1, query_budget = 2", is_exact=is_exact)
     for _ in range(4 * 2):
-        assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+        buy_row_count(buyer, is_exact=is_exact)
     assert "query_budget" in buyer.run_sql(COUNT_ROWS, expected_code=3).stderr
 
 
@@ -272,23 +292,25 @@ def test_repeated_query_uses_the_budget_of_every_coordinator(network: Network) -
     ("budget", "machine_count", "discard_count"), [(5, 1, 0), (8, 2, 0), (2, 1, 4)]
 )
 def test_balance_that_equals_the_budget_buys_every_answer(
-    network: Network, budget: int, machine_count: int, discard_count: int
+    network: Network, is_exact: bool, budget: int, machine_count: int, discard_count: int
 ) -> None:
-    buyer = create_buyer(network, f"price = 10, query_budget = {budget}", balance=10 * 4 * budget)
+    buyer = create_buyer(
+        network, f"price = 10, query_budget = {budget}", balance=10 * 4 * budget, is_exact=is_exact
+    )
     machines = [buyer, copy_profile(buyer)]
     discard_answers([buyer], discard_count)
     for index in range(discard_count, 4 * budget):
-        assert machines[index % machine_count].query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+        buy_row_count(machines[index % machine_count], is_exact=is_exact)
     assert "query_budget" in buyer.run_sql(COUNT_ROWS, expected_code=3).stderr
 
 
-def test_last_coordinator_with_a_budget_is_refilled(network: Network) -> None:
-    first = create_buyer(network, "price = 10, query_budget = 2", balance=10)
+def test_last_coordinator_with_a_budget_is_refilled(network: Network, is_exact: bool) -> None:
+    first = create_buyer(network, "price = 10, query_budget = 2", balance=10, is_exact=is_exact)
     discard_answers([first], 1)
     network.owner.run_command("credits", "transfer", first.get_identity(), 1_000)
     second = copy_profile(first)
     for _ in range(4 * 2 - 1):
-        assert second.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+        buy_row_count(second, is_exact=is_exact)
 
 
 def test_price_increase_after_free_discards_locks_no_buyer_out(network: Network) -> None:
@@ -311,14 +333,16 @@ def test_escrow_is_refilled_beyond_the_discards_of_another_machine(network: Netw
             assert connection.execute(COUNT_ROWS).fetchall() == [(ROW_COUNT,)]
 
 
-def test_credits_that_another_machines_discards_hold_give_a_denial(network: Network) -> None:
-    first = create_buyer(network, "price = 10", balance=40)
+def test_credits_that_another_machines_discards_hold_give_a_denial(
+    network: Network, is_exact: bool
+) -> None:
+    first = create_buyer(network, "price = 10", balance=40, is_exact=is_exact)
     discard_answers([first], 4)
     second = copy_profile(first)
     flags = "--timeout", TIMEOUT_SECONDS // 10
     assert "balance is 0" in second.run_command("sql", *flags, COUNT_ROWS, expected_code=3).stderr
     network.owner.run_command("credits", "transfer", first.get_identity(), 1_000)
-    assert second.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+    buy_row_count(second, is_exact=is_exact)
 
 
 def test_concurrent_first_queries_leave_credits_for_every_table(network: Network) -> None:
@@ -334,12 +358,14 @@ def test_concurrent_first_queries_leave_credits_for_every_table(network: Network
         assert list(results) == [[[10]]] * len(tables)
 
 
-def test_last_credits_fund_a_live_coordinator(network: Network) -> None:
-    buyers = [create_buyer(network, "price = 100", balance=150) for _ in range(4)]
+def test_last_credits_fund_a_live_coordinator(network: Network, is_exact: bool) -> None:
+    buyers = [
+        create_buyer(network, "price = 100", balance=150, is_exact=is_exact) for _ in range(4)
+    ]
     # The plan has the same first coordinator for every buyer, so one round kills that.
     for cluster, buyer in enumerate(buyers):
         network.kill_clusters([cluster])
         try:
-            assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+            buy_row_count(buyer, is_exact=is_exact)
         finally:
             network.start_nodes()

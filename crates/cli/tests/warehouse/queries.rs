@@ -165,3 +165,26 @@ async fn one_honest_coordinator_suffices_and_liars_alone_yield_no_rows() {
         .await
         .unwrap();
 }
+
+/// Noise is a function of the rows, so no fault may change a perturbed value.
+#[cfg(feature = "byzantine")]
+#[tokio::test(flavor = "multi_thread")]
+async fn perturbed_results_are_the_same_beside_lying_coordinators() {
+    use tallyhouse_rpc::Misbehavior;
+
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("exact = false, price = 1").await;
+    let coordinators = fixture.list_coordinators(&*fixture.read_table(&fixture.owner).await);
+    let expected = query_lines(&fixture.buyer, SUM_BY_PORT).await;
+    assert_eq!(expected.len(), PORTS.len());
+    assert_ne!(expected, compute_sums(ROW_COUNT)[..PORTS.len()]);
+    for mode in [
+        Misbehavior::OmitSegment,
+        Misbehavior::StaleState,
+        Misbehavior::WrongResult,
+    ] {
+        fixture.set_misbehavior(&coordinators[1..], mode);
+        let actual = query_lines(&fixture.open_client("buyer"), SUM_BY_PORT).await;
+        assert_eq!(actual, expected, "{mode}");
+    }
+}
