@@ -159,29 +159,32 @@ async fn only_assigned_nodes_prove_the_fingerprint_of_a_moved_segment() {
         .owner
         .read_view_progress(table, Instant::now() + TIMEOUT);
     let view = views.await.unwrap()[0].generations[0].id.view;
-    wait_until("the refusal of a fingerprint", async || {
-        for &node in &nodes {
-            let table = fixture.read_table(&fixture.owner).await;
-            // The writer chooses its lanes by its key and their speed.
-            for (lane, first_row) in (0..16).flat_map(|lane| [(lane, RUN_ROWS as u64), (lane, 0)]) {
-                let request = AuditView(session.sign(ViewAuditRequest {
-                    node,
-                    nonce: rand::random(),
-                    height: table.header().height,
-                    table: table.table.id,
-                    view,
-                    unit: UnitId {
-                        lane: LaneId::Stream(lane),
-                        first_row,
-                        level: Level::Segment,
-                    },
-                    key_count: 0,
-                    challenge: Some(Digest(rand::random())),
-                }));
-                let reply = session.pool().call(node, &request, TIMEOUT).await;
-                if reply.is_err_and(|error| error.message.contains("is not assigned to node")) {
-                    return true;
-                }
+    let unassigned_nodes = fixture.list_second_run_nodes().await.split_off(4);
+    assert_eq!(unassigned_nodes.len(), 2);
+    let is_refused = async |node, lane| {
+        let table = fixture.read_table(&fixture.owner).await;
+        let request = AuditView(session.sign(ViewAuditRequest {
+            node,
+            nonce: rand::random(),
+            height: table.header().height,
+            table: table.table.id,
+            view,
+            unit: UnitId {
+                lane: LaneId::Stream(lane),
+                first_row: RUN_ROWS as u64,
+                level: Level::Segment,
+            },
+            key_count: 0,
+            challenge: Some(Digest(rand::random())),
+        }));
+        let reply = session.pool().call(node, &request, TIMEOUT).await;
+        reply.is_err_and(|error| error.message.contains("is not assigned to node"))
+    };
+    wait_until("both refusals of one fingerprint", async || {
+        // The writer chooses its lane by its key. Only that lane has the unit.
+        for lane in 0..16 {
+            if is_refused(unassigned_nodes[0], lane).await {
+                return is_refused(unassigned_nodes[1], lane).await;
             }
         }
         false
