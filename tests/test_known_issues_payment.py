@@ -72,7 +72,7 @@ def run_buyer_process(network: Network, sql: str) -> Iterator[None]:
             assert process.stdout is not None
             with psycopg.connect(process.stdout.readline().strip(), autocommit=True) as connection:
                 connection.execute(sql.encode())
-            poll_condition(is_paid, SETTLEMENT_SECONDS)
+            wait_until(is_paid)
             yield
         finally:
             process.kill()

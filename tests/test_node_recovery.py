@@ -200,24 +200,23 @@ def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
 
 def test_voucher_in_an_unreadable_file_is_settled_once_it_is_readable(tmp_path: Path) -> None:
     with run_small_network(tmp_path) as network:
-        create_table(network, "t", "price = 10")
-        buy_with_killed_process(network, "SELECT sum(weight) FROM t")
-        cluster, path = find_account_file(network, network.buyer)
-        network.kill_clusters([cluster])
-        # A link to a directory fails to read, even for root.
-        saved_path, target = path.rename(tmp_path / "account"), tmp_path / "target"
-        target.symlink_to(tmp_path)
-        path.symlink_to(target)
-        network.start_nodes()
-        # If the settlement preceded the kill, the node deletes the account as soon as it reads it.
-        is_settled = count_settled_answers(network, "t") == 1
+        # Try again with a new table if the settlement has preceded the kill.
+        for table in (f"t{index}" for index in range(10)):
+            create_table(network, table, "price = 10")
+            buy_with_killed_process(network, f"SELECT sum(weight) FROM {table}")
+            cluster, path = find_account_file(network, network.buyer)
+            network.kill_clusters([cluster])
+            # A link to a directory fails to read, even for root.
+            saved_path, target = path.rename(tmp_path / "account"), tmp_path / table
+            target.symlink_to(tmp_path)
+            path.symlink_to(target)
+            network.start_nodes()
+            if count_settled_answers(network, table) == 0:
+                break
+        assert count_settled_answers(network, table) == 0
         saved_path.replace(target)
-        wait_until(
-            lambda: (
-                is_settled or any(x.is_file() and not x.is_symlink() for x in path.parent.iterdir())
-            )
-        )
-        wait_until(lambda: count_settled_answers(network, "t") == 1)
+        wait_until(lambda: path.is_file() and not path.is_symlink())
+        wait_until(lambda: count_settled_answers(network, table) == 1)
 
 
 def test_renamed_account_file_does_not_replace_a_newer_voucher(tmp_path: Path) -> None:
