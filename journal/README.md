@@ -550,7 +550,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [One streamed piece of 487 KB took the client to 4.4 GiB](bug-streamed-day-ranges-exhaust-client.md)
 - [One streamed piece hung the client or exhausted its memory](bug-streamed-layout-exhausts-client.md)
 - [N74, N75: Two kinds of subquery raise needless errors](bug-subqueries-raise-needless-errors.md)
-- [Sums of `x / 3.0` that PostgreSQL separates were equal](bug-sum-of-quotients.md)
+- [Sums of `x / 3.0` that PostgreSQL separates are equal](bug-sum-of-quotients.md)
 - [N81: Superset's time grains of several minutes or seconds were refused under every aggregate grant](bug-superset-grains-refused.md)
 - [H33: a short outage left a surplus copy for good](bug-surplus-copies-after-outage.md)
 - [N62: Two owners' tables of one name could not be joined without aliases](bug-tables-of-one-name-are-refused.md)

@@ -7,11 +7,11 @@
 - **Test:** `crates/testkit/cases/rewrites.txt` and `REWRITTEN_QUERIES` of the random generator, both against PostgreSQL.
 - **Cost:** One wider plan replaces several narrow ones. The fix was later [extended to all formats](bug-right-answers-of-format-1.md#k17-wrong-answers-of-formats-1-to-3-verified).
 
-## The same for a proved `DISTINCT ON`
+## Open: the same for a proved `DISTINCT ON`
 
 - **Found by:** an independent tester of the core (a model).
 - **Symptom:** With two events of a container on its last day, the only group had 1% of `(SELECT sum(fee) FROM t)`, for a buyer, and for an owner above 131,072 rows.
 - **Cause:** A plan that selects the last row of each key breaks ties by the columns that its own aggregation reads.
-- **Fix:** In a `WITH` query with several references, such a selection is ordered by every column that any of them reads. A proof and the client then choose the same row. Sharing only the proof's own tie-breakers would not do, since an owner's other copy may be evaluated locally, and codes are not in the order of their values.
-- **Test:** `all_references_to_proved_last_rows_break_ties_alike` in `crates/sql/tests/sql/large_joins.rs`.
-- **Cost:** Each copy groups by all those columns. If one has no proved order, such as a long text, an owner reads the rows instead, up to 1,048,576. A saved answer of 0.4.0 with such a plan no longer verifies.
+- **A reverted fix:** 8bb6dbd1 ordered such a selection by every column that any reference reads. A buyer's query was then denied if a column had no proved order (a text identifier, a quotient or a double), and correct saved answers of 0.4.0 failed to verify. A fix should order by the stored columns, from a new format on.
+- **Workaround:** An `ORDER BY` without ties.
+- **Test:** `all_references_to_proved_last_rows_break_ties_alike` in `crates/sql/tests/sql/large_joins.rs`, which is expected to fail.

@@ -236,8 +236,6 @@ define_format_rules! {
         has_reserved_memory,
         /// A subquery that is joined on a hidden key can have the MIN and MAX of a table with retractions.
         has_joined_histograms,
-        /// With `SELECT` access, a sum of quotients that the query compares has the rounding of each row.
-        has_compared_quotients,
         /// Above their share of the memory, the records of a deleted table are removed once its escrows are empty.
         has_record_pruning,
         /// At the limit on tables, a key can still get its own terms in place of a `PUBLIC` grant's.

@@ -15,14 +15,13 @@ use tallyhouse_primitives::Identity;
 
 pub use self::assumed_result::AssumedResult;
 use crate::{
-    Access, Bindings, Catalog, Datum, Description, Explanation, NamedRelation, PlanOutput, Query,
+    Bindings, Catalog, Datum, Description, Explanation, NamedRelation, PlanOutput, Query,
     QueryOutput, SqlError, SqlState, SqlType, TableName, WindowScope,
     bind::{Binder, Tables, Views},
     explain,
     local::{Context, Evaluator, Rows},
     logical::{
-        ColumnId, Relation, compared_quotients::keep_compared_quotients,
-        early_filters::add_early_filters, empty::remove_empty_relations, fold,
+        ColumnId, Relation, early_filters::add_early_filters, empty::remove_empty_relations, fold,
         interval_fields::mark_interval_fields, limit::narrow_limits, margins::add_margins,
         prune::prune_columns, session_zone::relation_uses_zone,
     },
@@ -354,12 +353,6 @@ impl Execution {
         prune_columns(&mut self.relation);
         let has_exact_rounding = (self.tables.values()).all(|x| x.get_rules().has_exact_rounding);
         mark_interval_fields(&mut self.relation, has_exact_rounding);
-        if bindings.is_some()
-            && (self.tables.values())
-                .all(|x| x.access == Access::Select && x.get_rules().has_compared_quotients)
-        {
-            keep_compared_quotients(&mut self.relation);
-        }
         Ok(())
     }
 

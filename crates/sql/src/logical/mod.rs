@@ -1,6 +1,5 @@
 //! Typed, name-resolved queries.
 
-pub mod compared_quotients;
 mod constant_columns;
 pub mod early_filters;
 pub mod empty;

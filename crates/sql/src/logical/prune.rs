@@ -1,29 +1,19 @@
 //! Removal of unused columns, so that they are not proved.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::{ColumnSet, Node, Relation, Scalar, Scan};
 
-#[derive(Default)]
-struct SharedColumns {
-    /// The index of a [`Node::Shared`], and that of an output column that any of its copies needs.
-    needed: BTreeSet<(usize, usize)>,
-    /// By the index of a [`Node::Shared`].
-    copy_counts: BTreeMap<usize, usize>,
-}
+/// The index of a [`Node::Shared`], and that of an output column that any of its copies needs.
+type SharedColumns = BTreeSet<(usize, usize)>;
 
 /// Removes the columns that do not affect the result, and the [`Node::Shared`] nodes.
 pub fn prune_columns(relation: &mut Relation) {
-    let mut shared = SharedColumns::default();
-    relation.visit_nodes(&mut |x| {
-        if let Node::Shared(query_index) = x.node {
-            *shared.copy_counts.entry(query_index).or_default() += 1;
-        }
-    });
+    let mut shared = SharedColumns::new();
     loop {
-        let (mut pruned, previous_count) = (relation.clone(), shared.needed.len());
+        let (mut pruned, previous_count) = (relation.clone(), shared.len());
         prune_query(&mut pruned, &mut shared);
-        if shared.needed.len() == previous_count {
+        if shared.len() == previous_count {
             *relation = pruned;
             return;
         }
@@ -46,16 +36,12 @@ fn prune_relation(relation: &mut Relation, used: &ColumnSet, shared: &mut Shared
         &mut Node::Shared(query_index) => {
             *relation = relation.inputs.remove(0);
             for (index, column) in relation.list_columns().into_iter().enumerate() {
-                if used.contains(&column) || shared.needed.contains(&(query_index, index)) {
-                    shared.needed.insert((query_index, index));
+                if used.contains(&column) || shared.contains(&(query_index, index)) {
+                    shared.insert((query_index, index));
                     input_columns.insert(column);
                 }
             }
-            prune_relation(relation, &input_columns, shared);
-            if shared.copy_counts[&query_index] > 1 {
-                relation.break_ties();
-            }
-            return;
+            return prune_relation(relation, &input_columns, shared);
         }
         _ => input_columns.clone_from(used),
     }

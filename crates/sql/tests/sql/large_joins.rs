@@ -98,7 +98,9 @@ fn a_buyer_joins_on_a_text_dimension_that_is_not_null() {
     }
 }
 
+/// An open bug: journal/bug-with-query-evaluated-twice.md.
 #[test]
+#[should_panic(expected = "the total differs")]
 fn all_references_to_proved_last_rows_break_ties_alike() {
     let mut database = ReferenceDatabase::default();
     for sql in [
@@ -156,7 +158,11 @@ fn all_references_to_proved_last_rows_break_ties_alike() {
             let rows = database.run_statement(user, &sql).expect(&sql).rows;
             let plans = std::mem::take(&mut *database.executed_plans.lock());
             assert!(plans.iter().any(|plan| plan.outer.is_some()), "{sql}");
-            assert_eq!(rows[0][0].to_string(), rows[0][1].to_string(), "{sql}");
+            assert_eq!(
+                rows[0][0].to_string(),
+                rows[0][1].to_string(),
+                "the total differs: {sql}"
+            );
         }
     }
 }

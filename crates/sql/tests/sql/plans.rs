@@ -302,60 +302,16 @@ fn moments_of_a_constant_quotient_cancel_in_every_format() {
     }
 }
 
-#[test]
-fn sums_of_quotients_that_are_tested_for_equality_have_the_digits_of_postgresql() {
-    let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
-    let mut compare_statement = |sql: &str| {
-        let actual = database.run_statement(User::Owner, sql).expect(sql);
-        let expected = oracle.run_statement(User::Owner, sql).expect(sql);
-        assert_eq!(compare_outputs(&actual, &expected), Ok(()), "{sql}");
-        database.executed_plans.lock().pop()
-    };
-    compare_statement(
-        "CREATE TABLE t (g INTEGER, x INTEGER) WITH (dimensions = 'g', measures = 'x')",
-    );
-    compare_statement(
-        "INSERT INTO t VALUES (1, 1), (1, 1), (1, 1), (2, 3), (2, 0), (2, 0), (3, NULL)",
-    );
-    for value in [
-        "sum(x / 3.0)",
-        "3 * avg(x / 3.0)",
-        "sum(CASE WHEN x > 0 THEN x / 3.0 END)",
-    ] {
-        for query in [
-            "SELECT count(*) FROM (SELECT DISTINCT v FROM s) d",
-            "SELECT count(DISTINCT v) FROM s",
-            "SELECT count(*) FROM s GROUP BY v + 1 ORDER BY 1",
-            "SELECT g FROM s WHERE v = 1 ORDER BY g",
-            "SELECT g FROM s WHERE v <> 1 ORDER BY g",
-            "SELECT g FROM s WHERE v IN (1, 2) ORDER BY g",
-            "SELECT count(*) FROM s a JOIN s b USING (v)",
-            "SELECT g FROM s WHERE v IN (SELECT v FROM s WHERE g = 2) ORDER BY g",
-            "SELECT count(*) FROM (SELECT v FROM s UNION SELECT 1) u",
-            "SELECT count(*) OVER (PARTITION BY v) FROM s ORDER BY g",
-        ] {
-            compare_statement(&format!(
-                "WITH s AS (SELECT g, {value} AS v FROM t GROUP BY g) {query}"
-            ));
-        }
-    }
-    // Other sums have no finer groups, so that materialized views serve them.
-    for condition in ["avg(x / 3.0) > 0.2", "round(avg(x / 3.0), 1) = 0.3"] {
-        let sql = format!("SELECT g FROM t GROUP BY g HAVING {condition} ORDER BY g");
-        assert_eq!(compare_statement(&sql).unwrap().group_keys, [Value(0)]);
-    }
-}
-
 /// An open bug: journal/bug-sum-of-quotients.md.
 #[test]
 #[should_panic(expected = "the sums are equal")]
-fn sums_of_quotients_have_the_last_digits_of_postgresql_for_a_buyer() {
+fn sums_of_quotients_have_the_last_digits_of_postgresql() {
     let mut database = ReferenceDatabase::default();
     let mut run_sql = |sql| database.run_statement(User::Owner, sql).unwrap().rows;
     run_sql("CREATE TABLE t (g INTEGER, x INTEGER) WITH (dimensions = 'g', measures = 'x')");
     run_sql("INSERT INTO t VALUES (1, 1), (1, 1), (1, 1), (2, 3)");
-    run_sql("GRANT AGGREGATE ON t TO PUBLIC WITH (all_options = true, min_group_size = 1)");
-    let sql = "SELECT DISTINCT sum(x / 3.0) FROM t GROUP BY g";
-    let rows = database.run_statement(User::Buyer, sql).unwrap().rows;
+    let rows = run_sql("SELECT DISTINCT sum(round(x / 3.0, 20)) FROM t GROUP BY g");
+    assert_eq!(rows.len(), 2);
+    let rows = run_sql("SELECT DISTINCT sum(x / 3.0) FROM t GROUP BY g");
     assert_eq!(rows.len(), 2, "the sums are equal");
 }

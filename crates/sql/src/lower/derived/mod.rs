@@ -16,7 +16,7 @@ use std::sync::Arc;
 use tallyhouse_plan::{Expr, OuterAggregation, OuterSource, PlanError, PolicyViolation, QueryPlan};
 use tallyhouse_schema::ColumnIndex;
 
-pub use self::{recognition::MAX_READ_ROWS, rounds::DerivationState};
+pub use self::rounds::DerivationState;
 use super::{Request, request::find_or_push};
 use crate::{
     Access, SqlError, SqlState, TableInfo, TableName,
