@@ -322,14 +322,12 @@ async fn answers_equal_those_of_a_table_with_only_the_live_rows() {
     this.compare_with_twin().await;
     this.run_statements(&["AUDIT VIEW totals"]).await;
     this.fixture
-        .grant_aggregate("join_columns = 'id', all_options = true, exact = true")
+        .grant_aggregate("join_columns = 'id', all_options = true, min_contributors = 0")
         .await;
     let sql = "SELECT count(*) FROM calls JOIN (SELECT id, max(dwell) AS longest FROM calls GROUP BY 1) AS x USING (id) WHERE longest > 5";
-    let error = run_sql(&this.fixture.buyer, sql).await.unwrap_err();
-    assert_eq!(error.kind, ErrorKind::Denied, "{error}");
-    assert!(
-        error.message.contains("which has deleted or updated rows"),
-        "{error}"
+    assert_eq!(
+        query_lines(&this.fixture.buyer, sql).await,
+        query_lines(&this.fixture.owner, sql).await
     );
 
     this.delete_rows(OWNER, "", |_| true).await;
