@@ -27,6 +27,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [The recovered engine against release 0.3.0](engine-recovery-benchmarks.md)
 - [Recovering 8de29e5](engine-recovery.md)
 - [Fault testing of format 4](fault-testing-format-4.md)
+- [Fault testing of format 5](fault-testing-format-5.md)
 - [Fault testing of membership changes and mutations](fault-testing-membership-and-mutations.md)
 - [Fault testing of streamed answers, runs, noise and the lifecycle](fault-testing-streams-and-lifecycle.md)
 - [Fault testing](fault-testing.md)

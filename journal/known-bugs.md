@@ -21,38 +21,38 @@ Of the 78 that the project had recorded by then, a reviewer (a model) took these
 | Id | Recorded bug | Outcome | Files |
 |---|---|---|---|
 | K1 | A row is taken for a title or header | Open; expected failure | [1](bug-ambiguous-files.md) |
-| K2 | Timed-out rows are saved after a query | Fixed in format 5 for one `state_dir`; the rest is a limit | [1](bug-unconfirmed-rows-saved-after-query.md) |
-| K3 | Serial dates; a shifted `Doe,Jane,5,` | Open; expected failure | [1](bug-ambiguous-files.md) |
+| K2 | Timed-out rows are saved after a query | Fixed in format 5 for one `state_dir`, and for a timeout whose fence reaches a quorum. The rest is open; expected failure | [1](bug-unconfirmed-rows-saved-after-query.md) |
+| K3 | Serial dates; a shifted `Doe,Jane,5,` | The shifted row is refused. Serial dates under ordinary names are open; expected failure | [1](bug-ambiguous-files.md) |
 | K4 | A grown file, pipe or `append` repeats | Fixed for one grown file, an append-only table and one `state_dir`; the rest is a limit | [1](bug-advice-repeats-grown-file.md) |
-| K5 | A concurrent load stops at the state limit | Open | [1](bug-state-limit-stops-load-halfway.md) |
+| K5 | A concurrent load stops at the state limit | Narrowed in format 5; a killed load's reservation now delays others | [1](bug-state-limit-stops-load-halfway.md) |
 | K6 | A killed load leaves dictionary values | Open, although the manual allows it | [1](bug-interrupted-load-keeps-values.md) |
 | K7 | A wiped validator's vote; harmful advice | Advice fixed; the rest is a limit (over `f` faults) | [1](bug-advice-to-remove-chain-files.md) |
 | K8 | A withheld copy is found by chance | Fixed for honest holders; a liar is a limit (it counts against `f`) | [1](bug-withheld-object-is-not-repaired.md) |
-| K9 | A dropped table goes early; its name is taken | Limit; the taken name was not tried | [1](table-recovery-and-transfer.md) |
-| K10 | Lost partition key or `RangeIndex`; offset; NaN | Open for the key and the index; the rest is a limit | [1](bug-lost-partition-keys.md) |
+| K9 | A dropped table goes early; its name is taken | Early deletion is a limit. The taken name is open; expected failure | [1](table-recovery-and-transfer.md) |
+| K10 | Lost partition key or `RangeIndex`; offset; NaN | Open for the key and the index; a refusal was undone, as it stopped documented loads. The rest is a limit | [1](bug-lost-partition-keys.md) |
 | K11 | Writes survive `ROLLBACK` | Limit | [1](bug-proxy-ignores-transaction-state.md) |
-| K12 | A replaced topic resumes | Fixed in format 5; open before Kafka 2.8, and in format 4 with a new `state_dir` | [1](bug-replaced-topic-accepted.md) |
+| K12 | A replaced topic resumes | Fixed in format 5; open for an equal message before Kafka 2.8, and in format 4 with a new `state_dir` | [1](bug-replaced-topic-accepted.md) |
 | K13 | Top-N under noise is not partial | Fixed | [1](bug-sorted-limit-under-noise.md) |
 | K14 | Views rest on signatures | Limit; a forged audit is fixed in format 5 | [1](bug-audit-accepts-forged-automatic-view.md) |
-| K15 | A failing row gives NULL under noise | Open, narrowed again; withheld groups are a limit | [1](bug-failing-rows-under-noise.md) |
-| K16 | Late expiry after midnight | Not reproduced, though no try is described; `row_count` is a limit | [1](lifecycle-review.md) |
-| K17 | Saved answers of 0.1.0: 186 wrong, one refused | Open | [1](bug-right-answers-of-format-1.md) |
-| K18 | Sums of `x / 3.0` | Open, although the manual allows listed differences; expected failure | [1](bug-sum-of-quotients.md) |
+| K15 | A failing row gives NULL under noise | Fixed in format 5; withheld groups are a limit | [1](bug-failing-rows-under-noise.md) |
+| K16 | Late expiry after midnight | Reproduced for large tables, and fixed in format 5; `row_count` is a limit | [1](lifecycle-review.md) |
+| K17 | Saved answers of 0.1.0: 186 wrong, one refused | Fixed, except rounding and missing errors | [1](bug-right-answers-of-format-1.md) |
+| K18 | Sums of `x / 3.0` | Open; a fix gave new wrong answers and was undone; expected failure | [1](bug-sum-of-quotients.md) |
 | K19 | Default answers are perturbed | Limit | [1](noise.md) |
-| K20 | CSV prefix; ignored options and settings | Options fixed; the prefix is a limit; unknown settings are open | [1](bug-proxy-ignores-connection-options.md) |
-| K21 | "a rollup lacks a key"; a lost notice | Notice fixed; the log line was not tried | [1](bug-repeated-query-loses-notice.md) |
+| K20 | CSV prefix; ignored options and settings | Options and unknown settings fixed; the prefix is a limit | [1](bug-proxy-ignores-connection-options.md), [2](bug-proxy-ignores-unknown-settings.md) |
+| K21 | "a rollup lacks a key"; a lost notice | Notice fixed; about 2,300 queries did not reproduce the log line | [1](bug-repeated-query-loses-notice.md), [2](bug-rollup-lacks-key.md) |
 | K22 | Differences and padding under exact grants | Open; no fix keeps answers exact and fresh (reviewed) | [1](bug-differencing.md), [2](bug-padded-groups.md) |
 | K23 | An operator's second key gets subtotals | Open; a fix needs a new proof system (reviewed) | [1](bug-coordinator-reads-partial-results.md) |
-| K24 | Many sums reveal a dominant row | Open; two simulated fixes failed | [1](bug-averaged-sums-reveal-dominant-row.md) |
+| K24 | Many sums reveal a dominant row | Open; three simulated fixes failed | [1](bug-averaged-sums-reveal-dominant-row.md) |
 | K25 | A row's presence, day and last second show | Open | [1](bug-exact-times-in-last-second.md) |
 | K26 | Equal noise; a writer tests guesses | The first is fixed in format 5. The second is open; expected failure | [1](row-keys.md), [2](bug-written-rows-match-row-keys.md) |
 | K27 | The only NULL is located | Open | [1](bug-counts-disclose-rows.md) |
 | K28 | Past epochs' keys forge answers | Limit: retired keys are assumed secret | [1](membership-changes.md) |
 | K29 | The noise key cannot be replaced | Limit | [1](noise-review.md) |
-| K30 | Opt-ins bypass noise and suppression | Exact extremes are a limit. The binary search and the inner `FILTER` are open, not tried | [1](bug-padded-groups.md) |
-| K31 | `join_columns` selects rows by key | Fixed for `all_options`; open if the owner names them | [1](bug-all-options-selects-by-identifier.md) |
+| K30 | Opt-ins bypass noise and suppression | Follows from the owner's opt-in, which `GRANT` announces; expected failure | [1](bug-padded-groups.md), [2](bug-thresholds-disclose-measure.md) |
+| K31 | `join_columns` selects rows by key | Fixed for `all_options`; open if the owner names them | [1](bug-all-options-selects-by-identifier.md), [2](bug-join-columns-select-rows.md) |
 | K32 | One stolen owner key | Limit (one key owns a table) | [1](table-recovery-and-transfer.md) |
-| K33 | Operators read rows | Limit. Open: coordinators copy open segments although both options of replication are 0 | [1](membership-changes.md) |
+| K33 | Operators read rows | Limit. The coordinators' copies of open segments are fixed in format 5 | [1](membership-changes.md), [2](bug-coordinators-copy-open-segments.md) |
 | K34 | Deleted rows stay on disk | Limit | [1](mutations.md) |
 | K35 | Automatic views show a constant's use | Open | [1](streams-and-runs-review.md) |
 | K36 | Public metadata; timing; no TLS | Limit of the fault model | [1](security-review.md) |
@@ -60,54 +60,55 @@ Of the 78 that the project had recorded by then, a reviewer (a model) took these
 | K38 | New keys renew `PUBLIC` limits | Open; no fix keeps the promises to buyers (reviewed) | [1](bug-new-keys-renew-public-limits.md) |
 | K39 | Lost answers lock a key out | Open; it now ends with the day | [1](bug-shared-key-discards.md) |
 | K40 | A failed breakdown uses its claim | Open, although the manual allows it | [1](bug-failed-query-uses-claim.md) |
-| K41 | Unpaid answers after wipes | Open; shown with a deleted `state_dir`. Wiped coordinators were not tried again | [1](bug-payment-is-not-atomic.md) |
+| K41 | Unpaid answers after wipes | Fixed: the buyer submits unsettled vouchers. Open if `state_dir` is deleted during a payment | [1](bug-payment-is-not-atomic.md) |
 | K42 | A killed process pays; copies; two machines | Killed process: open; expected failure. Fast clock: not tried. Two machines: limit | [1](bug-payment-is-not-atomic.md) |
-| K43 | A replaced coordinator adds budget | Open, although the manual allows it | [1](bug-replaced-coordinator-adds-budget.md) |
+| K43 | A replaced coordinator adds budget | Fixed for unsettled answers; open for unpaid ones | [1](bug-replaced-coordinator-adds-budget.md) |
 | K44 | An advance after a price cut | Open | [1](bug-price-cut-forfeits-advance.md) |
 | K45 | A rerun query pays twice | Fixed while the key has free discards | [1](bug-repeated-query-pays-twice.md) |
-| K46 | Windows at every node; free classes | The first is a limit. The second is open, not tried | [1](streams-and-runs-review.md) |
-| K47 | Wide whole-table scans time out | Open; 1 of 19,822 queries failed in the latest run | [1](many-groups.md) |
-| K48 | Overlapping rotations stop the chain | Fixed in format 5; open while another validator is down | [1](bug-overlapping-rotations-stop-chain.md) |
-| K49 | Wide inserts exceed the budget | Fixed | [1](bug-wide-inserts-exceed-budget.md) |
-| K50 | A node was down under load | Not tried | [1](known-bugs.md) |
-| K51 | The proxy closed a connection | Not tried; the test now prints the proxy's errors | [1](test-cycle.md) |
-| K52 | The state outgrows the budget | Open | [1](bug-entries-skip-state-limit.md) |
-| K53 | A buyer's long query starves | Open | [1](bug-changing-plan-starves-query.md) |
-| K54 | Admitted queries time out | Open | [1](bug-admitted-query-starves.md) |
+| K46 | Windows at every node; free classes | The windows are open; expected failure. The classes are fixed | [1](streams-and-runs-review.md) |
+| K47 | Wide whole-table scans time out | One cause fixed; not measured at that size again | [1](many-groups.md) |
+| K48 | Overlapping rotations stop the chain | Fixed in format 5; open if a validator fails during a rotation, or for a proposed one | [1](bug-overlapping-rotations-stop-chain.md) |
+| K49 | Wide inserts exceed the budget | Fixed, after its script showed a second cause | [1](bug-wide-inserts-exceed-budget.md) |
+| K50 | A node was down under load | Not reproduced in one run under load | [1](known-bugs.md) |
+| K51 | The proxy closed a connection | Not reproduced in that run; the test prints the proxy's errors | [1](test-cycle.md) |
+| K52 | The state outgrows the budget | Fixed in format 5 for deleted tables; open for live ones | [1](bug-entries-skip-state-limit.md) |
+| K53 | A buyer's long query starves | Open; it now fails with its cause | [1](bug-changing-plan-starves-query.md), [2](bug-long-join-starves-under-stream.md) |
+| K54 | Admitted queries time out | Open, narrowed | [1](bug-admitted-query-starves.md) |
 | K55 | A large scan gets no answer | Fixed | [1](bug-burst-counts-as-saturation.md) |
 | K56 | Long gaps between headers | Open | [1](bug-long-gaps-under-pressure.md) |
-| K57 | Honest proofs rejected in joins | Not tried | [1](fault-testing-membership-and-mutations.md) |
-| K58 | Refusals after a `DELETE` | Open | [1](mutations.md), [2](bug-deleted-keys-refuse-select.md) |
-| K59 | Priced queries with many groups are refused | Open | [1](bug-classes-show-withheld-rows.md) |
+| K57 | Honest proofs rejected in joins | Explained for a faulty coordinator; not reproduced with a corrupted disk | [1](fault-testing-membership-and-mutations.md), [2](bug-honest-join-ranges-rejected.md) |
+| K58 | Refusals after a `DELETE` | Fixed, except a buyer's `DISTINCT ON` | [1](mutations.md), [2](bug-deleted-keys-refuse-select.md), [3](bug-joined-extremes-after-delete.md) |
+| K59 | Priced queries with many groups are refused | Fixed | [1](bug-classes-show-withheld-rows.md), [2](bug-divided-query-is-refused.md) |
 | K60 | Upsert starvation; keys in memory | Fixed in format 5; the memory is a limit (none is promised) | [1](bug-upsert-stream-starves-upsert.md) |
-| K61 | `AUDIT VIEW` times out under faults | Open; the partial fix was not measured | [1](bug-audit-gives-up-during-faults.md) |
-| K62 | An honest sequencer is replaced | Open; not tried again | [1](pinned-networks.md) |
+| K61 | `AUDIT VIEW` times out under faults | Not reproduced for indexes under 7 kinds of fault; open for extremes with `f` of 2 or more | [1](bug-audit-gives-up-during-faults.md) |
+| K62 | An honest sequencer is replaced | Open, narrowed; expected failure | [1](pinned-networks.md), [2](bug-shared-sequencer-is-replaced.md) |
 | K63 | A wiped validator waits; a foreign directory | Directory fixed. The wait is a limit (it must not contradict its vote) | [1](bug-damaged-directory-is-foreign.md), [2](bug-restored-finalize-vote.md) |
-| K64 | Memory outside the budget | Not tried; the client's 2 GiB is a limit | [1](mutations.md), [2](generations-review.md) |
+| K64 | Memory outside the budget | Not reproduced with 96 concurrent queries or a `DELETE` of a million rows at 512 MiB; the client's 2 GiB is a limit | [1](mutations.md), [2](generations-review.md) |
 | K65 | Floods; no disk quota | Limit of the fault model | [1](known-bugs.md) |
 | K66 | A paused write blocks a large one | Open | [1](bug-reservation-blocks-same-values.md) |
-| K67 | Small nodes refuse the metadata quota | Open; the refused restricting grant was not tried | [1](bug-metadata-quota-exceeds-small-nodes.md) |
-| K68 | A 240 s delay; a silent shard holder; `prover.key` | Limits; `prover.key` was not tried | [1](bug-wide-block-rotates-sequencer.md) |
+| K67 | Small nodes refuse the metadata quota | The restricting grant is fixed in format 5; the quota is open | [1](bug-metadata-quota-exceeds-small-nodes.md) |
+| K68 | A 240 s delay; a silent shard holder; `prover.key` | `prover.key` fixed; the rest are limits | [1](bug-wide-block-rotates-sequencer.md) |
 | K69 | A timeout for a denial; feeds' lanes | Limit | [1](bug-held-escrows-time-out.md), [2](feeds.md) |
-| K70 | Valid queries fail | `getSQLKeywords` and `GROUP BY DISTINCT` fixed. The variance and the empty join side are open. The four sums were not tried | [1](bug-wide-variance-is-refused.md), [2](bug-catalog-expressions-differ.md) |
-| K71 | A killed shell keeps the terminal mode | Open; a fix was undone | [1](bug-killed-shell-keeps-terminal-mode.md) |
+| K70 | Valid queries fail | `getSQLKeywords`, `GROUP BY DISTINCT` and the empty join side fixed. The variance and the ungrouped sums are open | [1](bug-wide-variance-is-refused.md), [2](bug-catalog-expressions-differ.md), [3](bug-hidden-empty-join-side.md) |
+| K71 | A killed shell keeps the terminal mode | Fixed, except for SIGKILL | [1](bug-killed-shell-keeps-terminal-mode.md) |
 | K72 | Format 4 has no fixture | Fixed | [1](format-5.md) |
 | K73 | The 2-billion-row run had no oracle | Fixed: 502 answers compared, none wrong | [1](time-profile.md) |
-| K74 | The last fault test was partial | Testers have since recorded histories with `f` = 1 and 2, upserts, `UNDROP` and transfers |  |
+| K74 | The last fault test was partial | Testers have since recorded histories with `f` = 1 and 2 | [1](fault-testing-format-5.md) |
 | K75 | Flaky and non-strict tests | The scheduler's test is fixed. Some expected failures depend on timing, and are not strict | [1](bug-burst-counts-as-saturation.md) |
 | K76 | Five fixes of noise lack tests | Fixed | [1](noise.md) |
-| K77 | Unfinished changes | Open: no checker of changing tables is in CI | [1](unfinished-changes.md) |
+| K77 | Unfinished changes | `test_change_histories.py` checks changing tables with `f` = 2 | [1](unfinished-changes.md) |
 | K78 | Outdated lists of bugs | Fixed |  |
 
 Leads, without a test:
 
-- In 1 of 11 runs of an uncommitted history checker with `f` = 2, at a load average of 400, a restarted node was not ready after 300 s beside a paused one. Its logs are lost.
+- In 1 of 11 early runs of `test_change_histories.py`, at a load average of 400, a restarted node was not ready after 300 s. Its logs are lost, and 53 later runs passed. The test now reports a node that has exited.
 - One test of `proof_trees` failed to start its network at a load average of 420.
-- In one full run, `localnet up` ended without a message while its nodes started. The kernel logged no fault, so the cause was probably a signal from another job on the machine.
 - No scrub bypasses the page cache.
 - A quorum that is restored within its own epoch can resume before a peer's large snapshot arrives. That is more than `f` faults.
 - Format 4's audit of extremes has no unit test.
-- Before the first heartbeats, `status` shows quota limits of about 2^62 bytes.
+- `append` stores 1.5 beside 2.25 in a `VARCHAR` as `1.50`.
+- A divided query paid 200 credits where `EXPLAIN` showed 100.
+- The mempool drops records after 20 s, which could include a fence. Two runs did not show it.
 
 ## Suspected bugs
 
@@ -182,6 +183,10 @@ A model that had written none of these tests compared each with its earlier form
 | J59 | Two scenarios let read replicas store and fetch rows | Yes | Fixed: each now also runs without copies for queries, under its earlier assertions, and passes |
 | J59 | An endpoint test names read replicas; `bad_pieces.rs` loads twice the rows | No | Both keep all their assertions, and the first adds a refusal once read replicas are turned off |
 | J60 | The benchmark runs with `--window-scope shown` | No | Its oracle always evaluated windows over the shown groups, so it checks what it did before. It does not cover the default scope, which `crates/sql/tests/withheld.rs` compares with the owner's results, and `tests/test_withheld.py` checks on real nodes without faults |
+
+Two later tests had been eased. `only_assigned_nodes_prove_the_fingerprint_of_a_moved_segment` again needs the refusals of both unassigned nodes. `a_late_job_is_abandoned_even_without_a_spare_core…` keeps its estimate of 2 s, and fails with the earlier 3 s: without a spare core a job is abandoned after at least 16 estimates, and 48 s exceed its overload of 45 s.
+
+The tests of grants and payments ran once with every `exact = true` removed. 40 of 77 failed, nearly all at a perturbed or withheld value that they compare exactly, or while waiting for a denial that the default grant does not give. Seven tests of payments now run under both grants, and one of lying coordinators under the default.
 
 **The replay.** `--fault` cannot express a drawn schedule's milliseconds and ranks. So a development build of e569761 had `never-answer` removed from `BYZANTINE_FAULTS`, which makes the code that draws faults that of ac92ef6. It ran [the original command](fault-testing.md#a-third-check-for-format-2) once, with `--clusters 20 --seed 8 --duration 280 --random-faults`, on tmpfs. It had the original's 456 answers and 9,128 writes, and no violation, error, panic or exited node. The node that was corrupted at 197 s restarted. Keys and placement differ between networks, so the faults hit the same ranks, and not the same files.
 

@@ -1,0 +1,14 @@
+# Fault testing of format 5
+
+Models that wrote none of the product's code recorded clients' requests on real processes, and checked each record against the promises that a client can observe. The machine was shared and overloaded, so the runs say nothing about speed.
+
+| Commit | `f` | Record | Faults | Result |
+|---|---|---|---|---|
+| 3b7d57c7 | 1 and 2 | 16,119 requests | 178 of nodes, 238 of clients | No lost, repeated or wrong row. Three unpaid answers, of keys with two `state_dir`s or a wiped one, were not traced |
+| cfb89f2b | 1 and 2 | 4,133 events | Kills, pauses and lying nodes | No violation. Two reports were attributed to the harness |
+
+Random faults found little. Nearly all bugs came from reading the code and crossing two features, and each has its own file.
+
+## Earlier reproductions
+
+The 123 scripts that had shown bugs of earlier releases ran on cfb89f2b, at a load average of 100 to 200. 113 passed. Six no longer set up their triggers, as at c4e32d58, and two need a build of 0.1.0, which was not at hand. One showed that [wide inserts](bug-wide-inserts-exceed-budget.md) still exceeded the budget. In the last, twelve loads of new dictionary values caused a gap of 5.2 s between headers, against a limit of 5 s.
