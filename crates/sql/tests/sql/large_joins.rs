@@ -62,14 +62,28 @@ fn a_join_is_proved_only_if_reading_a_side_would_take_many_rows() {
 
 #[test]
 fn a_buyer_joins_on_a_text_dimension_that_is_not_null() {
+    check_joins_on_dimension("VARCHAR", ["'w'", "'x'", "'y'", "'z'"]);
+}
+
+#[test]
+fn a_buyer_joins_on_a_number_dimension_that_is_not_null() {
+    check_joins_on_dimension("INTEGER", ["5", "6", "7", "8"]);
+    check_joins_on_dimension("INTEGER", ["9", "-3", "0", "4"]);
+    check_joins_on_dimension("INTEGER", ["-7", "2", "4", "0"]);
+}
+
+fn check_joins_on_dimension(sql_type: &str, [w, x, y, z]: [&str; 4]) {
     let mut database = ReferenceDatabase::default();
     for (table, rows) in [
-        ("s", "(1, 'x'), (1, 'y'), (2, 'y'), (3, 'z')"),
-        ("i", "(1, 'y'), (2, 'x'), (2, 'y'), (2, 'y'), (3, 'w')"),
+        ("s", format!("(1, {x}), (1, {y}), (2, {y}), (3, {z})")),
+        (
+            "i",
+            format!("(1, {y}), (2, {x}), (2, {y}), (2, {y}), (3, {w})"),
+        ),
     ] {
         for sql in [
             format!(
-                "CREATE TABLE {table} (id INTEGER NOT NULL, firm VARCHAR NOT NULL) WITH (identifiers = 'id', dimensions = 'firm')"
+                "CREATE TABLE {table} (id INTEGER NOT NULL, firm {sql_type} NOT NULL) WITH (identifiers = 'id', dimensions = 'firm')"
             ),
             format!("INSERT INTO {table} VALUES {rows}"),
             format!(

@@ -57,10 +57,22 @@ fn lower_equality(
 ) -> Result<([Expr; 2], Expr)> {
     let [left, right] = lowerers;
     if keys[0].sql_type != SqlType::Text {
-        let (left, right) = left
+        let (left_number, right_number) = left
             .lower_number(&keys[0])?
             .align(right.lower_number(&keys[1])?)?;
-        return Ok(([left.value, right.value], Expr::TRUE));
+        let mut right_key = right_number.value;
+        // A left row without a match reads the code 0, which no row of a NOT NULL dimension has.
+        if kind != JoinKind::Inner
+            && !right_key.is_zero_for_nulls()
+            && let Expr::Step(input, function) = &right_key
+            && let Expr::Value(index) = **input
+            && right.table.schema.columns()[usize::from(index)].has_dictionary()
+        {
+            let steps = std::iter::once((I256::ONE, function.evaluate(I256::ONE)))
+                .chain(function.iter_steps().filter(|(code, _)| *code > I256::ONE));
+            right_key = Expr::Value(index).apply_step(StepFunction::new(0, steps));
+        }
+        return Ok(([left_number.value, right_key], Expr::TRUE));
     }
     let Some(((left_index, left_column), (right_index, right_column))) = left
         .match_column(&keys[0])
