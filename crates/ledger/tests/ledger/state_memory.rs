@@ -609,6 +609,19 @@ fn register_load_batch(
     execute_operations(chain, 0, vec![reservation, registration])
 }
 
+/// An open bug: journal/bug-state-limit-stops-load-halfway.md.
+#[test]
+#[should_panic(expected = "a dropped table's reservation blocks a load")]
+fn the_reservation_of_a_dropped_table_blocks_no_load() {
+    let mut chain = TestChain::new(4, 1);
+    let [table, other] = ["t", "u"].map(|name| create_table(&mut chain, name));
+    report_budgets(&mut chain, [1; 4]);
+    register_load_batch(&mut chain, table, 0..10, 1_400).unwrap();
+    execute_operations(&mut chain, 0, vec![Operation::DropTable { table }]).unwrap();
+    register_load_batch(&mut chain, other, 0..10, 1_400)
+        .expect("a dropped table's reservation blocks a load");
+}
+
 #[test]
 fn a_load_near_the_limit_adds_all_of_its_values_or_none() {
     let mut chain = TestChain::new(4, 1);
