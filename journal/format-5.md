@@ -29,16 +29,16 @@ A build of c4e32d58 wrote the fixtures of format 4 before any of these changes. 
 
 ## Cost
 
-`experiments/measure_statements.py`, with release builds of c4e32d58 and 3b7d57c7, alternately three times each, on an idle AMD EPYC with 32 cores. Four nodes of eight threads hold 2 million rows. Each statement is the median of seven commands, in seconds.
+`experiments/measure_statements.py`, with release builds of c4e32d58 and 247097ca, alternately three times each, on an idle AMD EPYC with 32 cores. Four nodes of eight threads hold 2 million rows. Each statement is the median of seven commands, in seconds.
 
-| | c4e32d58 | 3b7d57c7 |
+| | c4e32d58 | 247097ca |
 |---|---|---|
-| File load | 2.59, 2.89, 2.69 | 2.69, 2.61, 2.71 |
-| Pipe of 500,000 rows | 3.30, 3.08, 2.95 | 2.73, 2.66, 2.56 |
+| File load | 2.79, 2.64, 2.79 | 2.61, 2.60, 2.69 |
+| Pipe of 500,000 rows | 3.17, 3.00, 3.07 | 2.96, 2.92, 2.53 |
 | `INSERT`, upsert, `UPDATE` | 0.40 in every run | 0.40 in every run |
-| Exact sums from a view | 0.173, 0.161, 0.182 | 0.170, 0.181, 0.166 |
-| Exact sums by a scan | 0.242, 0.239, 0.246 | 0.222, 0.256, 0.234 |
-| Perturbed sums from a view | 0.213, 0.187, 0.212 | 0.284, 0.322, 0.319 |
-| Perturbed sums by a scan | 0.329, 0.342, 0.334 | **1.72, 1.48, 1.61** |
+| Exact sums from a view | 0.148, 0.172, 0.187 | 0.164, 0.189, 0.183 |
+| Exact sums by a scan | 0.212, 0.243, 0.263 | 0.223, 0.247, 0.255 |
+| Perturbed sums from a view | 0.195, 0.212, 0.201 | 0.288, 0.322, 0.332 |
+| Perturbed sums by a scan | 0.300, 0.352, 0.368 | **1.52, 1.69, 1.58** |
 
-The row keys make a perturbed scan five times slower, and a query from a view 1.5 times, as they did at 14e0d378. The other fixes cost nothing that this shows. Keyed loads and `consume` were not timed.
+The row keys make a perturbed scan five times slower, and a query from a view 1.5 times, as they did at 14e0d378 and 3b7d57c7. The other fixes cost nothing that this shows. Keyed loads, wide inserts and `consume` were not timed.

@@ -14,7 +14,7 @@ import pytest
 from confluent_kafka import Producer
 
 from kafka_mock import FETCH_API, FIND_COORDINATOR_API, MockCluster, run_mock_cluster
-from known_issues import repeat_in_background
+from known_issues import check_promise, mark_open_bug, repeat_in_background
 from network import TIMEOUT_SECONDS, User, wait_until
 
 NOT_LEADER_OR_FOLLOWER = 6
@@ -388,6 +388,20 @@ def test_upsert_saves_no_later_row_before_an_invalid_message(
     assert topic.read_numbers() == [1]
     topic.consume_messages("--upsert", "--skip-messages=0:0")
     assert topic.read_numbers() == [4]
+
+
+@mark_open_bug("restarted-consume-mixes-symbols")
+def test_restart_refuses_another_symbol_again(owner: User, cluster: MockCluster) -> None:
+    topic = Topic(owner, cluster, "restarted_symbols")
+    producer = Producer({"bootstrap.servers": cluster.brokers})
+    for n, symbol in enumerate("$€"):
+        producer.produce(topic.name, json.dumps({f"n {symbol}": n}), partition=0)
+    assert producer.flush(TIMEOUT_SECONDS) == 0
+    assert "differ in a symbol" in topic.consume_messages(expected_code=2)
+    with suppress(AssertionError):
+        topic.consume_messages(expected_code=2)
+    numbers = topic.read_numbers()
+    check_promise(numbers == [0], f"the table has {numbers}")
 
 
 def test_names_with_different_symbols_share_no_column(owner: User, cluster: MockCluster) -> None:

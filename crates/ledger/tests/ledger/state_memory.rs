@@ -617,7 +617,7 @@ fn the_reservation_of_a_dropped_table_blocks_no_load() {
     let [table, other] = ["t", "u"].map(|name| create_table(&mut chain, name));
     report_budgets(&mut chain, [1; 4]);
     register_load_batch(&mut chain, table, 0..10, 1_400).unwrap();
-    execute_operations(&mut chain, 0, vec![Operation::DropTable { table }]).unwrap();
+    execute_operations(&mut chain, 0, vec![Operation::SoftDropTable { table }]).unwrap();
     register_load_batch(&mut chain, other, 0..10, 1_400)
         .expect("a dropped table's reservation blocks a load");
 }
