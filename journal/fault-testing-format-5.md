@@ -6,6 +6,10 @@ Models that wrote none of the product's code recorded clients' requests on real 
 |---|---|---|---|---|
 | 3b7d57c7 | 1 and 2 | 16,119 requests | 178 of nodes, 238 of clients | No lost, repeated or wrong row. Three unpaid answers, of keys with two `state_dir`s or a wiped one, were not traced |
 | cfb89f2b | 1 and 2 | 4,133 events | Kills, pauses and lying nodes | No violation. Two reports were attributed to the harness |
+| 088c7dc4 | 1 and 2 | 6,712 requests | 76 of nodes, 241 of clients | No violation |
+| 247097ca | 1 and 2 | 1,780 requests | 20 of nodes, 56 of clients | No violation |
+
+In the last two records, 163 of 450 queries of rows had too many possible states to be checked, and one answer stayed unpaid until `credits close`. The checker caught 17 planted violations, one only after its error was raised above what concurrent writes allowed. Kafka feeds and expiry at midnight were not covered.
 
 Random faults found little. Nearly all bugs came from reading the code and crossing two features, and each has its own file.
 
