@@ -32,6 +32,8 @@ use crate::{
 #[derive(Clone)]
 struct Execution {
     relation: Relation,
+    /// `relation` before the first round, if planning may have to start again.
+    unplanned_relation: Option<Relation>,
     description: Description,
     tables: Tables,
     reads_views: bool,
@@ -243,11 +245,12 @@ impl Query {
             let description = binder.build_description(columns, relation_uses_zone(&relation));
             return Ok(Binding::Complete(Box::new(Execution {
                 relation,
+                unplanned_relation: None,
                 description,
                 tables: tables.clone(),
                 reads_views: !views.is_empty(),
                 allocator,
-                derivations: DerivationState::new(default_namespace),
+                derivations: DerivationState::new(default_namespace, binder.selection_origins),
                 window_scope: WindowScope::default(),
                 assumed_result: AssumedResult::Empty,
                 hides_inner_groups: false,
@@ -360,6 +363,9 @@ impl Execution {
         for (request, output) in self.answers.drain(..) {
             self.results.push(request.decode_result(&output)?);
         }
+        if self.unplanned_relation.is_none() && self.derivations.may_restart() {
+            self.unplanned_relation = Some(self.relation.clone());
+        }
         let mut planner = Planner::new(
             &self.results,
             &mut self.allocator,
@@ -369,6 +375,12 @@ impl Execution {
         );
         planner.hides_inner_groups = self.hides_inner_groups;
         let (requests, partial_operation) = planner.plan_round(&mut self.relation)?;
+        if let Some(unplanned) = &self.unplanned_relation
+            && self.derivations.prepare_restart()
+        {
+            self.relation = unplanned.clone();
+            return self.plan_round(is_view);
+        }
         self.output.partial_operation = self.output.partial_operation.or(partial_operation);
         Ok(requests)
     }

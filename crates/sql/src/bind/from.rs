@@ -8,7 +8,7 @@ use super::{
 use crate::{
     Access, TableName,
     error::{Result, bail},
-    logical::{JoinKind, ModifierRule, Node, Operator, Relation, Scalar, Scan},
+    logical::{ColumnId, JoinKind, ModifierRule, Node, Operator, Relation, Scalar, Scan},
     statement::{normalize_identifier, parse_table_name},
 };
 
@@ -241,6 +241,9 @@ impl<'a> Binder<'a> {
         self.scopes.extend(inner_scopes);
         let mut table = self.materialize(table?)?;
         apply_alias(&mut table, &definition.alias)?;
+        if definition.materialized != Some(ast::CteAsMaterialized::NotMaterialized) {
+            self.record_selections(definition, table.relation.list_selection_scans());
+        }
         if table.relation.depends_on_row_order() {
             let queries = &mut self.shared_queries;
             let index = (queries
@@ -251,6 +254,19 @@ impl<'a> Binder<'a> {
             table.relation = table.relation.apply(Node::Shared(index));
         }
         Ok(table)
+    }
+
+    /// Links `scans`, those of the selections in a copy of `definition`, to the first copy's.
+    fn record_selections(&mut self, definition: &'a ast::Cte, scans: Vec<ColumnId>) {
+        let mut copies = self.first_copies.iter();
+        let Some((_, first_scans)) = copies.find(|(x, _)| std::ptr::eq(*x, definition)) else {
+            return self.first_copies.push((definition, scans));
+        };
+        for (scan, first_scan) in scans.into_iter().zip(first_scans) {
+            let origins = &mut self.selection_origins;
+            let origin = *origins.entry(*first_scan).or_insert(*first_scan);
+            origins.insert(scan, origin);
+        }
     }
 }
 

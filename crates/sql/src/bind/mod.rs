@@ -79,6 +79,9 @@ pub struct Binder<'a> {
     common_tables: Vec<(&'a ast::Cte, usize)>,
     /// The definition of each `Node::Shared`.
     shared_queries: Vec<&'a ast::Cte>,
+    /// Each `WITH` query that has a copy, and the scans of that first copy's selections.
+    first_copies: Vec<(&'a ast::Cte, Vec<ColumnId>)>,
+    pub selection_origins: crate::lower::SelectionOrigins,
     /// Set while only the types of parameters are inferred.
     inference: Option<parameters::Inference>,
     /// The select list of the outermost query.
@@ -158,6 +161,8 @@ impl<'a> Binder<'a> {
             scopes: vec![Scope::default()],
             common_tables: Vec::new(),
             shared_queries: Vec::new(),
+            first_copies: Vec::new(),
+            selection_origins: BTreeMap::new(),
             inference: None,
             result_items: &[],
             depth: 0,

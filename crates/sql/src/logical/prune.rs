@@ -4,20 +4,35 @@ use std::collections::BTreeSet;
 
 use super::{ColumnSet, Node, Relation, Scalar, Scan};
 
-/// The index of a [`Node::Shared`], and that of an output column that any of its copies needs.
-type SharedColumns = BTreeSet<(usize, usize)>;
+#[derive(Default)]
+struct SharedColumns {
+    /// The index of a [`Node::Shared`], and that of an output column that any of its copies needs.
+    needed: BTreeSet<(usize, usize)>,
+    /// Whether each operator that depends on the order of its input stays as it is.
+    keeps_selections: bool,
+}
 
 /// Removes the columns that do not affect the result, and the [`Node::Shared`] nodes.
 pub fn prune_columns(relation: &mut Relation) {
-    let mut shared = SharedColumns::new();
+    let mut shared = SharedColumns::default();
     loop {
-        let (mut pruned, previous_count) = (relation.clone(), shared.len());
+        let (mut pruned, previous_count) = (relation.clone(), shared.needed.len());
         prune_query(&mut pruned, &mut shared);
-        if shared.len() == previous_count {
+        if shared.needed.len() == previous_count {
             *relation = pruned;
             return;
         }
     }
+}
+
+/// Prunes a part of a pruned relation again. Its copies of `WITH` queries are no longer marked, and must
+/// keep the columns that they share with the others.
+pub fn prune_above_selections(relation: &mut Relation) {
+    let mut shared = SharedColumns {
+        keeps_selections: true,
+        ..SharedColumns::default()
+    };
+    prune_query(relation, &mut shared);
 }
 
 fn prune_query(relation: &mut Relation, shared: &mut SharedColumns) {
@@ -28,6 +43,9 @@ fn prune_query(relation: &mut Relation, shared: &mut SharedColumns) {
 /// Removes the outputs that are not in `used`, and puts a projection above each scan and its
 /// filter, unless an aggregation or a projection is there already.
 fn prune_relation(relation: &mut Relation, used: &ColumnSet, shared: &mut SharedColumns) {
+    if shared.keeps_selections && relation.selects_by_row_order() {
+        return;
+    }
     let mut input_columns = ColumnSet::new();
     match &mut relation.node {
         Node::Project(outputs) => outputs.retain(|(column, _)| used.contains(column)),
@@ -36,8 +54,8 @@ fn prune_relation(relation: &mut Relation, used: &ColumnSet, shared: &mut Shared
         &mut Node::Shared(query_index) => {
             *relation = relation.inputs.remove(0);
             for (index, column) in relation.list_columns().into_iter().enumerate() {
-                if used.contains(&column) || shared.contains(&(query_index, index)) {
-                    shared.insert((query_index, index));
+                if used.contains(&column) || shared.needed.contains(&(query_index, index)) {
+                    shared.needed.insert((query_index, index));
                     input_columns.insert(column);
                 }
             }

@@ -3,17 +3,39 @@
 //! Each reference to a `WITH` query is a copy of it. A plan returns rows in the order of the columns
 //! that it reads, so copies select the same rows only if they are rewritten and pruned identically.
 
-use super::{Node, Relation};
+use super::{ColumnId, Node, Relation};
 use crate::Access;
 
 impl Relation {
     /// Returns whether the result depends on the order in which a plan returns a table's rows. Under
-    /// an aggregate grant, that order is the same for any selection of columns.
+    /// an aggregate grant, the order of groups is the same for any selection of columns.
     pub fn depends_on_row_order(&self) -> bool {
-        match self.node {
-            Node::Limit { .. } | Node::DistinctOn(_) | Node::Window(_) => self.reads_rows(),
-            _ => self.inputs.iter().any(Self::depends_on_row_order),
-        }
+        self.selects_by_row_order() || self.inputs.iter().any(Self::depends_on_row_order)
+    }
+
+    /// As [`Self::depends_on_row_order`], for this node alone.
+    pub(super) fn selects_by_row_order(&self) -> bool {
+        matches!(
+            self.node,
+            Node::Limit { .. } | Node::DistinctOn(_) | Node::Window(_)
+        ) && self.reads_rows()
+    }
+
+    /// Returns the first column of each scan from which a plan may select one row for each key.
+    pub fn list_selection_scans(&mut self) -> Vec<ColumnId> {
+        let mut columns = Vec::new();
+        self.visit_nodes(&mut |selection| {
+            if matches!(selection.node, Node::DistinctOn(_) | Node::Window(_)) {
+                let mut input = &selection.inputs[0];
+                while let Node::Sort(_) | Node::Project(_) | Node::Filter(_) = input.node {
+                    input = &input.inputs[0];
+                }
+                if let Node::Scan(scan) = &input.node {
+                    columns.extend(scan.columns.first());
+                }
+            }
+        });
+        columns
     }
 
     fn reads_rows(&self) -> bool {

@@ -50,7 +50,7 @@ use tallyhouse_primitives::FormatRules;
 use tallyhouse_schema::{Column, ColumnIndex, TableSchema};
 
 pub use decode::Request;
-pub use derived::{Derivation, DerivationState};
+pub use derived::{Derivation, DerivationState, SelectionOrigins};
 pub use grouping::MAX_FULL_READ_ROWS;
 pub use nested::has_nested_aggregation;
 pub use planner::{Planner, has_aggregate_grant};

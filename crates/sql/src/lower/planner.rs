@@ -395,6 +395,7 @@ impl<'a> Planner<'a> {
         let outer = OuterQuery::split_off(&mut relation, &self.evaluator)?;
         let source = Source::flatten(relation.inputs.remove(0), &self.evaluator)?;
         is_perturbed |= self.derivations.is_perturbed(&source.scan);
+        self.derivations.ties.record_read(&source.scan);
         source.inline_projections(&mut relation.node, &self.evaluator)?;
         let mut planner = SourcePlanner {
             evaluator: &self.evaluator,

@@ -20,6 +20,7 @@ mod parameters;
 mod plans;
 mod prices;
 mod qualified_columns;
+mod shared_ties;
 mod sqllogictest;
 mod statements;
 mod tpch;

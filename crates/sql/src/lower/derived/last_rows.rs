@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use tallyhouse_plan::Expr;
+use tallyhouse_schema::Role;
 
 use super::{
     Derivation, DerivedInput,
+    ties::{SharedTies, has_shared_ties},
     tree::{FilteredScan, FlatAggregation, inline_definitions},
 };
 use crate::{
@@ -91,6 +93,7 @@ impl RowSelection {
     pub fn into_scan(
         mut self,
         aggregation: &mut FlatAggregation,
+        ties: &mut SharedTies,
         evaluator: &Evaluator,
     ) -> Result<Scan> {
         let FilteredScan {
@@ -144,17 +147,33 @@ impl RowSelection {
                 );
             }
         }
-        // These also break ties, alike in all plans over the scan.
-        for (index, _) in used_columns
-            .into_iter()
-            .filter_map(|id| lowerer.find_column(id))
-        {
+        let filter = lowerer.lower_filter(&Scalar::all(conjuncts))?;
+
+        // The columns that are read also break ties. Dimensions come last, so that fewer copies need them.
+        let order_end = keys.len();
+        let mut columns =
+            Vec::from_iter((used_columns.into_iter()).filter_map(|id| lowerer.find_column(id)));
+        if has_shared_ties(&scan.table) {
+            columns.sort_by_key(|(_, column)| column.role == Role::Dimension);
+        }
+        for (index, _) in columns {
             add_key(&mut keys, Expr::Value(index));
             add_key(&mut keys, lowerer.get_validity(index));
         }
-        let input = DerivedInput::new(&scan, lowerer.lower_filter(&Scalar::all(conjuncts))?, keys);
+        let read_keys = keys.split_off(order_end);
+        let tie_keys = ties.extend_keys(&scan, &read_keys);
+        let has_inherited_dimension = (tie_keys.iter())
+            .filter(|key| !read_keys.contains(key))
+            .flat_map(Expr::list_columns)
+            .any(|index| scan.table.schema.columns()[usize::from(index)].role == Role::Dimension);
+        tie_keys.into_iter().for_each(|key| add_key(&mut keys, key));
+        let derivation = Derivation::LastRows {
+            input: DerivedInput::new(&scan, filter, keys),
+            key_count,
+            has_inherited_dimension,
+        };
         Ok(Scan {
-            derivation: Some(Arc::new(Derivation::LastRows { input, key_count })),
+            derivation: Some(Arc::new(derivation)),
             ..scan
         })
     }

@@ -9,6 +9,7 @@ mod join;
 mod last_rows;
 mod recognition;
 mod rounds;
+mod ties;
 mod tree;
 
 use std::sync::Arc;
@@ -16,13 +17,15 @@ use std::sync::Arc;
 use tallyhouse_plan::{Expr, OuterAggregation, OuterSource, PlanError, PolicyViolation, QueryPlan};
 use tallyhouse_schema::ColumnIndex;
 
-pub use self::rounds::DerivationState;
+pub use self::{rounds::DerivationState, ties::SelectionOrigins};
 use super::{Request, request::find_or_push};
 use crate::{
     Access, SqlError, SqlState, TableInfo, TableName,
     error::{Result, bail},
     logical::Scan,
 };
+
+const INHERITED_DIMENSION_CAUSE: &str = " (a reference to a WITH query also breaks ties by the dimensions that the other references read, unless it is declared AS NOT MATERIALIZED)";
 
 #[derive(Debug, PartialEq)]
 pub enum Derivation {
@@ -31,6 +34,8 @@ pub enum Derivation {
     LastRows {
         input: DerivedInput,
         key_count: u16,
+        /// Whether a key reads a dimension only because another copy of the selection does.
+        has_inherited_dimension: bool,
     },
 }
 
@@ -79,6 +84,7 @@ impl Derivation {
             &Self::LastRows {
                 ref input,
                 key_count,
+                ..
             } => {
                 let read_column = |leaf: &Expr| read_key(&mut input.keys.clone(), leaf.clone());
                 let outer = OuterAggregation {
@@ -100,9 +106,18 @@ impl Derivation {
     fn check_grants(&self, expanded: &QueryPlan) -> std::result::Result<(), PolicyViolation> {
         match self {
             Self::Join(_, inputs) => join::check_grants(inputs, expanded),
-            Self::LastRows { input, .. } => match &input.table.access {
+            Self::LastRows {
+                input,
+                has_inherited_dimension,
+                ..
+            } => match &input.table.access {
                 Access::Aggregate(policy) => (policy.check_plan(expanded, &input.table.schema))
-                    .map_err(|violation| input.add_statement(violation)),
+                    .map_err(|mut violation| {
+                        if *has_inherited_dimension {
+                            violation.usage += INHERITED_DIMENSION_CAUSE;
+                        }
+                        input.add_statement(violation)
+                    }),
                 Access::None | Access::Select => Ok(()),
             },
         }

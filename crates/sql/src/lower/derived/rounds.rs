@@ -13,6 +13,7 @@ use tallyhouse_primitives::Identity;
 use super::{
     join::TableJoin,
     recognition::{Candidate, MAX_READ_ROWS, reads_only},
+    ties::{SelectionOrigins, SharedTies},
     tree::{FlatAggregation, match_stored_scan},
 };
 use crate::{
@@ -40,14 +41,30 @@ pub struct DerivationState {
     row_counts: Vec<(Relation, Relation)>,
     /// The columns of each derived table whose aggregation has a perturbed constant.
     perturbed_scans: Vec<Vec<ColumnId>>,
+    pub(in crate::lower) ties: SharedTies,
 }
 
 impl DerivationState {
-    pub fn new(default_namespace: Option<Identity>) -> Self {
+    pub fn new(default_namespace: Option<Identity>, origins: SelectionOrigins) -> Self {
         Self {
             default_namespace,
+            ties: SharedTies::new(origins),
             ..Self::default()
         }
+    }
+
+    /// Returns whether [`Self::prepare_restart`] can become true.
+    pub fn may_restart(&self) -> bool {
+        self.ties.has_copies()
+    }
+
+    /// Returns whether this round's requests must be dropped, and the statement planned from its start.
+    pub fn prepare_restart(&mut self) -> bool {
+        let needs_restart = self.ties.resolve_conflict();
+        if needs_restart {
+            self.row_counts.clear();
+        }
+        needs_restart
     }
 
     /// Returns whether `scan` is of a derived table whose aggregation has a perturbed constant.
@@ -125,12 +142,19 @@ impl Planner<'_> {
                     candidate.into_scan(&mut aggregation, &self.evaluator),
                 )
             }
+            Candidate::Selection(rows, _) if self.derivations.ties.is_local(&rows.input.scan) => {
+                return Ok(true);
+            }
             Candidate::Selection(rows, index) => {
                 aggregation.tree.sides.remove(index);
                 let is_optional = rows.input.scan.table.access == Access::Select;
                 (
                     is_optional,
-                    rows.into_scan(&mut aggregation, &self.evaluator),
+                    rows.into_scan(
+                        &mut aggregation,
+                        &mut self.derivations.ties,
+                        &self.evaluator,
+                    ),
                 )
             }
         };

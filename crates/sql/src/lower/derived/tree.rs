@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use super::ties::has_shared_ties;
 use crate::{
     error::Result,
     local::Evaluator,
     logical::{
-        ColumnId, JoinKind, Node, Relation, Scalar, Scan, fold::fold_scalar, prune::prune_columns,
+        ColumnId, JoinKind, Node, Relation, Scalar, Scan,
+        fold::fold_scalar,
+        prune::{prune_above_selections, prune_columns},
     },
     lower::source::Side,
 };
@@ -147,12 +150,16 @@ impl FlatAggregation {
                 Scalar::all(side.left_condition.unwrap_or_default()),
             )
         };
+        let prune = match has_shared_ties(&scan.table) {
+            true => prune_above_selections,
+            false => prune_columns,
+        };
         let joined =
             (self.tree.sides.into_iter()).fold(Relation::new(Node::Scan(scan), []), join_side);
         let mut relation = joined
             .filter(Scalar::all(self.tree.conjuncts))
             .apply(self.node);
-        prune_columns(&mut relation);
+        prune(&mut relation);
         relation
     }
 }
