@@ -150,6 +150,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [The audit of a shard bounded too few columns](bug-audit-of-shards-bounds-too-few-columns.md)
 - [N65: `AUDIT VIEW` of a full segment was refused at the default budget of one thread](bug-audit-refused-for-memory.md)
 - [A17: `AUDIT VIEW` reports an older version after a newer one](bug-audit-reports-old-version.md)
+- [K35: An automatic view shows that another buyer uses a constant](bug-automatic-view-shows-constant.md)
 - [Many sums reveal a dominant or padded row](bug-averaged-sums-reveal-dominant-row.md)
 - [J23: `bench` passed although a node had panicked](bug-bench-ignores-panics.md)
 - [D22: a binary `real` parameter gained digits](bug-binary-real-gains-digits.md)
@@ -452,6 +453,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N27: Transient read errors on a quorum forked the chain](bug-read-errors-fork-chain.md)
 - [Offsets that had been read were reported as deleted](bug-read-offsets-reported-as-deleted.md)
 - [N15: A distant node made a writer's receipts fall a minute behind](bug-receipts-fall-behind-chain.md)
+- [A key and its redundant cast get other NULLs in grouping sets](bug-redundant-cast-in-grouping-sets.md)
 - [X11: The proxy charges for partial results that it refuses](bug-refused-partial-result-paid.md)
 - [A piece that every worker refused for memory was never split](bug-refused-piece-is-not-split.md)
 - [D9: A row that a write reports as not saved is saved later](bug-refused-rows-saved-later.md)

@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | K47: whole-table scans by two wide dimensions timed out | After 9 s workers refused the header, so the coordinator proved all remaining merges and ranges alone. It could not get a result's long texts from other nodes at all | Workers serve those jobs while they have the header's state, for 60 s. Their latest header must be fresh, and the grant is checked against it. Pieces still need a fresh header |
-| Perturbed sums that had to be halved several times timed out | Each attempt asked for the whole plan again, since only some refusals for memory were remembered | A statement remembers all of them. The parts of a plan are requested together |
+| Perturbed sums that had to be halved several times timed out | Each attempt asked for the whole plan again, since only some refusals for memory were remembered | A statement remembers all of them. The next attempt starts from the known parts |
 | An owner's join of 30 s was proved 7 times in 240 s beside one `INSERT` a second. So was [a buyer's query](bug-changing-plan-starves-query.md) whose subquery changes (K53) | Any new row changes every range of a join, and a new threshold every piece | The statement is refused with `53000` and its cause |
 
 ## Why the last kind cannot finish

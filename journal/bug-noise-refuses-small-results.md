@@ -16,6 +16,8 @@ Another tester (a model) found 16 sums of 300 rows refused on nodes with 4 GiB.
 
 **What remains.** That tester found that sums which need several halvings, such as 12 standard deviations of 1,500 groups on 512 MiB, time out while the table changes, and sometimes on a busy machine. All parts must be proved within one header's 10 s. A new attempt now starts from the known parts, and nodes rank those as continuations.
 
-**A second wrong turn.** Running the parts concurrently answered that query under a stream in 2 of 8 runs, on a machine with five to seven runnable threads for each core. But nodes refused each part for the work of the others, also on a table that did not change, where the sequence succeeds. It was undone. Neither was run on an idle machine, and the timeout has no test.
+**A second wrong turn.** Running the parts concurrently answered that query under a stream in 2 of 8 runs, on a machine with five to seven runnable threads for each core. But nodes refused each part for the work of the others, also on a table that did not change, where the sequence succeeds. It was undone. Neither was run on an idle machine.
+
+**The timeout has no test.** It shows only if the parts together outlast a header, so a test would depend on the machine's speed. The client then repeats them for at least 20 s before it gives up. A lower `max_header_age_ms` would not shorten that.
 
 **Tests.** `tests/test_noise_memory.py`, and `crates/sql/tests/sql/divided_sums.rs`.

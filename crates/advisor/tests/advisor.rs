@@ -290,6 +290,24 @@ fn a_constant_needs_three_funded_buyers_that_honest_coordinators_have_seen() {
     );
 }
 
+/// An open bug: journal/bug-automatic-view-shows-constant.md.
+#[test]
+#[should_panic(expected = "the views show the third buyer's constant")]
+fn a_buyer_with_two_keys_cannot_tell_whether_another_uses_a_constant() {
+    let plans = [100, 200].map(|threshold| build_threshold_plan(STORE, threshold));
+    // One buyer has the keys 1 and 2, and guesses the first constant.
+    let [right_guess, wrong_guess] = plans.each_ref().map(|other_plan| {
+        let scenario = Scenario::new()
+            .add_queries(&plans[0], REPORT_COUNT, 1..=2)
+            .add_queries(other_plan, REPORT_COUNT, 3..=3);
+        can_answer(&scenario.select_views(&[]).added, &plans[0])
+    });
+    assert_eq!(
+        right_guess, wrong_guess,
+        "the views show the third buyer's constant"
+    );
+}
+
 #[test]
 fn faulty_coordinators_neither_add_nor_remove_a_view() {
     let [honest_plan, false_plan] = [STORE, PRODUCT].map(|key| build_threshold_plan(key, 100));

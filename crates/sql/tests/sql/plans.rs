@@ -315,3 +315,17 @@ fn sums_of_quotients_have_the_last_digits_of_postgresql() {
     let rows = run_sql("SELECT DISTINCT sum(x / 3.0) FROM t GROUP BY g");
     assert_eq!(rows.len(), 2, "the sums are equal");
 }
+
+/// An open bug: journal/bug-redundant-cast-in-grouping-sets.md.
+#[test]
+#[should_panic(expected = "the cast is a key of its own")]
+fn a_key_and_its_redundant_cast_are_one_key_of_grouping_sets() {
+    let mut database = ReferenceDatabase::default();
+    let mut run_sql = |sql| database.run_statement(User::Owner, sql).unwrap().rows;
+    run_sql("CREATE TABLE t (d DECIMAL(12, 2))");
+    run_sql("INSERT INTO t VALUES (1.5)");
+    let rows = run_sql("SELECT d, d::numeric(12, 2) FROM t GROUP BY ROLLUP (d, d::numeric(12, 2))");
+    assert_eq!(rows.len(), 3);
+    let has_equal_keys = rows.iter().all(|row| row[0] == row[1]);
+    assert!(has_equal_keys, "the cast is a key of its own");
+}
