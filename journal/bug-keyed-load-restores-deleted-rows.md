@@ -10,7 +10,7 @@
 
 A run *confirms* a row when it saves it, replaces a row with it, or finds an equal live one. A load without `--upsert` skips a row exactly if an earlier run of the same file has confirmed it, and that version has not expired, whether it is live or deleted. Any other row is saved, is skipped as equal, or fails with 23505.
 
-There is one refusal. If all versions of a confirmed row had the ids of other loads, and those have no live row left, the client cannot tell an erasure from the withdrawal of a load. It fails and advises `--upsert`. Statements and pipes print no load id, so their ids lie in a reserved range and cause no refusal.
+There is one refusal. If all versions of a row, [from the confirmed one on](bug-withdrawn-load-drops-shared-row.md), had the ids of other loads, and those have no live row left, the client cannot tell an erasure from the withdrawal of a load. It fails and advises `--upsert`. Statements and pipes print no load id, so their ids lie in a reserved range and cause no refusal.
 
 ## Fix
 
@@ -31,15 +31,15 @@ The first four inferred from the table what a run had done. A session with each 
 ## Limits
 
 - Format 4 restores the rows that a load had found equal or replaced.
-- Loads of release 0.4.0 had random ids and left no record. A deletion before such a file's next run is undone, since the file looks new.
+- Loads of release 0.4.0 had random ids and left no record. A deletion before such a file's next run is undone, since the file looks new. Refusing each new file with a once-deleted row would stop the corrected file after a withdrawn load, and guessing from the file's other rows is among the failed attempts. `test_a_load_without_a_record_of_its_earlier_run_restores_no_row` is expected to fail.
 - The refusal also follows one erasure if the other load was a feed, or if its other rows have expired.
 - A run that is interrupted before it has come as far as an earlier one does not record the expired rows that it finds equal.
-- Expiry removes a row's retraction too, so a deleted row that has also expired is saved again after a longer retention.
+- Expiry removes a row's retraction too, so a deleted row that has also expired is saved again after a longer retention. Remembering its key would keep personal data past the retention. Refusing all once-live rows would end their restoration in every table with an upsert, since a replacement is a retraction too. `test_a_longer_retention_restores_no_deleted_row` is expected to fail.
 - `--allow-duplicates`, which is the default of `append`, records nothing.
 
 ## Cost
 
-On the write path: a fingerprint of 40 bytes for each file, a fence for a file with equal rows, and a transaction for each batch of only equal rows. A load's index also keeps the writer's unexpired retractions. After a change of columns, a file is read again for each other reading.
+On the write path: a fingerprint of 48 bytes for each file, a fence for a file with equal rows, and a transaction for each batch of only equal rows. A load's index also keeps the writer's unexpired retractions. After a change of columns, a file is read again for each other reading.
 
 ## Tests
 

@@ -45,6 +45,8 @@ class InputFile:
     confirmed_batch_count: int = 0
     # The keys whose confirmed version has not expired.
     confirmed_keys: set[int] = field(default_factory=set)
+    # The deletions of each key before the last run that confirmed a row.
+    deletion_counts: dict[int, int] = field(default_factory=dict)
 
 
 @pytest.fixture(scope="module")
@@ -60,7 +62,7 @@ class History:
         self.today = datetime.now(UTC).date()
         self.files: list[InputFile] = []
         self.live_rows: dict[int, Row] = {}
-        self.deleted_sources: dict[int, set[Path | None]] = {}
+        self.deleted_sources: dict[int, list[Path | None]] = {}
         self.has_note, self.has_long_retention = True, False
         self.run_sql(f"""
             CREATE TABLE $t (id INT PRIMARY KEY, day DATE NOT NULL, amount INT, note INT,
@@ -111,6 +113,12 @@ class History:
         assert remainder == 0
         return int(batch_count)
 
+    def may_be_withdrawn(self, file: InputFile, key: int) -> bool:
+        """Return whether only other files had the deleted versions from the confirmed one on."""
+        sources = self.deleted_sources[key]
+        first_index = min(file.deletion_counts.get(key, 0), len(sources) - 1)
+        return file.path not in sources and None not in sources[first_index:]
+
     def load_file(self, file: InputFile, *, is_upsert: bool, is_killed: bool) -> None:
         writes, errors, allowed_errors = [], [], []
         for index, batch in enumerate(file.batches):
@@ -122,7 +130,7 @@ class History:
                     writes.append((index, key, row))
                 elif not is_confirmed and live_row != row:
                     errors.append("already exists")
-                elif not live_row and self.deleted_sources[key].isdisjoint({None, file.path}):
+                elif not live_row and self.may_be_withdrawn(file, key):
                     allowed_errors.append("have since been deleted")
         flags = ["--upsert"] * is_upsert + ["--ignore-extra-columns", "--timeout", TIMEOUT_SECONDS]
         is_killed &= bool(file.own_keys) and file.confirmed_batch_count < len(file.batches)
@@ -145,8 +153,10 @@ class History:
         batch_count = self.count_saved_batches(file) if file.own_keys else 1
         assert batch_count == len(file.batches) or process.returncode < 0
         file.confirmed_batch_count = batch_count
-        for batch in file.batches[:batch_count]:
-            file.confirmed_keys |= {key for key in batch if not self.is_expired(key)}
+        keys = {key for x in file.batches[:batch_count] for key in x if not self.is_expired(key)}
+        if is_upsert or not keys <= file.confirmed_keys:
+            file.deletion_counts = {key: len(x) for key, x in self.deleted_sources.items()}
+        file.confirmed_keys |= keys
         for index, key, row in writes:
             if index < batch_count:
                 self.save_row(key, row)
@@ -177,7 +187,7 @@ class History:
         keys = self.generator.sample(SHARED_KEYS, 3)
         self.run_sql(f"DELETE FROM $t WHERE id IN {tuple(keys)}")
         for key in self.live_rows.keys() & keys:
-            self.deleted_sources.setdefault(key, set()).add(self.live_rows.pop(key).source)
+            self.deleted_sources.setdefault(key, []).append(self.live_rows.pop(key).source)
 
     def change_columns(self) -> None:
         self.run_sql(f"ALTER TABLE $t {'DROP note' if self.has_note else 'ADD note INT'}")
@@ -194,6 +204,7 @@ class History:
             self.deleted_sources.pop(key, None)
             for file in self.files:
                 file.confirmed_keys.discard(key)
+                file.deletion_counts.pop(key, None)
 
     def check_rows(self) -> None:
         note = "note" if self.has_note else "NULL"

@@ -1,6 +1,5 @@
 """Open bugs of repeated loads. Each test is expected to fail."""
 
-import re
 from pathlib import Path
 
 from known_issues import check_promise, mark_open_bug
@@ -25,23 +24,6 @@ def repeat_load(owner: User, table: str, path: Path) -> bool:
         _, error = process.communicate()
     assert process.returncode in (0, 2), error
     return process.returncode == 0
-
-
-@mark_open_bug("withdrawn-load-drops-shared-row")
-def test_repeated_load_reports_the_row_of_a_withdrawn_load(owner: User, tmp_path: Path) -> None:
-    owner.run_sql(f"""
-        CREATE TABLE shared {KEYED_COLUMNS};
-        INSERT INTO shared (id) VALUES (2), (9);
-        DELETE FROM shared WHERE id = 2""")
-    report = owner.run_command("load", "shared", write_ids(tmp_path / "wrong.csv", 1, 2)).stderr
-    match = re.search(r"load_id\W+(\w+)", report)
-    assert match, report
-    path = write_ids(tmp_path / "right.csv", 2, 3)
-    owner.run_command("load", "shared", path)
-    owner.run_sql(f"DELETE FROM shared WITH (load_id = '{match[1]}')")
-    is_accepted = repeat_load(owner, "shared", path)
-    ids = read_ids(owner, "shared")
-    check_promise(not is_accepted or 2 in ids, f"the load succeeded, and the ids are {ids}")
 
 
 @mark_open_bug("ignored-key-changes-load")

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 
 import tallyhouse
-from known_issues import repeat_in_background
+from known_issues import attempt_command, check_promise, mark_open_bug, repeat_in_background
 from network import TIMEOUT_SECONDS, Network, User, wait_until
 
 UPSERT = "INSERT INTO {} (id, amount) VALUES {} ON CONFLICT (id) DO UPDATE SET {}"
@@ -294,6 +294,44 @@ def test_a_repeated_load_names_the_rows_that_it_shared_with_a_deleted_load(
         assert list_rows(network, "overlaps_deleted") == [[x, "A", 1] for x in (1, 2, 3)]
 
 
+@pytest.mark.parametrize("flags", [[], ["--upsert"]])
+def test_an_earlier_deletion_does_not_hide_the_row_of_a_withdrawn_load(
+    network: Network, tmp_path: Path, flags: list[str]
+) -> None:
+    table, writer = f"deleted_before_{len(flags)}", network.writer
+    create_table(network, table)
+    writer.run_sql(f"INSERT INTO {table} VALUES (2), (9); DELETE FROM {table} WHERE id = 2")
+    # The upsert replaces a row that differs, and the other load finds an equal one.
+    wrong = write_rows(tmp_path / "wrong.csv", [1], f"2,A,{1 + len(flags)}\n")
+    load_id, path = load_and_parse_id(network, table, wrong), tmp_path / "corrected.csv"
+    writer.run_command("load", *flags, table, write_rows(path, [2, 3]))
+    writer.run_sql(f"DELETE FROM {table} WITH ({load_id})")
+    error = writer.run_command("load", table, path, expected_code=2).stderr
+    assert f"(id)=(2) in {load_id.replace(' =', '')}" in error
+    writer.run_command("load", "--upsert", table, path)
+    assert [row[0] for row in list_rows(network, table)] == [2, 3, 9]
+
+
+@mark_open_bug("keyed-load-restores-deleted-rows")
+def test_a_load_without_a_record_of_its_earlier_run_restores_no_row(
+    network: Network, tmp_path: Path
+) -> None:
+    create_table(network, "unrecorded")
+    writer, path = network.writer, write_rows(tmp_path / "rows.csv", [1, 2])
+    # Like every keyed load of release 0.4.0, this one has a random id and records no progress.
+    writer.run_command("load", "--allow-duplicates", "unrecorded", path)
+    writer.run_sql("DELETE FROM unrecorded WHERE id = 2")
+    check_repeated_load(writer, "unrecorded", path)
+
+
+def check_repeated_load(writer: User, table: str, path: Path) -> None:
+    """Check that loading `path` skips or refuses its deleted row, which has the id 2."""
+    result = attempt_command(writer, "load", table, path, timeout_seconds=TIMEOUT_SECONDS)
+    assert result.returncode in (0, 2), result.stderr
+    rows = writer.query_rows(f"SELECT id FROM {table} WHERE id = 2")
+    check_promise(not rows, "the load restored a deleted row")
+
+
 def test_a_new_load_saves_the_rows_of_a_deleted_load(network: Network, tmp_path: Path) -> None:
     create_table(network, "replaced")
     writer, corrected = network.writer, write_rows(tmp_path / "corrected.csv", [1, 2, 3])
@@ -342,6 +380,19 @@ def test_another_writes_row_does_not_count_for_one_that_expired_on_arrival(
     # That run has found the second row equal.
     owner.run_sql("DELETE FROM backfilled WHERE id = 2")
     assert "3 skipped" in owner.run_command("load", "backfilled", path).stderr
+
+
+@mark_open_bug("keyed-load-restores-deleted-rows")
+def test_a_longer_retention_restores_no_deleted_row(network: Network, tmp_path: Path) -> None:
+    create_expiring_table(network, "erased_history")
+    owner, path = network.owner, write_dated_rows(tmp_path / "a.csv", {1: 1, 2: 20})
+    owner.run_command("load", "erased_history", path)
+    owner.run_sql("""
+        DELETE FROM erased_history WHERE id = 2;
+        ALTER TABLE erased_history CONSENT TO (retention_days = 10);
+        ALTER TABLE erased_history SET (retention_days = 10);
+        ALTER TABLE erased_history SET (retention_days = 30)""")
+    check_repeated_load(owner, "erased_history", path)
 
 
 def test_only_a_live_row_of_an_earlier_file_conflicts(network: Network, tmp_path: Path) -> None:

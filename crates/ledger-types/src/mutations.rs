@@ -22,7 +22,9 @@ pub const UNDATED_DAY: i32 = 0;
 const UPSERT_SESSION_KIND: u8 = 2;
 
 /// The permanent id of one version of a row: its lane, and its index there. It is below 2^63.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct RowId(pub u64);
 
 /// The commitment by which a replica that lacks a segment checks a copy of one of its rows.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, codec::Extension};
 use tallyhouse_schema::CohortId;
 
-use crate::SessionId;
+use crate::{RowId, SessionId};
 
 /// Each writer's fingerprints in a table are divided into this many entries.
 const PAGE_COUNT: u16 = 1_024;
@@ -37,18 +37,22 @@ pub enum RowOrigin {
         first_live_day: i32,
     },
     /// The fields of a [`LoadProgress`], which would take more memory as a struct.
-    Keyed { row_count: u64, cohort: CohortId },
+    Keyed {
+        row_count: u64,
+        cohort: CohortId,
+        next_retraction_id: RowId,
+    },
 }
 
-/// How far a run of a load into a table with a primary key has come. The ledger keeps the greatest.
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+/// How far a run of a load into a table with a primary key has come. The ledger keeps the union of all runs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LoadProgress {
     /// The run has saved, or found equal, this many first rows of its input.
     pub row_count: u64,
     /// The current cohort at the run's start. The rows that were live in it have not expired on arrival.
     pub cohort: CohortId,
+    /// All retractions had lower ids when the run last found an equal row or replaced one. 0 if it has not.
+    pub next_retraction_id: RowId,
 }
 
 /// When the ledger next checks whether all rows of a reservation are saved.
@@ -75,11 +79,42 @@ impl LoadFingerprint {
     }
 }
 
+impl LoadProgress {
+    /// Returns the progress of both runs. The `cohort` is that of the greater `row_count`.
+    pub fn union(self, other: Self) -> Self {
+        let (row_count, cohort) =
+            (self.row_count, self.cohort).max((other.row_count, other.cohort));
+        Self {
+            row_count,
+            cohort,
+            next_retraction_id: self.next_retraction_id.max(other.next_retraction_id),
+        }
+    }
+}
+
+impl From<LoadProgress> for RowOrigin {
+    fn from(progress: LoadProgress) -> Self {
+        Self::Keyed {
+            row_count: progress.row_count,
+            cohort: progress.cohort,
+            next_retraction_id: progress.next_retraction_id,
+        }
+    }
+}
+
 impl RowOrigin {
     /// Returns the default, unless `self` is [`Self::Keyed`].
     pub fn get_progress(self) -> LoadProgress {
         match self {
-            Self::Keyed { row_count, cohort } => LoadProgress { row_count, cohort },
+            Self::Keyed {
+                row_count,
+                cohort,
+                next_retraction_id,
+            } => LoadProgress {
+                row_count,
+                cohort,
+                next_retraction_id,
+            },
             Self::Unknown | Self::Cohorts { .. } => LoadProgress::default(),
         }
     }

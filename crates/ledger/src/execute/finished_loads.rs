@@ -201,11 +201,10 @@ impl Executor {
     ) -> Result<(), Rejection> {
         let id = SessionId::for_keyed_load(load_id);
         let earlier_load = self.state.find_finished_load(table, writer, id);
-        let LoadProgress { row_count, cohort } =
-            earlier_load.map_or(progress, |x| x.origin.get_progress().max(progress));
+        let progress = earlier_load.map_or(progress, |x| x.origin.get_progress().union(progress));
         let load = FinishedLoad {
             fingerprint: LoadFingerprint::new(id),
-            origin: RowOrigin::Keyed { row_count, cohort },
+            origin: progress.into(),
             row_count: 0,
             last_day: self.compute_last_day(self.state.get_retention(table).is_some()),
         };

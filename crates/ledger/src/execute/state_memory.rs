@@ -56,7 +56,7 @@ const UNIT_BYTES: usize = 3_072;
 /// The copy in its view's list.
 const GENERATION_BYTES: usize = 192;
 const FINISHED_LOAD_BYTES: u64 = 20;
-const LOAD_ORIGIN_BYTES: u64 = 20;
+const LOAD_ORIGIN_BYTES: u64 = 28;
 const DICTIONARY_BYTES: usize = 4_096;
 /// What a dictionary value takes besides its encoded size.
 const VALUE_BYTES: usize = 64;

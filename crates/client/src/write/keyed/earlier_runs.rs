@@ -77,12 +77,16 @@ impl KeyRetractions {
                 let mut cohorts = retention.cohorts.range(..=state.progress.cohort);
                 cohorts.any(|(_, x)| day >= x.first_day)
             });
-            let mut versions = entries().filter(|x| day.is_none_or(|day| x.day == day));
-            let version = (versions.clone().next())
+            let versions = entries().filter(|x| day.is_none_or(|day| x.day == day));
+            let last_version = (versions.clone().next_back())
                 .filter(|_| (row as u64) < confirmed_count && is_unexpired);
-            let Some(version) = version else {
+            let Some(last_version) = last_version else {
                 continue;
             };
+            // The earlier ones may have been deleted before the row was confirmed, so they show no erasure.
+            let first_id = last_version.id.min(state.progress.next_retraction_id);
+            let mut versions = versions.filter(|x| x.id >= first_id);
+            let version = versions.clone().next().unwrap_or(last_version);
             let list_ids = || foldhash::HashSet::from_iter(live_rows.values().map(|x| x.load_id));
             let is_withdrawn = |version: &KeyEntry| {
                 version.load_id > MAX_UNREPORTED_LOAD_ID

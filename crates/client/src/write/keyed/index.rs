@@ -43,7 +43,7 @@ pub(super) struct KeyState {
     pub update_privilege: Result<(), Rejection>,
     /// The ids that the earlier runs of a load may have had.
     pub load_ids: Vec<u64>,
-    /// The greatest of those ids.
+    /// The union over those ids.
     pub progress: LoadProgress,
 }
 
@@ -130,6 +130,18 @@ impl KeyState {
             .buffer_unordered(MAX_CONCURRENT_SEGMENTS)
             .try_concat()
             .await
+    }
+
+    /// Returns an id above those of all stored retractions, and at most that of any later one.
+    pub fn compute_next_retraction_id(&self, session: &Session) -> RowId {
+        let bits = session.genesis().geometry().row_bits(Level::Segment);
+        (self.segments.iter())
+            .filter(|(id, ..)| id.lane.is_retraction())
+            .map(|(id, root, _)| {
+                RowId::new(id.lane, (id.index << bits) + u64::from(root.row_count))
+            })
+            .max()
+            .unwrap_or_default()
     }
 
     /// Returns a predicate that at least the rows with the keys of `rows` pass.

@@ -22,8 +22,8 @@ use std::{
 };
 
 use tallyhouse_ledger::{
-    FeedPosition, LaneId, LoadProgress, Operation, PositionTag, Privilege, SessionId, StateQuery,
-    StateReader, Table, TableName, UpsertInfo,
+    FeedPosition, LaneId, LoadProgress, Operation, PositionTag, Privilege, RowId, SessionId,
+    StateQuery, StateReader, Table, TableName, UpsertInfo,
 };
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::ErrorCause;
@@ -428,8 +428,8 @@ impl KeyedWriter {
                 continue;
             }
             let progress = first_input_row
-                .map(|x| self.build_progress(x + row_count as u64))
-                .filter(|progress| rules.has_load_origins && *progress > state.progress);
+                .map(|x| self.build_progress(x + row_count as u64, &state, &resolution))
+                .filter(|x| rules.has_load_origins && x.union(state.progress) != state.progress);
             let revision_count = resolution.revisions.row_count();
             if revision_count == 0 {
                 if let Some(progress) = progress {
@@ -518,10 +518,24 @@ impl KeyedWriter {
         }
     }
 
-    fn build_progress(&self, row_count: u64) -> LoadProgress {
+    /// Returns the progress after `resolution`, which ends at row `row_count` of the load's input.
+    fn build_progress(
+        &self,
+        row_count: u64,
+        state: &KeyState,
+        resolution: &Resolution,
+    ) -> LoadProgress {
         let retention = self.table().head.retention.as_ref();
         let cohort = (retention.and_then(|x| x.get_current_cohort())).map_or(0, |(id, _)| id);
-        LoadProgress { row_count, cohort }
+        let next_retraction_id = match resolution.has_equal_rows || !resolution.parts.is_empty() {
+            true => state.compute_next_retraction_id(&self.encoder.client),
+            false => RowId::default(),
+        };
+        LoadProgress {
+            row_count,
+            cohort,
+            next_retraction_id,
+        }
     }
 
     /// Confirms the first rows of the load's input without a batch.
@@ -620,7 +634,9 @@ impl KeyedWriter {
                     .filter_map(|id| state.find_finished_load(table, writer, id));
                 (
                     list_segments(state, &snapshot.table),
-                    loads.map(|x| x.origin.get_progress()).max(),
+                    loads
+                        .map(|x| x.origin.get_progress())
+                        .reduce(LoadProgress::union),
                     history,
                     mark,
                     (attempts.lease).is_paused((state, snapshot.header()), &snapshot.table, writer),
