@@ -12,10 +12,10 @@
 
 **Second attempt.** An independent tester of this fix (a model) showed three flaws of its first version. The further load had no index, so it failed for good once the cohort's first day had advanced and the retention grew again. A mutable table failed on the cohort alone, which no remedy changes, and so stopped a directory's job. In format 4, one `DELETE` after any removed cohort gave a false error.
 
-**Deletions.** A cohort with a deletion or an update was still checked by the counts. A load's origin now also has the cohort's first day when it was saved. Earlier rows were never live, so nobody can have deleted them, and they are saved again. If later ones of the segment have expired too, the counts still decide, because their retractions are gone. Failing whatever the counts was built and undone: an independent tester (a model) showed that one unrelated `DELETE` then stopped a directory's job until its files were moved. `test_other_rows_do_not_hide_expired_ones_that_were_live` is expected to fail.
+**Deletions.** A cohort with a deletion or an update was still checked by the counts. A load's origin now also has the cohort's first day when it was saved. Earlier rows were never live, so nobody can have deleted them, and they are saved again. So are later ones, if every retraction of their cohorts is still stored and none has an expired day: the row roots of the retraction lanes show that. Otherwise the counts still decide, because nobody can tell which of the expired rows were deleted. Failing whatever the counts was built and undone: an independent tester (a model) showed that one unrelated `DELETE` then stopped a directory's job until its files were moved. A refusal needs a remedy that the next run can see, and rows that are loaded again by hand look like any others. `test_other_rows_do_not_hide_ones_that_expired_with_a_deleted_row` is expected to fail.
 
-**Limits.** Some segments are still checked by the counts, so the writer's other rows can hide missing ones: those saved in format 4 or across a change of the retention. With both an unknown cohort and deletions, only the days that a stored cohort has expired are counted.
+**Limits.** Some segments are still checked by the counts, so the writer's other rows can hide missing ones: those saved in format 4, across a change of the retention, or in a cohort of which a deleted or updated row has expired. With both an unknown cohort and deletions, only the days that a stored cohort has expired are counted.
 
 **Tests.** In `tests/test_expired_rows.py`, from `test_repeated_load_restores_rows_that_expired_too_early` to `test_format_4_names_the_rows_that_it_cannot_save`.
 
-**Cost.** A fingerprint takes 40 bytes of memory instead of 20. Once a table's retention has changed, a repeated load reads the state up to twice more for each segment and each further load, and a restored file once more.
+**Cost.** A fingerprint takes 20 more bytes of memory. Once a table's retention has changed, a repeated load reads the state up to twice more for each segment and each further load, and a restored file once more. A segment with once-live expired rows in a cohort with deletions also reads the table's row roots.

@@ -138,6 +138,11 @@ def expire_rows_after_a_delete(owner: User, table: str, *paths: Path) -> None:
     create_table(owner, table, is_mutable=True)
     owner.run_command("load", table, *paths)
     owner.run_sql(f"DELETE FROM {table} WHERE day IN ('{get_day(1)}', '{get_day(60)}')")
+    expire_rows_early(owner, table)
+
+
+def expire_rows_early(owner: User, table: str) -> None:
+    """Expire all live rows, which are over 30 days old, and then lengthen the retention."""
     set_retention(owner, table, 30)
     owner.run_sql(f"ALTER TABLE {table} CONSENT TO (retention_days = 30)")
     wait_until(lambda: count_rows(owner, table) == 0)
@@ -161,14 +166,31 @@ def test_load_of_a_table_with_deletions_restores_or_names_expired_rows(
     assert "2 skipped" in owner.run_command("load", "erased", aged).stderr
 
 
-@mark_open_bug("expired-load-is-skipped")
 def test_other_rows_do_not_hide_expired_ones_that_were_live(owner: User, tmp_path: Path) -> None:
     path = write_file(tmp_path / "a.csv", 50, 1)
     expire_rows_after_a_delete(owner, "hidden", path)
     owner.run_command("load", "hidden", write_file(tmp_path / "other.csv", 50))
-    result = attempt_command(owner, "load", "hidden", path, timeout_seconds=TIMEOUT_SECONDS)
+    report = owner.run_command("load", "hidden", path).stderr
+    assert "1 row saved, 1 skipped" in report
+    assert count_rows(owner, "hidden") == 2
+    # The restored row is in a later cohort. Deleted there and expired, it must not return.
+    (load_id,) = re.findall(r"load_id = '\w+'", report)
+    owner.run_sql(f"DELETE FROM hidden WITH ({load_id})")
+    expire_rows_early(owner, "hidden")
+    owner.run_command("load", "hidden", path, expected_code=2)
+    assert count_rows(owner, "hidden") == 0
+
+
+@mark_open_bug("expired-load-is-skipped")
+def test_other_rows_do_not_hide_ones_that_expired_with_a_deleted_row(
+    owner: User, tmp_path: Path
+) -> None:
+    path = write_file(tmp_path / "a.csv", 50, 1)
+    expire_rows_after_a_delete(owner, "masked", path, write_file(tmp_path / "b.csv", 60))
+    owner.run_command("load", "masked", write_file(tmp_path / "other.csv", 50))
+    result = attempt_command(owner, "load", "masked", path, timeout_seconds=TIMEOUT_SECONDS)
     assert result.returncode in (0, 2), result.stderr
-    check_promise(result.returncode == 2 or count_rows(owner, "hidden") == 2, result.stderr)
+    check_promise(result.returncode == 2 or count_rows(owner, "masked") == 2, result.stderr)
 
 
 def test_format_4_names_the_rows_that_it_cannot_save(tmp_path: Path) -> None:

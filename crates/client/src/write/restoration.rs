@@ -99,6 +99,40 @@ impl LoadRecords<'_> {
             .value)
     }
 
+    /// Returns a day before which no row with `origin` has been retracted. A removed retraction can have had any.
+    async fn read_first_retracted_day(&self, origin: RowOrigin) -> Result<i32, ClientError> {
+        let RowOrigin::Cohorts { first, last, .. } = origin else {
+            return Ok(i32::MIN);
+        };
+        let encoder = &self.placer.encoder;
+        let (session, table) = (&encoder.client, encoder.table.id);
+        let bits = session.genesis().geometry().row_bits(Level::Segment);
+        let lanes = (first..=last).map(|id| LaneId::Retraction(id as u16));
+        if last.saturating_sub(first) as usize >= MAX_READ_LANES {
+            return Ok(i32::MIN);
+        }
+        let read = || {
+            let requester = session.identity();
+            let queries = (lanes.clone().map(|lane| StateQuery::Lane { table, lane }))
+                .chain([StateQuery::Mutation { table, requester }]);
+            let header = session.choose_recent_header(false, self.height);
+            session.read_state(header, queries.collect(), |state| {
+                let roots = state.list_row_roots(table);
+                let find_first_day = |lane| {
+                    let segment_count = state.find_lane(table, lane)?.row_count.div_ceil(1 << bits);
+                    let segments = roots.iter().filter(|(id, ..)| id.lane == lane);
+                    let first_days = Vec::from_iter(segments.map(|(_, x, _)| x.days.first));
+                    (first_days.len() as u64 == segment_count)
+                        .then(|| first_days.into_iter().fold(i32::MAX, i32::min))
+                };
+                (lanes.clone().map(find_first_day).min().flatten()).unwrap_or(i32::MIN)
+            })
+        };
+        Ok(retry_until(Instant::now() + encoder.timeout, read)
+            .await?
+            .value)
+    }
+
     fn may_have_deletions(&self, origin: RowOrigin) -> bool {
         let (first, last) = match origin {
             RowOrigin::Cohorts { first, last, .. } => (first, last),
@@ -142,7 +176,7 @@ impl LoadRecords<'_> {
     ) -> Result<SegmentStatus, ClientError> {
         let count_rows = |end_day: i32| counts.range(..end_day).map(|(_, x)| x).sum::<u64>();
         let saved = self.placer.read_segment(segment, self.height).await?;
-        let origin = saved.map(|x| x.origin).unwrap_or_default();
+        let mut origin = saved.map(|x| x.origin).unwrap_or_default();
         // No row before this day is live.
         let Some(mut end_day) = find_first_live_day(self.retention, origin) else {
             return Ok(self.select_undecided_days(counts));
@@ -153,8 +187,11 @@ impl LoadRecords<'_> {
             index += 1;
             let Some(saved) = placer.read_segment(0, self.height).await? else {
                 // A deleted row must not return.
-                let unchanged_count = count_rows(changed_day.max(self.first_day));
-                match count_rows(end_day) > unchanged_count {
+                let has_rows_from =
+                    |day: i32| count_rows(end_day) > count_rows(day.max(self.first_day));
+                match has_rows_from(changed_day)
+                    && has_rows_from(self.read_first_retracted_day(origin).await?)
+                {
                     true => break,
                     false => return Ok(SegmentStatus::Restorable(placer, end_day)),
                 }
@@ -171,6 +208,7 @@ impl LoadRecords<'_> {
                 _ => break,
             }
             changed_day = changed_day.min(self.find_first_changed_day(saved.origin));
+            origin = origin.union(saved.origin);
         }
         Ok(self.select_days(counts, end_day))
     }
