@@ -25,4 +25,4 @@ With fewer than `3f + 4` validators, one that fails between a rotation and its r
 | An old key that votes until the new one does | A leaked key must be void at once. And the chain would need the new process to include that process's first heartbeat |
 | The same limit on proposals | An operator that never restarts could block the replacement of a leaked key |
 
-**Tests.** `rotations_leave_a_quorum_of_running_validators` and `a_validator_that_never_restarts_counts_as_a_fault` in `crates/ledger/tests/ledger/membership_changes.rs`, and `test_rotation_waits_for_a_quorum_of_other_validators`.
+**Tests.** `rotations_leave_a_quorum_of_running_validators` and `a_validator_that_never_restarts_counts_as_a_fault` in `crates/ledger/tests/ledger/membership_changes.rs`, and `test_rotation_waits_for_a_quorum_of_other_validators`. `a_failure_before_the_restart_of_a_rotated_validator_leaves_a_quorum` and `proposed_rotations_leave_a_quorum` are expected to fail.

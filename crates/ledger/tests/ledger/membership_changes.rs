@@ -231,6 +231,42 @@ fn rotations_leave_a_quorum_of_running_validators() {
     rotate_keys(&mut chain, 2).unwrap();
 }
 
+/// Of four validators, three are a quorum. `failed_count` of those with their current key are down.
+fn assert_running_quorum(chain: &TestChain, failed_count: usize) {
+    let ready_indexes = (0..4).filter(|x| !chain.state.is_restart_pending(get_node(*x, 0)));
+    let running_count = ready_indexes.count() - failed_count;
+    assert!(
+        running_count >= 3,
+        "only {running_count} validators can vote"
+    );
+}
+
+/// An open bug: journal/bug-overlapping-rotations-stop-chain.md.
+#[test]
+#[should_panic(expected = "only 2 validators can vote")]
+fn a_failure_before_the_restart_of_a_rotated_validator_leaves_a_quorum() {
+    let mut chain = TestChain::new(4, 1);
+    rotate_keys(&mut chain, 0).unwrap();
+    assert_running_quorum(&chain, 1);
+}
+
+/// An open bug: journal/bug-overlapping-rotations-stop-chain.md.
+#[test]
+#[should_panic(expected = "only 2 validators can vote")]
+fn proposed_rotations_leave_a_quorum() {
+    let mut chain = TestChain::new(4, 1);
+    rotate_keys(&mut chain, 0).unwrap();
+    assert_refused(rotate_keys(&mut chain, 1), "node 0.0 has yet to restart");
+    let (node, key) = (get_node(1, 0), claim_key(&chain, 201, OWN));
+    let action = Propose(MembershipChange::RotateNode { node, key });
+    for cluster in [2, 3].map(ClusterId) {
+        chain.execute_as_operator(cluster, action.clone()).unwrap();
+    }
+    // The last approval has the new key of operator 1.
+    _ = chain.execute_operation(&derive_user_key(101), Operation::Membership(action.into()));
+    assert_running_quorum(&chain, 0);
+}
+
 #[test]
 fn a_proposal_needs_a_quorum_of_current_approvals() {
     let (mut chain, id) = (TestChain::new(7, 1), SET_DEPOSIT.compute_id());
