@@ -625,7 +625,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [One cluster blocked every audit of a right automatic view](bug-withheld-proof-blocks-audit.md)
 - [J19: A holder that withheld its copies cancelled their repair](bug-withholder-cancels-repair.md)
 - [A buyer that writes can test guesses of a row](bug-written-rows-match-row-keys.md)
-- [A repeated keyed load does not report a row that left with a withdrawn load](bug-withdrawn-load-drops-shared-row.md)
+- [A repeated keyed load did not report a row that left with a withdrawn load](bug-withdrawn-load-drops-shared-row.md)
+- [A killed load's reservation blocked a load that fits the state](bug-killed-load-blocks-load-that-fits.md)
 - [An ignored partition key changes a load's id](bug-ignored-key-changes-load.md)
 - [`load` repeats the rows of a feed whose run ended with an error](bug-load-repeats-stopped-feed.md)
 - [A restarted `consume` saves the message that it refused for its symbol](bug-restarted-consume-mixes-symbols.md)

@@ -16,6 +16,6 @@
 
 That costs one pass over the reservations in each block that has a new one. Near the limit, a paused load delays other tables' large loads by up to 120 s. Writes of one transaction never wait.
 
-**What remains.** A load can still fail halfway if others take over 5% of the budget meanwhile without a counted reservation: rows, small writes, or a load that has declared an overlap. The last is not counted because a false overlap could claim any amount.
+**What remains.** A load can still fail halfway if others take over 5% of the budget meanwhile without a counted reservation: rows, small writes, or a load that has declared an overlap. The last is not counted because a false overlap could claim any amount. `rows_of_other_writes_do_not_stop_a_load_halfway` is expected to fail. Certified rows cannot be refused, and admitting the load's values whatever the state's size would remove the limit.
 
-An independent tester of the fix (a model) showed that a killed load's reservation also delays a load that fits: after `DROP TABLE`, or with the same values. `PURGE TABLE` ends that. The fix stays, since a wait of up to 120 s is better than values that fill the state for good. `the_reservation_of_a_dropped_table_blocks_no_load` is an expected failure.
+That fix made a [killed load block others](bug-killed-load-blocks-load-that-fits.md).

@@ -436,3 +436,27 @@ impl TestChain {
         }
     }
 }
+
+/// Commits a heartbeat of each node, in order, with one of `budgets_mib`.
+pub fn report_budgets(chain: &mut TestChain, budgets_mib: impl IntoIterator<Item = u64>) {
+    for _ in 0..=chain.state.membership().compute_heartbeat_interval() {
+        chain.commit_records(&[]);
+    }
+    let header = *chain.state.header();
+    for ((node, _), budget_mib) in chain
+        .state
+        .membership()
+        .clone()
+        .list_nodes()
+        .zip(budgets_mib)
+    {
+        let report = VersionReport {
+            version: header.version,
+            memory_budget_mib: Some(budget_mib),
+            height: header.height,
+        };
+        chain
+            .commit_record(Record::VersionReport(chain.sign_as_node(node, report)))
+            .unwrap();
+    }
+}

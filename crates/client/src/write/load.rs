@@ -197,9 +197,8 @@ impl Load {
     /// Checks that `values`, those of the whole input, fit in the dictionaries. Call it first, so
     /// that an input which does not fit registers none, and so that other writes leave room for it.
     pub async fn check_dimensions(&mut self, values: DimensionValues) -> Result<(), ClientError> {
+        let nonce = self.encoder.derive_reservation_nonce(&values);
         let values = values.check_encoder(&self.encoder).await?;
-        // No segment has this index. A resumed load takes over the reservation of a killed one.
-        let nonce = self.placer.derive_nonce(!self.options.first_segment);
         self.encoder.plan_values(values, nonce).await
     }
 

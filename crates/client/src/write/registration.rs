@@ -227,6 +227,7 @@ impl TableEncoder {
         let mut next_search_time = Instant::now();
         let (mut is_renewal, mut can_reserve) = (values.0.is_empty(), true);
         let (mut snapshot, mut is_blocked, mut missing_count) = (self.get_snapshot(), false, None);
+        let mut limit_rejection: Option<Rejection> = None;
         loop {
             values.retain_new_values(&snapshot);
             if values.0.is_empty() && !is_renewal {
@@ -239,6 +240,7 @@ impl TableEncoder {
                 registration.clear_reservation();
             }
             if is_blocked
+                || limit_rejection.is_some()
                 || registration.counted_at.elapsed() >= RECOUNT_INTERVAL
                 || registration.planned_values.count_values() <= MAX_TRANSACTION_VALUES
             {
@@ -251,7 +253,10 @@ impl TableEncoder {
             let previous_count = missing_count.replace(value_count + later_count);
             // Another write may be registering the same values.
             if missing_count < previous_count {
-                deadline = Instant::now() + self.timeout;
+                (deadline, limit_rejection) = (Instant::now() + self.timeout, None);
+            }
+            if let Some(rejection) = limit_rejection {
+                return Err(rejection.into());
             }
             // One transaction is atomic by itself.
             if previous_count.is_none() && value_count < values.count_values() {
@@ -263,7 +268,11 @@ impl TableEncoder {
                 continue;
             }
             if !has_nonce && (later_count > 0 || is_blocked) {
-                registration.nonce = self.derive_reservation_nonce(drafts)?;
+                let mut all_values = DimensionValues::default();
+                for draft in drafts {
+                    all_values.merge_values(draft.list_all_values()?);
+                }
+                registration.nonce = self.derive_reservation_nonce(&all_values);
                 has_nonce = true;
             }
             if is_blocked {
@@ -323,6 +332,10 @@ impl TableEncoder {
                 }
                 Err(Rejection::ValuesReserved) => {}
                 Err(Rejection::TooManyValueReservations) => can_reserve = false,
+                // The reservation may have included values that another write has registered.
+                Err(rejection @ Rejection::LimitExceeded { .. }) if is_reserving => {
+                    limit_rejection = Some(rejection)
+                }
                 Err(rejection) => return Err(rejection.into()),
             }
             let header = self.client.choose_recent_header(false, header.height);
@@ -352,16 +365,12 @@ impl TableEncoder {
         }
     }
 
-    /// Hashes all dimension values of `drafts`, registered ones included. A repeated write thus takes
-    /// over the reservation of an interrupted one, and a write of other values does not.
-    fn derive_reservation_nonce(&self, drafts: &[&DraftBatch]) -> Result<[u8; 16], ClientError> {
-        let mut values = DimensionValues::default();
-        for draft in drafts {
-            values.merge_values(draft.list_all_values()?);
-        }
-        let input = (self.client.key().to_seed(), values.0);
+    /// `values` are all dimension values of a write, registered ones included. Any write of the same values
+    /// thus takes over the reservation of an interrupted one, and a write of other values does not.
+    pub fn derive_reservation_nonce(&self, values: &DimensionValues) -> [u8; 16] {
+        let input = (self.client.key().to_seed(), &values.0);
         let digest = Digest::hash_value("tallyhouse/value-reservation/v2", &input);
-        Ok(std::array::from_fn(|index| digest.0[index]))
+        std::array::from_fn(|index| digest.0[index])
     }
 
     /// Makes the registrations `operations` use the write's reservation, and leave `usage` in it.

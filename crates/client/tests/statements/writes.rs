@@ -11,7 +11,7 @@ use tallyhouse_commit::ProverKey;
 use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::{
     GenesisConfig, Grant, Grantee, LaneId, Operation, Privilege, StateReader, TableId, TableName,
-    testing::{build_genesis_config, derive_user_key},
+    testing::{build_genesis_config, derive_user_key, report_budgets},
 };
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_rpc::Misbehavior;
@@ -864,6 +864,46 @@ async fn a_load_keeps_shared_capacity_after_the_other_load_is_aborted() {
 async fn send_rows(load: &mut Load, ids: Range<i128>) -> Result<(), WriteError> {
     load.write_rows(build_distinct_rows(ids)).await?;
     Ok(load.flush_batches().await?)
+}
+
+/// Returns a network whose state has room for the values `0..value_count` once, but not twice.
+async fn start_with_limited_state(value_count: i128) -> Fixture {
+    let mut fixture = Fixture::start().await;
+    // Tables may take 30% of the budget. A value takes 70 bytes, and the first 16,384 take 128 more.
+    let byte_count = 70 * value_count as u64 + 128 * value_count.min(16_384) as u64;
+    let ledger = &mut fixture.network.ledger;
+    report_budgets(ledger, [(byte_count * 10 / 3).div_ceil(1 << 20) + 1; 4]);
+    fixture.network.advance_block().await;
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_load_near_the_state_limit_blocks_no_load_of_the_same_values() {
+    let mut fixture = start_with_limited_state(5_000).await;
+    let session = fixture.open_session(0);
+    let run_loads = async {
+        drop(start_paused_load(&session, &fixture.name, 0, 0..5_000).await?);
+        let mut load = start_paused_load(&session, &fixture.name, 1, 0..5_000).await?;
+        load.write_rows(build_distinct_rows(1_024..5_000)).await?;
+        load.finish().await
+    };
+    fixture.network.run_until(run_loads).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_near_the_state_limit_recounts_the_values_that_another_has_registered() {
+    let mut fixture = start_with_limited_state(36_000).await;
+    let session = fixture.open_session(0);
+    let run_loads = async {
+        let mut load = start_paused_load(&session, &fixture.name, 0, 0..36_000).await?;
+        let mut rows = build_distinct_rows(0..36_000);
+        let mut other = start_checked_load(&session, &fixture.name, 1, &rows).await;
+        rows = build_distinct_rows(2_048..36_000);
+        other.write_rows(rows).await?;
+        other.flush_batches().await?;
+        send_rows(&mut load, 1_024..2_048).await
+    };
+    fixture.network.run_until(run_loads).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -316,9 +316,11 @@ impl State {
         Some((usage.byte_count).saturating_add(sizes.sum::<usize>() as u64))
     }
 
-    /// Omits the reservations that overlap another, since no quota of their table bounds their sum.
+    /// Omits the reservations that overlap another, since no quota of their table bounds their sum, and those
+    /// of dropped tables, which accept no values.
     fn estimate_reserved_bytes(&self) -> u64 {
-        let tables = self.list::<ValueReservations>(&());
+        let mut tables = self.list::<ValueReservations>(&());
+        tables.retain(|(table, _)| self.find_recoverable_table(*table).is_none());
         let sizes = tables.iter().flat_map(|(table, reservations)| {
             (reservations.iter())
                 .filter(|x| x.expires_at_ms > self.header.timestamp_ms && x.overlap.is_none())

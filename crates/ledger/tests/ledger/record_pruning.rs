@@ -2,13 +2,12 @@
 
 use tallyhouse_ledger::{
     Operation, Rejection, SESSION_RETENTION_MS, State, StateReader, TableId,
-    testing::{TestChain, build_genesis_config, derive_user_key},
+    testing::{TestChain, build_genesis_config, derive_user_key, report_budgets},
 };
 use tallyhouse_primitives::{ClusterId, FormatRules};
 
 use crate::state_memory::{
-    build_first_batch, create_public_table, execute_operations, report_budgets, save_batch,
-    settle_answers,
+    build_first_batch, create_public_table, execute_operations, save_batch, settle_answers,
 };
 
 const BUYER: u32 = 1;

@@ -5,37 +5,14 @@ use std::ops::Range;
 use tallyhouse_ledger::{
     AggregateTerms, BatchInfo, Complaint, DictionaryUsage, Grant, GrantUpdate, Grantee, LaneId,
     Operation, Privilege, Record, Rejection, ReservationRequest, SESSION_RETENTION_MS, SessionId,
-    State, StateReader, TableId, TransactionId, VersionReport, Voucher,
-    testing::{TestChain, add_clusters, build_genesis_config, derive_user_key},
+    State, StateReader, TableId, TransactionId, Voucher,
+    testing::{TestChain, add_clusters, build_genesis_config, derive_user_key, report_budgets},
 };
 use tallyhouse_plan::{AggregatePolicy, DimensionUse};
 use tallyhouse_primitives::{ClusterId, Digest, Level};
 use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema, Value};
 
 const ENTRY_BYTES: usize = 768;
-
-pub fn report_budgets(chain: &mut TestChain, budgets_mib: impl IntoIterator<Item = u64>) {
-    for _ in 0..=chain.state.membership().compute_heartbeat_interval() {
-        chain.commit_records(&[]);
-    }
-    let header = *chain.state.header();
-    for ((node, _), budget_mib) in chain
-        .state
-        .membership()
-        .clone()
-        .list_nodes()
-        .zip(budgets_mib)
-    {
-        let report = VersionReport {
-            version: header.version,
-            memory_budget_mib: Some(budget_mib),
-            height: header.height,
-        };
-        chain
-            .commit_record(Record::VersionReport(chain.sign_as_node(node, report)))
-            .unwrap();
-    }
-}
 
 fn create_table(chain: &mut TestChain, name: &str) -> TableId {
     let schema = TableSchema::new(vec![Column::new("x", DataType::Integer, Role::Dimension)]);
@@ -609,17 +586,35 @@ fn register_load_batch(
     execute_operations(chain, 0, vec![reservation, registration])
 }
 
-/// An open bug: journal/bug-state-limit-stops-load-halfway.md.
 #[test]
-#[should_panic(expected = "a dropped table's reservation blocks a load")]
 fn the_reservation_of_a_dropped_table_blocks_no_load() {
     let mut chain = TestChain::new(4, 1);
     let [table, other] = ["t", "u"].map(|name| create_table(&mut chain, name));
     report_budgets(&mut chain, [1; 4]);
     register_load_batch(&mut chain, table, 0..10, 1_400).unwrap();
     execute_operations(&mut chain, 0, vec![Operation::SoftDropTable { table }]).unwrap();
-    register_load_batch(&mut chain, other, 0..10, 1_400)
-        .expect("a dropped table's reservation blocks a load");
+    register_load_batch(&mut chain, other, 0..10, 1_400).unwrap();
+    register_load_batch(&mut chain, other, 10..1_400, 1_400).unwrap();
+}
+
+/// An open bug: journal/bug-state-limit-stops-load-halfway.md.
+#[test]
+#[should_panic(expected = "the load failed halfway")]
+fn rows_of_other_writes_do_not_stop_a_load_halfway() {
+    let mut chain = TestChain::new(4, 1);
+    let [table, other] = ["t", "u"].map(|name| create_table(&mut chain, name));
+    report_budgets(&mut chain, [1; 4]);
+    register_load_batch(&mut chain, table, 0..500, 1_500).unwrap();
+    // Each batch adds units, which the limit never refuses.
+    let row_count = chain.genesis.geometry().row_capacity(Level::Segment) as u32;
+    for index in 0..20 {
+        let batch = BatchInfo {
+            row_count,
+            ..build_first_batch(0, index)
+        };
+        save_batch(&mut chain, other, batch);
+    }
+    register_load_batch(&mut chain, table, 500..1_500, 1_500).expect("the load failed halfway");
 }
 
 #[test]
