@@ -354,6 +354,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N133: The last coordinator with a budget was never refilled](bug-last-coordinator-not-refilled.md)
 - [X23: A buyer's last credits fund a dead coordinator](bug-last-credits-dead-coordinator.md)
 - [The later pipe of one `load --no-header` swapped its fields](bug-later-pipe-swaps-fields.md)
+- [A grant denies some of its own `expressions`](bug-listed-expression-is-denied.md)
 - [N51: the scan for inactive candidates halted a network of 300 nodes](bug-liveness-scan-halts-chain.md)
 - [A load without `--upsert` restored a deleted row that the same file had upserted](bug-load-after-upsert-restores-row.md)
 - [A repeated keyed load restored a deleted row that an `UPDATE` had made equal](bug-load-restores-corrected-row.md)

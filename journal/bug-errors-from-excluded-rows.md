@@ -52,3 +52,11 @@
 - **Rejected:** Deferring errors in the local join. That misses those raised while a buyer's look-up tables are built, and would change the first plans of saved answers.
 - **Test:** `buyers.txt`, for the owner and a buyer. The last cases of `rewrites.txt` must still fail.
 - **Cost:** One count for each filtered side, only in a query that has failed. If the grant hides that count, the [result is partial](bug-hidden-empty-join-side.md).
+
+## A covariance whose `FILTER` is NULL
+
+- **Found by:** the random queries of `crates/testkit`, with seed 925616.
+- **Symptom:** `covar_pop(x / y, x) FILTER (WHERE is_valid)` divided by zero in a row whose `is_valid` is NULL.
+- **Cause:** The filter of a covariance also tests that both arguments have values, and `AND` evaluates its next operand after a NULL.
+- **Fix:** The client stops at the first of those conjuncts that is not true. No plan changes. A buyer's guard still treats them as one `AND`, by reading.
+- **Test:** `a_covariance_does_not_evaluate_the_rows_whose_filter_is_null` in `crates/sql/tests/sql/plans.rs`.

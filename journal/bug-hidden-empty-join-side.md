@@ -19,6 +19,8 @@ A tester of that fix (a model) found two older bugs of the count:
 - A perturbed `HAVING` gave it the value 0 with an unknown margin. The side was removed, and a wrong result was flagged exact. Only an exact 0 now proves a side empty.
 - It lacks the query's grouping, so it took the grant's unlimited dimension for a query that was a breakdown, or was denied in place of the error. It is now skipped if it needs that choice.
 
+The random comparison of a buyer's results with the owner's (seed 930309) found a third: a result without a hidden side lost its flags, and so was wrong, if the query also had an aggregate of groups. The client then proved that total, in a run that still lacked the side. The flags now belong to the execution from which the side is removed, so every later run has them. No plan changes.
+
 **Cost.** One more answer for each grouped side, only in a query that has failed. A query keeps its error if its empty side's count needs a dimension that is not unlimited yet.
 
 **Tests.** `crates/sql/tests/sql/hidden_join_inputs.rs`, and `test_failing_breakdown_with_a_join_takes_no_dimension`. The earlier expected failure asked for the result of a query whose condition its grant forbids.

@@ -14,7 +14,10 @@ use super::{
 use crate::{
     Datum, SqlType, TimeInterval,
     error::{Result, bail},
-    logical::{AggregateCall, AggregateKind, Function, Grouping, IntervalField, Scalar},
+    logical::{
+        AggregateCall, AggregateKind, Function, Grouping, IntervalField, NullHandling, Operator,
+        Scalar,
+    },
 };
 
 /// The state of one aggregate over one group or frame.
@@ -43,7 +46,13 @@ impl<'a> Accumulator<'a> {
     }
 
     pub fn add_row(&mut self, evaluator: &Evaluator, context: &Context) -> Result<()> {
-        let value = match evaluator.test_conjuncts([&self.call.filter], context)? {
+        let filter = &self.call.filter;
+        // `AND` goes on after a NULL, and the NULL tests of a covariance would evaluate its arguments.
+        let conjuncts = match (self.call.null_handling, &filter.operator) {
+            (NullHandling::SkipPairs, Operator::And) => &filter.operands,
+            _ => std::slice::from_ref(filter),
+        };
+        let value = match evaluator.test_conjuncts(conjuncts, context)? {
             Some(false) => return Ok(()),
             Some(true) => evaluator.evaluate(&self.call.argument, context)?,
             None => Datum::Withheld,

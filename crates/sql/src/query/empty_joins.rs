@@ -68,14 +68,13 @@ impl Execution {
                     .await?)
                     .is_ok_and(|x| x.rows.is_empty()),
             };
-            if has_no_shown_row
-                && let Some(output) = self.run_without_input(catalog, &input).await?
-            {
-                return Ok(Ok(QueryOutput {
-                    has_suppressed_groups: true,
-                    partial_operation: Some(PartialOperation::EmptyJoinInput),
-                    ..output
-                }));
+            if has_no_shown_row {
+                // Every later run of this execution lacks the input, also one that proves its totals.
+                self.output.has_suppressed_groups = true;
+                self.output.partial_operation = Some(PartialOperation::EmptyJoinInput);
+                if let Some(output) = self.run_without_input(catalog, &input).await? {
+                    return Ok(Ok(output));
+                }
             }
         }
         Ok(Err(error))

@@ -97,3 +97,16 @@ fn an_input_that_only_noise_makes_empty_gives_no_exact_result() {
     }
     assert!(empty_count > 0);
 }
+
+#[test]
+fn a_result_without_a_hidden_input_stays_partial_if_a_total_is_proved_again() {
+    let join = build_join("WHERE zone = 2 GROUP BY 1");
+    let total = "SELECT sum(n) FROM (SELECT count(*) AS n FROM parcels GROUP BY zone) g";
+    let sql = format!("{join} UNION ALL {total}");
+    let output = (create_parcels("exact = true").run_statement(User::Buyer, &sql)).expect(&sql);
+    assert_eq!(output.rows[1][0].to_string(), "31");
+    assert_eq!(
+        (output.partial_operation, output.has_suppressed_groups),
+        (Some(PartialOperation::EmptyJoinInput), true)
+    );
+}

@@ -329,3 +329,28 @@ fn a_key_and_its_redundant_cast_are_one_key_of_grouping_sets() {
     let has_equal_keys = rows.iter().all(|row| row[0] == row[1]);
     assert!(has_equal_keys, "the cast is a key of its own");
 }
+
+#[test]
+fn a_covariance_does_not_evaluate_the_rows_whose_filter_is_null() {
+    let mut database = ReferenceDatabase::default();
+    let mut run_sql = |sql| database.run_statement(User::Owner, sql).expect(sql).rows;
+    run_sql("CREATE TABLE t (x INTEGER, y INTEGER, is_valid BOOLEAN)");
+    run_sql("INSERT INTO t VALUES (2, 2, true), (6, 2, true), (1, 0, NULL)");
+    let rows = run_sql("SELECT covar_pop(x / y, x) FILTER (WHERE is_valid) FROM t");
+    assert_eq!(rows[0][0].to_string(), "2");
+}
+
+/// An open bug: journal/bug-listed-expression-is-denied.md.
+#[test]
+#[should_panic(expected = "does not allow")]
+fn a_grant_allows_the_sum_of_a_listed_expression_that_a_condition_makes_null() {
+    let mut database = ReferenceDatabase::default();
+    for sql in [
+        "CREATE TABLE t (a INTEGER, b INTEGER) WITH (measures = 'a, b')",
+        "GRANT AGGREGATE ON t TO PUBLIC WITH (exact = true, expressions = 'greatest(a, b)')",
+    ] {
+        database.run_statement(User::Owner, sql).unwrap();
+    }
+    let sql = "SELECT sum(greatest(a, b)) FROM t";
+    database.run_statement(User::Buyer, sql).unwrap();
+}
