@@ -1,4 +1,4 @@
-"""A payment counts once if the buyer's disk stalls, or its `state_dir` is copied."""
+"""A payment counts once if the buyer's disk stalls, or its `state_dir` is copied or deleted."""
 
 import fcntl
 import json
@@ -83,6 +83,27 @@ def test_statement_that_times_out_during_its_payment_costs_nothing(network: Netw
     assert count_settled_answers(network, "timeouts") == 1
 
 
+def pause_before_voucher(buyer: User, table: str) -> list[subprocess.Popen[str]]:
+    """Return answered queries, of which the last is stopped while its payment is pending."""
+    queries: list[subprocess.Popen[str]] = []
+
+    def pause_query() -> bool:
+        query = start_query(buyer, table, TIMEOUT_SECONDS)
+        queries.append(query)
+        assert query.stdout is not None
+        assert query.stdout.readline()
+        os.kill(query.pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, query.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        if any(get_state_directory(buyer).glob(PENDING_ACCOUNT_PATTERN)):
+            return True
+        query.send_signal(signal.SIGCONT)
+        query.communicate()
+        return False
+
+    wait_until(pause_query)
+    return queries
+
+
 @pytest.mark.parametrize("is_original_killed", [False, True])
 def test_payment_that_is_pending_in_a_copy_is_made_once(
     network: Network, is_original_killed: bool
@@ -90,22 +111,7 @@ def test_payment_that_is_pending_in_a_copy_is_made_once(
     table = "moves" if is_original_killed else "copies"
     original = buy_first_answer(network, table)
     copy = create_user(network, f"{table}-copy", key_name="buyer")
-    queries: list[subprocess.Popen[str]] = []
-
-    def pause_before_voucher() -> bool:
-        query = start_query(original, table, TIMEOUT_SECONDS)
-        queries.append(query)
-        assert query.stdout is not None
-        assert query.stdout.readline()
-        os.kill(query.pid, signal.SIGSTOP)
-        os.waitid(os.P_PID, query.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        if any(get_state_directory(original).glob(PENDING_ACCOUNT_PATTERN)):
-            return True
-        query.send_signal(signal.SIGCONT)
-        query.communicate()
-        return False
-
-    wait_until(pause_before_voucher)
+    queries = pause_before_voucher(original, table)
     try:
         shutil.copytree(get_state_directory(original), get_state_directory(copy))
         copy.run_sql(f"SELECT count(*) FROM {table}")
@@ -113,4 +119,25 @@ def test_payment_that_is_pending_in_a_copy_is_made_once(
         queries[-1].send_signal(signal.SIGKILL if is_original_killed else signal.SIGCONT)
         queries[-1].communicate()
     run_credits(copy if is_original_killed else original, "close", table)
+    assert count_settled_answers(network, table) == len(queries) + 2
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_payment_is_made_once_although_its_state_directory_is_deleted(
+    network: Network, is_copied: bool
+) -> None:
+    table = "migrations" if is_copied else "deletions"
+    buyer = buy_first_answer(network, table)
+    other = create_user(network, f"{table}-other", key_name="buyer")
+    queries = pause_before_voucher(buyer, table)
+    try:
+        if is_copied:
+            shutil.copytree(get_state_directory(buyer), get_state_directory(other))
+        shutil.rmtree(get_state_directory(buyer))
+    finally:
+        queries[-1].send_signal(signal.SIGCONT)
+    other.run_sql(f"SELECT count(*) FROM {table}")
+    queries[-1].communicate()
+    run_credits(other, "close", table)
+    wait_until(lambda: count_settled_answers(network, table) >= len(queries) + 2)
     assert count_settled_answers(network, table) == len(queries) + 2

@@ -173,6 +173,21 @@ impl Account {
         }
     }
 
+    /// Returns the account that replaces a deleted one, of which `self` is an earlier state. It has
+    /// only the payments, since other processes may have paid for the unpaid answers of `self`.
+    pub fn restore_payments(mut self, window_answers: u64, now_ms: u64, margin_ms: u64) -> Self {
+        if self.has_pending_payments() {
+            self.recover_payments(window_answers, now_ms, margin_ms);
+        }
+        Self {
+            pending: self.pending,
+            signed: self.signed,
+            subtotal: self.subtotal,
+            day: self.day,
+            ..Self::default()
+        }
+    }
+
     /// Returns the subtotals to report to the coordinator.
     pub fn list_subtotals(&self) -> Vec<Subtotal> {
         let subtotals = [

@@ -6,6 +6,7 @@
 mod account;
 mod discards;
 mod escrows;
+mod payer_lock;
 mod prepared;
 mod settlements;
 mod storage;
@@ -14,7 +15,6 @@ mod vouchers;
 
 use std::{
     collections::HashMap,
-    fs::File,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -29,6 +29,7 @@ use tallyhouse_rpc::ErrorCause;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
+use self::payer_lock::{AccountBackups, PayerLock};
 pub(crate) use self::prepared::PreparedPayment;
 use crate::{ClientError, Session, session::CALL_TIMEOUT};
 
@@ -66,7 +67,8 @@ pub(crate) struct Wallet {
     refill_lock: tokio::sync::Mutex<()>,
     refill_targets: Mutex<HashMap<TableId, RefillTarget>>,
     /// The accounts for which a task waits for the coordinator's lock, with their payer locks.
-    pending_payments: Mutex<HashMap<(TableId, NodeId), File>>,
+    pending_payments: Mutex<HashMap<(TableId, NodeId), PayerLock>>,
+    backups: Mutex<AccountBackups>,
     /// The end of the latest embargo of any account.
     embargo_end_ms: AtomicU64,
     unsettled: Mutex<settlements::UnsettledVouchers>,
@@ -81,6 +83,7 @@ impl Wallet {
             surpluses: Mutex::default(),
             refill_lock: Default::default(),
             pending_payments: Mutex::default(),
+            backups: Mutex::default(),
             refill_targets: Mutex::default(),
             embargo_end_ms: AtomicU64::new(0),
             unsettled: Mutex::default(),

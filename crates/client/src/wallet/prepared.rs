@@ -1,11 +1,11 @@
 //! The two phases of a payment: a write that can stall, and then a decision that cannot.
 
-use std::{fs::File, sync::Arc};
+use std::sync::Arc;
 
 use tallyhouse_ledger::TableId;
 use tallyhouse_primitives::NodeId;
 
-use super::Wallet;
+use super::{PayerLock, Wallet};
 use crate::ClientError;
 
 /// A stored payment that no voucher counts yet. Dropping it aborts it. If the process is killed, the
@@ -16,7 +16,7 @@ pub(crate) struct PreparedPayment {
     coordinator: NodeId,
     price: u64,
     /// `None` once the payment is committed.
-    payer_lock: Option<File>,
+    payer_lock: Option<PayerLock>,
 }
 
 impl Wallet {

@@ -1,9 +1,6 @@
 //! Keeping each [`Account`] in the `state_dir`.
 
-use std::{
-    fs::{self, File},
-    sync::atomic::Ordering,
-};
+use std::sync::atomic::Ordering;
 
 use tallyhouse_ledger::{Parameters, TableId, Voucher};
 use tallyhouse_primitives::ClusterId;
@@ -16,37 +13,14 @@ use super::{
 use crate::{ClientError, state_cell::StateCell};
 
 impl Wallet {
-    fn build_file_name(&self, table: TableId, cluster: ClusterId, extension: &str) -> String {
-        let identity = self.session.identity();
-        format!("{identity}-table-{table}-cluster-{cluster}.{extension}")
-    }
-
-    /// Opens the file that a process locks, shared, from before it prepares a payment or adds to the
-    /// debt until that is signed. Nobody waits for this lock.
-    fn open_payer_lock(&self, table: TableId, cluster: ClusterId) -> Result<File, ClientError> {
-        let directory = &self.session.state_directory;
-        let path = directory.join(self.build_file_name(table, cluster, "payers"));
-        let file = fs::create_dir_all(directory).and_then(|()| {
-            File::options()
-                .append(true)
-                .read(true)
-                .create(true)
-                .open(&path)
-        });
-        file.map_err(|error| {
-            ClientError::invalid(format!("cannot open {}: {error}", path.display()))
-        })
-    }
-
-    pub(super) fn acquire_payer_lock(
+    pub(super) fn build_file_name(
         &self,
         table: TableId,
         cluster: ClusterId,
-    ) -> Result<File, ClientError> {
-        let file = self.open_payer_lock(table, cluster)?;
-        // This fails only while another process recovers payments. This one is then recovered too.
-        _ = file.try_lock_shared();
-        Ok(file)
+        extension: &str,
+    ) -> String {
+        let identity = self.session.identity();
+        format!("{identity}-table-{table}-cluster-{cluster}.{extension}")
     }
 
     /// Reads the two files in which releases up to 0.2.0 kept an account.
@@ -86,12 +60,19 @@ impl Wallet {
         update: impl Fn(&mut Account),
     ) -> Result<Account, ClientError> {
         let name = self.build_file_name(table, cluster, "account");
-        StateCell::new(&self.session.state_directory, name).update_value(|stored| {
+        let backup = self.get_backup(table, cluster);
+        // The lock keeps the backup in the order of this process's updates.
+        let mut backup = backup.lock();
+        let cell = StateCell::new(&self.session.state_directory, name);
+        let account = cell.update_value(|stored| {
             let mut account = stored.map_or_else(|| self.read_account_files(table, cluster), Ok)?;
             // The clock is read last, so that these totals were known while the lease lasted.
             let escrow = self.get_escrow(table, cluster);
             let now_ms = self.session.clock().now_ms();
             let margin_ms = 2 * self.session.genesis().parameters().max_clock_skew_ms;
+            if let (None, Some(backup)) = (*stored, *backup) {
+                account = backup.restore_payments(self.get_window_answers(), now_ms, margin_ms);
+            }
             if account.has_pending_payments()
                 && self.open_payer_lock(table, cluster)?.try_lock().is_ok()
             {
@@ -108,13 +89,14 @@ impl Wallet {
             self.embargo_end_ms
                 .fetch_max(embargo_end_ms, Ordering::Relaxed);
             Ok(*stored.insert(account))
-        })
+        })?;
+        Ok(*backup.insert(account))
     }
 }
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::{cell::Cell, path::Path, sync::Arc};
+    use std::{cell::Cell, fs, path::Path, sync::Arc};
 
     use tallyhouse_ledger::testing::{TestChain, build_genesis_config, derive_user_key};
     use tallyhouse_primitives::NodeId;
@@ -198,17 +180,35 @@ pub(super) mod tests {
         assert_eq!(voucher.amount, 0, "the answer was not returned");
     }
 
-    /// An open bug: journal/bug-payment-is-not-atomic.md.
     #[test]
-    #[should_panic(expected = "the answer was returned")]
     fn an_answer_is_paid_although_the_state_directory_is_deleted_during_its_payment() {
+        for is_committed in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let wallet = open_wallet(directory.path());
+            let _payment = wallet.prepare_payment(TABLE, NODE, 5).unwrap();
+            let commit = || wallet.update_and_pay(TABLE, NODE, |x| x.commit_payment(5, 32));
+            if is_committed {
+                commit().unwrap();
+            }
+            fs::remove_dir_all(directory.path()).unwrap();
+            if !is_committed {
+                commit().unwrap();
+            }
+            wallet.sign_debt(TABLE, NODE.cluster, None).unwrap();
+            assert_eq!(sign_later_voucher(directory.path()), build_voucher(1));
+        }
+    }
+
+    #[test]
+    fn a_debt_that_another_process_signed_before_a_deletion_is_paid_once() {
         let directory = tempfile::tempdir().unwrap();
-        let wallet = open_wallet(directory.path());
-        let _payment = wallet.prepare_payment(TABLE, NODE, 5).unwrap();
+        let [payer, other] = [(); 2].map(|()| open_wallet(directory.path()));
+        (payer.update_and_pay(TABLE, NODE, |x| x.pay_answer(5, 32))).unwrap();
+        let voucher = other.sign_debt(TABLE, NODE.cluster, None).unwrap();
         fs::remove_dir_all(directory.path()).unwrap();
-        (wallet.update_and_pay(TABLE, NODE, |x| x.commit_payment(5, 32))).unwrap();
-        let voucher = wallet.sign_debt(TABLE, NODE.cluster, None).unwrap().message;
-        assert_eq!(voucher.amount, 5, "the answer was returned");
+        let _payer_lock = other.acquire_payer_lock(TABLE, NODE.cluster).unwrap();
+        payer.sign_debt(TABLE, NODE.cluster, Some(voucher)).unwrap();
+        assert_eq!(sign_later_voucher(directory.path()), build_voucher(1));
     }
 
     #[test]

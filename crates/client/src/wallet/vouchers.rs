@@ -1,6 +1,6 @@
 //! Turning verified answers into vouchers, and delivering those.
 
-use std::{fs::File, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_ledger::{Record, TableId, Voucher};
@@ -12,7 +12,7 @@ use tallyhouse_rpc::messages::{
 use tokio::time::Instant;
 
 use super::{
-    Wallet,
+    PayerLock, Wallet,
     account::{Account, Totals},
 };
 use crate::{ClientError, retry_until, session::CALL_TIMEOUT};
@@ -83,11 +83,12 @@ impl Wallet {
         self: &Arc<Self>,
         table: TableId,
         coordinator: NodeId,
-        payer_lock: File,
+        payer_lock: PayerLock,
         update: impl Fn(&mut Account),
     ) -> Result<(), ClientError> {
         let account = self.update_account(table, coordinator.cluster, update)?;
-        if account.debt != Totals::default()
+        // A recovery has signed the debt, which nobody has sent during its embargo.
+        if (account.debt != Totals::default() || account.get_embargo_end_ms().is_some())
             && (self.pending_payments.lock())
                 .insert((table, coordinator), payer_lock)
                 .is_none()
@@ -119,8 +120,11 @@ impl Wallet {
             let payer_lock = wallet.pending_payments.lock().remove(&(table, coordinator));
             let (lock, latest) = lock.map(|lock| (lock.id, lock.voucher)).unzip();
             let voucher = wallet.sign_debt(table, coordinator.cluster, latest.flatten())?;
-            drop(payer_lock);
             let totals = Totals::new(voucher.message.answer_count, voucher.message.amount);
+            // If another embargo has begun, this voucher only releases the coordinator's lock.
+            if let Some(payer_lock) = payer_lock.filter(|_| totals == Totals::default()) {
+                wallet.update_and_pay_with_lock(table, coordinator, payer_lock, |_| ())?;
+            }
             wallet.watch_settlement(table, coordinator.cluster, totals);
             // A coordinator that gave no lock is probably down, and the process may be exiting.
             if lock.is_none() {
