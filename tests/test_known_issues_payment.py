@@ -49,9 +49,13 @@ def count_settled_answers(network: Network, table: str) -> int:
     return sum(entry["answers_or_rows"] for entry in audit if entry["role"] == "buyer")
 
 
+def list_account_files(network: Network, identity: str) -> list[Path]:
+    return list(network.directory.glob(f"nodes/*/data/**/buyers-v1/*-{identity}"))
+
+
 def find_account_file(network: Network, buyer: User) -> tuple[int, Path]:
     """Return the cluster that last delivered an answer to `buyer`, and its file of that account."""
-    paths = network.directory.glob(f"nodes/*/data/**/buyers-v1/*-{buyer.get_identity()}")
+    paths = list_account_files(network, buyer.get_identity())
     path = max(paths, key=lambda path: path.stat().st_mtime_ns)
     node = path.relative_to(network.directory).parts[1]
     return int(node.removesuffix(".0")), path
@@ -61,18 +65,23 @@ def find_account_file(network: Network, buyer: User) -> tuple[int, Path]:
 def run_buyer_process(network: Network, sql: str) -> Iterator[None]:
     """Yield once the coordinator has the vouchers for `sql`, and then kill the buyer's process."""
 
-    def is_paid() -> bool:
-        # The file ends with five counters of 8 bytes, of which the first is the unpaid answers.
-        with suppress(ValueError, FileNotFoundError):
-            return find_account_file(network, network.buyer)[1].read_bytes()[-40:-32] == bytes(8)
-        return False
+    identity = network.buyer.get_identity()
 
+    def read_paid_accounts() -> set[bytes]:
+        accounts = set()
+        for path in list_account_files(network, identity):
+            with suppress(FileNotFoundError, IsADirectoryError):
+                accounts.add(path.read_bytes())
+        # The file ends with five counters of 8 bytes, of which the first is the unpaid answers.
+        return {account for account in accounts if account[-40:-32] == bytes(8)}
+
+    earlier_accounts = read_paid_accounts()
     with network.buyer.start_command("proxy", "--listen", "127.0.0.1:0") as process:
         try:
             assert process.stdout is not None
             with psycopg.connect(process.stdout.readline().strip(), autocommit=True) as connection:
                 connection.execute(sql.encode())
-            wait_until(is_paid)
+            wait_until(lambda: read_paid_accounts() - earlier_accounts)
             yield
         finally:
             process.kill()

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from known_issues import create_user, poll_condition, run_small_network
-from network import Network, wait_until
+from network import Network, User, wait_until
 from test_credits import run_credits
 from test_known_issues_payment import (
     COORDINATOR_COUNT,
@@ -82,9 +82,12 @@ def test_coordinator_that_cannot_store_accounts_locks_no_credits(tmp_path: Path)
         assert "balance is 0" in buyer.run_sql(sql, expected_code=3).stderr
 
 
-def lose_first_voucher(network: Network) -> str:
-    """Return a table with one bought answer. Try again if its settlement preceded the loss."""
-    for index in range(3):
+def sign_equal_vouchers(network: Network, second: User) -> str:
+    """Return a table for which the buyer's lost voucher equals one that `second` has signed since.
+
+    Try again if its settlement preceded the loss, or if `second` used another coordinator.
+    """
+    for index in range(10):
         table = f"vouchers_{index}"
         create_table(network, table, "price = 5")
         buy_with_killed_process(network, f"SELECT sum(weight) FROM {table}")
@@ -94,8 +97,10 @@ def lose_first_voucher(network: Network) -> str:
         path.unlink()
         network.start_nodes()
         if count_settled_answers(network, table) == 0:
-            break
-    return table
+            second.run_sql(f"SELECT sum(weight) FROM {table}")
+            if find_account_file(network, second)[0] == cluster:
+                return table
+    pytest.fail("no attempt signed equal vouchers")
 
 
 @pytest.mark.parametrize("is_closed", [False, True])
@@ -104,8 +109,7 @@ def test_two_machines_pay_for_every_answer_after_a_voucher_is_lost(
 ) -> None:
     with run_small_network(tmp_path) as network:
         first, second = network.buyer, create_user(network, "laptop", key_name="buyer")
-        table, expected_count = lose_first_voucher(network), 2 if is_closed else 3
-        second.run_sql(f"SELECT sum(weight) FROM {table}")
+        table, expected_count = sign_equal_vouchers(network, second), 2 if is_closed else 3
         if is_closed:
             run_credits(first, "close", table)
         else:
