@@ -16,7 +16,7 @@
 
 Those that were fetched and never verified cannot be paid for, and count in the window. Enough of them lock the key out.
 
-**Partial fix.** Under a `query_budget` that lasted for good, because one count served both the budget and the window. The window now reopens each day, as it does without a budget, while the budget keeps counting. The split is not stored, so after a coordinator's restart the earlier answers fill its window until that day ends. `the_window_reopens_each_day_while_a_budget_counts_every_answer` tests it.
+**Partial fix.** Under a `query_budget` that lasted for good, because one count served both the budget and the window. The window now reopens each day, as it does without a budget, while the budget keeps counting. From format 5 that [outlasts a restart](bug-budget-ends-free-discards.md). `the_window_reopens_each_day_while_a_budget_counts_every_answer` tests it.
 
 **Cost.** Under a budget an operator risks 32 answers a day, as promised, instead of 32 in all.
 

@@ -108,9 +108,10 @@ impl Charge {
 
     pub fn record_verification(&self) -> Result<(), ClientError> {
         let (table, cluster) = (self.table, self.coordinator.cluster);
+        let has_lasting_window = self.has_budget && !self.wallet.has_daily_credit_windows(table);
         self.wallet.update_account(table, cluster, |account| {
             (self.wallet).merge_voucher(account, table, cluster, self.coordinator_voucher.as_ref());
-            account.record_verification(self.price, self.has_budget);
+            account.record_verification(self.price, has_lasting_window);
         })?;
         *self.stage.lock() = Stage::Verified;
         Ok(())

@@ -240,5 +240,7 @@ define_format_rules! {
         has_record_pruning,
         /// At the limit on tables, a key can still get its own terms in place of a `PUBLIC` grant's.
         has_override_grant_margin,
+        /// Under a `query_budget` too, a credit window reopens each day, also across a restart of its node.
+        has_daily_credit_windows,
     }
 }

@@ -15,12 +15,13 @@ pub(crate) struct CreditAccount {
     applied_amount: u64,
     /// The day of the latest delivery, or `NO_EXPIRY`.
     day: u64,
-    /// How much less than `unpaid_price` the unpaid answers cost in total. It is not stored.
+    // The fields below are stored as a `StoredWindow`.
+    /// How much less than `unpaid_price` the unpaid answers cost in total.
     discount: u64,
     /// The unpaid answers of earlier days that count against a query budget, and no longer against the
-    /// credit window. It is not stored, so after a restart they fill the window until the day ends.
+    /// credit window.
     earlier_count: u64,
-    /// The latest day on which the account was used since it was loaded.
+    /// The latest day on which the account was used, if that is known.
     window_day: Option<u64>,
 }
 
@@ -29,6 +30,10 @@ const NO_EXPIRY: u64 = u64::MAX;
 
 /// An encoding of constant length, which can be overwritten in place.
 type StoredAccount = [[u8; 8]; 5];
+
+/// The fields that [`StoredAccount`] lacks, also of constant length. Without them, all unpaid answers
+/// fill the credit window until the day ends.
+pub(crate) type StoredWindow = [[u8; 8]; 3];
 
 impl From<StoredAccount> for CreditAccount {
     fn from(stored: StoredAccount) -> Self {
@@ -64,6 +69,17 @@ impl From<CreditAccount> for StoredAccount {
 }
 
 impl CreditAccount {
+    pub fn encode_window(&self, today: u64) -> StoredWindow {
+        let day = self.window_day.unwrap_or(today);
+        [self.discount, self.earlier_count, day].map(u64::to_le_bytes)
+    }
+
+    pub fn restore_window(&mut self, stored: StoredWindow) {
+        let [discount, earlier_count, day] = stored.map(u64::from_le_bytes);
+        (self.discount, self.window_day) = (discount, Some(day));
+        self.earlier_count = earlier_count.min(self.unpaid_count);
+    }
+
     /// Deducts the answers that the growth of the buyer's totals pays for.
     pub fn apply_payments(&mut self, paid: &Voucher) {
         let amount = paid.amount.saturating_sub(self.applied_amount);
@@ -97,7 +113,7 @@ impl CreditAccount {
     pub fn expire_unpaid(&mut self, today: u64) {
         if self.day < today {
             (self.unpaid_count, self.earlier_count) = (0, 0);
-        } else if self.day == NO_EXPIRY && self.window_day.is_some_and(|day| day < today) {
+        } else if self.window_day.is_some_and(|day| day < today) {
             self.earlier_count = self.unpaid_count;
         }
         self.window_day = self.window_day.max(Some(today));
@@ -220,6 +236,25 @@ mod tests {
             });
             let counts = (account.count_window_answers(), account.unpaid_count);
             assert_eq!(counts, expected);
+        }
+    }
+
+    #[test]
+    fn a_restart_keeps_earlier_answers_out_of_the_window() {
+        let mut account = deliver_answers(50, 5, true);
+        account.expire_unpaid(7);
+        account.expire_unpaid(8);
+        account.record_delivery(9, 8, true);
+        for (today, has_budget, expected) in [(8, true, 1), (9, true, 0), (9, false, 0)] {
+            let mut loaded: CreditAccount = codec::decode(&codec::encode(&account)).unwrap();
+            loaded.restore_window(account.encode_window(8));
+            assert_eq!(loaded, account);
+            if !has_budget {
+                loaded.restore_expiry(today);
+            }
+            loaded.expire_unpaid(today);
+            let counts = (loaded.count_window_answers(), loaded.unpaid_count);
+            assert_eq!(counts, (expected, 21));
         }
     }
 

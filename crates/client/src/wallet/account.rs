@@ -69,7 +69,8 @@ pub(crate) struct Account {
     overpaid_amount: u64,
     /// The UTC day of the fields below, after which the coordinator forgets unpaid answers.
     day: u64,
-    /// Whether the latest answer had a query budget, under which unpaid answers do not expire.
+    /// Whether the latest answer had a query budget under which unpaid answers may never leave the
+    /// credit window, as before format 5.
     has_budget: bool,
     /// Verified answers minus payments.
     payable: Totals,

@@ -56,7 +56,10 @@ impl Billing {
     }
 
     /// Adds `stored`, or only its voucher if the buyer has had an account since. Returns the result.
-    fn merge_account(&self, id: EscrowId, stored: BuyerState) -> BuyerState {
+    fn merge_account(&self, id: EscrowId, mut stored: BuyerState) -> BuyerState {
+        if let Some(window) = stored.window {
+            stored.account.restore_window(window);
+        }
         let get_totals = |x: &BuyerState| {
             (x.voucher.as_ref()).map(|x| (x.message.answer_count, x.message.amount))
         };

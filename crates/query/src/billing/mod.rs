@@ -30,7 +30,7 @@ use tallyhouse_ledger::{
     AggregateTerms, Escrow, EscrowId, Grantee, LaneId, Parameters, Privilege, Record, Rejection,
     StateReader, TableId, Voucher,
 };
-use tallyhouse_primitives::{ClusterId, Digest, NodeId, Signable, Signed};
+use tallyhouse_primitives::{ClusterId, Digest, NodeId, Signable, Signed, codec::Extension};
 use tallyhouse_rpc::{
     Chain, ErrorKind, RpcError, ServiceContext,
     messages::{
@@ -49,7 +49,10 @@ use self::{
     account_locks::AccountLocks, budget::count_inherited_answers, discards::DiscardLog,
     subtotals::SubtotalCache,
 };
-use crate::{admission::AdmittedQuery, credit_account::CreditAccount};
+use crate::{
+    admission::AdmittedQuery,
+    credit_account::{CreditAccount, StoredWindow},
+};
 
 const SETTLEMENT_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_DELIVERED_TICKETS: usize = 256;
@@ -76,6 +79,9 @@ pub(crate) struct Billing {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct BuyerState {
+    /// The rest of `account` in its file. Before format 5 it is `None`, so that a rollback reads the file.
+    #[serde(with = "Extension::<5>")]
+    window: Option<StoredWindow>,
     voucher: Option<Signed<Voucher>>,
     account: CreditAccount,
     /// The voucher is kept until the end of this day, for a buyer that has lost its totals.
@@ -164,7 +170,12 @@ impl Billing {
     }
 
     fn store_buyer(&self, id: EscrowId, buyer: &BuyerState) -> Result<(), StateFileError> {
-        StateFile::lock(&self.directory, &get_file_name(id))?.write_value(&(id, buyer.clone()))
+        let (mut stored, rules) = (buyer.clone(), self.chain.get_latest().header().get_rules());
+        // The file must not shrink, although a restarted node can be at an earlier format.
+        if rules.has_daily_credit_windows || buyer.window.is_some() {
+            stored.window = Some(buyer.account.encode_window(self.get_today()));
+        }
+        StateFile::lock(&self.directory, &get_file_name(id))?.write_value(&(id, stored))
     }
 
     /// Returns the larger of the buyer's latest voucher and its settled totals.
