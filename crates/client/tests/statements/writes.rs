@@ -10,7 +10,8 @@ use tallyhouse_client::{
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::{
-    GenesisConfig, Grant, Grantee, LaneId, Operation, Privilege, StateReader, TableId, TableName,
+    GenesisConfig, Grant, Grantee, LaneId, Operation, Privilege, Quota, QuotaKind, StateReader,
+    TableId, TableName,
     testing::{build_genesis_config, derive_user_key, report_budgets},
 };
 use tallyhouse_primitives::{Digest, codec};
@@ -884,10 +885,17 @@ async fn a_killed_load_near_the_state_limit_blocks_no_load_of_the_same_values() 
     let run_loads = async {
         drop(start_paused_load(&session, &fixture.name, 0, 0..5_000).await?);
         let mut load = start_paused_load(&session, &fixture.name, 1, 0..5_000).await?;
-        load.write_rows(build_distinct_rows(1_024..5_000)).await?;
+        // A load that registers all of its values at once needs no reservation.
+        send_rows(&mut load, 1_024..2_048).await?;
+        load.write_rows(build_distinct_rows(2_048..5_000)).await?;
         load.finish().await
     };
     fixture.network.run_until(run_loads).await.unwrap();
+    // A load that waits outlasts the limit, because the nodes' next heartbeats have a larger budget.
+    let quotas = fixture.network.ledger.state.list_fullest_quotas();
+    let is_half_full =
+        |x: &Quota| x.kind == QuotaKind::TableMemoryBytes && x.compute_used_ratio() > 0.5;
+    assert!(quotas.iter().any(is_half_full), "{quotas:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -896,11 +904,9 @@ async fn a_load_near_the_state_limit_recounts_the_values_that_another_has_regist
     let session = fixture.open_session(0);
     let run_loads = async {
         let mut load = start_paused_load(&session, &fixture.name, 0, 0..36_000).await?;
-        let mut rows = build_distinct_rows(0..36_000);
+        let rows = build_distinct_rows(0..36_000);
         let mut other = start_checked_load(&session, &fixture.name, 1, &rows).await;
-        rows = build_distinct_rows(2_048..36_000);
-        other.write_rows(rows).await?;
-        other.flush_batches().await?;
+        send_rows(&mut other, 2_048..36_000).await?;
         send_rows(&mut load, 1_024..2_048).await
     };
     fixture.network.run_until(run_loads).await.unwrap();
