@@ -227,6 +227,16 @@ def test_format_4_names_the_rows_that_it_cannot_save(tmp_path: Path) -> None:
         assert count_rows(owner, "keyed") == 1
 
 
+def test_update_names_the_first_unexpired_day_of_its_rows(owner: User) -> None:
+    create_table(owner, "corrected", is_mutable=True)
+    owner.run_sql(f"INSERT INTO corrected (day) VALUES ('{get_day(1)}')")
+    set_retention(owner, "corrected", 365)
+    error = owner.run_sql(f"UPDATE corrected SET day = '{get_day(100)}'", expected_code=2).stderr
+    # The chain's day may have changed during the test.
+    assert any(f"older than {get_day(age_days)}" in error for age_days in (90, 91)), error
+    assert "INSERT" in error
+
+
 def test_append_warns_about_expired_rows(owner: User) -> None:
     create_table(owner, "appended")
     rows = pa.table({"day": [get_day(0), get_day(100), get_day(100)]})

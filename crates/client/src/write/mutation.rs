@@ -11,13 +11,14 @@ use tallyhouse_ledger::{LaneId, MAX_RETRACTED_WRITERS, Retention, RowId, Session
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::messages::state::StateEvidence;
 use tallyhouse_schema::{RowBatch, Value};
+use tallyhouse_sql::Datum;
 use tallyhouse_storage::{MAX_BATCH_BYTES, Mutation, RowProof, list_writer_codes};
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{
     draft::DraftBatch,
     encoder::{PackedBatch, TableEncoder, run_encoding},
-    retention::count_expired_rows,
+    retention::{count_expired_rows, get_first_day},
     sender::BatchSender,
 };
 use crate::{
@@ -123,7 +124,8 @@ async fn pack_revisions(
         .map_err(ClientError::invalid)?;
     if expired_count > 0 {
         return Err(ClientError::invalid(format!(
-            "the UPDATE would make {expired_count} rows older than the table's retention_days; use DELETE to remove rows"
+            "the UPDATE would make {expired_count} rows older than {}, the first day that the retention under which they were saved still keeps; use DELETE to remove rows, and INSERT to save them under the current retention_days",
+            Datum::Date(get_first_day(&table.head))
         )));
     }
     let owner = encoder.clone();
