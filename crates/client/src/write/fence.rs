@@ -21,8 +21,6 @@ use crate::{ClientError, Session, retry_until};
 
 /// How long a write waits for its fence after it has timed out.
 const FENCE_WAIT: Duration = Duration::from_secs(1);
-/// For this long the nodes keep that fence, so that it is in the first blocks after an outage.
-const FENCE_LIFETIME: Duration = Duration::from_secs(300);
 
 /// The file of one session's unsaved batches. Dropping it abandons them.
 pub(super) struct WriteMarker {
@@ -91,8 +89,8 @@ impl Session {
     /// Its marker remains, since the fence may not reach a validator.
     pub(super) async fn fence_timed_out_write(&self, table: TableId) {
         let operations = vec![Operation::FenceWrites { table }];
-        let fence = self.commit_transaction(operations, Instant::now() + FENCE_LIFETIME);
-        _ = tokio::time::timeout(FENCE_WAIT, Box::pin(fence)).await;
+        let fence = self.broadcast_transaction(operations, Instant::now() + FENCE_WAIT);
+        Box::pin(fence).await;
     }
 
     /// Afterwards, each write of this key and `state_dir` that has ended is in every later read, or is

@@ -13,4 +13,5 @@ mod overload;
 mod recovery;
 mod registrations;
 mod retention;
+mod write_fences;
 mod writes;

@@ -26,7 +26,7 @@ mod repair;
 mod reservation;
 mod retention;
 mod runs;
-mod selection;
+pub(crate) mod selection;
 mod session_cleanup;
 mod source_marks;
 pub(crate) mod state_memory;

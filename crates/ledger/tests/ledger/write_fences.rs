@@ -58,3 +58,14 @@ fn a_fence_in_a_dropped_table_voids_a_first_batch_after_the_recovery() {
         Err(Rejection::BatchFenced)
     );
 }
+
+#[test]
+fn a_fence_voids_a_chunk_that_is_offered_for_the_same_block() {
+    let mut fixture = Fixture::new();
+    let chunk = fixture.build_chunk(&mut fixture.get_lane(STREAM), 5);
+    let (chain, table) = (&mut fixture.chain, fixture.table);
+    let fence = chain.sign_transaction(&fixture.owner, vec![Operation::FenceWrites { table }]);
+    let records = [chain.certify_chunk(chunk), Record::Transaction(fence)];
+    let results = chain.commit_records(&records);
+    assert_eq!(results, [Err(Rejection::BatchFenced), Ok(())]);
+}
