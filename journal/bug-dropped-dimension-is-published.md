@@ -14,6 +14,10 @@
 
 **The last second.** Batches that were signed up to a second after the statement had returned still had the values. `DROP COLUMN` now waits for that second and for `max_clock_skew_ms`, so it takes 2 s longer. A barrier before each batch, or a lease on the header's timestamp, would not depend on a node's lag, but would delay every write on a slow network. Pipes, `consume` and `INSERT` already use a barrier.
 
-**Open.** Batches that are already packed or signed, other than the waiting ones of a file, still reach the replicas, which clear them. So do those of a load that reads from a node over a second behind, and those of a Rust `TableWriter` that neither registers a value nor calls `read_current_definition`. A look-up in each of its writes would keep it from buffering during an outage. `an_open_writer_without_new_values_stops_sending_a_dropped_column` is expected to fail.
+**Streams.** A `TableWriter` that registered no value never read its table again, and no stream cleared the up to 64 MiB that it had queued. A look-up in each write would keep it from buffering during an outage, so its sessions now do what a load's do, just before they sign a batch. A steady stream reads ahead in the background, twice a second, and a session's first look-up overlaps its read of the lane. Any other batch after a pause of a second waits one round trip. The statement's deadline used to shorten the wait of `DROP COLUMN` silently; now the statement can end 2 s after its timeout.
 
-**Test.** `test_no_node_gets_a_value_of_a_dropped_dimension` in `tests/test_column_changes.py`. Three tests in `crates/client/tests/statements/column_changes.rs`. One in `crates/client/src/write/draft.rs`.
+**A wrong guess.** Without that overlap, `writers_spread_over_slow_lanes_and_return_when_the_rate_falls` failed, at 21 s against its limit of 20. The cause was not the look-up each second: its latency is chaotic, and ranged from 5 to 24 s over six seeds before this change, and from 5 to 21 s with it.
+
+**Open.** Batches that were signed before the statement returned can be sent after it, and so can the queued batches of a feed or of a table with a primary key. The replicas clear them. A writer that reads from a node over a second behind learns of the drop later.
+
+**Test.** `test_no_node_gets_a_value_of_a_dropped_dimension` in `tests/test_column_changes.py`. Five tests in `crates/client/tests/statements/column_changes.rs`. One in `crates/client/src/write/draft.rs`.

@@ -179,7 +179,7 @@ impl Client {
                 .await?
             {
                 if has_drop {
-                    self.session().wait_for_drop_checks(deadline).await;
+                    self.session().wait_for_drop_checks().await;
                 }
                 return Ok(Response::from_tag("ALTER TABLE"));
             }

@@ -15,11 +15,12 @@ use crate::{ClientError, Session, retry_until};
 const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Session {
-    /// Follows a `DROP COLUMN`. Waits until every running write has read the table again, or until `deadline`.
-    pub(crate) async fn wait_for_drop_checks(&self, deadline: Instant) {
+    /// Follows a `DROP COLUMN`. Waits until every running write has read the table again. The statement
+    /// has taken effect, so its deadline does not shorten the wait.
+    pub(crate) async fn wait_for_drop_checks(&self) {
         // The node that a writer reads from can be behind the one that confirmed the statement.
         let lag = Duration::from_millis(self.genesis().parameters().max_clock_skew_ms);
-        tokio::time::sleep_until(deadline.min(Instant::now() + DROP_CHECK_INTERVAL + lag)).await;
+        tokio::time::sleep(DROP_CHECK_INTERVAL + lag).await;
     }
 }
 
@@ -34,16 +35,35 @@ impl TableEncoder {
         (rows.validate(self.schema())).or_else(|_| rows.validate(&self.apply_known_drops()))
     }
 
+    fn has_recent_drop_check(&self, max_age: Duration) -> bool {
+        let age = (self.drop_check_time.lock().elapsed()).min(self.get_snapshot_age());
+        age <= max_age || !self.get_snapshot().header().get_rules().has_column_changes
+    }
+
+    /// Starts the next check early, so that the batches of a steady stream never wait for one.
+    pub fn prefetch_drops(self: &Arc<Self>) {
+        let max_age = DROP_CHECK_INTERVAL / 2;
+        if !self.has_recent_drop_check(max_age) && self.drop_check_lock.try_lock().is_ok() {
+            let encoder = self.clone();
+            tokio::spawn(async move { encoder.check_drops(max_age).await });
+        }
+    }
+
     /// Learns of dropped columns, unless the table was read within [`DROP_CHECK_INTERVAL`].
     pub async fn refresh_drops(&self) -> Result<(), ClientError> {
-        let mut check_time = self.drop_check_time.lock().await;
-        let snapshot = self.get_snapshot();
-        if check_time.elapsed().min(self.get_snapshot_age()) <= DROP_CHECK_INTERVAL
-            || !snapshot.header().get_rules().has_column_changes
-        {
+        match self.has_recent_drop_check(DROP_CHECK_INTERVAL) {
+            true => Ok(()),
+            false => self.check_drops(DROP_CHECK_INTERVAL).await,
+        }
+    }
+
+    async fn check_drops(&self, max_age: Duration) -> Result<(), ClientError> {
+        let (id, deadline) = (self.table.id, Instant::now() + self.timeout);
+        let _guard = self.drop_check_lock.lock().await;
+        if self.has_recent_drop_check(max_age) {
             return Ok(());
         }
-        let (id, deadline) = (self.table.id, Instant::now() + self.timeout);
+        let snapshot = self.get_snapshot();
         let read_definition = || {
             let header = (self.client).choose_recent_header(false, snapshot.header().height);
             (self.client).read_state(header, vec![StateQuery::TableById(id)], move |state| {
@@ -54,7 +74,7 @@ impl TableEncoder {
         if definition.is_some_and(|x| x.schema != snapshot.table.definition.schema) {
             self.read_current_snapshot(deadline).await?;
         }
-        *check_time = Instant::now();
+        *self.drop_check_time.lock() = Instant::now();
         Ok(())
     }
 

@@ -57,7 +57,9 @@ pub(super) struct TableEncoder {
     /// When the table was last read.
     snapshot_time: Mutex<Instant>,
     /// See [`Self::refresh_drops`].
-    pub drop_check_time: tokio::sync::Mutex<Instant>,
+    pub drop_check_time: Mutex<Instant>,
+    /// Held during such a check.
+    pub drop_check_lock: tokio::sync::Mutex<()>,
     /// Shared by the drafts since the last registration.
     pub provisional_dictionaries: Mutex<Dictionaries>,
     pub registration: tokio::sync::Mutex<Registration>,
@@ -133,7 +135,8 @@ impl TableEncoder {
             timeout,
             snapshot: Mutex::new(snapshot),
             snapshot_time: Mutex::new(Instant::now()),
-            drop_check_time: tokio::sync::Mutex::new(Instant::now()),
+            drop_check_time: Mutex::new(Instant::now()),
+            drop_check_lock: Default::default(),
             provisional_dictionaries: Mutex::default(),
             registration: tokio::sync::Mutex::new(Registration::new()),
             waiting_values: Mutex::default(),

@@ -263,7 +263,7 @@ impl BatchSender {
         self.queue_batch(batch, None, permit)
     }
 
-    /// As [`Self::send_batch`]. A load runs `revision` once its window has room for the batch.
+    /// As [`Self::send_batch`]. The session runs `revision` just before it signs the batch.
     pub fn queue_batch(
         &self,
         batch: PackedBatch,
@@ -335,8 +335,8 @@ struct Acceptance {
 }
 
 enum Event {
-    /// The congestion window has room for the `waiting` request, whose revision has this result.
-    Slot(WindowSlot, Result<Option<PackedBatch>, ClientError>),
+    /// The congestion window, if any, has room for the `waiting` request, whose revision has this result.
+    Slot(Option<WindowSlot>, Result<Option<PackedBatch>, ClientError>),
     /// A receipt, after those of the blocks that it skips.
     Receipt(Result<(Vec<ProvenSession>, Box<ProvenSession>), ClientError>),
     /// Whether `node`, the recipient in `epoch`, has answered with a recent header.
@@ -372,7 +372,7 @@ struct SessionTask {
     unsaved: VecDeque<UnsavedBatch>,
     /// Set while a batch that has been sent is unsaved.
     marker: Option<WriteMarker>,
-    /// The next batch, while it waits for the congestion window.
+    /// The next batch, while it waits for the congestion window or its revision.
     waiting: Option<Request>,
     sequencer_failure_count: u32,
     /// The position of the recipient among the candidates, counted from the sequencer.
@@ -548,15 +548,20 @@ impl SessionTask {
     }
 
     fn admit_request(&mut self, mut request: Request) {
-        let Some(window) = self.config.window.clone() else {
+        let (window, revision) = (self.config.window.clone(), request.revision.take());
+        if window.is_none() && revision.is_none() {
             return self.sign_batch(request, None);
-        };
-        let revision = request.revision.take();
+        }
+        // A stream's first batch needs the state of its lane too, so both round trips overlap.
+        if window.is_none() && self.proven.is_none() && !self.is_fetching {
+            self.min_height = self.min_height.max(request.batch.min_height);
+            self.start_fetch();
+        }
         self.waiting = Some(request);
         let wait_for_slot = async {
-            let mut slot = window.acquire_slot().await;
+            let mut slot = OptionFuture::from(window.map(|x| x.acquire_slot())).await;
             let result = OptionFuture::from(revision).await.unwrap_or(Ok(None));
-            slot.restart_timer();
+            slot.iter_mut().for_each(WindowSlot::restart_timer);
             Event::Slot(slot, result)
         };
         self.calls.push(wait_for_slot.boxed());
@@ -942,12 +947,14 @@ impl SessionTask {
         let current_epoch = self.proven.as_ref().map(|proven| proven.lane.epoch);
         match event {
             Event::Slot(slot, revised_batch) => {
-                let revised_batch = revised_batch?;
+                // The revision has timed out in place of the session, whose sent batches need a fence.
+                let revised_batch =
+                    revised_batch.inspect_err(|_| self.deadline = Instant::now())?;
                 if let Some(mut request) = self.waiting.take() {
                     // Another process of the load may have saved the earlier rows.
                     self.config.compares_content &= revised_batch.is_none();
                     request.batch = revised_batch.unwrap_or(request.batch);
-                    self.sign_batch(request, Some(slot));
+                    self.sign_batch(request, slot);
                 }
             }
             Event::Probe {
