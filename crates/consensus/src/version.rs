@@ -26,16 +26,22 @@ impl Node {
     }
 }
 
-/// The ledger schedules an upgrade only when a node's report changes, so it misses the removal of the
-/// last outdated node. Returns whether `node` should cause such a change, by reporting the current
+/// The ledger schedules an upgrade only when a node's report changes, so it misses the removal of
+/// outdated nodes. Returns whether `node` should cause such a change, by reporting the current
 /// format once.
 fn should_reschedule_upgrade(state: &State, node: NodeId) -> bool {
     let (height, next_version) = (state.header().height, state.header().version + 1);
     let list_nodes = || state.membership().list_nodes().map(|(node, _)| node);
     let turn = (height / RESCHEDULING_TURN_BLOCKS) as usize;
-    (state.get_upgrade_height(next_version)).is_none_or(|x| x > height + MAX_UNANIMOUS_DELAY_BLOCKS)
-        && list_nodes().all(|node| state.get_node_version(node) >= next_version)
-        && list_nodes().nth(turn % list_nodes().count()) == Some(node)
+    let is_outdated = |node: &NodeId| state.get_node_version(*node) < next_version;
+    let mut outdated = list_nodes().filter(is_outdated);
+    let is_stale = match state.get_upgrade_height(next_version) {
+        Some(x) => x > height + MAX_UNANIMOUS_DELAY_BLOCKS && outdated.next().is_none(),
+        None => {
+            outdated.filter(|x| x.index == 0).count() <= state.membership().max_faulty_clusters()
+        }
+    };
+    is_stale && !is_outdated(&node) && list_nodes().nth(turn % list_nodes().count()) == Some(node)
 }
 
 /// Keeps the node's version in the state current. Fails when the next block needs a newer release.
@@ -76,5 +82,47 @@ pub(crate) async fn report_version(node: Arc<Node>) -> anyhow::Result<()> {
                 .await;
         }
         tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger::{
+        MembershipChange,
+        testing::{TestChain, build_genesis_config},
+    };
+    use tallyhouse_primitives::ClusterId;
+
+    use super::*;
+    use crate::peers::get_validator;
+
+    fn commit_report(chain: &mut TestChain, node: NodeId, version: u16) {
+        let report = VersionReport {
+            version,
+            memory_budget_mib: None,
+            height: chain.state.header().height,
+        };
+        let record = Record::VersionReport(chain.sign_as_node(node, report));
+        chain.commit_record(record).unwrap();
+    }
+
+    #[test]
+    fn expulsion_that_leaves_f_outdated_validators_schedules_the_deadline() {
+        let mut config = build_genesis_config(5, 1);
+        config.version = 4;
+        let mut chain = TestChain::from_config(config);
+        let nodes = [0, 1, 2].map(|index| get_validator(ClusterId(index)));
+        for node in nodes {
+            commit_report(&mut chain, node, 5);
+        }
+        assert!(!should_reschedule_upgrade(&chain.state, nodes[0]));
+        (chain.approve_change(&MembershipChange::Expel(ClusterId(4)))).unwrap();
+        assert_eq!(chain.state.get_upgrade_height(5), None);
+        assert!(should_reschedule_upgrade(&chain.state, nodes[0]));
+        commit_report(&mut chain, nodes[0], 4);
+        assert!(!should_reschedule_upgrade(&chain.state, nodes[0]));
+        commit_report(&mut chain, nodes[0], 5);
+        assert!(chain.state.get_upgrade_height(5).is_some());
+        assert!(!should_reschedule_upgrade(&chain.state, nodes[0]));
     }
 }
