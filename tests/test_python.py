@@ -1,6 +1,7 @@
 """The Python package."""
 
 import pickle
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timedelta, timezone
@@ -136,3 +137,11 @@ def test_state_dir_does_not_follow_the_working_directory(
         monkeypatch.chdir(tmp_path)
         answer = connection.query("SELECT count(*) FROM shipments", timeout=TIMEOUT_SECONDS)
     assert (answer.rows, list(tmp_path.iterdir())) == ([(34,)], [])
+
+
+def test_module_runs_no_destructor_beside_live_threads() -> None:
+    """After the destructors of AWS-LC, a daemon thread's first TLS handshake aborts the process."""
+    command = ["readelf", "--dynamic", tallyhouse._native.__file__]
+    entries = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    assert "INIT_ARRAY" in entries
+    assert "FINI_ARRAY" not in entries
