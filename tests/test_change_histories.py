@@ -30,6 +30,7 @@ RETENTIONS_DAYS = [70, 30]
 AGES_DAYS = [0, 50, 80, 200]
 STATEMENTS_PER_ROUND = 10
 FEED_STEP_ROWS = 300
+EVENTS_TABLE_ID = 1
 
 
 @dataclass
@@ -115,33 +116,61 @@ def change_keys(connection: tallyhouse.Connection, history: History) -> None:
             wait_until(lambda: frozenset(read_table(connection, "prices")) <= history.states[-1])
 
 
+def kill_unsaved_load(owner: User, command: list[object]) -> bool:
+    """Return whether the load of `events` was killed with a batch that is sent and unconfirmed."""
+    state_directory = owner.profile.with_name("state")
+
+    def has_unsaved_batch() -> bool:
+        return any(state_directory.glob(f"*/*/unsaved-writes/{EVENTS_TABLE_ID}-*"))
+
+    # The marker of an earlier killed load must not count.
+    wait_until(lambda: not has_unsaved_batch())
+    with owner.start_command(*command) as process:
+        while process.poll() is None and not has_unsaved_batch():
+            time.sleep(0.01)
+        # Other statements remove the marker once the process has ended.
+        process.send_signal(signal.SIGSTOP)
+        is_unsaved = process.poll() is None and has_unsaved_batch()
+        process.kill()
+    return is_unsaved
+
+
 def run_feed(owner: User, path: Path, history: History, is_done: Callable[[], bool]) -> None:
     """Grow a file with late and expired rows, and kill one load of each length."""
     rng, rows = random.Random(2), list[tuple[int, date, int]]()
     command = ["load", "--timeout", TIMEOUT_SECONDS, "--feed=log", "events", path]
-    while not is_done():
+    has_killed_write = False
+    while not (is_done() and has_killed_write):
+        assert has_killed_write or len(rows) < 10 * FEED_STEP_ROWS, "no kill overlapped a write"
         ages = rng.choices(AGES_DAYS, [20, 1, 1, 1], k=FEED_STEP_ROWS)
         rows += [(len(rows) + index, get_day(age), age) for index, age in enumerate(ages)]
         path.write_text("id,day,usd\n" + "".join(f"{x},{day},{usd}\n" for x, day, usd in rows))
         live_rows = frozenset(row for row in rows if row[1] >= get_day(100))
         with history.record_change(live_rows, is_gradual=True):
+            has_killed_write = has_killed_write or kill_unsaved_load(owner, command)
             with owner.start_command(*command) as process:
                 time.sleep(rng.uniform(0, 2))
                 process.kill()
             owner.run_command(*command)
 
 
-def inject_faults(network: ValidatorNetwork, is_done: Callable[[], bool]) -> None:
+def inject_faults(network: ValidatorNetwork, history: History, is_done: Callable[[], bool]) -> None:
     """Kill one node and pause another. The next ones fail only once both vote again."""
-    rng = random.Random(3)
+    rng, has_spanned_change = random.Random(3), False
     while not is_done():
         killed, paused = rng.sample(network.clusters, MAX_FAULTY_CLUSTERS)
         network.kill_nodes([killed])
         os.kill(network.processes[paused].pid, signal.SIGSTOP)
+        next_index = len(history.states)
         time.sleep(rng.uniform(1, 4))
+        # The first fault lasts until a change has both started and been confirmed during it.
+        while not (has_spanned_change or history.confirmed_index >= next_index or is_done()):
+            time.sleep(0.1)
+        has_spanned_change |= history.confirmed_index >= next_index
         os.kill(network.processes[paused].pid, signal.SIGCONT)
         network.start_nodes([killed])
         network.wait_until_voting()
+    assert has_spanned_change, "no fault overlapped a whole change"
 
 
 @pytest.mark.filterwarnings("ignore:.*retention")
@@ -167,7 +196,7 @@ def test_each_read_has_a_state_of_its_time(tmp_path: Path) -> None:
 
             feed = network.owner, tmp_path / "events.csv", histories["events"], writes_ended.is_set
             tasks = [
-                pool.submit(inject_faults, network, writes_ended.is_set),
+                pool.submit(inject_faults, network, histories["prices"], writes_ended.is_set),
                 pool.submit(run_feed, *feed),
                 pool.submit(repeat_reads),
             ]

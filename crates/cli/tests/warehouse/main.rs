@@ -24,6 +24,8 @@ mod generations;
 mod joins;
 mod joint_pieces;
 mod known_issues;
+#[cfg(feature = "byzantine")]
+mod late_coordinator;
 mod mutations;
 mod operator_commands;
 mod outages;

@@ -172,6 +172,8 @@ async fn one_honest_coordinator_suffices_and_liars_alone_yield_no_rows() {
 async fn perturbed_results_are_the_same_beside_lying_coordinators() {
     use tallyhouse_rpc::Misbehavior;
 
+    use crate::late_coordinator::open_client_with_late_node;
+
     let fixture = Fixture::start_with_rows().await;
     fixture.grant_aggregate("exact = false, price = 1").await;
     let coordinators = fixture.list_coordinators(&*fixture.read_table(&fixture.owner).await);
@@ -184,7 +186,8 @@ async fn perturbed_results_are_the_same_beside_lying_coordinators() {
         Misbehavior::WrongResult,
     ] {
         fixture.set_misbehavior(&coordinators[1..], mode);
-        let actual = query_lines(&fixture.open_client("buyer"), SUM_BY_PORT).await;
-        assert_eq!(actual, expected, "{mode}");
+        let (client, has_liar_replied) = open_client_with_late_node(&fixture, coordinators[0]);
+        assert_eq!(query_lines(&client, SUM_BY_PORT).await, expected, "{mode}");
+        assert!(has_liar_replied.initialized(), "{mode}");
     }
 }
