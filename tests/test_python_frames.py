@@ -101,6 +101,22 @@ def test_forked_worker_uses_its_own_connection(owner: User) -> None:
     assert worker.exitcode == 0
 
 
+def append_equal_rows(profile: Path) -> str | None:
+    with tallyhouse.connect(profile) as connection:
+        return connection.append("siblings", {"id": range(10)}).load_id
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_forked_workers_have_separate_loads(owner: User) -> None:
+    owner.run_sql("""CREATE TABLE siblings (id BIGINT, firm VARCHAR)
+        WITH (mutable = true, writer_column = 'firm')""")
+    load_ids = {append_equal_rows(owner.profile)}
+    with multiprocessing.get_context("fork").Pool(3, maxtasksperchild=1) as pool:
+        load_ids.update(pool.map(append_equal_rows, [owner.profile] * 3, chunksize=1))
+    assert len(load_ids) == 4
+    assert owner.query_rows("SELECT count(*) FROM siblings") == [[40]]
+
+
 def test_forked_worker_drops_an_inherited_connection(owner: User) -> None:
     connections = [tallyhouse.connect(owner.profile)]
     connections[0].query("SHOW TABLES")

@@ -112,6 +112,17 @@ fn parse_type_name(name: &str) -> Option<SqlType> {
     .find(|sql_type| sql_type.to_string() == name)
 }
 
+/// Runs `task` without the GIL, with a random generator that the operating system has just seeded.
+/// The calling thread may have been forked, and would repeat the ids and nonces of its siblings.
+fn run_detached<T: Send>(python: Python<'_>, task: impl FnOnce() -> T + Send) -> PyResult<T> {
+    (rand::rng().reseed()).map_err(|error| {
+        convert_error(ClientError::unavailable(format!(
+            "cannot seed the random generator: {error}"
+        )))
+    })?;
+    Ok(python.detach(task))
+}
+
 /// Runs `operation` without the GIL, and drops it if a signal handler raises an exception.
 fn run_interruptibly<T: Send>(
     python: Python<'_>,
@@ -121,7 +132,7 @@ fn run_interruptibly<T: Send>(
     let mut operation = pin!(operation);
     loop {
         let wait = async { tokio::time::timeout(SIGNAL_POLL_INTERVAL, &mut operation).await };
-        match python.detach(|| runtime.block_on(wait)) {
+        match run_detached(python, || runtime.block_on(wait))? {
             Ok(output) => return Ok(output),
             Err(_) => python.check_signals()?,
         }
@@ -226,7 +237,7 @@ impl Connection {
 impl Connection {
     #[new]
     fn new(python: Python<'_>, profile: PathBuf) -> PyResult<Self> {
-        python.detach(|| {
+        run_detached(python, || {
             let runtime = Runtime::new()?;
             let profile = Profile::load(&profile).map_err(report_invalid)?;
             let client = runtime
@@ -237,7 +248,7 @@ impl Connection {
                 runtime: Arc::new(runtime),
                 process_id: process::id(),
             })
-        })
+        })?
     }
 
     fn get_identity(&self) -> String {
@@ -426,7 +437,7 @@ impl Connection {
 
     fn accept_price(&self, python: Python<'_>, table: &str, price: u64) -> PyResult<()> {
         let accept = || self.client.accept_price(&parse_table_name(table)?, price);
-        python.detach(accept).map_err(convert_error)
+        run_detached(python, accept)?.map_err(convert_error)
     }
 
     fn flush_payments(&self, python: Python<'_>) -> PyResult<()> {
