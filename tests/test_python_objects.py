@@ -103,6 +103,22 @@ def test_numeric_kinds_may_be_mixed(connection: tallyhouse.Connection) -> None:
             connection.append("texts", mixture)
 
 
+def test_number_gains_no_digits_as_a_text(connection: tallyhouse.Connection) -> None:
+    sql = "CREATE TABLE digits (x TEXT, amount DECIMAL(9, 2))"
+    connection.query(sql, timeout=TIMEOUT_SECONDS)
+    mixtures: list[Any] = [[1, 2.5], [Decimal("1.5"), Decimal("2.25")], [1, Decimal("2.5")]]
+    for numbers in mixtures:
+        for data in ({"x": numbers}, pd.DataFrame({"x": numbers}, dtype=object)):
+            with pytest.raises(tallyhouse.InvalidRequestError, match="would gain digits"):
+                connection.append("digits", data, allow_missing_columns=True)
+    texts: list[Any] = [[1.0, 2.5], [Decimal("1.50"), Decimal("2.25")], [1, Decimal(2)]]
+    for column, amounts in zip(texts, mixtures, strict=True):
+        connection.append("digits", {"x": column, "amount": amounts})
+    answer = connection.query("SELECT * FROM digits", timeout=TIMEOUT_SECONDS)
+    expected = [("1", 1), ("1.0", 1), ("1.50", 1.5), ("2", 2.5), ("2.25", 2.25), ("2.5", 2.5)]
+    assert sorted(answer.rows) == expected
+
+
 def test_nanoseconds_are_rounded_in_every_container(connection: tallyhouse.Connection) -> None:
     values = [pd.Timestamp(text, tz="Europe/Oslo") for text in ("1960-01-01", "2024-01-01")]
     values = [values[0] + pd.Timedelta(499), values[1] + pd.Timedelta(500)]

@@ -135,11 +135,11 @@ impl ParquetFile {
                     selection.extend(options.keeps_invalid_texts.then_some((index, target)));
                 }
                 (Some(target), None)
-                    if column.has_converted_booleans
+                    if let Some(change) = column.text_change
                         && !is_dropped
                         && schema.columns()[target].integer_range().is_none() =>
                 {
-                    let cause = "it mixes numbers and booleans, so True would become the text of 1; convert its values to texts";
+                    let cause = format!("{change}; convert its values to texts");
                     return Err(InputError::new(cause).in_column(&column.name));
                 }
                 (Some(target), None) => selection.push((index, target)),

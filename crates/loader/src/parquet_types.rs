@@ -27,8 +27,18 @@ use crate::{
 
 /// The column in which pandas stores a data frame's unnamed index.
 const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
-/// The key of the field metadata that Python's `append` sets for a mixture of numbers and booleans.
-const CONVERTED_BOOLEANS_KEY: &str = "tallyhouse.has_converted_booleans";
+/// The keys of the field metadata that Python's `append` sets if the column's one type has changed the
+/// text of a value, and how.
+const TEXT_CHANGES: [(&str, &str); 2] = [
+    (
+        "tallyhouse.has_converted_booleans",
+        "it mixes numbers and booleans, so True would become the text of 1",
+    ),
+    (
+        "tallyhouse.has_padded_numbers",
+        "its numbers have different types or scales, so some would gain digits, as 1 becomes \"1.0\" beside 2.5",
+    ),
+];
 const UNIX_EPOCH_JULIAN_DAY: i128 = 2_440_588;
 /// The length of an INT96 and of an INTERVAL.
 const RAW_LENGTH: i32 = 12;
@@ -57,8 +67,8 @@ pub(crate) struct ParquetColumn {
     pub value_type: ArrowType,
     /// The description of a type that no column can hold.
     pub unsupported_type: Option<String>,
-    /// Whether some of its numbers were booleans, whose text would be lost.
-    pub has_converted_booleans: bool,
+    /// Why the texts of its values would differ from those of the Python objects that they were.
+    pub text_change: Option<&'static str>,
     /// Whether the column only has the row numbers of a pandas data frame.
     pub is_row_index: bool,
     /// What remains to be converted after [`Self::decode_array`].
@@ -145,7 +155,8 @@ impl ParquetColumn {
         };
         Self {
             name: declared.name().clone(),
-            has_converted_booleans: hinted.metadata().contains_key(CONVERTED_BOOLEANS_KEY),
+            text_change: (TEXT_CHANGES.iter())
+                .find_map(|(key, cause)| hinted.metadata().contains_key(key).then_some(*cause)),
             is_row_index: declared.name() == PANDAS_INDEX_COLUMN
                 && value_type.is_integer()
                 && !metadata.has_multi_index(),

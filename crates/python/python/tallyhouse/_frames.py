@@ -12,12 +12,15 @@ from ._objects import (
     correct_objects,
     get_loaded_types,
     has_converted_booleans,
+    has_padded_numbers,
     prepare_column,
     read_objects,
 )
 
 # The loader refuses to save a field with this metadata as text, where True would become `1.0`.
 _CONVERTED_BOOLEANS_METADATA = {"tallyhouse.has_converted_booleans": "true"}
+# The same for one in which 1 would become `1.0`.
+_PADDED_NUMBERS_METADATA = {"tallyhouse.has_padded_numbers": "true"}
 
 
 def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
@@ -52,8 +55,13 @@ def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
             date_columns[index] = column
     for index, values in enumerate(sources):
         if values and has_converted_booleans(values):
-            field = table.field(index).with_metadata(_CONVERTED_BOOLEANS_METADATA)
-            table = table.set_column(index, field, table.column(index))
+            metadata = _CONVERTED_BOOLEANS_METADATA
+        elif values and has_padded_numbers(table.column(index), values):
+            metadata = _PADDED_NUMBERS_METADATA
+        else:
+            continue
+        field = table.field(index).with_metadata(metadata)
+        table = table.set_column(index, field, table.column(index))
     earlier_columns = [date_columns.get(*entry) for entry in enumerate(table.columns)]
     return table, pa.table(earlier_columns, names=table.column_names) if date_columns else None
 

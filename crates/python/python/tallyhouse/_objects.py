@@ -95,7 +95,8 @@ def read_objects(name: str, source: Any) -> list[Any] | None:
         return None
     types = set(map(type, values)) - {type(None)}
     if len(types) <= 1 and types <= _EXACT_TYPES:
-        return None
+        # pyarrow gives all decimals one scale.
+        return values if Decimal in types else None
     values = _replace_missing_values(values)
     if not _is_exact_numeric_mixture(values):
         _check_kinds(name, values)
@@ -127,9 +128,26 @@ def has_converted_booleans(values: list[Any]) -> bool:
     return len(kinds) > 1 and "a boolean" in kinds
 
 
+def _get_value_type(column: pa.ChunkedArray) -> pa.DataType:
+    return column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+
+
+def has_padded_numbers(column: pa.ChunkedArray, values: list[Any]) -> bool:
+    """Return whether a number among `values` has more digits in `column`, as 1 has beside 2.5."""
+    data_type = _get_value_type(column)
+    if pa.types.is_decimal(data_type) and data_type.scale > 0:
+        unit = Decimal(f"1e-{data_type.scale}")
+        numbers = (x for x in values if not (isinstance(x, Decimal) and x.same_quantum(unit)))
+        return any(x is not None and not _is_nan(x) for x in numbers)
+    if pa.types.is_floating(data_type) and len(set(map(type, values)) - {type(None)}) > 1:
+        numbers = (x for x in values if x is not None and not isinstance(x, float))
+        return any(str(x) != str(float(x)) for x in numbers)
+    return False
+
+
 def correct_objects(column: pa.ChunkedArray, values: list[Any]) -> pa.Array | None:
     """Convert the result `values` of `read_objects`, if pyarrow's own `column` differs."""
-    data_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+    data_type = _get_value_type(column)
     if pa.types.is_date(data_type) and any(isinstance(value, datetime) for value in values):
         return pa.array([_convert_to_datetime(_round_nanoseconds(value)) for value in values])
     if pa.types.is_timestamp(data_type) and data_type.unit == "us" and any(map(_rounds_up, values)):
