@@ -1,11 +1,17 @@
-# A restarted `consume` saves the message that it refused for its symbol
+# A restarted `consume` saved the message that it had refused for its symbol
 
 **Found by** an independent tester of the loader's fixes (a model).
 
-**Symptom.** `price €` is refused after `price $`, but the next run saves it in the same column.
+**Symptom.** `price €` was refused after `price $`, but the next run saved it in the same column.
 
-**Cause.** Only the names in one run's new messages are compared.
+**Cause.** Only the names in one run's new messages were compared, and the refused one was the next run's first. A run also forgot them when the topic gained a partition or the table a column.
 
-**Open; no fix was tried.**
+**Fix.** Before it reports the conflict, `consume` saves the hash of the first name's symbols in a [source mark](source-marks.md) of the topic, which later runs enforce. Renaming the column voids the entry, so a wrong first name cannot stop a feed for good. A run keeps its names when it reopens the topic.
 
-**Test.** `test_restart_refuses_another_symbol_again`, an expected failure.
+**Rejected.** Comparing the last saved messages: they may lack the key, or have been deleted.
+
+**Limits.** As for `load`, names that no single command sees together are not compared. The mark has the last 12 columns with a conflict, and in format 4 it is in the `state_dir`.
+
+**Cost.** One more concurrent state read at each start, and one session after a conflict.
+
+**Test.** `test_restart_refuses_another_symbol_again` in `tests/test_kafka_faults.py`.

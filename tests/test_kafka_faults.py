@@ -8,14 +8,16 @@ import subprocess
 import threading
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
 from confluent_kafka import Producer
 
 from kafka_mock import FETCH_API, FIND_COORDINATOR_API, MockCluster, run_mock_cluster
-from known_issues import check_promise, mark_open_bug, repeat_in_background
+from known_issues import repeat_in_background
 from network import TIMEOUT_SECONDS, User, wait_until
+from test_load_partitions import copy_user
 
 NOT_LEADER_OR_FOLLOWER = 6
 GROUP_AUTHORIZATION_FAILED = 30
@@ -390,18 +392,37 @@ def test_upsert_saves_no_later_row_before_an_invalid_message(
     assert topic.read_numbers() == [4]
 
 
-@mark_open_bug("restarted-consume-mixes-symbols")
+def test_upsert_orders_the_rows_before_one_after_tomorrow(
+    owner: User, cluster: MockCluster
+) -> None:
+    owner.run_sql("""
+        CREATE TABLE dated (id INT PRIMARY KEY, day DATE NOT NULL, n INT, firm VARCHAR)
+        WITH (mutable = true, writer_column = 'firm', time_column = 'day', retention_days = 30)""")
+    topic, today = Topic(owner, cluster, "dated", 2), str(datetime.now(UTC).date())
+    producer = Producer({"bootstrap.servers": cluster.brokers})
+    for n, (partition, day) in enumerate([(1, today), (0, today), (0, "2999-01-01")], 1):
+        value = json.dumps({"id": 1, "day": day, "n": n})
+        producer.produce(topic.name, value, partition=partition, timestamp=n)
+    assert producer.flush(TIMEOUT_SECONDS) == 0
+    assert "--skip-messages 0:1" in topic.consume_messages("--upsert", expected_code=2)
+    topic.consume_messages("--upsert", "--skip-messages=0:1")
+    assert topic.read_numbers() == [2]
+
+
 def test_restart_refuses_another_symbol_again(owner: User, cluster: MockCluster) -> None:
     topic = Topic(owner, cluster, "restarted_symbols")
     producer = Producer({"bootstrap.servers": cluster.brokers})
-    for n, symbol in enumerate("$€"):
-        producer.produce(topic.name, json.dumps({f"n {symbol}": n}), partition=0)
+    for message in ({"n $": 0}, {}, {"n €": 1}):
+        producer.produce(topic.name, json.dumps(message), partition=0)
     assert producer.flush(TIMEOUT_SECONDS) == 0
-    assert "differ in a symbol" in topic.consume_messages(expected_code=2)
-    with suppress(AssertionError):
-        topic.consume_messages(expected_code=2)
-    numbers = topic.read_numbers()
-    check_promise(numbers == [0], f"the table has {numbers}")
+    for user in (owner, copy_user(owner, topic.name)):
+        topic.owner = user
+        error = topic.consume_messages(expected_code=2)
+        assert "differ in a symbol" in error and "--skip-messages 0:2" in error
+    assert topic.read_numbers() == [0, None]
+    owner.run_sql(f"ALTER TABLE {topic.name} RENAME n TO m")
+    topic.consume_messages()
+    assert owner.query_rows(f"SELECT m FROM {topic.name} ORDER BY 1") == [[0], [1], [None]]
 
 
 def test_names_with_different_symbols_share_no_column(owner: User, cluster: MockCluster) -> None:

@@ -166,7 +166,15 @@ impl Dispatcher<'_> {
             return Ok(Default::default());
         }
         let parser = self.parser.clone();
-        let (records, failure) = run_blocking(move || parser.parse_messages(&messages, 0)).await?;
+        let (mut records, failure) =
+            run_blocking(move || parser.parse_messages(&messages, 0)).await?;
+        let mut failure = failure.map(|(offset, error)| (offset, error.to_string()));
+        // `key_order` orders only the last row of a key, which its writer therefore must not refuse.
+        if self.key_order.is_some()
+            && let Some((row, cause)) = self.feed.find_invalid_row(&records.rows)
+        {
+            failure = Some((records.split_off(row).offsets[0], cause));
+        }
         let failure = failure.map(|(offset, error)| {
             let message = format!(
                 "partition {partition}, offset {offset}: {error}; to leave this message out, use --skip-messages {partition}:{offset}"

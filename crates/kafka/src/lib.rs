@@ -19,7 +19,7 @@ use futures::{
     stream,
 };
 use tallyhouse_client::{ClientError, Feed, FeedRecords, FeedWriter, LoadReport, SourceMarks};
-use tallyhouse_loader::{Loader, MessageParser, ReadOptions};
+use tallyhouse_loader::{Loader, MessageParser, ReadOptions, SymbolMark};
 use tokio::sync::mpsc;
 
 use crate::{
@@ -67,23 +67,34 @@ pub async fn consume_topic(
     read_options: &ReadOptions,
 ) -> Result<LoadReport, ClientError> {
     let client = MetadataClient::connect(Brokers::new(options.clone(), loader.timeout)?)?;
-    let (mut total, mut is_known, mut lost_count) = (LoadReport::default(), false, 0);
+    let (mut total, mut lost_count) = (LoadReport::default(), 0);
+    let mut previous_parser: Option<Arc<MessageParser>> = None;
     loop {
         let open = async {
             let feed = loader.open_feed(&options.feed).await?;
-            let topic = client.describe_topic(is_known).await?;
+            let topic = client.describe_topic(previous_parser.is_some()).await?;
             let names = Vec::from_iter(
                 (0..topic.partition_count)
                     .map(|partition| format!("{}/{partition}", options.topic)),
             );
             let writers = try_join_all(names.iter().map(|name| open_writer(&feed, name))).await?;
-            let marks = SourceMarks::open(&feed, &names).await?;
-            let parser = MessageParser::new(&feed.table().definition, read_options)?;
+            let symbol_names = [format!("{}/symbols", options.topic)];
+            let (marks, symbols) = try_join(
+                SourceMarks::open(&feed, &names),
+                SourceMarks::<SymbolMark>::open(&feed, &symbol_names),
+            )
+            .await?;
+            let parser = MessageParser::new(
+                &feed.table().definition,
+                read_options,
+                symbols.get_mark(0).cloned().unwrap_or_default(),
+                previous_parser.as_deref(),
+            )?;
             let unread = find_unread_offsets(&client, topic, &writers, &marks, &parser).await?;
-            Ok::<_, ClientError>((feed, topic, writers, marks, parser, unread))
+            Ok::<_, ClientError>((feed, topic, writers, (marks, symbols), parser, unread))
         };
         let opened = loader.interrupt.run_until_cancelled(open).await;
-        let (feed, topic, writers, marks, parser, unread) =
+        let (feed, topic, writers, (marks, mut symbols), parser, unread) =
             opened.ok_or_else(report_interrupt)??;
         let (queues, saves): (Vec<_>, Vec<_>) = (writers.into_iter().zip(unread).enumerate())
             .map(|(partition, (writer, offsets))| {
@@ -126,15 +137,20 @@ pub async fn consume_topic(
         }
         // At an interrupt, the writers omit the rows in their queues.
         let end = end.filter(|_| !loader.interrupt.is_cancelled());
-        let end = end.ok_or_else(report_interrupt)??;
-        marks_outcome?;
+        let end = end.ok_or_else(report_interrupt)?;
+        // This also moves a mark of format 4 to the ledger.
+        let conflicts = dispatcher.parser.get_conflicts();
+        let symbols_outcome =
+            (symbols.update_marks(|_, saved| Ok(conflicts.merge_into(saved)))).await;
+        let end = end?;
+        marks_outcome.and(symbols_outcome)?;
         match end {
             ReadEnd::Finished => return Ok(total),
             ReadEnd::Changed => {}
             ReadEnd::LostOffset(error) if lost_count == MAX_LOST_OFFSETS => return Err(error),
             ReadEnd::LostOffset(_) => lost_count += 1,
         }
-        is_known = true;
+        previous_parser = Some(dispatcher.parser);
     }
 }
 

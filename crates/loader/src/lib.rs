@@ -45,6 +45,7 @@ mod serial_dates;
 mod shell_output;
 mod source;
 mod stream;
+mod symbol_mark;
 mod text;
 mod titles;
 mod totals;
@@ -61,3 +62,4 @@ pub use options::{
 };
 pub use pipeline::{Batch, Batches, SkippedLine};
 pub use source::{Source, read_file};
+pub use symbol_mark::SymbolMark;

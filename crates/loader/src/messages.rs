@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    sync::{Mutex, PoisonError},
+    sync::{Mutex, MutexGuard, PoisonError},
 };
 
 use tallyhouse_client::FeedRecords;
@@ -10,8 +10,14 @@ use tallyhouse_ledger::TableDefinition;
 use tallyhouse_schema::TableSchema;
 
 use crate::{
-    InputError, ReadOptions, json_lines::JsonParser, name_symbols::InputNames,
-    pipeline::ParsedRows, source::Pass, text::ValueParser,
+    InputError, ReadOptions, SymbolMark,
+    error::quote_text,
+    json_lines::JsonParser,
+    name_symbols::{InputNames, list_symbols},
+    pipeline::{ParsedRows, RowNotes},
+    source::Pass,
+    symbol_mark::ColumnKey,
+    text::ValueParser,
 };
 
 pub struct Message {
@@ -24,13 +30,38 @@ pub struct Message {
 pub struct MessageParser {
     parser: JsonParser,
     schema: TableSchema,
+    column_keys: Vec<ColumnKey>,
+    /// That of the feed's earlier runs.
+    saved_symbols: SymbolMark,
+    names: Mutex<MessageNames>,
+}
+
+#[derive(Clone, Default)]
+struct MessageNames {
     /// Those of all new messages so far.
-    names: Mutex<InputNames>,
+    first_names: InputNames,
+    /// Has the first name of each column for which a message was refused.
+    conflicts: SymbolMark,
 }
 
 impl MessageParser {
-    pub fn new(table: &TableDefinition, options: &ReadOptions) -> Result<Self, InputError> {
+    /// `previous` is the parser that this one replaces in the same command.
+    pub fn new(
+        table: &TableDefinition,
+        options: &ReadOptions,
+        saved_symbols: SymbolMark,
+        previous: Option<&Self>,
+    ) -> Result<Self, InputError> {
+        let schemas = table.list_schemas().map_err(InputError::new)?;
         let (schema, options) = (&table.schema, &options.apply_renames(table)?);
+        let column_keys =
+            Vec::from_iter((0..schema.columns().len()).map(|x| ColumnKey::new(&schemas, x)));
+        let mut names = MessageNames::default();
+        if let Some(previous) = previous {
+            names = previous.lock_names().clone();
+            (names.first_names)
+                .retain_columns(|x| column_keys.get(x) == previous.column_keys.get(x));
+        }
         Ok(Self {
             parser: JsonParser::new(
                 schema,
@@ -39,8 +70,46 @@ impl MessageParser {
                 Pass::Load,
             ),
             schema: schema.clone(),
-            names: Mutex::default(),
+            column_keys,
+            saved_symbols,
+            names: Mutex::new(names),
         })
+    }
+
+    fn lock_names(&self) -> MutexGuard<'_, MessageNames> {
+        self.names.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns the symbols of the columns for which this command has refused a name.
+    pub fn get_conflicts(&self) -> SymbolMark {
+        self.lock_names().conflicts.clone()
+    }
+
+    /// Fails at the first name that differs in a symbol from an earlier one, with the index of its row.
+    fn check_names(&self, notes: &RowNotes) -> Result<(), (usize, InputError)> {
+        let MessageNames {
+            first_names,
+            conflicts,
+        } = &mut *self.lock_names();
+        for (row, column, name) in &notes.names {
+            let key = self.column_keys[*column];
+            if !self.saved_symbols.allows_name(key, name) {
+                let cause = format!(
+                    "the name {} and an earlier one of this feed differ in a symbol, but would share this column; add a column for it, or rename this one to accept it",
+                    quote_text(name)
+                );
+                let column_name = &self.schema.columns()[*column].name;
+                return Err((*row, InputError::new(cause).in_column(column_name)));
+            }
+            if let Some(first_name) = first_names.get_name(*column)
+                && list_symbols(first_name) != list_symbols(name)
+            {
+                conflicts.add_name(key, first_name);
+            }
+            (first_names.record_name(*column, name, &self.schema))
+                .map_err(|error| (*row, error))?;
+        }
+        Ok(())
     }
 
     /// Returns the records of `messages` up to the first invalid one, and that one's offset and error.
@@ -76,8 +145,7 @@ impl MessageParser {
         let mut rows = rows.finish(None);
         let is_new = |row: usize| offsets.get(row).is_some_and(|x| *x >= saved_offset);
         rows.notes.names.retain(|(row, ..)| is_new(*row));
-        let mut names = self.names.lock().unwrap_or_else(PoisonError::into_inner);
-        let name_conflict = names.record_batch(&rows.notes, &self.schema).err();
+        let name_conflict = self.check_names(&rows.notes).err();
         let mut records = FeedRecords {
             rows: rows.rows,
             offsets,

@@ -23,7 +23,15 @@ pub(crate) fn list_symbols(name: &str) -> String {
 }
 
 impl InputNames {
-    fn record_name(
+    pub fn get_name(&self, column: usize) -> Option<&String> {
+        self.0.get(&column)
+    }
+
+    pub fn retain_columns(&mut self, is_kept: impl Fn(usize) -> bool) {
+        self.0.retain(|column, _| is_kept(*column));
+    }
+
+    pub fn record_name(
         &mut self,
         column: usize,
         name: &str,

@@ -129,6 +129,11 @@ impl Feed {
         self.encoder.read_current_definition().await
     }
 
+    /// Returns the index of the first row that the writer column or the retention forbids, and the cause.
+    pub fn find_invalid_row(&self, rows: &RowBatch) -> Option<(usize, String)> {
+        self.encoder.find_invalid_row(rows)
+    }
+
     pub(super) fn derive_secret(&self, partition: Option<&str>) -> Digest {
         let seed = self.encoder.client.key().to_seed();
         let input = (seed, self.table().id, &self.name, partition);

@@ -66,14 +66,12 @@ impl SourceMark {
     }
 }
 
-impl SourceMarks {
+impl<T: Serialize + DeserializeOwned + Clone + PartialEq> SourceMarks<T> {
     /// Reads the marks from a state that is at least as new as the positions of all open writers.
     pub async fn open(feed: &Feed, partitions: &[String]) -> Result<Self, ClientError> {
         Self::open_partitions(feed, Vec::from_iter(partitions.iter().map(|x| Some(&**x)))).await
     }
-}
 
-impl<T: Serialize + DeserializeOwned + Clone + PartialEq> SourceMarks<T> {
     /// A source without partitions has `None`.
     pub(super) async fn open_partitions(
         feed: &Feed,
