@@ -10,6 +10,6 @@
 - **Rejected by counterexample:** A title that is also a value of its column would catch `Ann`, but also `Hamburg` above a list of routes, and `Currency,EUR` above a list of assets. Numbers in two adjacent text columns would catch `53.5,9.9,`, but also every staging table of texts. Consecutive numbers are ids as often as days.
 - **Decision:** `load` prints each title that it skips, and a number without evidence of a date stays a number. `Doe,Jane,` is refused if only text or blank fields follow and no `NOT NULL` rules the shift out. That reverses part of the undone rule: `Ann,Oslo,` now needs `--trailing-delimiter`, and four test cases that expected it to load now expect that message. A valid number or date after the pair still counts as evidence, so `Doe,Jane,5,` for two texts and an integer loads unshifted.
 - **Looked at again:** Each remaining input has a twin that the manual promises to load: `Shipments` above a header, `Ann,Oslo,5,`, `name,country` and `salary,45292`. Nothing in the file tells them apart. Their tests had been changed to assert the misreading, and are expected failures again.
-- **Third look:** `Doe,Jane,5,` is now refused, and so is its twin `Ann,Oslo,5,`: two adjacent texts need `--trailing-delimiter` if the row is also valid with them joined. The manual already lets the flag decide such rows, only files whose header lacks the rows' trailing delimiter are affected, and the misreading changed values without a word. Names such as `deadline` and `cutoff` now suggest dates from 1927 on; doing so for `sold_at` refused prices, and was undone. The other inputs stay: a skipped title is printed and is no valid row of its table, and `--create` prints the names and types that it chooses and stores a number unchanged. Refusing them would refuse every titled report, `name,country` and every salary.
+- **Third look:** `Doe,Jane,5,` is now refused, and so is its twin `Ann,Oslo,5,`: two adjacent texts need `--trailing-delimiter` if the row is also valid with them joined. The manual already lets the flag decide such rows, only files whose header lacks the rows' trailing delimiter are affected, and the misreading changed values without a word. Names such as `deadline` and `cutoff` now suggest dates from 1927 on; doing so for `sold_at` refused prices, and was undone, so `shipped_at` = 35292 stays a number. The other inputs stay: a skipped title is printed and is no valid row of its table, and `--create` prints the names and types that it chooses and stores a number unchanged. Refusing them would refuse every titled report, `name,country` and every salary.
 - **Variants:** Of 126 generated variants of a CSV and a JSON file, none was misread into an existing table. `--create` made amounts text without a word if they were written `(15000.25)`, `15000.25-`, `$1234.50` or in full-width digits, or beside `#DIV/0!`. They stay text, unchanged, and a note names the value. Reading the first two as negative numbers was undone: an independent tester (a model) had the range `2019-`, the point `(1,2)` and the standard error `(0.023)` saved as such.
 - **Test:** `test_row_or_date_is_not_misread` in `tests/test_load_ambiguity.py`, expected to fail. `proposal_names_the_value_that_makes_numbers_text`. `serial_dates_are_recognized_by_their_values` and `rows_that_are_also_valid_with_joined_fields_need_an_option` fail without the narrow rules.

@@ -54,6 +54,7 @@ def test_number_without_evidence_of_a_date_stays_a_number(owner: User) -> None:
         ("people", "Author,Ann\nname,note,city\nBob,x,Oslo\n"),
         ("words", "name,nom\nhouse,maison\n"),
         ("sailings", "port,sailing\nA,45292\nB,45293\n"),
+        ("shipped", "id,shipped_at\n1,35292\n"),
     ],
 )
 def test_row_or_date_is_not_misread(owner: User, table: str, content: str) -> None:
