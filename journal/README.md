@@ -629,6 +629,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A repeated keyed load did not report a row that left with a withdrawn load](bug-withdrawn-load-drops-shared-row.md)
 - [A killed load's reservation blocked a load that fits the state](bug-killed-load-blocks-load-that-fits.md)
 - [After a longer retention, `UPDATE` refused a day with a false reason](bug-update-misnames-retention.md)
-- [An ignored partition key changes a load's id](bug-ignored-key-changes-load.md)
-- [`load` repeats the rows of a feed whose run ended with an error](bug-load-repeats-stopped-feed.md)
-- [A restarted `consume` saves the message that it refused for its symbol](bug-restarted-consume-mixes-symbols.md)
+- [`append` padded the numbers of a `VARCHAR` column](bug-append-pads-numbers.md)
+- [`consume --upsert` kept an older row after a skipped message](bug-skipped-message-keeps-older-row.md)
+- [An ignored partition key changed a load's id](bug-ignored-key-changes-load.md)
+- [`load` repeated the rows of a feed whose run ended with an error](bug-load-repeats-stopped-feed.md)
+- [A restarted `consume` saved the message that it had refused for its symbol](bug-restarted-consume-mixes-symbols.md)

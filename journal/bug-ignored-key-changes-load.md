@@ -1,11 +1,28 @@
-# An ignored partition key changes a load's id
+# An ignored partition key changed a load's id
 
 **Found by** an independent tester of the loader's fixes (a model).
 
-**Symptom.** Equal files in `a/env=1/out` and `b/env=2/out` are loaded with `--ignore-extra-columns`. Repeating that without the flag adds one again, which 0.4.0 did not. A keyed file that is moved out of `env=prod/exports` restores its deleted rows.
+**Symptom.** Equal files in `a/env=1/out` and `b/env=2/out` were loaded with `--ignore-extra-columns`. Repeating that without the flag, or with `--no-partitions`, added rows again, which 0.4.0 did not. A keyed file that was moved out of `env=prod/exports` restored its deleted rows. While fixing those, a random test also showed repeated files after adding the flag, and after `ADD COLUMN` for the key.
 
-**Cause.** Regressions of 261b9584. Under the flag, and with a primary key, the id covers an isolated key that the load otherwise ignores. Without the flag, the second file's copy index differs from that of its first run.
+**Cause.** Regressions of 261b9584. Under the flag, and with a primary key, the id covers [a key that is otherwise ignored](bug-sibling-directory-repeats-load.md). Equal files were numbered once, by the digests of the current command, and that index was also used for the look-ups under other keys.
 
-**Open; no fix was tried.** The commit stays, because without it documented loads below `env=prod/exports` are refused.
+**Invariant.** The ids of new loads do not change. Within a command, each file continues at most one earlier load, and no two files the same one.
 
-**Tests.** `test_equal_files_are_not_repeated_without_the_flag` and `test_moved_keyed_file_restores_no_deleted_row`, expected failures.
+- A file first looks under all its keys, where its index counts the equal files of its partition.
+- Under fewer keys, the files without optional keys come first, and a file that has a load with more keys takes no index.
+- The record of a load's partition follows that assignment, if the command has both partitions.
+- `--no-partitions` looks under the keys too, if all are above a plain directory and lack a column.
+
+A keyed load also accepts the runs under its id without ignored keys. The `state_dir` links that id to the first one with keys.
+
+| Failed attempt | Why |
+|---|---|
+| Renumbering the copies under all keys too | The index was lost once the key had a column |
+| Advancing the indexes of all schemas at a load of another partition | The file's own load in a later schema was passed |
+| A keyed id without the ignored key (by argument) | Another `state_dir` would restore deleted rows once the directory has a sibling |
+
+**Open.** From another `state_dir`, a keyed file that has left an ignored `key=value` directory still restores its deleted rows: the ledger cannot derive one id from the other. `test_moved_keyed_file_restores_no_row_from_another_state_dir` is the expected failure.
+
+**Cost.** One more look-up for a file below such keys under `--no-partitions`, and up to three more ids in a keyed load's state read.
+
+**Tests.** The last four in `tests/test_repeated_loads.py`.

@@ -20,4 +20,4 @@ Other loads, and those of 0.4.0, omit [such a key without a sibling](bug-lost-pa
 
 **Cost.** Twice the look-ups for each such key. Under `--ignore-extra-columns`, a file below `/home/user=ann` and its later copy elsewhere are two loads.
 
-**Tests.** `test_rows_and_keys_alone_identify_a_file`, a seeded model, and the tests after it in `tests/test_load_partitions.py`.
+**Tests.** `test_rows_and_keys_alone_identify_a_file`, a seeded model, and the tests after it in `tests/test_load_partitions.py`. The refusal without a record is open: `test_other_state_dir_repeats_a_load_whose_directory_has_got_a_sibling` is expected to fail.

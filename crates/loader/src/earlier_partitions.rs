@@ -3,8 +3,11 @@
 //! Under `--ignore-extra-columns`, the id of a new load has all keys in the file's path. Otherwise, and in
 //! release 0.4, it omits a key without a column, above a plain directory, that has no sibling then. Such an
 //! id also fits the equal files of other partitions, so the `state_dir` records whose it is.
+//!
+//! The files of a command look for their loads in order, and no two take the same one. Under all keys, a file's
+//! copy index counts the equal files of its partition. Under fewer, it counts only those without such a load.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::cmp::Reverse;
 
 use tallyhouse_client::{ClientError, LoadHistory, hash_record};
 use tallyhouse_primitives::{Digest, codec};
@@ -17,6 +20,7 @@ use crate::{
     error::quote_text,
     loaded_paths::{LoadedPaths, RecordKey},
     partitions::PartitionKey,
+    row_digest::count_added_columns,
 };
 
 /// Each doubles the look-ups.
@@ -66,6 +70,9 @@ async fn check_linked_keys(
 
 /// Returns each set of keys that the id of `file` may have had.
 fn list_key_selections(schemas: &[TableSchema], file: &CheckedFile) -> Vec<Vec<PartitionKey>> {
+    if let Some(keys) = file.list_unread_keys() {
+        return vec![keys, Vec::new()];
+    }
     let keys = &file.all_partition_keys;
     let is_optional = |index: &usize| {
         let lacks_column =
@@ -86,58 +93,104 @@ fn list_key_selections(schemas: &[TableSchema], file: &CheckedFile) -> Vec<Vec<P
     subsets.into_iter().map(select_keys).collect()
 }
 
-/// Returns the record of a load whose id omits the same keys as that of `file`.
-fn hash_omitted_keys(file: &CheckedFile) -> [u64; 2] {
-    let omitted = (file.all_partition_keys.iter()).filter(|key| !key.is_in_load_id);
-    let names = Vec::from_iter(omitted.map(|key| &key.directory_name));
+pub(crate) fn hash_keys<'a>(keys: impl Iterator<Item = &'a PartitionKey>) -> [u64; 2] {
+    let names = Vec::from_iter(keys.map(|key| &key.directory_name));
     [hash_record(&codec::encode(&names)), 0]
 }
 
-/// Records that the load `id` is that of the partition of `file`, if the id omits keys and has no record.
+/// Returns the record of a load whose id omits the same keys as that of `file`.
+pub(crate) fn hash_omitted_keys(file: &CheckedFile) -> [u64; 2] {
+    hash_keys((file.all_partition_keys.iter()).filter(|key| !key.is_in_load_id))
+}
+
+/// Records that the load `id` is that of the partition of `file`, if the id omits keys. An earlier record
+/// stays, unless this command has an equal file of that partition, which then has another id.
 pub(crate) fn record_partition(history: &LoadHistory, id: Digest, file: &CheckedFile) {
     let records = LoadedPaths::from_history(history);
+    let is_in_command = |partition| file.equal_files.has_partition(&file.rows_digest, partition);
     if file.all_partition_keys.iter().any(|key| !key.is_in_load_id)
-        && records.read_record(RecordKey::Load(id)).is_none()
+        && (records.read_record(RecordKey::Load(id))).is_none_or(is_in_command)
     {
         // Without the record, the file is refused once its directory has a sibling.
         _ = records.write_record(RecordKey::Load(id), hash_omitted_keys(file));
     }
 }
 
-/// As [`find_started_load`] for `file`, whose id omits keys, without the loads of other partitions. Fails
-/// if the partition of such a load is unknown.
-async fn find_load_without_keys(
+/// Returns whether the load `id`, which omits keys that `file` had, is that of its partition. Fails if
+/// that is unknown.
+fn has_same_partition(
+    history: &LoadHistory,
+    id: Digest,
+    file: &CheckedFile,
+) -> Result<bool, ClientError> {
+    if let Some(record) = LoadedPaths::from_history(history).read_record(RecordKey::Load(id)) {
+        return Ok(record == hash_omitted_keys(file));
+    }
+    match (file.all_partition_keys.iter()).find(|key| !key.is_in_load_id && key.has_sibling()) {
+        Some(key) => Err(ClientError::invalid(format!(
+            "an earlier load had these rows without the key of {}, from a directory without siblings that may have been another one; to record which, repeat that load once in a directory that has its name and no siblings",
+            quote_text(&key.directory_name)
+        ))),
+        None => Ok(true),
+    }
+}
+
+/// As [`find_started_load`] for `selected`, which is `file` with other keys in its id, without the loads
+/// of other files and partitions.
+async fn find_load_with_other_keys(
     history: &LoadHistory,
     schemas: &[TableSchema],
-    mut file: CheckedFile,
+    file: &CheckedFile,
+    mut selected: CheckedFile,
 ) -> Result<Option<(usize, CheckedFile)>, ClientError> {
-    let records = LoadedPaths::from_history(history);
-    let omitted = Vec::from_iter((file.all_partition_keys.iter()).filter(|key| !key.is_in_load_id));
-    let partition = hash_omitted_keys(&file);
-    // The first ids are those of the command's equal files that lack these keys.
-    for (digest, index) in &mut file.copy_indexes {
-        *index += file.equal_files.count_files(digest);
+    let has_all_keys = has_all_keys(&selected, file);
+    let digests = file.prefix_digests.iter().zip(&selected.prefix_digests);
+    for (own, digest) in digests.filter(|(_, digest)| **digest != file.rows_digest) {
+        let earlier_count = match has_all_keys {
+            true => (file.count_partition_copies(own)).unwrap_or(selected.copy_indexes[digest]),
+            false => 0,
+        };
+        let index = file.equal_files.count_own_files(digest) + earlier_count;
+        selected.copy_indexes.insert(*digest, index);
     }
-    while let Some((version, earlier)) = find_started_load(history, schemas, file.clone()).await? {
-        let id = earlier.derive_load_id(earlier.rows_digest, version);
-        match records.read_record(RecordKey::Load(id)) {
-            Some(recorded) if recorded == partition => return Ok(Some((version, earlier))),
-            // One command numbered the equal files of all partitions together.
-            Some(_) => {
-                for digest in BTreeSet::from_iter(&file.prefix_digests) {
-                    *file.copy_indexes.entry(*digest).or_default() += 1;
+    let version_digests = schemas
+        .iter()
+        .map(|x| selected.prefix_digests[count_added_columns(x)]);
+    let version_digests = Vec::from_iter(version_digests);
+    loop {
+        // This saves a look-up for each earlier file.
+        let taken = (version_digests.iter().enumerate()).find(|(version, digest)| {
+            file.is_load_taken(selected.derive_load_id(**digest, *version))
+        });
+        let digest = match taken {
+            Some((_, digest)) => *digest,
+            None => {
+                let load = find_started_load(history, schemas, selected.clone()).await?;
+                let Some((version, earlier)) = &load else {
+                    return Ok(None);
+                };
+                let id = earlier.derive_load_id(earlier.rows_digest, *version);
+                if !file.is_load_taken(id)
+                    && (has_all_keys || has_same_partition(history, id, &selected)?)
+                {
+                    return Ok(load);
                 }
+                earlier.rows_digest
             }
-            None if let Some(key) = omitted.iter().find(|key| key.has_sibling()) => {
-                return Err(ClientError::invalid(format!(
-                    "an earlier load had these rows without the key of {}, from a directory without siblings that may have been another one; to record which, repeat that load once in a directory that has its name and no siblings",
-                    quote_text(&key.directory_name)
-                )));
-            }
-            None => return Ok(Some((version, earlier))),
-        }
+        };
+        // One command numbered the equal files of all partitions together.
+        let index = selected.get_copy_index(digest) + 1;
+        selected.copy_indexes.insert(digest, index);
     }
-    Ok(None)
+}
+
+/// Returns whether the id of `selected` has each key that the id or the rows of `file` have.
+fn has_all_keys(selected: &CheckedFile, file: &CheckedFile) -> bool {
+    (selected
+        .all_partition_keys
+        .iter()
+        .zip(&file.all_partition_keys))
+    .all(|(key, own)| key.is_in_load_id || !own.is_in_load_id && !file.is_added_key(own))
 }
 
 /// As [`find_earlier_schema_load`], under each set of keys that the id of `file` may have had.
@@ -151,16 +204,32 @@ pub(crate) async fn find_partition_load(
         return find_earlier_schema_load(history, schemas, file).await;
     }
     for keys in selections {
-        let has_all_keys = (keys.iter().zip(&file.all_partition_keys))
-            .all(|(key, own)| key.is_in_load_id || !own.is_in_load_id);
-        let load = match has_all_keys {
-            true => find_started_load(history, schemas, file.select_keys(keys)).await?,
-            false => find_load_without_keys(history, schemas, file.select_keys(keys)).await?,
+        let selected = file.select_keys(keys);
+        let has_all_keys = has_all_keys(&selected, file);
+        let has_own_digests = selected.prefix_digests == file.prefix_digests;
+        let load = match has_all_keys && has_own_digests {
+            true => find_started_load(history, schemas, selected).await?,
+            false => find_load_with_other_keys(history, schemas, file, selected).await?,
         };
-        if load.is_some() {
+        if let Some((version, earlier)) = &load {
+            file.take_load(earlier.derive_load_id(earlier.rows_digest, *version));
+            if has_all_keys {
+                release_unused_indexes(file, has_own_digests);
+            }
             return Ok(load);
         }
     }
     check_linked_keys(history, schemas, file).await?;
+    release_unused_indexes(file, true);
     Ok(None)
+}
+
+/// Lets later files take the copy indexes of `file` under digests that lack a key of its load.
+fn release_unused_indexes(file: &CheckedFile, has_own_digests: bool) {
+    let digests = &file.prefix_digests;
+    if !has_own_digests {
+        file.release_indexes(digests);
+    } else if (file.all_partition_keys.iter()).any(|key| file.is_added_key(key)) {
+        file.release_indexes(&digests[..digests.len() - 1]);
+    }
 }

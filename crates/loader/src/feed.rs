@@ -10,7 +10,7 @@ use tallyhouse_client::{
 use tallyhouse_schema::TableSchema;
 
 use crate::{
-    Loader, ReadOptions, SkippedLine, Source,
+    CheckedFile, Loader, ReadOptions, SkippedLine, Source,
     column_changes::{describe_position_changes, list_shifted_columns},
     earlier_schemas::list_readings,
     load::report_interrupt,
@@ -112,6 +112,29 @@ impl Loader {
         })
     }
 
+    /// Returns whether the feed `name` has saved records, and `file` starts with all of them.
+    pub(crate) async fn has_feed_records(
+        &self,
+        name: &str,
+        file: &CheckedFile,
+    ) -> Result<bool, ClientError> {
+        // Opening the feed voids the unconfirmed batches of a killed run.
+        let feed = self.open_feed(name).await?;
+        let mut writer = feed.open_writer(None).await?;
+        if writer.get_end_offset() == 0 {
+            return Ok(false);
+        }
+        let options = ReadOptions {
+            is_feed: true,
+            ..file.options.clone()
+        };
+        let mut source = file.source.clone();
+        source.partition_keys.clone_from(&file.all_partition_keys);
+        let collector = RowCollector::new(&source, &file.schema, &options, Vec::new(), &|_| {});
+        let records = self.read_records(&feed, collector, 0);
+        Ok(writer.match_earlier_values(&file.schema, records).await)
+    }
+
     async fn run_feed(
         &self,
         input: FeedInput<'_>,
@@ -127,6 +150,8 @@ impl Loader {
         if let Some(offset) = input.first_row {
             writer.seek_to_offset(offset)?;
             writer.pin_start();
+        } else if !is_dry_run {
+            self.record_feed_start(feed.table(), input.source, input.name);
         }
         let first_offset = input.first_row.unwrap_or(0);
         // Saved rows need not be valid in today's columns.

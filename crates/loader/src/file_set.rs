@@ -1,6 +1,7 @@
 //! What depends on all files of one command.
 
 use std::{
+    borrow::Cow,
     collections::HashMap,
     path::PathBuf,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
@@ -8,7 +9,13 @@ use std::{
 
 use tallyhouse_primitives::Digest;
 
-use crate::{CheckedFile, InputError, name_symbols::InputNames};
+use crate::{
+    CheckedFile, InputError,
+    columns::find_column,
+    earlier_partitions::{hash_keys, hash_omitted_keys},
+    name_symbols::InputNames,
+    partitions::PartitionKey,
+};
 
 /// The files that are loaded into one table together.
 #[derive(Default)]
@@ -17,17 +24,125 @@ pub struct FileSet {
     equal_files: EqualFiles,
 }
 
-/// The canonical paths of a command's dataset files with each digest. Its clones include later files.
+/// The equal files of a command's dataset. Its clones include later files and their loads.
 #[derive(Clone, Default)]
-pub(crate) struct EqualFiles(Arc<Mutex<HashMap<Digest, Vec<PathBuf>>>>);
+pub(crate) struct EqualFiles(Arc<Mutex<Dataset>>);
+
+#[derive(Default)]
+struct Dataset {
+    /// For each digest, the files that have it, in the command's order.
+    copies: HashMap<Digest, Vec<FileCopy>>,
+    /// The file that continues each earlier load so far.
+    load_paths: HashMap<Digest, PathBuf>,
+    /// The digests under which a file needs no copy index, because its load has more keys.
+    unused_digests: HashMap<PathBuf, Vec<Digest>>,
+}
+
+struct FileCopy {
+    /// It is canonical.
+    path: PathBuf,
+    /// The hash of the keys in its path that its own id omits.
+    partition: [u64; 2],
+    /// Whether it has a key above a plain directory, which an id may omit.
+    has_optional_keys: bool,
+    /// Whether its id omits such a key, or would have before the key's column was added.
+    has_omitted_keys: bool,
+}
 
 impl EqualFiles {
-    fn lock_paths(&self) -> MutexGuard<'_, HashMap<Digest, Vec<PathBuf>>> {
+    fn lock_dataset(&self) -> MutexGuard<'_, Dataset> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn count_files(&self, digest: &Digest) -> usize {
-        self.lock_paths().get(digest).map_or(0, Vec::len)
+        self.lock_dataset().copies.get(digest).map_or(0, Vec::len)
+    }
+
+    /// Returns the number of files that take the first ids with `digest`, which has all their keys.
+    pub fn count_own_files(&self, digest: &Digest) -> usize {
+        let copies = &self.lock_dataset().copies;
+        (copies.get(digest)).map_or(0, |x| x.iter().filter(|x| !x.has_omitted_keys).count())
+    }
+
+    pub fn has_partition(&self, digest: &Digest, partition: [u64; 2]) -> bool {
+        let copies = &self.lock_dataset().copies;
+        (copies.get(digest)).is_some_and(|copies| copies.iter().any(|x| x.partition == partition))
+    }
+}
+
+impl Dataset {
+    /// Returns the files with `digest` before `file`, that one, and those after it.
+    fn split_copies(
+        &self,
+        digest: &Digest,
+        file: &CheckedFile,
+    ) -> Option<(&[FileCopy], &FileCopy, &[FileCopy])> {
+        let (copies, path) = (self.copies.get(digest)?, file.dataset_path.as_ref()?);
+        let index = copies.iter().position(|x| x.path == *path)?;
+        Some((&copies[..index], &copies[index], &copies[index + 1..]))
+    }
+}
+
+impl CheckedFile {
+    /// Returns whether `key` is above a plain directory, and its column was added to the table.
+    pub(crate) fn is_added_key(&self, key: &PartitionKey) -> bool {
+        let column = find_column(&self.schema, &self.options, &key.name);
+        !key.is_adjacent && column.is_some_and(|x| self.schema.columns()[x].history.is_added)
+    }
+
+    /// Records that this file continues the load `id`.
+    pub(crate) fn take_load(&self, id: Digest) {
+        let entry = self.dataset_path.clone().map(|path| (id, path));
+        self.equal_files.lock_dataset().load_paths.extend(entry);
+    }
+
+    /// Records that this file needs no copy index under `digests`.
+    pub(crate) fn release_indexes(&self, digests: &[Digest]) {
+        let entry = self.dataset_path.clone().map(|path| (path, digests.into()));
+        self.equal_files.lock_dataset().unused_digests.extend(entry);
+    }
+
+    /// Returns whether another file of the dataset continues the load `id`.
+    pub(crate) fn is_load_taken(&self, id: Digest) -> bool {
+        let paths = &self.equal_files.lock_dataset().load_paths;
+        (paths.get(&id)).is_some_and(|path| Some(path) != self.dataset_path.as_ref())
+    }
+
+    /// Returns the number of earlier files with `digest` and the same omitted keys.
+    pub(crate) fn count_partition_copies(&self, digest: &Digest) -> Option<usize> {
+        let dataset = self.equal_files.lock_dataset();
+        let (earlier, own, _) = dataset.split_copies(digest, self)?;
+        Some(
+            earlier
+                .iter()
+                .filter(|x| x.partition == own.partition)
+                .count(),
+        )
+    }
+
+    /// Returns this file with its final copy indexes. The files without optional keys come first, and
+    /// those whose loads have more keys do not count.
+    pub(crate) fn renumber_copies(&self) -> Cow<'_, Self> {
+        let (dataset, mut file) = (self.equal_files.lock_dataset(), Cow::Borrowed(self));
+        for (digest, index) in &self.copy_indexes {
+            let Some((earlier, own, later)) = dataset.split_copies(digest, self) else {
+                continue;
+            };
+            let needs_index = |copy: &&FileCopy| {
+                (dataset.unused_digests.get(&copy.path)).is_none_or(|x| !x.contains(digest))
+            };
+            let earlier = earlier
+                .iter()
+                .filter(|x| own.has_optional_keys || !x.has_optional_keys);
+            let later = later
+                .iter()
+                .filter(|x| own.has_optional_keys && !x.has_optional_keys);
+            let count = earlier.filter(needs_index).chain(later).count();
+            if count != *index {
+                file.to_mut().copy_indexes.insert(*digest, count);
+            }
+        }
+        file
     }
 }
 
@@ -48,18 +163,24 @@ impl FileSet {
         {
             // The copy of a stream has no name.
             let path = path.canonicalize().unwrap_or_else(|_| path.clone());
-            let mut equal_files = self.equal_files.lock_paths();
+            let partition = (file.list_unread_keys())
+                .map_or_else(|| hash_omitted_keys(file), |keys| hash_keys(keys.iter()));
+            let mut dataset = self.equal_files.lock_dataset();
             for digest in &file.prefix_digests {
-                let paths = equal_files.entry(*digest).or_default();
-                let index = paths
-                    .iter()
-                    .position(|other| *other == path)
-                    .unwrap_or(paths.len());
+                let copies = dataset.copies.entry(*digest).or_default();
+                let index = (copies.iter().position(|x| x.path == path)).unwrap_or(copies.len());
                 file.copy_indexes.insert(*digest, index);
-                if index == paths.len() {
-                    paths.push(path.clone());
+                if index == copies.len() {
+                    copies.push(FileCopy {
+                        path: path.clone(),
+                        partition,
+                        has_optional_keys: file.all_partition_keys.iter().any(|x| !x.is_adjacent),
+                        has_omitted_keys: (file.all_partition_keys.iter())
+                            .any(|x| !x.is_in_load_id || file.is_added_key(x)),
+                    });
                 }
             }
+            file.dataset_path = Some(path);
         }
         Ok(())
     }

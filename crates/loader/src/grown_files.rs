@@ -1,4 +1,7 @@
 //! Recognizes a file whose start a load or a feed has saved, by the length that its path had then.
+//!
+//! A feed records that length only after a successful run. Until then the `state_dir` has the feed's name,
+//! and the file is compared with the feed's position in the ledger.
 
 use std::{io, ops::Range};
 
@@ -54,18 +57,26 @@ impl Loader {
         self.read_length(table, &file.source, 0) == file.source.byte_count
     }
 
-    /// Records that a feed has saved `source`. Without the record, a load adds it in full. It blocks.
-    pub fn record_feed(&self, table: &Table, source: &Source) -> io::Result<()> {
+    /// Records that the feed `name` may save rows of `source`. Without the record, a load adds them again.
+    pub(crate) fn record_feed_start(&self, table: &Table, source: &Source, name: &str) {
+        if let Some((records, path)) = self.open_records(table, source).zip(source.path.as_ref()) {
+            // A write reports a `state_dir` that it cannot use.
+            _ = records.add_feed_name(path, name);
+        }
+    }
+
+    /// Records that the feed `name` has saved all of `source`. It blocks.
+    pub fn record_feed(&self, table: &Table, source: &Source, name: &str) -> io::Result<()> {
         let records = self.open_records(table, source);
         let Some(((records, path), length)) =
             records.zip(source.path.as_ref()).zip(source.byte_count)
         else {
             return Ok(());
         };
-        records.write_record(
-            RecordKey::FeedPath(path),
-            [length, source.hash_prefix(length)?],
-        )
+        let hash = source.hash_prefix(length)?;
+        records.write_record(RecordKey::FeedPath(path), [length, hash])?;
+        records.remove_feed_name(path, name);
+        Ok(())
     }
 
     /// Returns whether `source` starts with the bytes that a feed has saved from its path.
@@ -141,7 +152,12 @@ impl Loader {
     /// Fails if loading `file` would repeat the rows that a feed has saved, or that it had before it grew.
     pub async fn check_growth(&self, table: &Table, file: &CheckedFile) -> Result<(), ClientError> {
         let source = &file.source;
-        let has_feed_prefix = self.has_feed_prefix(table, source).await == Some(true);
+        let mut has_feed_prefix = self.has_feed_prefix(table, source).await == Some(true);
+        if let Some((records, path)) = self.open_records(table, source).zip(source.path.as_ref()) {
+            for name in records.list_feed_names(path) {
+                has_feed_prefix = has_feed_prefix || self.has_feed_records(&name, file).await?;
+            }
+        }
         let length = self.read_length(table, source, 0);
         if !has_feed_prefix && (length.is_none() || length >= source.byte_count) {
             return Ok(());

@@ -1,13 +1,16 @@
 //! Loads of files into a table with a primary key. A repeated run skips the rows that earlier ones confirmed.
 
-use std::pin::pin;
+use std::{collections::BTreeSet, pin::pin};
 
 use futures::{Stream, TryStreamExt, stream};
 use tallyhouse_client::{ClientError, KeyedWriter, LoadReport, OnConflict, WriteError};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::RowBatch;
 
-use crate::{CheckedFile, Loader, earlier_schemas::list_earlier_readings, load::report_interrupt};
+use crate::{
+    CheckedFile, Loader, earlier_schemas::list_earlier_readings, load::report_interrupt,
+    loaded_paths::LoadedPaths,
+};
 
 /// Returns the rows of `file` in batches of `batch_rows`.
 fn read_full_batches(
@@ -38,7 +41,38 @@ fn get_input_id(file: &CheckedFile) -> Digest {
     file.prefix_digests[file.used_column_count]
 }
 
+/// Returns the id that `reading` has in a directory without the partition keys that the load of `file`
+/// ignores. Its own id has them, so that neither a sibling nor a flag changes it.
+fn derive_plain_id(reading: &CheckedFile, file: &CheckedFile) -> Digest {
+    let mut keys = reading.all_partition_keys.clone();
+    keys.retain(|key| !key.is_ignored(&file.schema, &file.options));
+    match keys.len() == reading.all_partition_keys.len() {
+        true => get_input_id(reading),
+        false => get_input_id(&reading.select_keys(keys)),
+    }
+}
+
+/// Returns the ids that earlier loads of `file` may have had as `reading`, also in other directories.
+fn list_input_ids(
+    reading: &CheckedFile,
+    file: &CheckedFile,
+    records: &LoadedPaths<'_>,
+) -> Vec<Digest> {
+    let plain_id = derive_plain_id(reading, file);
+    let mut ids = vec![get_input_id(reading), plain_id];
+    ids.extend(records.read_linked_id(plain_id));
+    ids.extend((reading.list_unread_keys()).map(|keys| get_input_id(&reading.select_keys(keys))));
+    ids
+}
+
 impl Loader {
+    fn open_input_records(&self, writer: &KeyedWriter) -> LoadedPaths<'_> {
+        LoadedPaths {
+            session: &self.session,
+            table: writer.table().id,
+        }
+    }
+
     /// `file` has the columns that `writer` was opened with.
     async fn choose_conflict_action(
         &self,
@@ -55,13 +89,11 @@ impl Loader {
                     .list_schemas()
                     .map_err(ClientError::invalid)?;
                 let readings = list_earlier_readings(&schemas, file).await;
-                OnConflict::SkipEqual(
-                    [file]
-                        .into_iter()
-                        .chain(&readings)
-                        .map(get_input_id)
-                        .collect(),
-                )
+                let records = self.open_input_records(writer);
+                let files = [file].into_iter().chain(&readings);
+                let ids =
+                    BTreeSet::from_iter(files.flat_map(|x| list_input_ids(x, file, &records)));
+                OnConflict::SkipEqual(ids.into_iter().collect())
             }
         })
     }
@@ -112,6 +144,7 @@ impl Loader {
         report_progress: impl Fn(u64),
     ) -> Result<(), WriteError> {
         let id = (self.is_upsert || !self.allows_duplicates).then(|| get_input_id(file));
+        let plain_id = derive_plain_id(file, file);
         let open = self.interrupt.run_until_cancelled(async {
             let writer =
                 KeyedWriter::open_load(&self.session, &self.table, self.timeout, id).await?;
@@ -127,6 +160,10 @@ impl Loader {
             Ok::<_, WriteError>((writer, file, on_conflict))
         });
         let (writer, file, on_conflict) = open.await.ok_or_else(report_interrupt)??;
+        if let Some(id) = id.filter(|id| *id != plain_id) {
+            // Without the record, the file is another load once it has been moved.
+            _ = self.open_input_records(&writer).link_input_id(plain_id, id);
+        }
         let mut batches = pin!(read_full_batches(&file, writer.get_batch_rows()));
         while let Some(rows) = batches.try_next().await? {
             if self.interrupt.is_cancelled() {

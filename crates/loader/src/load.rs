@@ -6,6 +6,7 @@
 use std::{
     borrow::Cow,
     collections::{BTreeSet, HashMap},
+    path::PathBuf,
     pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -28,7 +29,7 @@ use crate::{
     earlier_partitions::{find_partition_load, record_partition},
     file_set::EqualFiles,
     name_symbols::InputNames,
-    partitions::PartitionKey,
+    partitions::{PartitionKey, list_partition_keys},
     pipeline::RowNotes,
     row_days::RowDays,
     row_digest::{RowsHasher, SerializedRows},
@@ -68,6 +69,8 @@ pub struct CheckedFile {
     /// For each of `prefix_digests`, the number of earlier files of its dataset that have it too.
     pub(crate) copy_indexes: HashMap<Digest, usize>,
     pub(crate) equal_files: EqualFiles,
+    /// Its path in `equal_files`, if it is part of a dataset.
+    pub(crate) dataset_path: Option<PathBuf>,
     /// The added columns up to the last one with a value.
     pub(crate) used_column_count: usize,
     /// Those of `source`, and those that do not apply to `schema`.
@@ -156,6 +159,7 @@ impl CheckedFile {
             used_column_count: 0,
             copy_indexes: HashMap::new(),
             equal_files: EqualFiles::default(),
+            dataset_path: None,
             all_partition_keys,
             batch_hashes: Vec::new(),
             days: RowDays::default(),
@@ -205,6 +209,17 @@ impl CheckedFile {
         file
     }
 
+    /// Returns the keys that `--no-partitions` has left unread, if a load without it would ignore them all.
+    pub(crate) fn list_unread_keys(&self) -> Option<Vec<PartitionKey>> {
+        let path = (self.source.path.as_ref()).filter(|_| self.all_partition_keys.is_empty())?;
+        let ignore_key = |key: PartitionKey| {
+            let lacks_column = find_column(&self.schema, &self.options, &key.name).is_none();
+            (lacks_column && !key.is_adjacent).then(|| key.convert_to_skipped())
+        };
+        let keys = list_partition_keys(path).ok().filter(|x| !x.is_empty())?;
+        keys.into_iter().map(ignore_key).collect()
+    }
+
     /// Returns the number of skipped records before the index `row` that a stream counts as rows.
     pub(crate) fn count_skipped_records(&self, row: u64) -> usize {
         self.skipped_records.partition_point(|x| *x <= row)
@@ -241,6 +256,7 @@ impl CheckedFile {
                 self.get_copy_index(file.rows_digest),
             )]),
             equal_files: self.equal_files.clone(),
+            dataset_path: self.dataset_path.clone(),
             earlier_source: self.earlier_source.clone(),
             differs_from_release_0_2: self.differs_from_release_0_2,
             ..file
@@ -345,7 +361,7 @@ impl CheckedFile {
         self.rows_digest = self.prefix_digests[self.prefix_digests.len() - 1];
     }
 
-    fn get_copy_index(&self, rows_digest: Digest) -> usize {
+    pub(crate) fn get_copy_index(&self, rows_digest: Digest) -> usize {
         let index =
             (self.copy_indexes.get(&rows_digest)).or(self.copy_indexes.get(&self.rows_digest));
         index.copied().unwrap_or(0)
@@ -427,7 +443,10 @@ impl Loader {
     ) -> Result<(usize, Cow<'a, CheckedFile>), ClientError> {
         let definition = &history.table().definition;
         let schemas = definition.list_schemas().map_err(ClientError::invalid)?;
-        let mut file = file.convert_to_current(definition).await?;
+        let mut file = match file.renumber_copies() {
+            Cow::Borrowed(file) => file.convert_to_current(definition).await?,
+            Cow::Owned(file) => Cow::Owned(file.convert_to_current(definition).await?.into_owned()),
+        };
         let mut version = schemas.len() - 1;
         if !self.allows_duplicates {
             if let Some(earlier) = find_partition_load(history, &schemas, &file).await? {

@@ -75,6 +75,19 @@ impl PartitionKey {
         self.is_in_load_id || find_column(schema, options, &self.name).is_some()
     }
 
+    /// Returns whether a file below the directory is the same load as one in a plain directory.
+    pub fn is_ignored(&self, schema: &TableSchema, options: &ReadOptions) -> bool {
+        self.is_isolated
+            && !options.ignores_extra_columns
+            && find_column(schema, options, &self.name).is_none()
+    }
+
+    /// Returns the key as part of a load's id. A table may then lack its column under any options.
+    pub fn convert_to_skipped(mut self) -> Self {
+        (self.is_isolated, self.is_in_load_id) = (true, true);
+        self
+    }
+
     /// Returns whether an entry beside the directory has the same key.
     pub fn has_sibling(&self) -> bool {
         let entries = (self.directory.parent()).and_then(|parent| parent.read_dir().ok());

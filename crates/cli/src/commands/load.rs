@@ -510,12 +510,12 @@ impl Arguments {
             };
             let (source, skipped_rows) = (&input.source, &self.list_skipped_rows());
             let report = match (&self.feed, &file) {
-                (Some(_), _) => {
+                (Some(name), _) => {
                     let input = self.build_feed_input(input, options, skipped_rows);
                     let load = loader.load_feed(input, report_progress, report_line);
                     let result = load.await.map_err(explain_feed_failure);
                     if result.as_ref().is_ok_and(|report| report.row_count > 0) {
-                        report_record(block_in_place(|| loader.record_feed(table, source)));
+                        report_record(block_in_place(|| loader.record_feed(table, source, name)));
                     }
                     result
                 }
