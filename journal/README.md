@@ -454,7 +454,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N27: Transient read errors on a quorum forked the chain](bug-read-errors-fork-chain.md)
 - [Offsets that had been read were reported as deleted](bug-read-offsets-reported-as-deleted.md)
 - [N15: A distant node made a writer's receipts fall a minute behind](bug-receipts-fall-behind-chain.md)
-- [A key and its redundant cast get other NULLs in grouping sets](bug-redundant-cast-in-grouping-sets.md)
+- [A key and its redundant cast got other NULLs in grouping sets](bug-redundant-cast-in-grouping-sets.md)
 - [X11: The proxy charges for partial results that it refuses](bug-refused-partial-result-paid.md)
 - [A piece that every worker refused for memory was never split](bug-refused-piece-is-not-split.md)
 - [D9: A row that a write reports as not saved is saved later](bug-refused-rows-saved-later.md)

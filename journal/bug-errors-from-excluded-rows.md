@@ -58,5 +58,5 @@
 - **Found by:** the random queries of `crates/testkit`, with seed 925616.
 - **Symptom:** `covar_pop(x / y, x) FILTER (WHERE is_valid)` divided by zero in a row whose `is_valid` is NULL.
 - **Cause:** The filter of a covariance also tests that both arguments have values, and `AND` evaluates its next operand after a NULL.
-- **Fix:** The client stops at the first of those conjuncts that is not true. No plan changes. A buyer's guard still treats them as one `AND`, by reading.
-- **Test:** `a_covariance_does_not_evaluate_the_rows_whose_filter_is_null` in `crates/sql/tests/sql/plans.rs`.
+- **Fix:** The client stops at the first of those conjuncts that is not true. From format 5 on, so does a buyer's guard, whose plan changes.
+- **Test:** `a_covariance_does_not_evaluate_the_rows_whose_filter_is_null` and the test after it, in `crates/sql/tests/sql/plans.rs`.

@@ -1,10 +1,11 @@
-# A key and its redundant cast get other NULLs in grouping sets
+# A key and its redundant cast got other NULLs in grouping sets
 
-**Open.**
+**Refused from format 5 on.** Earlier formats keep the bug, because the refusal includes some right answers that they may have saved.
 
 - **Found by:** the random queries of `crates/testkit`, with seed 910270.
-- **Symptom:** `SELECT d, d::numeric(12,2) ... GROUP BY ROLLUP (d, d::numeric(12,2))` over a `DECIMAL(12,2)` has NULL in the second column of the subtotals, where PostgreSQL repeats `d`. With `d::numeric` it is the other way round. So it is with casts between `varchar`, `varchar(n)` and `text`, and with `left(v, 3)` beside `v::varchar(3)`. It needs both forms of one value as keys of one `GROUP BY`.
-- **Cause:** PostgreSQL takes two keys for the same if their trees are equal. It drops a cast to an operand's own type and length, and keeps any other. The binder drops each cast to the same type without a length, and keeps each one with a length.
-- **Why it is open:** PostgreSQL keeps `v::text` for a `VARCHAR` and drops it for a `TEXT`, and a schema does not record which was declared. A refusal of all casts of another key would include `ROLLUP (price::numeric(10,0), price)`, which is right. One of only the redundant casts needs the declared length of every text expression, and was not built.
-- **Workaround:** Positions, as in `ROLLUP (1, 2)`. They matched PostgreSQL for all 14 pairs that were tried, of which 9 differ as expressions.
-- **Test:** `a_key_and_its_redundant_cast_are_one_key_of_grouping_sets` in `crates/sql/tests/sql/plans.rs`, which is expected to fail.
+- **Symptom:** `SELECT d, d::numeric(12,2) ... GROUP BY ROLLUP (d, d::numeric(12,2))` over a `DECIMAL(12,2)` had NULL in the second column of the subtotals, where PostgreSQL repeats `d`. With `d::numeric` it was the other way round. So it was with casts between `varchar`, `varchar(n)` and `text`, and with `left(v, 3)` beside `v::varchar(3)`.
+- **Cause:** PostgreSQL takes two expressions for the same key if their trees are equal. It drops a cast to an operand's own type and length, and keeps any other. The binder drops each cast to the same type without a length, and keeps each one with a length.
+- **Why no result is possible:** PostgreSQL keeps `v::text` for a `VARCHAR` and drops it for a `TEXT`, and a schema does not record which was declared.
+- **Fix** (`bind/key_casts.rs`): An expression remembers the spelling of its casts to text and `numeric`. Grouping sets are refused if two keys differ only in casts that keep their value, unless both are named by position. So is an expression that differs in that way from a key whose columns are keys too. A cast that can round or truncate, as in `ROLLUP (price::numeric(10,0), price)`, is a key of its own, as before.
+- **Cost:** `ROLLUP (x, x::text)` over a `TEXT`, which was right, is refused too.
+- **Test:** `crates/sql/tests/sql/key_casts.rs`, against PostgreSQL.

@@ -178,6 +178,12 @@ impl<'a> Binder<'a> {
             return self.bind_view(name, &view.syntax);
         }
         let Some(table) = self.tables.get(&name).cloned() else {
+            if self.views.is_none() {
+                bail!(
+                    Unsupported,
+                    "a subquery in this statement cannot read a table, such as {name}"
+                );
+            }
             self.missing_table = Some(name.clone());
             bail!(UndefinedTable, "relation {name} does not exist");
         };

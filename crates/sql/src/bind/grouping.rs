@@ -6,7 +6,7 @@ use sqlparser::ast::{Expr, GroupByExpr};
 
 use super::{
     Binder, ScopeColumn, expression::strip_parentheses, function::parse_call, intern,
-    query::find_output_index,
+    key_casts::has_same_casts, query::find_output_index,
 };
 use crate::{
     SqlType,
@@ -195,7 +195,20 @@ impl<'a> Binder<'a> {
             Some(index) => outputs[index].value.clone(),
             None => self.bind_expression(key)?,
         };
-        let constants = self.get_scope().constant_keys.as_ref();
+        let scope = self.get_scope();
+        let is_known = |(key, is_item): &(Scalar, bool)| {
+            *key == value && has_same_casts(key, &value) && *is_item == index.is_some()
+        };
+        if scope.constant_keys.is_some() && !scope.written_keys.iter().any(is_known) {
+            if scope.written_keys.len() == MAX_GROUP_BY_ENTRIES {
+                bail!(
+                    LimitExceeded,
+                    "GROUP BY has more than {MAX_GROUP_BY_ENTRIES} distinct expressions"
+                );
+            }
+            scope.written_keys.push((value.clone(), index.is_some()));
+        }
+        let constants = scope.constant_keys.as_ref();
         let is_alias = |output: &ScopeColumn| {
             !is_constant(&value)
                 && constants.and_then(|constants| find_definition(&output.value, constants))

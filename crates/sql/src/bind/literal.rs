@@ -1,5 +1,7 @@
 //! Literals and casts.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use sqlparser::ast::{self, CastKind, DateTimeField, Expr, SelectItem, UnaryOperator};
 
 use super::{
@@ -99,7 +101,26 @@ impl<'a> Binder<'a> {
     ) -> Result<Scalar> {
         let target = bind_type(syntax)?;
         let value = self.bind_cast_operand(operand, target.sql_type)?;
-        self.apply_cast(value, target)
+        let is_ambiguous = match target.sql_type {
+            SqlType::Text => true,
+            SqlType::Numeric => target.length.is_some() || value.sql_type == SqlType::Numeric,
+            _ => false,
+        } && !matches!(
+            value.operator,
+            Operator::Literal(_) | Operator::Parameter(_)
+        );
+        let spelling = (
+            value.cast_hash,
+            *syntax == ast::DataType::Text,
+            target.length,
+            target.scale,
+        );
+        let mut value = self.apply_cast(value, target)?;
+        if is_ambiguous {
+            value.cast_hash =
+                BuildHasherDefault::<DefaultHasher>::default().hash_one(spelling) as u32 | 1;
+        }
+        Ok(value)
     }
 
     fn bind_cast_operand(&mut self, operand: &'a Expr, target: SqlType) -> Result<Scalar> {

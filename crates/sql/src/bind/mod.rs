@@ -6,6 +6,7 @@ mod expression;
 mod from;
 mod function;
 mod grouping;
+mod key_casts;
 mod literal;
 mod parameter_only_types;
 mod parameters;
@@ -109,6 +110,8 @@ struct Scope<'a> {
     /// key, to which `GROUPING` refers.
     grouping_aliases: Vec<(Scalar, Scalar)>,
     group_key_count: usize,
+    /// With grouping sets, each distinct spelling of a key.
+    written_keys: Vec<key_casts::WrittenKey>,
     /// The canonical form and the first copy of each distinct subquery.
     subqueries: Vec<(Relation, Relation)>,
     named_windows: &'a [ast::NamedWindowDefinition],
@@ -191,6 +194,7 @@ impl<'a> Binder<'a> {
             numeric_modifier: column
                 .value
                 .as_column()
+                .filter(|_| column.value.sql_type != SqlType::Text)
                 .and_then(|id| modifiers.get(&id).copied()),
         };
         Ok((relation, columns.into_iter().map(describe).collect()))

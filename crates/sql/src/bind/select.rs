@@ -2,7 +2,10 @@
 
 use sqlparser::ast::{self, Distinct, Expr, SelectItem, SelectItemQualifiedWildcardKind};
 
-use super::{Binder, ScopeColumn, Table, grouping::GroupingSets, intern, query::to_sort_key};
+use super::{
+    Binder, ScopeColumn, Table, grouping::GroupingSets, intern, key_casts::check_key_casts,
+    query::to_sort_key,
+};
 use crate::{
     MutationStatement, SqlType,
     error::{Result, bail},
@@ -87,6 +90,15 @@ impl<'a> Binder<'a> {
             _ => Vec::new(),
         };
         check_distinct_order(&distinct_keys, &sort_keys)?;
+        // The saved answers of earlier formats can have such keys.
+        if sets.as_ref().is_some_and(|x| x.len() > 1) && self.get_rules().has_joined_histograms {
+            let scope = self.get_scope();
+            let windows = Node::Window(scope.windows.clone());
+            let mut scalars = windows.list_scalars();
+            scalars.extend(columns.iter().map(|x| &x.value).chain(&having));
+            scalars.extend(sort_keys.iter().map(|x| &x.value).chain(&distinct_keys));
+            check_key_casts(&scope.written_keys, &relation, scalars)?;
+        }
 
         // Untyped literals stay out of the projection, so that a set operation can still type them.
         let mut outputs = Vec::new();

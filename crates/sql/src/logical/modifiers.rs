@@ -1,5 +1,5 @@
 //! The declared precision and scale of result columns. As in PostgreSQL, a table's column and a
-//! cast have them, and a computed number has none.
+//! cast have them, and a computed number has none. The length of a `varchar` counts as its precision.
 
 use std::collections::BTreeMap;
 
@@ -8,9 +8,10 @@ use tallyhouse_schema::DataType;
 use super::{
     ColumnId, Function, Grouping, ModifierRule, Node, Operator, Relation, Scalar, SubqueryKind,
 };
+use crate::Datum;
 
 type Modifier = (u32, u32);
-type Modifiers = BTreeMap<ColumnId, Modifier>;
+pub type Modifiers = BTreeMap<ColumnId, Modifier>;
 
 /// Returns the precision and the scale of each column of `relation` that has them.
 pub fn infer_modifiers(relation: &Relation) -> Modifiers {
@@ -30,6 +31,7 @@ pub fn infer_modifiers(relation: &Relation) -> Modifiers {
                 DataType::Decimal { precision, scale } => {
                     Some((*id, (precision.into(), scale.into())))
                 }
+                DataType::Varchar { max_length } => Some((*id, (max_length?, 0))),
                 _ => None,
             })
             .collect(),
@@ -49,6 +51,17 @@ pub fn infer_modifiers(relation: &Relation) -> Modifiers {
     }
 }
 
+/// Returns `scalar` without its outer casts to a precision or a length that their operand has already.
+pub fn strip_redundant_cast<'a>(scalar: &'a Scalar, columns: &Modifiers) -> &'a Scalar {
+    if let Some((Function::FitNumeric { .. } | Function::Left, [operand, ..])) = scalar.as_call()
+        && let modifier @ Some(_) = infer_from_operator(scalar, columns)
+        && modifier == find_modifier(operand, columns)
+    {
+        return strip_redundant_cast(operand, columns);
+    }
+    scalar
+}
+
 fn find_modifier(scalar: &Scalar, columns: &Modifiers) -> Option<Modifier> {
     match scalar.modifier_rule {
         ModifierRule::Inferred => infer_from_operator(scalar, columns),
@@ -64,6 +77,12 @@ fn infer_from_operator(scalar: &Scalar, columns: &Modifiers) -> Option<Modifier>
     match &scalar.operator {
         Operator::Column(id) => columns.get(id).copied(),
         Operator::Call(Function::FitNumeric { precision, scale }) => Some((*precision, *scale)),
+        Operator::Call(Function::Left) if scalar.cast_hash != 0 => {
+            match scalar.operands.get(1)?.as_literal()? {
+                Datum::Integer(length) => Some((u32::try_from(*length).ok()?, 0)),
+                _ => None,
+            }
+        }
         Operator::Subquery(SubqueryKind::Value, relation) => {
             infer_modifiers(relation).remove(relation.list_columns().first()?)
         }

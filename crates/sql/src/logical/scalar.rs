@@ -33,6 +33,8 @@ pub struct Scalar {
     /// Set if PostgreSQL has a node for this expression, unlike the equalities of a simple `CASE`.
     pub is_explicit: bool,
     pub modifier_rule: ModifierRule,
+    /// A hash of the casts to text or `numeric` that the query applies to this expression, or 0.
+    pub cast_hash: u32,
 }
 
 /// How the syntax determines the precision and scale of a `numeric` expression.
@@ -305,6 +307,7 @@ impl Scalar {
             sql_type,
             is_explicit: false,
             modifier_rule: ModifierRule::Inferred,
+            cast_hash: 0,
         }
     }
 

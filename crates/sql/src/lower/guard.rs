@@ -12,8 +12,8 @@ use super::{Lowerer, domain::Domain, source::Source};
 use crate::{
     Datum, SqlError, SqlType,
     logical::{
-        AggregateCall, AggregateKind, ColumnId, Comparison, Function, Grouping, Node, Operator,
-        Scalar,
+        AggregateCall, AggregateKind, ColumnId, Comparison, Function, Grouping, Node, NullHandling,
+        Operator, Scalar,
     },
 };
 
@@ -121,7 +121,19 @@ impl Lowerer<'_> {
             guard.guard_scalar(key, &filter, &conditions);
         }
         for (_, call) in &mut grouping.calls {
-            guard.guard_scalar(&mut call.filter, &filter, &[]);
+            // A covariance tests its arguments for NULL only in the rows that pass its `FILTER`.
+            if call.null_handling == NullHandling::SkipPairs
+                && call.filter.operator == Operator::And
+                && self.table.get_rules().has_joined_histograms
+            {
+                let mut conditions = Vec::new();
+                for conjunct in &mut call.filter.operands {
+                    guard.guard_scalar(conjunct, &filter, &conditions);
+                    conditions.push(conjunct.clone());
+                }
+            } else {
+                guard.guard_scalar(&mut call.filter, &filter, &[]);
+            }
             guard.guard_scalar(
                 &mut call.argument,
                 &filter,

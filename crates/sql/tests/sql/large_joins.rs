@@ -1,6 +1,13 @@
 //! A `SELECT` holder's choice between a proved join and reading one side.
 
+use std::sync::Arc;
+
+use futures::executor::block_on;
+use tallyhouse_plan::QueryPlan;
 use tallyhouse_schema::{RowBatch, Value};
+use tallyhouse_sql::{
+    Bindings, Catalog, PlanOutput, SqlError, Statement, TableInfo, TableName, parse_statement,
+};
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
 const ROW_COUNT: i128 = 140_000;
@@ -110,4 +117,53 @@ fn check_joins_on_dimension(sql_type: &str, [w, x, y, z]: [&str; 4]) {
         let output = database.run_statement(User::Buyer, &sql).expect(&sql);
         assert_eq!(output.rows[0][0].to_string(), expected, "{sql}");
     }
+}
+
+/// Describes each table as one that has had a `DELETE`.
+struct RetractedCatalog<C>(C);
+
+impl<C: Catalog<Error = SqlError>> Catalog for RetractedCatalog<C> {
+    type Error = SqlError;
+
+    async fn get_table(&self, name: &TableName) -> Result<Arc<TableInfo>, SqlError> {
+        let mut table = self.0.get_table(name).await?;
+        Arc::make_mut(&mut table).has_retractions = true;
+        Ok(table)
+    }
+
+    async fn execute_plan(
+        &self,
+        name: &TableName,
+        plan: &QueryPlan,
+    ) -> Result<Arc<PlanOutput>, SqlError> {
+        self.0.execute_plan(name, plan).await
+    }
+}
+
+#[test]
+fn the_extreme_of_a_joined_subquery_after_a_delete_needs_format_5() {
+    let sql = "SELECT count(*) FROM t JOIN (SELECT id, max(x) AS m FROM t GROUP BY 1) s USING (id) WHERE m > 5";
+    let Ok(Statement::Query(query)) = parse_statement(sql) else {
+        panic!("{sql} is no query");
+    };
+    let [earlier, current] = [4, 5].map(|format_version| {
+        let mut database = ReferenceDatabase::default();
+        database.format_version = Some(format_version);
+        for sql in [
+            "CREATE TABLE t (id INTEGER, x INTEGER) WITH (identifiers = 'id', measures = 'x')",
+            "GRANT AGGREGATE ON t TO PUBLIC WITH (all_options = true, join_columns = 'id')",
+        ] {
+            database.run_statement(User::Owner, sql).expect(sql);
+        }
+        let catalog = RetractedCatalog(database.get_catalog(User::Buyer));
+        block_on(query.explain(&catalog, &Bindings::default())).map(drop)
+    });
+    let refusal = earlier.unwrap_err();
+    assert!(
+        refusal
+            .message
+            .contains("which has deleted or updated rows"),
+        "{refusal}"
+    );
+    assert_eq!(current, Ok(()));
 }

@@ -9,6 +9,7 @@ mod freight;
 mod grant_options;
 mod hidden_join_inputs;
 mod interval_fields;
+mod key_casts;
 mod large_joins;
 mod limits;
 mod margins;

@@ -316,20 +316,6 @@ fn sums_of_quotients_have_the_last_digits_of_postgresql() {
     assert_eq!(rows.len(), 2, "the sums are equal");
 }
 
-/// An open bug: journal/bug-redundant-cast-in-grouping-sets.md.
-#[test]
-#[should_panic(expected = "the cast is a key of its own")]
-fn a_key_and_its_redundant_cast_are_one_key_of_grouping_sets() {
-    let mut database = ReferenceDatabase::default();
-    let mut run_sql = |sql| database.run_statement(User::Owner, sql).unwrap().rows;
-    run_sql("CREATE TABLE t (d DECIMAL(12, 2))");
-    run_sql("INSERT INTO t VALUES (1.5)");
-    let rows = run_sql("SELECT d, d::numeric(12, 2) FROM t GROUP BY ROLLUP (d, d::numeric(12, 2))");
-    assert_eq!(rows.len(), 3);
-    let has_equal_keys = rows.iter().all(|row| row[0] == row[1]);
-    assert!(has_equal_keys, "the cast is a key of its own");
-}
-
 #[test]
 fn a_covariance_does_not_evaluate_the_rows_whose_filter_is_null() {
     let mut database = ReferenceDatabase::default();
@@ -338,6 +324,33 @@ fn a_covariance_does_not_evaluate_the_rows_whose_filter_is_null() {
     run_sql("INSERT INTO t VALUES (2, 2, true), (6, 2, true), (1, 0, NULL)");
     let rows = run_sql("SELECT covar_pop(x / y, x) FILTER (WHERE is_valid) FROM t");
     assert_eq!(rows[0][0].to_string(), "2");
+}
+
+#[test]
+fn the_covariance_of_a_buyer_does_not_evaluate_the_rows_whose_filter_is_null() {
+    let mut database = ReferenceDatabase::default();
+    for sql in [
+        "CREATE TABLE t (x INTEGER, y INTEGER, is_valid BOOLEAN) WITH (measures = 'x', dimensions = 'y, is_valid')",
+        "INSERT INTO t VALUES (2, 6, true), (6, 2, true), (1, 0, NULL)",
+        "GRANT AGGREGATE ON t TO PUBLIC WITH (all_options = true, min_group_size = 1, weight_columns = 'y')",
+    ] {
+        database.run_statement(User::Owner, sql).expect(sql);
+    }
+    let sql = "SELECT covar_pop(6 / y, x) FILTER (WHERE is_valid) FROM t";
+    let rows = database.run_statement(User::Buyer, sql).unwrap().rows;
+    assert_eq!(rows[0][0].to_string(), "2");
+    let sql = sql.replace("is_valid", "is_valid IS NOT FALSE");
+    let failure = database.run_statement(User::Buyer, &sql).unwrap_err();
+    assert_eq!(failure.sqlstate, "22012");
+}
+
+#[test]
+fn a_subquery_of_an_insert_is_refused_if_it_reads_a_table() {
+    let mut database = ReferenceDatabase::default();
+    let mut run_sql = |sql| database.run_statement(User::Owner, sql);
+    run_sql("CREATE TABLE t (x INTEGER)").unwrap();
+    let failure = run_sql("INSERT INTO t VALUES ((SELECT max(x) FROM t))").unwrap_err();
+    assert_eq!(failure.sqlstate, "0A000", "{failure}");
 }
 
 /// An open bug: journal/bug-listed-expression-is-denied.md.
