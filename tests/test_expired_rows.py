@@ -181,6 +181,22 @@ def test_other_rows_do_not_hide_expired_ones_that_were_live(owner: User, tmp_pat
     assert count_rows(owner, "hidden") == 0
 
 
+@pytest.mark.parametrize("age_days", [70, 100])
+def test_rows_that_were_loaded_again_as_advised_are_not_restored(
+    owner: User, tmp_path: Path, age_days: int
+) -> None:
+    # Two segments share a day, which was live or never was. Only the second has the deleted day.
+    table, ages_days = f"advised_{age_days}", [age_days] * 1_030
+    path = write_file(tmp_path / "a.csv", *ages_days, 60, 50, 1)
+    expire_rows_after_a_delete(owner, table, path)
+    error = owner.run_command("load", table, path, expected_code=2).stderr
+    assert f"from {get_day(age_days)} to {get_day(50)} expired" in error
+    missing_path = write_file(tmp_path / "missing.csv", *ages_days, 60, 50)
+    owner.run_command("load", table, missing_path, "--allow-duplicates")
+    owner.run_command("load", table, path)
+    assert count_rows(owner, table) == 1_032
+
+
 @mark_open_bug("expired-load-is-skipped")
 def test_other_rows_do_not_hide_ones_that_expired_with_a_deleted_row(
     owner: User, tmp_path: Path

@@ -161,12 +161,12 @@ impl LoadRecords<'_> {
             true => self.retention.cohorts.values().map(|x| x.first_day).max(),
             false => None,
         };
-        self.select_days(counts, end_day.unwrap_or(i32::MAX))
+        SegmentStatus::Undecided(self.select_days(counts, end_day.unwrap_or(i32::MAX)))
     }
 
-    fn select_days(&self, counts: &DayCounts, end_day: i32) -> SegmentStatus {
+    fn select_days(&self, counts: &DayCounts, end_day: i32) -> DayCounts {
         let days = counts.range(self.first_day..end_day.max(self.first_day));
-        SegmentStatus::Undecided(days.map(|(day, count)| (*day, *count)).collect())
+        days.map(|(day, count)| (*day, *count)).collect()
     }
 
     async fn read_status(
@@ -210,7 +210,7 @@ impl LoadRecords<'_> {
             changed_day = changed_day.min(self.find_first_changed_day(saved.origin));
             origin = origin.union(saved.origin);
         }
-        Ok(self.select_days(counts, end_day))
+        Ok(SegmentStatus::Undecided(self.select_days(counts, end_day)))
     }
 }
 
@@ -246,16 +246,21 @@ impl MissingRows {
             .try_collect()
             .await?;
         let (mut missing, mut undecided) = (Self::default(), DayCounts::new());
-        for (index, status) in day_counts.keys().zip(statuses) {
-            match status {
-                SegmentStatus::Restorable(placer, day) => {
-                    _ = missing.0.insert(*index, (placer, day))
+        // The error's remedy saves whole days, which segments share. So an input with an undecided segment
+        // restores no other one, since that would save the remedy's rows again.
+        let can_restore = !(statuses.iter())
+            .any(|x| matches!(x, SegmentStatus::Undecided(counts) if !counts.is_empty()));
+        for ((index, counts), status) in day_counts.iter().zip(statuses) {
+            let counts = match status {
+                SegmentStatus::Restorable(placer, day) if can_restore => {
+                    missing.0.insert(*index, (placer, day));
+                    continue;
                 }
-                SegmentStatus::Undecided(counts) => {
-                    for (day, count) in counts {
-                        *undecided.entry(day).or_default() += count;
-                    }
-                }
+                SegmentStatus::Restorable(_, day) => records.select_days(counts, day),
+                SegmentStatus::Undecided(counts) => counts,
+            };
+            for (day, count) in counts {
+                *undecided.entry(day).or_default() += count;
             }
         }
         let Some((&first_day, _)) = undecided.first_key_value() else {
