@@ -1,6 +1,7 @@
 //! All references to a `WITH` query get the same rows, if several tie in its order.
 
 use tallyhouse_schema::{RowBatch, Value};
+use tallyhouse_sql::Datum;
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
 /// An owner's selection is proved above 131,072 rows.
@@ -93,9 +94,28 @@ fn the_references_of_a_buyer_break_ties_alike() {
 }
 
 #[test]
+fn a_total_beside_a_withheld_group_breaks_ties_like_the_groups() {
+    let mut database = create_events(60, None, "all_options = true");
+    let insert = "INSERT INTO events (container, port, fee, day) VALUES (-1, 'alone', 1000, 7)";
+    database.run_statement(User::Owner, insert).unwrap();
+    for selection in SELECTIONS {
+        // The window covers only the shown groups.
+        for (total, is_partial) in [
+            ("(SELECT sum(fee) - 1000 FROM t)", false),
+            ("sum(sum(fee)) OVER ()", true),
+        ] {
+            let sql =
+                format!("WITH t AS ({selection}) SELECT sum(fee) = {total} FROM t GROUP BY port");
+            let output = database.run_statement(User::Buyer, &sql).expect(&sql);
+            assert_eq!(output.rows, [[Datum::Boolean(true)]], "{sql}");
+            assert_eq!(output.partial_operation.is_some(), is_partial, "{sql}");
+        }
+    }
+}
+
+#[test]
 fn proved_and_local_references_of_an_owner_break_ties_alike() {
     let mut database = create_events(LARGE_ROW_COUNT, None, ALL_OPTIONS);
-    let selection = "SELECT DISTINCT ON (container) * FROM events WHERE container < 20";
     let [by_fee, by_weight, by_port, .., in_two_rounds] = PROVED_READERS;
     let [one_row, subquery, self_join] = LOCAL_READERS;
     // This turns out to be local in the second round, so the proved result is dropped.
@@ -108,8 +128,10 @@ fn proved_and_local_references_of_an_owner_break_ties_alike() {
         ([by_weight, self_join], false),
         ([by_weight, late_read], true),
     ] {
-        let outcome = compare_readers(&mut database, User::Owner, selection, readers);
-        assert_eq!(outcome, (true, is_proved), "{readers:?}");
+        for selection in SELECTIONS.map(|x| x.replace("events", "events WHERE container < 20")) {
+            let outcome = compare_readers(&mut database, User::Owner, &selection, readers);
+            assert_eq!(outcome, (true, is_proved), "{selection}: {readers:?}");
+        }
     }
 }
 

@@ -113,7 +113,7 @@ impl Derivation {
             } => match &input.table.access {
                 Access::Aggregate(policy) => (policy.check_plan(expanded, &input.table.schema))
                     .map_err(|mut violation| {
-                        if *has_inherited_dimension {
+                        if *has_inherited_dimension && violation.options.is_some() {
                             violation.usage += INHERITED_DIMENSION_CAUSE;
                         }
                         input.add_statement(violation)
