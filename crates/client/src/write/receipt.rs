@@ -7,7 +7,13 @@ use std::{
 
 use futures::future::join_all;
 use tallyhouse_ledger::{Header, Lane, ProvenState, Rejection, RowOrigin, StateReader, TableHead};
-use tallyhouse_rpc::messages::ingest::{GetReceipt, ReceiptProof};
+use tallyhouse_rpc::{
+    ErrorKind,
+    messages::{
+        chain::GetHeader,
+        ingest::{GetReceipt, ReceiptProof},
+    },
+};
 
 use crate::{ClientError, Session, session::CALL_TIMEOUT};
 
@@ -140,7 +146,16 @@ pub(super) async fn fetch_recent_receipt(
         let (request, has_inexact_receipt) = (&request, &has_inexact_receipt);
         session.call_any_node(hedge_delay, move |node| async move {
             let timeout = Duration::from_millis(request.wait_ms.into()) + CALL_TIMEOUT;
-            let receipt = session.pool().call(node, request, timeout).await?;
+            let receipt = session.pool().call(node, request, timeout).await;
+            if (receipt.as_ref()).is_err_and(|error| error.kind == ErrorKind::Internal) {
+                // A receipt of a newer format may not decode, whereas its header names that format.
+                let header = (session
+                    .pool()
+                    .call(node, &GetHeader::default(), CALL_TIMEOUT))
+                .await?;
+                Box::pin(session.verify_header_from(node, &header)).await?;
+            }
+            let receipt = receipt?;
             session.verify_header_from(node, &receipt.certified).await?;
             let proven = verify_receipt(session, request, receipt)?;
             let has_new_batches = proven.mark.next_sequence > request.saved_count;

@@ -10,11 +10,12 @@ use tallyhouse_client::{Client, ClientError, Response, Session, StatementOptions
 use tallyhouse_commit::Trapdoor;
 use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::{
-    CompressedPoint, FORMAT_VERSION, NoiseCommitment, Operation, TableId,
+    CompressedPoint, FORMAT_VERSION, NoiseCommitment, Operation, TableId, TableName,
     testing::{build_genesis_config, derive_user_key},
 };
 use tallyhouse_primitives::{Geometry, Identity, SigningKey, codec};
-use tallyhouse_rpc::Clock;
+use tallyhouse_rpc::{Clock, Pool, Transport};
+use tallyhouse_schema::{RowBatch, Value};
 use tempfile::TempDir;
 
 pub const TABLE: TableId = TableId(0);
@@ -33,6 +34,19 @@ pub struct Fixture {
 
 pub fn get_identity(user: u32) -> Identity {
     derive_user_key(user).identity()
+}
+
+pub fn get_table_name() -> TableName {
+    TableName {
+        namespace: get_identity(0),
+        name: "calls".into(),
+    }
+}
+
+pub fn build_null_row() -> RowBatch {
+    RowBatch {
+        columns: vec![vec![Value::Null]; 4],
+    }
 }
 
 pub async fn execute_sql(client: &Client, sql: &str) -> Result<Response, ClientError> {
@@ -89,6 +103,19 @@ impl Fixture {
         let session = Session::new(genesis, pool, key, directory.path());
         self.directories.push(directory);
         Client::new(Arc::new(session.with_clock(clock)), get_identity(0)).unwrap()
+    }
+
+    /// Returns a session of the owner whose calls pass through `transport`.
+    pub fn open_session(&mut self, transport: Arc<dyn Transport>) -> Arc<Session> {
+        let (pool, directory) = (Pool::from_transport(transport), TempDir::new().unwrap());
+        let session = Session::new(
+            self.network.genesis(),
+            pool,
+            derive_user_key(0),
+            directory.path(),
+        );
+        self.directories.push(directory);
+        Arc::new(session.with_clock(self.network.clock.clone()))
     }
 
     pub async fn run_as_owner(&mut self, sql: &str) {

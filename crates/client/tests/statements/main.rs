@@ -13,5 +13,6 @@ mod overload;
 mod recovery;
 mod registrations;
 mod retention;
+mod upgrades;
 mod write_fences;
 mod writes;

@@ -8,11 +8,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tallyhouse_client::{Session, TableWriter};
-use tallyhouse_ledger::{TableName, is_write_fence, testing::derive_user_key};
+use tallyhouse_client::TableWriter;
+use tallyhouse_ledger::is_write_fence;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{Pool, Rpc, RpcError, Transport, messages::chain::SubmitRecord};
-use tallyhouse_schema::{RowBatch, Value};
 
 use crate::fixture::*;
 
@@ -41,34 +40,20 @@ impl Transport for StalledForwarders {
 
 #[tokio::test(start_paused = true)]
 async fn a_timed_out_write_gets_its_fence_to_the_only_running_validator() {
-    let network = &mut Fixture::start().await.network;
-    for node in Vec::from_iter(network.nodes.keys().copied()) {
+    let mut fixture = Fixture::start().await;
+    for node in Vec::from_iter(fixture.network.nodes.keys().copied()) {
         let transport = Arc::new(StalledForwarders {
-            pool: network.create_pool(None),
+            pool: fixture.network.create_pool(None),
             forwarding_node: OnceLock::new(),
         });
-        let (pool, directory) = (
-            Pool::from_transport(transport.clone()),
-            tempfile::tempdir().unwrap(),
-        );
-        let session = Session::new(
-            network.genesis(),
-            pool,
-            derive_user_key(0),
-            directory.path(),
-        );
-        let session = Arc::new(session.with_clock(network.clock.clone()));
-        let name = TableName {
-            namespace: get_identity(0),
-            name: "calls".into(),
-        };
+        let (session, name) = (fixture.open_session(transport.clone()), get_table_name());
+        let network = &mut fixture.network;
         let open = TableWriter::open(&session, &name, Duration::from_secs(5));
         let writer = network.run_until(open).await.unwrap();
 
         network.lock_faults().is_chain_stopped = true;
         transport.forwarding_node.set(node).unwrap();
-        let columns = vec![vec![Value::Null]; 4];
-        let write = writer.write_rows(RowBatch { columns });
+        let write = writer.write_rows(build_null_row());
         let error = network.run_until(write).await.unwrap_err();
         assert_eq!(error.unconfirmed_rows.len(), 1, "{error}");
         assert!(network.take_pending_records().iter().any(is_write_fence));
