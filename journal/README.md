@@ -628,6 +628,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A buyer that writes can test guesses of a row](bug-written-rows-match-row-keys.md)
 - [A repeated keyed load did not report a row that left with a withdrawn load](bug-withdrawn-load-drops-shared-row.md)
 - [A killed load's reservation blocked a load that fits the state](bug-killed-load-blocks-load-that-fits.md)
+- [A large write timed out if its share of the uplink was under 2 Mbit/s](bug-shared-uplink-saves-no-batch.md)
 - [After a longer retention, `UPDATE` refused a day with a false reason](bug-update-misnames-retention.md)
 - [`append` padded the numbers of a `VARCHAR` column](bug-append-pads-numbers.md)
 - [`consume --upsert` kept an older row after a skipped message](bug-skipped-message-keeps-older-row.md)

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tallyhouse_ledger::{BatchInfo, FeedLink, Lane, LaneId, SessionId, SessionTip, TableId};
 use tallyhouse_primitives::{ClusterId, Digest, NodeId, Signature};
 use tallyhouse_rpc::{
-    ErrorCause, ErrorKind, RpcError, compute_link_time,
+    ErrorCause, ErrorKind, RpcError, compute_link_time, compute_max_transfer_time,
     messages::{
         chain::GetHeader,
         ingest::{Batch, GetReceipt, SubmitBatches},
@@ -50,6 +50,8 @@ const MAX_WINDOW_BYTES: usize = 12 << 20;
 const MAX_LOAD_WINDOW_BATCHES: usize = 2;
 /// A resend to all candidates has the first unsaved batch, and further ones up to this total size.
 const MAX_BROADCAST_BYTES: usize = 32 << 10;
+/// A larger request may share the slowest link with other writers, and is not repeated until it has ended.
+const MAX_SMALL_UPLOAD_BYTES: usize = 256 << 10;
 /// After this many resends in a row that got only their own batches saved, the session uses a relay.
 const MAX_THROTTLED_BROADCASTS: u32 = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -746,7 +748,10 @@ impl SessionTask {
         let mut wake_time =
             (self.deadline.min(self.get_broadcast_time())).min(self.next_probe_time);
         let start = self.accepted_end.max(saved_count);
-        if !self.is_submitting && start < saved_count + self.unsaved.len() as u64 {
+        if !self.is_submitting
+            && start < saved_count + self.unsaved.len() as u64
+            && !(self.uploads).is_resend_blocked(self.get_recipient(&lane), start)
+        {
             if now < self.next_submission_time {
                 wake_time = wake_time.min(self.next_submission_time);
             } else {
@@ -912,7 +917,12 @@ impl SessionTask {
         };
         let sequences = start..start + request.batches.len() as u64;
         self.sent_end = self.sent_end.max(sequences.end);
-        let transfer_time = copy_count * estimate_transfer_time(request.batches.iter());
+        let request_bytes = request.batches.iter().map(|batch| batch.rows.len()).sum();
+        let is_large = request_bytes > MAX_SMALL_UPLOAD_BYTES;
+        let mut transfer_time = copy_count * compute_link_time(request_bytes);
+        if is_large {
+            transfer_time = transfer_time.max(compute_max_transfer_time(request_bytes));
+        }
         let timeout = self.get_pacing().call_timeout + transfer_time;
         let client = self.config.client.clone();
         let (call, abort_handle) =
@@ -925,6 +935,7 @@ impl SessionTask {
             node,
             sequences: sequences.clone(),
             is_first,
+            blocks_resend: is_large,
             start_time: Instant::now(),
             duration: transfer_time,
             abort_handle,

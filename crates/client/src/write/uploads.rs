@@ -11,8 +11,10 @@ pub(super) struct Upload {
     pub sequences: Range<u64>,
     /// Whether it is the first request with these batches to a sequencer that is not suspected.
     pub is_first: bool,
+    /// Whether it is unanswered, and so large that starting it again would lose much progress.
+    pub blocks_resend: bool,
     pub start_time: Instant,
-    /// How long the upload counts as pending: at most its time on the slowest supported link.
+    /// How long the upload counts as pending: at most its time on its share of the slowest supported link.
     pub duration: Duration,
     pub abort_handle: AbortHandle,
 }
@@ -35,6 +37,7 @@ impl Uploads {
     pub fn record_reply(&mut self, id: u64, is_accepted: bool) {
         if let Some(mut upload) = self.uploads.remove(&id).filter(|_| is_accepted) {
             upload.duration = upload.duration.min(2 * upload.start_time.elapsed());
+            upload.blocks_resend = false;
             self.uploads.insert(id, upload);
         }
     }
@@ -60,6 +63,12 @@ impl Uploads {
     pub fn is_pending(&self, node: NodeId, sequence: u64) -> bool {
         self.list_pending(sequence)
             .any(|upload| upload.node == node)
+            || self.is_resend_blocked(node, sequence)
+    }
+
+    pub fn is_resend_blocked(&self, node: NodeId, sequence: u64) -> bool {
+        (self.uploads.values())
+            .any(|x| x.blocks_resend && x.node == node && x.sequences.contains(&sequence))
     }
 
     pub fn count_pending(&self, sequence: u64) -> u32 {

@@ -475,39 +475,54 @@ async fn a_write_waits_for_the_registrations_ahead_of_it_while_they_are_saved() 
     assert_eq!(fixture.read_ids(), ids);
 }
 
+/// Saves 3.3 MB over an uplink on which 16 KiB take `packet_ms`. Returns the time taken, and that of one upload.
+async fn write_over_slow_uplink(packet_ms: u64, is_load: bool) -> (Duration, Duration) {
+    let mut fixture = Fixture::start().await;
+    let data_type = DataType::Varchar { max_length: None };
+    let columns = vec![
+        Column::new("id", DataType::Integer, Role::Identifier),
+        Column::new("note", data_type, Role::Identifier),
+    ];
+    let schema = TableSchema::new(columns).unwrap();
+    fixture.table = (fixture.network.ledger).create_table(&derive_user_key(0), "notes", schema);
+    fixture.name.name = "notes".into();
+    fixture.network.advance_block().await;
+    let packet_time = Duration::from_millis(packet_ms);
+    fixture.network.lock_faults().client_packet_time = packet_time;
+    let ids = 0..200;
+    let build_note = |id| Value::Text(format!("{id:16384}"));
+    let columns = vec![
+        ids.clone().map(Value::Integer).collect(),
+        ids.clone().map(build_note).collect(),
+    ];
+    let (rows, start) = (RowBatch { columns }, tokio::time::Instant::now());
+    if is_load {
+        fixture.load_rows(0, vec![rows]).await.unwrap();
+    } else {
+        let writer = fixture.open_writer(0).await.unwrap();
+        let write = writer.write_rows(rows);
+        fixture.network.run_until(write).await.unwrap();
+    }
+    let elapsed = start.elapsed();
+    assert_eq!(fixture.read_ids(), Vec::from_iter(ids));
+    (elapsed, 200 * packet_time)
+}
+
 #[tokio::test(start_paused = true)]
 async fn resends_do_not_saturate_a_slow_uplink() {
     // A packet of 16 KiB takes this long at 20, 10 and 2 Mbit/s.
     for (packet_ms, is_load) in [(7, false), (13, false), (64, false), (64, true)] {
-        let mut fixture = Fixture::start().await;
-        let data_type = DataType::Varchar { max_length: None };
-        let columns = vec![
-            Column::new("id", DataType::Integer, Role::Identifier),
-            Column::new("note", data_type, Role::Identifier),
-        ];
-        let schema = TableSchema::new(columns).unwrap();
-        fixture.table = (fixture.network.ledger).create_table(&derive_user_key(0), "notes", schema);
-        fixture.name.name = "notes".into();
-        fixture.network.advance_block().await;
-        let packet_time = Duration::from_millis(packet_ms);
-        fixture.network.lock_faults().client_packet_time = packet_time;
-        let ids = 0..200;
-        let build_note = |id| Value::Text(format!("{id:16384}"));
-        let columns = vec![
-            ids.clone().map(Value::Integer).collect(),
-            ids.clone().map(build_note).collect(),
-        ];
-        let (rows, start) = (RowBatch { columns }, tokio::time::Instant::now());
-        if is_load {
-            fixture.load_rows(0, vec![rows]).await.unwrap();
-        } else {
-            let writer = fixture.open_writer(0).await.unwrap();
-            let write = writer.write_rows(rows);
-            fixture.network.run_until(write).await.unwrap();
-        }
-        let (elapsed, upload_time) = (start.elapsed(), 200 * packet_time);
+        let (elapsed, upload_time) = write_over_slow_uplink(packet_ms, is_load).await;
         assert!(elapsed < 2 * upload_time, "{elapsed:?} for {upload_time:?}");
-        assert_eq!(fixture.read_ids(), Vec::from_iter(ids));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_batch_is_saved_over_an_uplink_below_2_mbit_per_second() {
+    // 1.5 and 1.25 Mbit/s.
+    for (packet_ms, is_load) in [(87, false), (105, false), (105, true)] {
+        let (elapsed, upload_time) = write_over_slow_uplink(packet_ms, is_load).await;
+        assert!(elapsed < 2 * upload_time, "{elapsed:?} for {upload_time:?}");
     }
 }
 
