@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issues import create_user
 from network import EXECUTABLE, TIMEOUT_SECONDS, Network, User, wait_until
 
 PROMPT = "tallyhouse=> "
@@ -63,15 +64,20 @@ def run_on_terminal(
     has_pipe: bool = False,
     terminal_type: str = "xterm",
     expected_code: int = 0,
+    is_redirected: bool = False,
 ) -> Iterator[Terminal]:
-    """With `has_pipe`, standard input is a pipe."""
+    """With `has_pipe`, standard input is a pipe.
+
+    With `is_redirected`, standard output is one, and the terminal is the controlling terminal.
+    """
+    prefix = ["setsid", "--ctty"] if is_redirected else []
     controller, device = pty.openpty()
     termios.tcsetwinsize(device, (24, 200))
     original_mode = termios.tcgetattr(controller)
     with subprocess.Popen(
-        [str(EXECUTABLE), *map(str, arguments), "--profile", str(user.profile)],
+        [*prefix, str(EXECUTABLE), *map(str, arguments), "--profile", str(user.profile)],
         stdin=subprocess.PIPE if has_pipe else device,
-        stdout=device,
+        stdout=subprocess.PIPE if is_redirected else device,
         stderr=device,
         env=os.environ | {"TERM": terminal_type},
     ) as process:
@@ -118,6 +124,30 @@ def test_shell_edits_lines_and_recalls_history(owner: User, buyer: User) -> None
             for text in ("34034", "1 row verified against shipments", PROMPT):
                 terminal.wait_for_text(text)
             terminal.type_text(CONTROL_D)
+
+
+@pytest.mark.parametrize("terminal_type", ["xterm", "dumb"])
+def test_shell_writes_only_rows_to_a_redirected_output(owner: User, terminal_type: str) -> None:
+    with run_on_terminal(
+        owner, "sql", "--format=csv", terminal_type=terminal_type, is_redirected=True
+    ) as terminal:
+        terminal.wait_for_text("quits.")
+        terminal.type_text("SELECT 1 AS a;\r\\q\r")
+        assert terminal.process.communicate(timeout=TIMEOUT_SECONDS)[0] == b"a\n1\n"
+        terminal.wait_for_text(PROMPT)
+
+
+def test_shell_runs_with_a_damaged_history(network: Network) -> None:
+    user = create_user(network, "history")
+    path = user.profile.with_name("history-state") / "history"
+    path.parent.mkdir()
+    path.write_bytes("#V2\nSELECT 'é".encode()[:-1])
+    with run_on_terminal(user, "sql", "--format=json") as terminal:
+        assert str(path).encode() in terminal.wait_for_text(PROMPT)
+        terminal.type_text("SELECT 7;\r")
+        assert terminal.wait_for_rows() == b"7"
+        assert b"history" not in terminal.wait_for_text(PROMPT)
+        terminal.type_text(CONTROL_D)
 
 
 def test_shell_runs_every_line_that_arrives_together(owner: User) -> None:
