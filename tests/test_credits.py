@@ -5,6 +5,7 @@ from typing import Any
 
 import pytest
 
+from known_issues import create_user
 from network import TIMEOUT_SECONDS, Network, User, wait_until
 
 
@@ -83,3 +84,9 @@ def test_revenue_and_escrows_outlive_their_table(network: Network, is_name_reuse
     run_credits(buyer, "close", "gone")
     assert "withdrawal" in buyer.run_command("credits", "withdraw", "gone", expected_code=2).stderr
     owner.run_sql("DROP TABLE IF EXISTS gone")
+
+
+def test_claim_without_records_says_where_the_revenue_is(network: Network) -> None:
+    result = create_user(network, "pruned").run_command("credits", "claim", "gone", expected_code=2)
+    assert "does not exist" in result.stderr
+    assert "in its balance" in result.stderr
