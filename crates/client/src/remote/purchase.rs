@@ -86,11 +86,7 @@ async fn fetch_answer(
             // The credit window is full or the escrow is empty.
             RpcErrorKind::Overloaded if start.elapsed() < CALL_TIMEOUT => {
                 for charge in charge.iter_ticket_charges() {
-                    (charge.wallet).restore_credit(
-                        charge.table,
-                        charge.coordinator,
-                        error.cause,
-                    )?;
+                    (charge.wallet).restore_credit(charge, error.cause, start.elapsed())?;
                 }
                 sleep(FETCH_RETRY_DELAY).await;
             }

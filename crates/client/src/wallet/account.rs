@@ -290,9 +290,13 @@ impl Account {
         (!self.has_budget).then_some(self.day)
     }
 
+    fn count_remaining_discards(&self, window_answers: u64) -> u64 {
+        u64::from(count_free_discards(window_answers))
+            .saturating_sub(self.discarded.answer_count + u64::from(self.lost_count))
+    }
+
     pub fn has_free_discard(&self, window_answers: u64) -> bool {
-        self.discarded.answer_count + u64::from(self.lost_count)
-            < count_free_discards(window_answers).into()
+        self.count_remaining_discards(window_answers) > 0
     }
 
     pub fn record_free_discard(&mut self, price: u64) {
@@ -327,6 +331,22 @@ impl Account {
         }
         self.advance.add_totals(payment);
         self.record_payment(payment);
+    }
+
+    /// Pays ahead only for the verified answers that are due even if their statements fail, so that no
+    /// advance remains. If not all of them cost `price`, it pays for all.
+    pub fn pay_partial_advance(&mut self, price: u64, window_answers: u64) {
+        let mut unpaid = self.payable;
+        unpaid.subtract_totals(self.discarded);
+        if price.checked_mul(unpaid.answer_count) != Some(unpaid.amount) {
+            return self.pay_in_advance(false);
+        }
+        let free_count = self.count_remaining_discards(window_answers);
+        if let Some(count @ 1..) = unpaid.answer_count.checked_sub(free_count) {
+            let payment = Totals::new(count, count * price);
+            self.advance.add_totals(payment);
+            self.record_payment(payment);
+        }
     }
 
     /// Returns the paid answers of the key, and this account's verified ones that are unpaid.

@@ -14,7 +14,7 @@ mod subtotals;
 mod vouchers;
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -31,11 +31,15 @@ use tokio_util::task::TaskTracker;
 
 use self::payer_lock::{AccountBackups, PayerLock};
 pub(crate) use self::prepared::PreparedPayment;
-use crate::{ClientError, Session, session::CALL_TIMEOUT};
+use crate::{ClientError, Session, charge::Charge, session::CALL_TIMEOUT};
 
 /// A voucher that is not sent by then goes with the next query. The validators get it in time if the
 /// coordinator is silent.
 const FLUSH_TIMEOUT: Duration = vouchers::LOCK_CALL_TIMEOUT.saturating_add(CALL_TIMEOUT);
+
+/// A credit window that stays full for this long holds unpaid answers that the account does not know,
+/// such as those of other machines.
+const PARTIAL_ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A table's escrows in a verified state.
 #[derive(Clone)]
@@ -70,6 +74,8 @@ pub(crate) struct Wallet {
     /// The accounts for which a task waits for the coordinator's lock, with their payer locks.
     pending_payments: Mutex<HashMap<(TableId, NodeId), PayerLock>>,
     backups: Mutex<AccountBackups>,
+    /// The credit windows that a partial advance has failed to open.
+    blocked_windows: Mutex<HashSet<(TableId, NodeId)>>,
     /// The end of the latest embargo of any account.
     embargo_end_ms: AtomicU64,
     unsettled: Mutex<settlements::UnsettledVouchers>,
@@ -85,6 +91,7 @@ impl Wallet {
             refill_lock: Default::default(),
             pending_payments: Mutex::default(),
             backups: Mutex::default(),
+            blocked_windows: Mutex::default(),
             refill_targets: Mutex::default(),
             embargo_end_ms: AtomicU64::new(0),
             unsettled: Mutex::default(),
@@ -96,16 +103,28 @@ impl Wallet {
         self.session.genesis().parameters().credit_window_answers
     }
 
-    /// Removes the `cause` of a coordinator's refusal to deliver, if a payment or a refill can.
+    /// Removes the `cause` for which a coordinator has refused the delivery of `charge` for `duration`,
+    /// if a payment or a refill can.
     pub fn restore_credit(
         self: &Arc<Self>,
-        table: TableId,
-        coordinator: NodeId,
+        charge: &Charge,
         cause: Option<ErrorCause>,
+        duration: Duration,
     ) -> Result<(), ClientError> {
         use ErrorCause::*;
+        let (table, coordinator) = (charge.table, charge.coordinator);
         match cause {
-            Some(CreditWindowFull) => self.pay_in_advance(table, coordinator, false)?,
+            Some(CreditWindowFull) => {
+                let key = (table, coordinator);
+                if duration >= PARTIAL_ADVANCE_TIMEOUT {
+                    self.blocked_windows.lock().insert(key);
+                }
+                let is_blocked = self.blocked_windows.lock().contains(&key);
+                self.update_and_pay(table, coordinator, |account| match is_blocked {
+                    true => account.pay_in_advance(false),
+                    false => account.pay_partial_advance(charge.price, self.get_window_answers()),
+                })?
+            }
             Some(InsufficientEscrow) => self.start_refill(table, escrows::REFUSAL_REFRESH_INTERVAL),
             Some(
                 UnknownTable | MemoryLimit | RowRetracted | CellLimit | ClaimRequired

@@ -96,11 +96,11 @@ impl Wallet {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use std::{cell::Cell, fs, path::Path, sync::Arc};
+    use std::{cell::Cell, fs, path::Path, sync::Arc, time::Duration};
 
     use tallyhouse_ledger::testing::{TestChain, build_genesis_config, derive_user_key};
     use tallyhouse_primitives::NodeId;
-    use tallyhouse_rpc::{Clock, Pool};
+    use tallyhouse_rpc::{Clock, ErrorCause, Pool};
 
     use super::*;
     use crate::{Session, charge::Charge};
@@ -209,6 +209,26 @@ pub(super) mod tests {
         let _payer_lock = other.acquire_payer_lock(TABLE, NODE.cluster).unwrap();
         payer.sign_debt(TABLE, NODE.cluster, Some(voucher)).unwrap();
         assert_eq!(sign_later_voucher(directory.path()), build_voucher(1));
+    }
+
+    #[test]
+    fn a_failed_statement_leaves_an_advance_only_if_its_window_stayed_full() {
+        for (refusal_seconds, expected_count) in [(0, 40 - 16), (2, 32)] {
+            let directory = tempfile::tempdir().unwrap();
+            let wallet = open_wallet(directory.path());
+            let charges = [(); 40].map(|()| Charge::new(&wallet, TABLE, NODE, 5, None));
+            let verify_answer = |charge: &Charge| charge.record_verification().unwrap();
+            charges[..32].iter().for_each(verify_answer);
+            for charge in &charges[32..] {
+                let duration = Duration::from_secs(refusal_seconds);
+                (wallet.restore_credit(charge, Some(ErrorCause::CreditWindowFull), duration))
+                    .unwrap();
+            }
+            charges[32..].iter().for_each(verify_answer);
+            drop((charges, wallet));
+            let voucher = sign_later_voucher(directory.path());
+            assert_eq!(voucher, build_voucher(expected_count));
+        }
     }
 
     #[test]

@@ -27,6 +27,7 @@ fn payments_never_exceed_the_verified_answers_and_end_at_the_returned_ones() {
                     account.discard_answer(held_prices.remove(0), 32);
                     discarded_count += 1;
                 }
+                _ if step % 3 == 0 => account.pay_partial_advance(3, 8),
                 _ => account.pay_in_advance(rng.random()),
             }
             let paid = account.debt;
