@@ -20,7 +20,7 @@ Those that were fetched and never verified cannot be paid for, and count in the 
 
 **Cost.** Under a budget an operator risks 32 answers a day, as promised, instead of 32 in all.
 
-**Open.** The lock-out for the rest of the day. A coordinator cannot tell a lost answer from one that a changed client kept, and may deliver only 32 unpaid ones. The next delivery therefore needs a payment, and the buyer has no verified answer to pay for. Paying ahead would end the lock-out, but a faulty coordinator would keep that price for nothing. Fetching the lost answers again fails too: they expire with their header, and a later process lacks their plans. `answers_that_killed_processes_lost_do_not_lock_a_buyer_out` is expected to fail.
+**Open.** The lock-out for the rest of the day. A coordinator cannot tell a lost answer from one that a changed client kept, and may deliver only 32 unpaid ones. The next delivery therefore needs a payment, and the buyer has no verified answer to pay for. Paying ahead was built: with windows that forged answers had filled, the buyer paid for four answers that it never verified, and was still locked out. Fetching the lost answers again fails too: they expire with their header, and a later process lacks their plans. `answers_that_killed_processes_lost_do_not_lock_a_buyer_out` is expected to fail.
 
 A later attempt reasoned through three more designs, and built none:
 
