@@ -6,6 +6,7 @@
 - **Symptom:** `SELECT d, d::numeric(12,2) ... GROUP BY ROLLUP (d, d::numeric(12,2))` over a `DECIMAL(12,2)` had NULL in the second column of the subtotals, where PostgreSQL repeats `d`. With `d::numeric` it was the other way round. So it was with casts between `varchar`, `varchar(n)` and `text`, and with `left(v, 3)` beside `v::varchar(3)`.
 - **Cause:** PostgreSQL takes two expressions for the same key if their trees are equal. It drops a cast to an operand's own type and length, and keeps any other. The binder drops each cast to the same type without a length, and keeps each one with a length.
 - **Why no result is possible:** PostgreSQL keeps `v::text` for a `VARCHAR` and drops it for a `TEXT`, and a schema does not record which was declared.
-- **Fix** (`bind/key_casts.rs`): An expression remembers the spelling of its casts to text and `numeric`. Grouping sets are refused if two keys differ only in casts that keep their value, unless both are named by position. So is an expression that differs in that way from a key whose columns are keys too. A cast that can round or truncate, as in `ROLLUP (price::numeric(10,0), price)`, is a key of its own, as before.
+- **Fix** (`bind/key_casts.rs`): An expression remembers the spelling of its casts to text and `numeric`. Grouping sets are refused if two keys differ only in casts that keep their value. So is an expression that differs in that way from a key whose columns are keys too. A cast that can round or truncate, as in `ROLLUP (price::numeric(10,0), price)`, is a key of its own, as before.
+- **A wrong turn:** Keys that were named by position were at first exempt. An independent tester (a model) showed that `HAVING` and `grouping` then still read the wrong one. Two columns of a subquery are always two keys.
 - **Cost:** `ROLLUP (x, x::text)` over a `TEXT`, which was right, is refused too.
 - **Test:** `crates/sql/tests/sql/key_casts.rs`, against PostgreSQL.

@@ -196,9 +196,7 @@ impl<'a> Binder<'a> {
             None => self.bind_expression(key)?,
         };
         let scope = self.get_scope();
-        let is_known = |(key, is_item): &(Scalar, bool)| {
-            *key == value && has_same_casts(key, &value) && *is_item == index.is_some()
-        };
+        let is_known = |key: &Scalar| *key == value && has_same_casts(key, &value);
         if scope.constant_keys.is_some() && !scope.written_keys.iter().any(is_known) {
             if scope.written_keys.len() == MAX_GROUP_BY_ENTRIES {
                 bail!(
@@ -206,7 +204,7 @@ impl<'a> Binder<'a> {
                     "GROUP BY has more than {MAX_GROUP_BY_ENTRIES} distinct expressions"
                 );
             }
-            scope.written_keys.push((value.clone(), index.is_some()));
+            scope.written_keys.push(value.clone());
         }
         let constants = scope.constant_keys.as_ref();
         let is_alias = |output: &ScopeColumn| {

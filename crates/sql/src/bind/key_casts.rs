@@ -11,9 +11,6 @@ use crate::{
     },
 };
 
-/// A key as it is written, and whether it is the position or the name of a select item.
-pub(super) type WrittenKey = (Scalar, bool);
-
 /// Returns whether the two are equal without the casts that keep a value.
 fn has_same_value(left: &Scalar, right: &Scalar, modifiers: &Modifiers) -> bool {
     let [left, right] = [left, right].map(|x| strip_redundant_cast(x, modifiers));
@@ -34,18 +31,22 @@ fn has_same_operand_casts(left: &Scalar, right: &Scalar) -> bool {
 /// Fails if two of `keys` differ only in their casts, or one of them and an expression in `scalars`
 /// that the other keys also determine.
 pub(super) fn check_key_casts(
-    keys: &[WrittenKey],
+    keys: &[Scalar],
     input: &Relation,
     mut scalars: Vec<&Scalar>,
 ) -> Result<()> {
     let modifiers = infer_modifiers(input);
     let is_variant =
         |x: &Scalar, y: &Scalar| !has_same_casts(x, y) && has_same_value(x, y, &modifiers);
-    let mut is_ambiguous = (keys.iter().filter(|(_, is_item)| !is_item))
-        .any(|(key, _)| keys.iter().any(|(other, _)| is_variant(key, other)));
+    let mut is_ambiguous = keys
+        .iter()
+        .any(|key| keys.iter().any(|other| is_variant(key, other)));
 
-    let is_key_column = |column| keys.iter().any(|(key, _)| key.as_column() == Some(column));
-    let derived_keys = Vec::from_iter(keys.iter().map(|(key, _)| key).filter(|key| {
+    let is_key_column = |column| {
+        keys.iter()
+            .any(|key| strip_redundant_cast(key, &modifiers).as_column() == Some(column))
+    };
+    let derived_keys = Vec::from_iter(keys.iter().filter(|key| {
         !strip_redundant_cast(key, &modifiers).operands.is_empty()
             && key.list_columns().into_iter().all(is_key_column)
     }));
@@ -56,7 +57,7 @@ pub(super) fn check_key_casts(
                 && scalar.modifier_rule == ModifierRule::Removed
                 && has_same_operand_casts(scalar, key)
         };
-        if !(keys.iter()).any(|(key, _)| key == scalar && has_same_casts(key, scalar)) {
+        if !(keys.iter()).any(|key| key == scalar && has_same_casts(key, scalar)) {
             is_ambiguous |= (derived_keys.iter()).any(|x| is_variant(scalar, x) && !is_cast_of(x));
             scalars.extend(&scalar.operands);
         }
@@ -64,7 +65,7 @@ pub(super) fn check_key_casts(
     if is_ambiguous {
         bail!(
             Unsupported,
-            "grouping sets with two expressions that differ only in casts to text, varchar or numeric are not supported; write both alike, or name both keys by position, as in ROLLUP (1, 2)"
+            "grouping sets with two expressions that differ only in casts to text, varchar or numeric are not supported; write both alike, or make them two columns of a subquery"
         );
     }
     Ok(())

@@ -111,7 +111,7 @@ struct Scope<'a> {
     grouping_aliases: Vec<(Scalar, Scalar)>,
     group_key_count: usize,
     /// With grouping sets, each distinct spelling of a key.
-    written_keys: Vec<key_casts::WrittenKey>,
+    written_keys: Vec<Scalar>,
     /// The canonical form and the first copy of each distinct subquery.
     subqueries: Vec<(Relation, Relation)>,
     named_windows: &'a [ast::NamedWindowDefinition],

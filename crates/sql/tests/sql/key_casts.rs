@@ -39,9 +39,9 @@ fn keys_that_differ_only_in_casts_match_postgresql_or_are_refused() {
         oracle.run_statement(User::Owner, sql).expect(sql);
     }
     let mut failures = Vec::new();
-    let mut check_query = |items: &str, keys: &str, may_be_refused: bool| {
+    let mut check_query = |items: &str, source: &str, keys: &str, may_be_refused: bool| {
         let sql = format!(
-            "SELECT * FROM (SELECT {items} FROM t GROUP BY {keys} OFFSET 0) s (a, b) ORDER BY 1, 2"
+            "SELECT * FROM (SELECT {items} FROM {source} GROUP BY {keys} OFFSET 0) s (a, b) ORDER BY 1, 2"
         );
         let expected = oracle.run_statement(User::Owner, &sql).expect(&sql);
         let outcome = match database.run_statement(User::Owner, &sql) {
@@ -58,13 +58,41 @@ fn keys_that_differ_only_in_casts_match_postgresql_or_are_refused() {
     for (pairs, is_ambiguous) in [(&AMBIGUOUS_PAIRS[..], true), (&CLEAR_PAIRS, false)] {
         for [first, second] in pairs.iter().flat_map(|&[x, y]| [[x, y], [y, x]]) {
             let items = format!("{first}, {second}");
-            check_query(&items, &format!("ROLLUP ({items})"), is_ambiguous);
-            check_query(&items, &format!("ROLLUP (1, {second})"), is_ambiguous);
-            check_query(&items, &format!("v, d, i, ROLLUP ({first})"), is_ambiguous);
-            check_query(&items, "ROLLUP (1, 2)", false);
+            check_query(&items, "t", &format!("ROLLUP ({items})"), is_ambiguous);
+            check_query(&items, "t", &format!("ROLLUP (1, {second})"), is_ambiguous);
+            check_query(
+                &items,
+                "t",
+                &format!("v, d, i, ROLLUP ({first})"),
+                is_ambiguous,
+            );
+            check_query(
+                &items,
+                "t",
+                &format!("ROLLUP (1, 2) HAVING {second} IS NULL"),
+                is_ambiguous,
+            );
+            let columns = format!("(SELECT {items} FROM t) t (x, y)");
+            check_query("x, y", &columns, "ROLLUP (x, y) HAVING y IS NULL", false);
         }
     }
-    check_query("left(v, 2)::text, v::text", "ROLLUP (left(v, 2), v)", false);
-    check_query("d::numeric(12,2), v::varchar(12)", "ROLLUP (d, v)", false);
+    check_query(
+        "d::text, d::varchar",
+        "t",
+        "CUBE (d::numeric(12,2), d::text)",
+        true,
+    );
+    check_query(
+        "left(v, 2)::text, v::text",
+        "t",
+        "ROLLUP (left(v, 2), v)",
+        false,
+    );
+    check_query(
+        "d::numeric(12,2), v::varchar(12)",
+        "t",
+        "ROLLUP (d, v)",
+        false,
+    );
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
