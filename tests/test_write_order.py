@@ -1,5 +1,8 @@
 """The order of one key's writes, and lanes whose queued batches can no longer be saved."""
 
+import signal
+import subprocess
+import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -134,6 +137,27 @@ def test_killed_insert_does_not_follow_a_delete_from_another_machine(network: Ne
         kill_statement(other_machine, "INSERT INTO killed VALUES (3, 30)")
         assert "DELETE 0" in network.owner.run_sql("DELETE FROM killed WHERE id = 3").stderr
     check_promise(list_final_rows(network, "killed") == [[1, 10], [2, 20]], "the row was saved")
+
+
+FORKING_PROGRAM = """
+import os, signal, sys, threading, time, tallyhouse
+connection = tallyhouse.connect(sys.argv[1])
+threading.Thread(target=connection.query, args=["INSERT INTO orphaned VALUES (3, 30)"]).start()
+time.sleep(float(sys.argv[2]))
+if os.fork() == 0:
+    sys.stdin.read()
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def test_delete_voids_a_killed_insert_whose_forked_child_lives(network: Network) -> None:
+    create_table(network, "orphaned")
+    command = [sys.executable, "-c", FORKING_PROGRAM, network.owner.profile, str(QUEUE_SECONDS)]
+    with hold_batches(network), subprocess.Popen(command, stdin=subprocess.PIPE) as parent:
+        assert parent.wait() == -signal.SIGKILL
+        assert "DELETE 0" in network.owner.run_sql("DELETE FROM orphaned WHERE id = 3").stderr
+        network.set_misbehavior("none")
+        assert list_final_rows(network, "orphaned") == [[1, 10], [2, 20]]
 
 
 def test_timed_out_insert_does_not_follow_a_delete(network: Network) -> None:

@@ -3,7 +3,7 @@
 use std::{
     fmt::Display,
     fs::{self, File},
-    io::{ErrorKind, Read, Seek, Write},
+    io::{self, ErrorKind, Read, Seek, Write},
     path::{Path, PathBuf},
 };
 
@@ -14,11 +14,26 @@ const FORMAT_VERSION: u8 = 1;
 /// A write within one sector is atomic.
 const MAX_FILE_BYTES: u64 = 512;
 
+/// Unlocks its file when it is dropped. Closing would not, while a forked child has the descriptor.
+pub(crate) struct LockedFile(File);
+
+impl LockedFile {
+    pub fn lock(file: File) -> io::Result<Self> {
+        file.lock().map(|()| Self(file))
+    }
+}
+
+impl Drop for LockedFile {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
 /// A file that is locked until this value is dropped.
 pub struct StateFile<T> {
     /// The value when the lock was taken, or `None` for a new file.
     pub value: Option<T>,
-    file: File,
+    file: LockedFile,
     path: PathBuf,
 }
 
@@ -54,8 +69,8 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
             options.read(true).write(true).create(true).truncate(false);
             let file = (options.open(&path))
                 .or_else(|_| fs::create_dir_all(directory).and_then(|()| options.open(&path)))?;
-            file.lock()?;
-            (&file)
+            let file = LockedFile::lock(file)?;
+            (&file.0)
                 .take(MAX_FILE_BYTES)
                 .read_to_end(&mut bytes)
                 .map(|_| file)
@@ -105,16 +120,13 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
     /// only grow and for byte arrays.
     pub fn write_value(&mut self, value: &T) -> Result<(), StateFileError> {
         let bytes = codec::encode(&(FORMAT_VERSION, compute_checksum(value), value));
-        let result = self
-            .file
-            .rewind()
-            .and_then(|()| self.file.write_all(&bytes));
+        let result = (self.file.0.rewind()).and_then(|()| self.file.0.write_all(&bytes));
         result.map_err(|error| report_error(&self.path, error))
     }
 
     pub fn sync_value(&self) -> Result<(), StateFileError> {
         let sync_file = || {
-            self.file.sync_data()?;
+            self.file.0.sync_data()?;
             match self.value {
                 Some(_) => Ok(()),
                 // The file is new.
@@ -130,6 +142,17 @@ mod tests {
     use tallyhouse_fuzz::fuzz_decoder;
 
     use super::*;
+
+    #[test]
+    fn an_inherited_descriptor_does_not_keep_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let locked = StateFile::<u64>::lock(directory.path(), "value").unwrap();
+        let _inherited_file = locked.file.0.try_clone().unwrap();
+        let other_file = File::open(&locked.path).unwrap();
+        assert!(other_file.try_lock().is_err());
+        drop(locked);
+        other_file.try_lock().unwrap();
+    }
 
     #[test]
     fn a_damaged_file_is_an_error() {

@@ -3,16 +3,22 @@
 //!
 //! A session with unsaved batches has a locked file in `state_dir`. An unlocked file therefore stands for
 //! batches for which no process waits, and the next statement has the ledger void them.
+//!
+//! The locks are those of `fcntl`, because a forked child would keep one of `flock` after its parent's death.
+//! A process loses such a lock if it opens and closes the file again, so it recognizes its own by their names.
 
 use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
+    process,
+    sync::LazyLock,
     time::Duration,
 };
 
 use futures::future::try_join_all;
+use rustix::fs::{FlockOperation, fcntl_lock};
 use tallyhouse_ledger::{Operation, TableId};
 use tempfile::NamedTempFile;
 use tokio::time::Instant;
@@ -28,6 +34,12 @@ pub(super) struct WriteMarker {
     _locked_file: File,
 }
 
+/// Returns the extension of the markers that this process has locked. Containers can have equal process ids.
+fn get_process_tag() -> String {
+    static RANDOM_PART: LazyLock<u64> = LazyLock::new(rand::random);
+    format!("{}-{:x}", process::id(), *RANDOM_PART)
+}
+
 fn report_state_error(directory: &Path, error: io::Error) -> ClientError {
     ClientError::invalid(format!(
         "cannot use the state in {}: {error}",
@@ -38,12 +50,13 @@ fn report_state_error(directory: &Path, error: io::Error) -> ClientError {
 impl WriteMarker {
     pub fn create(session: &Session, table: TableId) -> Result<Self, ClientError> {
         let directory = session.get_marker_directory();
-        let path = directory.join(format!("{}-{:x}", table.0, rand::random::<u128>()));
+        let name = format!("{}-{:x}", table.0, rand::random::<u128>());
+        let path = directory.join(name).with_extension(get_process_tag());
         // The file gets its name only once it is locked.
         let create_file = || {
             fs::create_dir_all(&directory)?;
             let file = NamedTempFile::new_in(&directory)?;
-            file.as_file().lock()?;
+            fcntl_lock(file.as_file(), FlockOperation::LockExclusive)?;
             Ok(file.persist(&path)?)
         };
         Ok(Self {
@@ -59,6 +72,13 @@ impl WriteMarker {
     }
 }
 
+impl Drop for WriteMarker {
+    fn drop(&mut self) {
+        // It fails if the marker has been removed.
+        _ = fs::rename(&self.path, self.path.with_extension(""));
+    }
+}
+
 /// Returns the unlocked markers in `directory`, by their table.
 fn list_abandoned_markers(directory: &Path) -> io::Result<BTreeMap<TableId, Vec<PathBuf>>> {
     let mut markers = BTreeMap::<_, Vec<_>>::new();
@@ -66,12 +86,18 @@ fn list_abandoned_markers(directory: &Path) -> io::Result<BTreeMap<TableId, Vec<
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(markers),
         entries => entries?,
     };
+    let process_tag = get_process_tag();
     for entry in entries {
         let path = entry?.path();
         let parse_table = || path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
         // A writer that finishes removes its file before it releases the lock.
-        let is_abandoned =
-            || File::open(&path).is_ok_and(|x| x.try_lock_shared().is_ok()) && path.exists();
+        let is_unlocked =
+            |file: File| fcntl_lock(file, FlockOperation::NonBlockingLockShared).is_ok();
+        let is_abandoned = || {
+            path.extension().is_none_or(|x| *x != *process_tag)
+                && File::open(&path).is_ok_and(is_unlocked)
+                && path.exists()
+        };
         if let Some(table) = parse_table().filter(|_| is_abandoned()) {
             markers.entry(TableId(table)).or_default().push(path);
         }

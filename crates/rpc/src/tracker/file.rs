@@ -12,7 +12,7 @@ use tallyhouse_ledger::{EpochChange, Membership};
 use tallyhouse_primitives::{Digest, codec};
 
 use super::MembershipTracker;
-use crate::sync_parent_directory;
+use crate::{state_file::LockedFile, sync_parent_directory};
 
 const UNREADABLE_EXTENSION: &str = "unreadable";
 
@@ -62,8 +62,7 @@ impl MembershipTracker {
 
     pub(super) fn write_file(&self, path: &Path) -> io::Result<()> {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let lock = File::create(path.with_extension("lock"))?;
-        lock.lock()?;
+        let _lock = LockedFile::lock(File::create(path.with_extension("lock"))?)?;
         // Another process may have stored later epochs.
         if (self.merge_file(path)).is_err_and(|error| error.raw_os_error().is_some()) {
             // It may have the only copy of those epochs.
