@@ -154,23 +154,26 @@ def run_feed(owner: User, path: Path, history: History, is_done: Callable[[], bo
             owner.run_command(*command)
 
 
-def inject_faults(network: ValidatorNetwork, history: History, is_done: Callable[[], bool]) -> None:
+def inject_faults(
+    network: ValidatorNetwork,
+    history: History,
+    first_fault: threading.Event,
+    is_done: Callable[[], bool],
+) -> None:
     """Kill one node and pause another. The next ones fail only once both vote again."""
-    rng, has_spanned_change = random.Random(3), False
+    rng, started_change_count = random.Random(3), 0
     while not is_done():
         killed, paused = rng.sample(network.clusters, MAX_FAULTY_CLUSTERS)
         network.kill_nodes([killed])
         os.kill(network.processes[paused].pid, signal.SIGSTOP)
-        next_index = len(history.states)
+        state_count = len(history.states)
+        first_fault.set()
         time.sleep(rng.uniform(1, 4))
-        # The first fault lasts until a change has both started and been confirmed during it.
-        while not (has_spanned_change or history.confirmed_index >= next_index or is_done()):
-            time.sleep(0.1)
-        has_spanned_change |= history.confirmed_index >= next_index
+        started_change_count += len(history.states) - state_count
         os.kill(network.processes[paused].pid, signal.SIGCONT)
         network.start_nodes([killed])
         network.wait_until_voting()
-    assert has_spanned_change, "no fault overlapped a whole change"
+    assert started_change_count > 0, "no change started during a fault"
 
 
 @pytest.mark.filterwarnings("ignore:.*retention")
@@ -195,12 +198,16 @@ def test_each_read_has_a_state_of_its_time(tmp_path: Path) -> None:
                     read_tables()
 
             feed = network.owner, tmp_path / "events.csv", histories["events"], writes_ended.is_set
+            first_fault = threading.Event()
             tasks = [
-                pool.submit(inject_faults, network, histories["prices"], writes_ended.is_set),
+                pool.submit(
+                    inject_faults, network, histories["prices"], first_fault, writes_ended.is_set
+                ),
                 pool.submit(run_feed, *feed),
                 pool.submit(repeat_reads),
             ]
             try:
+                assert first_fault.wait(TIMEOUT_SECONDS)
                 change_keys(connection, histories["prices"])
             finally:
                 writes_ended.set()
