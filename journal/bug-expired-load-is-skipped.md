@@ -14,9 +14,9 @@
 
 **Deletions.** A cohort with a deletion or an update was still checked by the counts. A load's origin now also has the cohort's first day when it was saved. Earlier rows were never live, so nobody can have deleted them, and they are saved again. So are later ones, if every retraction of their cohorts is still stored and none has an expired day: the row roots of the retraction lanes show that. Otherwise the counts still decide, because nobody can tell which of the expired rows were deleted. Failing whatever the counts was built and undone: an independent tester (a model) showed that one unrelated `DELETE` then stopped a directory's job until its files were moved. A refusal needs a remedy that the next run can see, and rows that are loaded again by hand look like any others. `test_other_rows_do_not_hide_ones_that_expired_with_a_deleted_row` is expected to fail.
 
-**Following the advice.** An independent tester of that change (a model) loaded the named days by hand. The file's next run then restored a segment that shared one of those days, and so repeated its rows. Segments of never-live rows had the same fault before. An input is now either restored exactly, or checked by the counts as a whole (`test_rows_that_were_loaded_again_as_advised_are_not_restored`).
+**Following the advice.** An independent tester of that change (a model) loaded the named days by hand. The file's next run then restored a segment that shared one of those days, and so repeated its rows. Segments of never-live rows had the same fault before. Now a segment is restored only if its missing days precede every segment that the counts decide. Restoring none at all was tried first, and let other rows hide far earlier ones (`test_rows_that_were_loaded_again_as_advised_are_not_restored`).
 
-**Limits.** Some inputs are still checked by the counts, so the writer's other rows can hide missing ones: those with a segment that was saved in format 4, across a change of the retention, or in a cohort of which a deleted or updated row has expired. With both an unknown cohort and deletions, only the days that a stored cohort has expired are counted.
+**Limits.** Some segments are still checked by the counts, as are those that reach their days, so the writer's other rows can hide missing ones: those saved in format 4, across a change of the retention, or in a cohort of which a deleted or updated row has expired. With both an unknown cohort and deletions, only the days that a stored cohort has expired are counted.
 
 **Tests.** In `tests/test_expired_rows.py`, from `test_repeated_load_restores_rows_that_expired_too_early` to `test_format_4_names_the_rows_that_it_cannot_save`.
 

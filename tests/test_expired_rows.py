@@ -185,16 +185,16 @@ def test_other_rows_do_not_hide_expired_ones_that_were_live(owner: User, tmp_pat
 def test_rows_that_were_loaded_again_as_advised_are_not_restored(
     owner: User, tmp_path: Path, age_days: int
 ) -> None:
-    # Two segments share a day, which was live or never was. Only the second has the deleted day.
+    # The last two segments share a day, which was live or never was. The last has the deleted day.
     table, ages_days = f"advised_{age_days}", [age_days] * 1_030
-    path = write_file(tmp_path / "a.csv", *ages_days, 60, 50, 1)
+    path = write_file(tmp_path / "a.csv", *[120] * 1_024, *ages_days, 60, 50, 1)
     expire_rows_after_a_delete(owner, table, path)
     error = owner.run_command("load", table, path, expected_code=2).stderr
     assert f"from {get_day(age_days)} to {get_day(50)} expired" in error
     missing_path = write_file(tmp_path / "missing.csv", *ages_days, 60, 50)
     owner.run_command("load", table, missing_path, "--allow-duplicates")
-    owner.run_command("load", table, path)
-    assert count_rows(owner, table) == 1_032
+    assert "1024 rows saved" in owner.run_command("load", table, path).stderr
+    assert count_rows(owner, table) == 1_024 + 1_032
 
 
 @mark_open_bug("expired-load-is-skipped")

@@ -5,6 +5,7 @@
 //! before some day, so its row count identifies them.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     pin::pin,
 };
@@ -39,6 +40,18 @@ enum SegmentStatus {
     Restorable(LoadPlacer, i32),
     /// Rows of these days may have expired too early. None is known to have.
     Undecided(DayCounts),
+}
+
+impl SegmentStatus {
+    /// Returns the last of the days in `counts` that a restoration saves, or `i32::MAX` if it is undecided.
+    fn find_last_day(&self, counts: &DayCounts) -> i32 {
+        match self {
+            Self::Restorable(_, end_day) => {
+                (counts.range(..end_day).next_back()).map_or(i32::MIN, |(day, _)| *day)
+            }
+            Self::Undecided(_) => i32::MAX,
+        }
+    }
 }
 
 /// The loads of one input, in one state.
@@ -246,12 +259,15 @@ impl MissingRows {
             .try_collect()
             .await?;
         let (mut missing, mut undecided) = (Self::default(), DayCounts::new());
-        // The error's remedy saves whole days, which segments share. So an input with an undecided segment
-        // restores no other one, since that would save the remedy's rows again.
-        let can_restore = !(statuses.iter())
-            .any(|x| matches!(x, SegmentStatus::Undecided(counts) if !counts.is_empty()));
-        for ((index, counts), status) in day_counts.iter().zip(statuses) {
-            let counts = match status {
+        // The error's remedy saves a range of whole days, which segments share. Restoring one that reaches the
+        // first day of an undecided one would save the remedy's rows again, so it is undecided too.
+        let mut segments = Vec::from_iter(day_counts.iter().zip(statuses));
+        segments.sort_by_key(|((_, counts), status)| Reverse(status.find_last_day(counts)));
+        // It includes days outside the retention, so that it does not rise after the remedy.
+        let mut first_undecided_day = i32::MAX;
+        for ((index, counts), status) in segments {
+            let can_restore = status.find_last_day(counts) < first_undecided_day;
+            let undecided_counts = match status {
                 SegmentStatus::Restorable(placer, day) if can_restore => {
                     missing.0.insert(*index, (placer, day));
                     continue;
@@ -259,7 +275,10 @@ impl MissingRows {
                 SegmentStatus::Restorable(_, day) => records.select_days(counts, day),
                 SegmentStatus::Undecided(counts) => counts,
             };
-            for (day, count) in counts {
+            if let Some(day) = (counts.keys().next()).filter(|_| !undecided_counts.is_empty()) {
+                first_undecided_day = first_undecided_day.min(*day);
+            }
+            for (day, count) in undecided_counts {
                 *undecided.entry(day).or_default() += count;
             }
         }
