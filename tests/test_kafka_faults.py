@@ -420,9 +420,12 @@ def test_restart_refuses_another_symbol_again(owner: User, cluster: MockCluster)
         error = topic.consume_messages(expected_code=2)
         assert "differ in a symbol" in error and "--skip-messages 0:2" in error
     assert topic.read_numbers() == [0, None]
-    owner.run_sql(f"ALTER TABLE {topic.name} RENAME n TO m")
+    assert "that of the message 0:0" in error
+    topic.consume_messages("--skip-messages=0:0")
+    producer.produce(topic.name, json.dumps({"n €": 2}), partition=0)
+    assert producer.flush(TIMEOUT_SECONDS) == 0
     topic.consume_messages()
-    assert owner.query_rows(f"SELECT m FROM {topic.name} ORDER BY 1") == [[0], [1], [None]]
+    assert topic.read_numbers() == [0, 1, 2, None]
 
 
 def test_names_with_different_symbols_share_no_column(owner: User, cluster: MockCluster) -> None:

@@ -167,7 +167,7 @@ impl Dispatcher<'_> {
         }
         let parser = self.parser.clone();
         let (mut records, failure) =
-            run_blocking(move || parser.parse_messages(&messages, 0)).await?;
+            run_blocking(move || parser.parse_messages(partition, &messages, 0)).await?;
         let mut failure = failure.map(|(offset, error)| (offset, error.to_string()));
         // `key_order` orders only the last row of a key, which its writer therefore must not refuse.
         if self.key_order.is_some()

@@ -68,6 +68,7 @@ pub async fn consume_topic(
 ) -> Result<LoadReport, ClientError> {
     let client = MetadataClient::connect(Brokers::new(options.clone(), loader.timeout)?)?;
     let (mut total, mut lost_count) = (LoadReport::default(), 0);
+    let is_skipped = |partition, offset| options.is_skipped(partition, offset);
     let mut previous_parser: Option<Arc<MessageParser>> = None;
     loop {
         let open = async {
@@ -87,7 +88,9 @@ pub async fn consume_topic(
             let parser = MessageParser::new(
                 &feed.table().definition,
                 read_options,
-                symbols.get_mark(0).cloned().unwrap_or_default(),
+                SymbolMark::default()
+                    .merge_into(symbols.get_mark(0), is_skipped)
+                    .unwrap_or_default(),
                 previous_parser.as_deref(),
             )?;
             let unread = find_unread_offsets(&client, topic, &writers, &marks, &parser).await?;
@@ -141,7 +144,7 @@ pub async fn consume_topic(
         // This also moves a mark of format 4 to the ledger.
         let conflicts = dispatcher.parser.get_conflicts();
         let symbols_outcome =
-            (symbols.update_marks(|_, saved| Ok(conflicts.merge_into(saved)))).await;
+            (symbols.update_marks(|_, saved| Ok(conflicts.merge_into(saved, is_skipped)))).await;
         let end = end?;
         marks_outcome.and(symbols_outcome)?;
         match end {

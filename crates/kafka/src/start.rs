@@ -71,7 +71,7 @@ pub(crate) async fn find_unread_offsets(
             None if has_same_id || options.is_skipped(partition, offset) => {}
             None => absent.push(format!("{partition}:{offset}")),
             Some(message) => {
-                let (records, _) = parser.parse_messages(&[message], offset + 1);
+                let (records, _) = parser.parse_messages(partition, &[message], offset + 1);
                 if !writers[partition].has_last_record(&records) {
                     return Err(ClientError::invalid(format!(
                         "partition {partition}, offset {offset}: the message differs from the one that this feed has saved; {REPLACEMENT_ADVICE}"

@@ -16,7 +16,7 @@ use crate::{
     name_symbols::{InputNames, list_symbols},
     pipeline::{ParsedRows, RowNotes},
     source::Pass,
-    symbol_mark::ColumnKey,
+    symbol_mark::{ColumnKey, MessageId},
     text::ValueParser,
 };
 
@@ -40,6 +40,8 @@ pub struct MessageParser {
 struct MessageNames {
     /// Those of all new messages so far.
     first_names: InputNames,
+    /// The message of each of `first_names`, by its column.
+    origins: HashMap<usize, MessageId>,
     /// Has the first name of each column for which a message was refused.
     conflicts: SymbolMark,
 }
@@ -86,25 +88,32 @@ impl MessageParser {
     }
 
     /// Fails at the first name that differs in a symbol from an earlier one, with the index of its row.
-    fn check_names(&self, notes: &RowNotes) -> Result<(), (usize, InputError)> {
+    fn check_names(
+        &self,
+        notes: &RowNotes,
+        get_id: impl Fn(usize) -> MessageId,
+    ) -> Result<(), (usize, InputError)> {
         let MessageNames {
             first_names,
+            origins,
             conflicts,
         } = &mut *self.lock_names();
         for (row, column, name) in &notes.names {
             let key = self.column_keys[*column];
-            if !self.saved_symbols.allows_name(key, name) {
+            if let Some((partition, offset)) = self.saved_symbols.find_conflict(key, name) {
                 let cause = format!(
-                    "the name {} and an earlier one of this feed differ in a symbol, but would share this column; add a column for it, or rename this one to accept it",
+                    "the name {} and that of the message {partition}:{offset} differ in a symbol, but would share this column; to accept this name instead, skip that message once",
                     quote_text(name)
                 );
                 let column_name = &self.schema.columns()[*column].name;
                 return Err((*row, InputError::new(cause).in_column(column_name)));
             }
-            if let Some(first_name) = first_names.get_name(*column)
-                && list_symbols(first_name) != list_symbols(name)
-            {
-                conflicts.add_name(key, first_name);
+            match first_names.get_name(*column) {
+                None => drop(origins.insert(*column, get_id(*row))),
+                Some(first_name) if list_symbols(first_name) != list_symbols(name) => {
+                    conflicts.add_name(key, first_name, origins[column]);
+                }
+                Some(_) => {}
             }
             (first_names.record_name(*column, name, &self.schema))
                 .map_err(|error| (*row, error))?;
@@ -116,6 +125,7 @@ impl MessageParser {
     /// Those before `saved_offset` need not be valid in today's columns.
     pub fn parse_messages(
         &self,
+        partition: usize,
         messages: &[Message],
         saved_offset: u64,
     ) -> (FeedRecords, Option<(u64, InputError)>) {
@@ -145,7 +155,9 @@ impl MessageParser {
         let mut rows = rows.finish(None);
         let is_new = |row: usize| offsets.get(row).is_some_and(|x| *x >= saved_offset);
         rows.notes.names.retain(|(row, ..)| is_new(*row));
-        let name_conflict = self.check_names(&rows.notes).err();
+        let name_conflict = self
+            .check_names(&rows.notes, |row| (partition as u32, offsets[row]))
+            .err();
         let mut records = FeedRecords {
             rows: rows.rows,
             offsets,

@@ -9,7 +9,7 @@ use tallyhouse_schema::TableSchema;
 use crate::name_symbols::list_symbols;
 
 /// So many entries fit a source mark.
-const MAX_ENTRY_COUNT: usize = 12;
+const MAX_ENTRY_COUNT: usize = 4;
 
 type ShortHash = [u8; 4];
 
@@ -17,9 +17,20 @@ type ShortHash = [u8; 4];
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ColumnKey(ShortHash);
 
-/// The hash of each such column's symbols, the latest last.
+/// A message's partition and offset.
+pub(crate) type MessageId = (u32, u64);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Entry {
+    column: ColumnKey,
+    symbols: ShortHash,
+    /// The message that had those symbols first. Skipping it removes the entry.
+    origin: MessageId,
+}
+
+/// An entry for each such column, the latest last.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct SymbolMark(Vec<(ColumnKey, ShortHash)>);
+pub struct SymbolMark(Vec<Entry>);
 
 fn compute_short_hash(value: &impl Serialize) -> ShortHash {
     (hash_record(&codec::encode(value)) as u32).to_le_bytes()
@@ -36,27 +47,41 @@ impl ColumnKey {
 }
 
 impl SymbolMark {
-    pub(crate) fn allows_name(&self, column: ColumnKey, name: &str) -> bool {
-        let entry = self.0.iter().find(|(key, _)| *key == column);
-        entry.is_none_or(|(_, hash)| *hash == compute_short_hash(&list_symbols(name)))
+    /// Returns the message whose symbols for `column` differ from those of `name`.
+    pub(crate) fn find_conflict(&self, column: ColumnKey, name: &str) -> Option<MessageId> {
+        let entry = self.0.iter().find(|x| x.column == column)?;
+        (entry.symbols != compute_short_hash(&list_symbols(name))).then_some(entry.origin)
     }
 
-    pub(crate) fn add_name(&mut self, column: ColumnKey, name: &str) {
-        self.add_entry((column, compute_short_hash(&list_symbols(name))));
+    pub(crate) fn add_name(&mut self, column: ColumnKey, name: &str, origin: MessageId) {
+        let symbols = compute_short_hash(&list_symbols(name));
+        self.add_entry(Entry {
+            column,
+            symbols,
+            origin,
+        });
     }
 
-    fn add_entry(&mut self, entry: (ColumnKey, ShortHash)) {
-        if self.0.iter().all(|(key, _)| *key != entry.0) {
+    fn add_entry(&mut self, entry: Entry) {
+        if self.0.iter().all(|x| x.column != entry.column) {
             self.0.push(entry);
             self.0.drain(..self.0.len().saturating_sub(MAX_ENTRY_COUNT));
         }
     }
 
-    /// Returns `saved` with the entries of this mark, or `None` if this one is empty.
-    pub fn merge_into(&self, saved: Option<&Self>) -> Option<Self> {
+    /// Returns this mark's entries after those of `saved` whose message's partition and offset
+    /// `is_skipped` rejects, or `None` if there is no mark to save.
+    pub fn merge_into(
+        &self,
+        saved: Option<&Self>,
+        is_skipped: impl Fn(usize, u64) -> bool,
+    ) -> Option<Self> {
         let mut merged = saved.cloned().unwrap_or_default();
+        merged
+            .0
+            .retain(|x| !is_skipped(x.origin.0 as usize, x.origin.1));
         self.0.iter().for_each(|entry| merged.add_entry(*entry));
-        (!self.0.is_empty()).then_some(merged)
+        (saved.is_some() || !self.0.is_empty()).then_some(merged)
     }
 }
 
@@ -72,9 +97,16 @@ mod tests {
             SymbolMark::default(),
             (0..=u8::MAX).map(|x| ColumnKey([x; 4])),
         );
-        keys.clone().for_each(|key| mark.add_name(key, "price $"));
+        keys.clone()
+            .for_each(|key| mark.add_name(key, "price $", (u32::MAX, u64::MAX)));
         assert!(codec::encode(&mark).len() <= size_of_val(&FeedPosition::default().ciphertext));
-        assert!(keys.clone().all(|key| mark.allows_name(key, "$ cost")));
-        assert!((keys.rev().take(MAX_ENTRY_COUNT)).all(|key| !mark.allows_name(key, "price €")));
+        assert!(
+            keys.clone()
+                .all(|key| mark.find_conflict(key, "$ cost").is_none())
+        );
+        assert!(
+            (keys.rev().take(MAX_ENTRY_COUNT))
+                .all(|key| mark.find_conflict(key, "price €").is_some())
+        );
     }
 }
