@@ -10,7 +10,7 @@
 
 **Rejected.** Recording the hash before the run. It misses a file whose bad row was corrected, and refuses one of which nothing was saved.
 
-**Limits.** [Those of a grown file](bug-grown-file-is-not-recognized.md). In format 4, the first batch of a killed feed can be saved after the check.
+**Limits.** [Those of a grown file](bug-grown-file-is-not-recognized.md). In format 4, the first batch of a killed feed can be saved after the check. A file in which a skipped row was corrected is a changed file.
 
 **Cost.** A feed of a file creates and removes one small file. After a failed run, a `load` of that path reads the feed's position and the file's start once more.
 

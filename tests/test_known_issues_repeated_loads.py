@@ -42,3 +42,29 @@ def test_other_state_dir_repeats_a_load_whose_directory_has_got_a_sibling(
     assert result.returncode == 0 or 'without the key of "run=1"' in result.stderr, result.stderr
     check_promise(result.returncode == 0, result.stderr)
     assert read_ids(owner, "runs") == [1, 2]
+
+
+@mark_open_bug("ignored-key-changes-load")
+def test_flag_after_no_partitions_restores_no_deleted_row(owner: User, tmp_path: Path) -> None:
+    owner.run_sql(f"CREATE TABLE flagged {KEYED_COLUMNS}")
+    path = write_ids(tmp_path / "env=prod/exports/0.csv", 1, 2)
+    owner.run_command("load", "--no-partitions", "flagged", path)
+    owner.run_sql("DELETE FROM flagged WHERE id = 2")
+    owner.run_command("load", SKIP_FLAG, "flagged", path)
+    ids = read_ids(owner, "flagged")
+    check_promise(ids == [1], f"the ids are {ids}")
+
+
+@mark_open_bug("ignored-key-changes-load")
+def test_column_for_one_of_two_ignored_keys_repeats_no_file(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE nested (id INT)")
+    for directory in ("a/env=1/run=1", "b/env=1", "d/run=1"):
+        write_ids(tmp_path / directory / "out/1.csv", 1)
+    copy_user(owner, "nested").run_command("load", "nested", tmp_path)
+    owner.run_sql("ALTER TABLE nested ADD env INT")
+    owner.run_command("load", "nested", tmp_path)
+    for name in ("1.csv", "0.csv"):
+        write_ids(tmp_path / "a/env=1/out" / name, 1)
+        owner.run_command("load", "nested", tmp_path)
+    row_count = len(read_ids(owner, "nested"))
+    check_promise(row_count == 5, f"5 files have {row_count} rows")

@@ -36,8 +36,9 @@ def test_load_repeats_no_row_of_a_stopped_feed(
     owner.run_sql(f"CREATE TABLE {table} (id INT)")
     (path := tmp_path / "events.csv").write_text(f"id\n1\n2\n{last_line}")
     owner.run_command("load", "--feed=log", table, path, expected_code=2)
-    write_ids(path, 1, 2, 34)
-    assert FEED_ERROR in owner.run_command("load", table, path, expected_code=2).stderr
+    for text in ("id\n1\n2\n34\n", "id\n1\n2"):
+        path.write_text(text)
+        assert FEED_ERROR in owner.run_command("load", table, path, expected_code=2).stderr
     # A file that lacks one of the saved rows is another file.
     owner.run_command("load", table, write_ids(path, 1, 5, 6))
     owner.run_command("load", "--feed=log", table, write_ids(path, 1, 2, 34))
@@ -84,6 +85,35 @@ def test_flag_changes_no_load_of_equal_files(
         file_count += len([write_ids(tmp_path / name, 1) for name in names])
         owner.run_command("load", *flags, table, tmp_path)
         assert len(read_ids(owner, table)) == file_count, names
+
+
+def test_partitions_load_without_an_equal_plain_file(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE beside (id INT)")
+    for name in ("a/env=1/out/0.csv", "b/0.csv"):
+        write_ids(tmp_path / name, 1)
+    owner.run_command("load", "beside", tmp_path)
+    write_ids(tmp_path / "a/env=2/out/0.csv", 2)
+    owner.run_command("load", SKIP_FLAG, "beside", tmp_path / "a")
+    assert read_ids(owner, "beside") == [1, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("table", "column", "flags", "directories"),
+    [
+        ("other_column", "note", [], ["a/env=1/out", "b/env=2/out"]),
+        ("key_column", "env", [SKIP_FLAG], ["b/env=1/out", "a/env=1/run=1/out"]),
+    ],
+)
+def test_equal_files_around_an_added_column_are_each_loaded_once(
+    owner: User, tmp_path: Path, table: str, column: str, flags: list[str], directories: list[str]
+) -> None:
+    owner.run_sql(f"CREATE TABLE {table} (id INT)")
+    for directory in directories:
+        write_ids(tmp_path / directory / "0.csv", 1)
+        owner.run_command("load", *flags, table, tmp_path)
+        owner.run_sql(f"ALTER TABLE {table} ADD COLUMN IF NOT EXISTS {column} INT")
+    owner.run_command("load", SKIP_FLAG, table, tmp_path)
+    assert read_ids(owner, table) == [1, 1]
 
 
 def test_no_partitions_repeats_no_load_with_skipped_keys(owner: User, tmp_path: Path) -> None:

@@ -103,13 +103,18 @@ pub(crate) fn hash_omitted_keys(file: &CheckedFile) -> [u64; 2] {
     hash_keys((file.all_partition_keys.iter()).filter(|key| !key.is_in_load_id))
 }
 
-/// Records that the load `id` is that of the partition of `file`, if the id omits keys. An earlier record
-/// stays, unless this command has an equal file of that partition, which then has another id.
+/// Records that the load `id` is that of the partition of `file`, if its id or that of an equal file omits
+/// keys. An earlier record stays, unless this command has an equal file of that partition with another id.
 pub(crate) fn record_partition(history: &LoadHistory, id: Digest, file: &CheckedFile) {
     let records = LoadedPaths::from_history(history);
-    let is_in_command = |partition| file.equal_files.has_partition(&file.rows_digest, partition);
-    if file.all_partition_keys.iter().any(|key| !key.is_in_load_id)
-        && (records.read_record(RecordKey::Load(id))).is_none_or(is_in_command)
+    let (copies, digest) = (&file.equal_files, &file.rows_digest);
+    let is_shared = file.all_partition_keys.iter().any(|key| !key.is_in_load_id)
+        || file.all_partition_keys.iter().all(|key| key.is_adjacent)
+            && copies.count_own_files(digest) < copies.count_files(digest);
+    if is_shared
+        && !file.is_load_taken(id)
+        && (records.read_record(RecordKey::Load(id)))
+            .is_none_or(|x| copies.has_partition(digest, x))
     {
         // Without the record, the file is refused once its directory has a sibling.
         _ = records.write_record(RecordKey::Load(id), hash_omitted_keys(file));
@@ -157,31 +162,42 @@ async fn find_load_with_other_keys(
         .iter()
         .map(|x| selected.prefix_digests[count_added_columns(x)]);
     let version_digests = Vec::from_iter(version_digests);
-    loop {
-        // This saves a look-up for each earlier file.
-        let taken = (version_digests.iter().enumerate()).find(|(version, digest)| {
-            file.is_load_taken(selected.derive_load_id(**digest, *version))
-        });
-        let digest = match taken {
-            Some((_, digest)) => *digest,
-            None => {
-                let load = find_started_load(history, schemas, selected.clone()).await?;
-                let Some((version, earlier)) = &load else {
-                    return Ok(None);
-                };
-                let id = earlier.derive_load_id(earlier.rows_digest, *version);
-                if !file.is_load_taken(id)
-                    && (has_all_keys || has_same_partition(history, id, &selected)?)
-                {
-                    return Ok(load);
+    // Equal files had one numbering in all schemas, unless an added column told some apart.
+    for has_one_numbering in [true, false] {
+        let (mut selected, mut has_advanced) = (selected.clone(), false);
+        loop {
+            // This saves a look-up for each earlier file.
+            let taken = (version_digests.iter().enumerate()).find(|(version, digest)| {
+                file.is_load_taken(selected.derive_load_id(**digest, *version))
+            });
+            let digest = match taken {
+                Some((_, digest)) => *digest,
+                None => {
+                    let load = find_started_load(history, schemas, selected.clone()).await?;
+                    let Some((version, earlier)) = &load else {
+                        break;
+                    };
+                    let id = earlier.derive_load_id(earlier.rows_digest, *version);
+                    if !file.is_load_taken(id)
+                        && (has_all_keys || has_same_partition(history, id, &selected)?)
+                    {
+                        return Ok(load);
+                    }
+                    earlier.rows_digest
                 }
-                earlier.rows_digest
-            }
-        };
-        // One command numbered the equal files of all partitions together.
-        let index = selected.get_copy_index(digest) + 1;
-        selected.copy_indexes.insert(digest, index);
+            };
+            // One command numbered the equal files of all partitions together.
+            let others = version_digests.iter().filter(|_| has_one_numbering);
+            let advance = |x: &Digest| (*x, selected.get_copy_index(*x) + 1);
+            let indexes = Vec::from_iter(others.chain([&digest]).map(advance));
+            selected.copy_indexes.extend(indexes);
+            has_advanced = true;
+        }
+        if !has_advanced || schemas.len() == 1 {
+            break;
+        }
     }
+    Ok(None)
 }
 
 /// Returns whether the id of `selected` has each key that the id or the rows of `file` have.

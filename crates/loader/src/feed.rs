@@ -124,15 +124,21 @@ impl Loader {
         if writer.get_end_offset() == 0 {
             return Ok(false);
         }
-        let options = ReadOptions {
-            is_feed: true,
-            ..file.options.clone()
-        };
         let mut source = file.source.clone();
         source.partition_keys.clone_from(&file.all_partition_keys);
-        let collector = RowCollector::new(&source, &file.schema, &options, Vec::new(), &|_| {});
-        let records = self.read_records(&feed, collector, 0);
-        Ok(writer.match_earlier_values(&file.schema, records).await)
+        // Only a feed's reading has the texts, and only a load's has a last record without a line break.
+        for is_feed in [true, false] {
+            let options = ReadOptions {
+                is_feed,
+                ..file.options.clone()
+            };
+            let collector = RowCollector::new(&source, &file.schema, &options, Vec::new(), &|_| {});
+            let records = self.read_records(&feed, collector, 0);
+            if writer.match_earlier_values(&file.schema, records).await {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn run_feed(

@@ -45,7 +45,7 @@ struct FileCopy {
     partition: [u64; 2],
     /// Whether it has a key above a plain directory, which an id may omit.
     has_optional_keys: bool,
-    /// Whether its id omits such a key, or would have before the key's column was added.
+    /// Whether the digest omits such a key, or precedes the key's added column.
     has_omitted_keys: bool,
 }
 
@@ -90,10 +90,12 @@ impl CheckedFile {
         !key.is_adjacent && column.is_some_and(|x| self.schema.columns()[x].history.is_added)
     }
 
-    /// Records that this file continues the load `id`.
+    /// Records that this file continues the load `id`, unless an earlier one does.
     pub(crate) fn take_load(&self, id: Digest) {
-        let entry = self.dataset_path.clone().map(|path| (id, path));
-        self.equal_files.lock_dataset().load_paths.extend(entry);
+        if let Some(path) = self.dataset_path.clone() {
+            let paths = &mut self.equal_files.lock_dataset().load_paths;
+            paths.entry(id).or_insert(path);
+        }
     }
 
     /// Records that this file needs no copy index under `digests`.
@@ -175,8 +177,12 @@ impl FileSet {
                         path: path.clone(),
                         partition,
                         has_optional_keys: file.all_partition_keys.iter().any(|x| !x.is_adjacent),
-                        has_omitted_keys: (file.all_partition_keys.iter())
-                            .any(|x| !x.is_in_load_id || file.is_added_key(x)),
+                        has_omitted_keys: (file.all_partition_keys.iter()).any(|x| {
+                            match file.is_added_key(x) {
+                                true => *digest != file.rows_digest,
+                                false => !x.is_in_load_id,
+                            }
+                        }),
                     });
                 }
             }
