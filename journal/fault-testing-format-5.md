@@ -13,6 +13,19 @@ In the last two records, 163 of 450 queries of rows had too many possible states
 
 Random faults found little. Nearly all bugs came from reading the code and crossing two features, and each has its own file.
 
+## Sixty clusters on one machine
+
+One run of 247097ca, on 32 cores that other work kept at a load average of 100 to 150:
+
+```sh
+tallyhouse bench --clusters 60 --nodes-per-cluster 1 --threads-per-node 1 --rows 500000 \
+    --duration 600 --query-rate 60 --ingest-rate 500 --buyers 20 \
+    --fault 5=kill@60 --fault 15=rollback@60 --fault 25=stale-state@60 \
+    --fault 35=drop-data@60 --fault 45=false-commitment@60 --fault 55=wrong-result@60
+```
+
+All 563 answers equalled the oracle's. No query or write of 48,000 failed or timed out, and no node panicked. The slowest query took 4.2 s. The rates are 3% and 1% of the targets, and the faulty clusters were chosen by number, so they need not have held the newest rows.
+
 ## Earlier reproductions
 
 The 123 scripts that had shown bugs of earlier releases ran on cfb89f2b, at a load average of 100 to 200. 113 passed. Six no longer set up their triggers, as at c4e32d58, and two need a build of 0.1.0, which was not at hand. One showed that [wide inserts](bug-wide-inserts-exceed-budget.md) still exceeded the budget. In the last, twelve loads of new dictionary values caused a gap of 5.2 s between headers, against a limit of 5 s.

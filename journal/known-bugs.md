@@ -151,7 +151,7 @@ Leads, without a test:
 | J37 | Failed writes leave dictionary values | [Partly fixed](bug-interrupted-load-keeps-values.md) | A killed load leaves some until it is resumed. The fix caused [N70](bug-reservation-blocks-same-values.md), which is partly fixed |
 | J38 | Loads use up sessions, and leave a segment open | Limit | After a killed load, queries and other loads worked, and resuming gave every row once. The number of sessions is documented |
 | J39 | Admitted queries time out, and refusals are late | [Partly fixed](bug-admitted-query-starves.md) | A few queries still time out |
-| J40 | With six faulty clusters of 60, 19 of 20,025 queries missed | Not tried at that size | It needs 60 machines. The [replay below](#tests-that-were-eased), with two of 20, missed none of 454. Nor did 1,584 queries on 7 and 10 clusters under 13 faults |
+| J40 | With six faulty clusters of 60, 19 of 20,025 queries missed | Not tried at that rate | It needs 60 machines. [Sixty clusters on one](fault-testing-format-5.md#sixty-clusters-on-one-machine) missed none of 561. The [replay below](#tests-that-were-eased), with two of 20, missed none of 454. Nor did 1,584 queries on 7 and 10 clusters under 13 faults |
 | J41 | Two fault runs had p99s of 10 to 11 s | Not reproduced | The runs of J40 did not show it, though the original ones were not repeated. The replay had 3.3 s for queries and 2.0 s for writes, at a load average above 100 |
 | J42 | A repeated query holds its key's other results for 10 s | Limit | Beside two queries of 3 s, `INSERT`s took at most 1.6 s. Up to 10 s is promised, so that a slow query is not starved |
 | J43 | A faulty sequencer delays a bulk batch by 60 s | Limit | Loads beside a censor took 16 s. The 2 s bound is for streams |
