@@ -21,10 +21,10 @@ Of the 78 that the project had recorded by then, a reviewer (a model) took these
 | Id | Recorded bug | Outcome | Files |
 |---|---|---|---|
 | K1 | A row is taken for a title or header | Open; expected failure | [1](bug-ambiguous-files.md) |
-| K2 | Timed-out rows are saved after a query | Fixed in format 5 for one `state_dir`, and for a timeout whose fence reaches a quorum. The rest is open; expected failure | [1](bug-unconfirmed-rows-saved-after-query.md) |
+| K2 | Timed-out rows are saved after a query | Fixed in format 5 for one `state_dir`, and for a timeout whose fence reaches the next leader. The rest is open; expected failure | [1](bug-unconfirmed-rows-saved-after-query.md) |
 | K3 | Serial dates; a shifted `Doe,Jane,5,` | The shifted row is refused. Serial dates under ordinary names are open; expected failure | [1](bug-ambiguous-files.md) |
 | K4 | A grown file, pipe or `append` repeats | Fixed for one grown file, an append-only table and one `state_dir`; the rest is a limit | [1](bug-advice-repeats-grown-file.md) |
-| K5 | A concurrent load stops at the state limit | Narrowed in format 5; a killed load's reservation now delays others | [1](bug-state-limit-stops-load-halfway.md) |
+| K5 | A concurrent load stops at the state limit | Narrowed in format 5; expected failure. A killed load's reservation can delay others | [1](bug-state-limit-stops-load-halfway.md), [2](bug-killed-load-blocks-load-that-fits.md) |
 | K6 | A killed load leaves dictionary values | Open, although the manual allows it | [1](bug-interrupted-load-keeps-values.md) |
 | K7 | A wiped validator's vote; harmful advice | Advice fixed; the rest is a limit (over `f` faults) | [1](bug-advice-to-remove-chain-files.md) |
 | K8 | A withheld copy is found by chance | Fixed for honest holders; a liar is a limit (it counts against `f`) | [1](bug-withheld-object-is-not-repaired.md) |
@@ -54,20 +54,20 @@ Of the 78 that the project had recorded by then, a reviewer (a model) took these
 | K32 | One stolen owner key | Limit (one key owns a table) | [1](table-recovery-and-transfer.md) |
 | K33 | Operators read rows | Limit. The coordinators' copies of open segments are fixed in format 5 | [1](membership-changes.md), [2](bug-coordinators-copy-open-segments.md) |
 | K34 | Deleted rows stay on disk | Limit | [1](mutations.md) |
-| K35 | Automatic views show a constant's use | Open | [1](streams-and-runs-review.md) |
+| K35 | Automatic views show a constant's use | Open; expected failure | [1](bug-automatic-view-shows-constant.md) |
 | K36 | Public metadata; timing; no TLS | Limit of the fault model | [1](security-review.md) |
-| K37 | Discards beyond 16 are paid | Open, although the manual allows it | [1](bug-discarded-answers-are-paid.md) |
+| K37 | Discards beyond 16 are paid | Open, although the manual allows it; a remedy failed | [1](bug-discarded-answers-are-paid.md) |
 | K38 | New keys renew `PUBLIC` limits | Open; no fix keeps the promises to buyers (reviewed) | [1](bug-new-keys-renew-public-limits.md) |
 | K39 | Lost answers lock a key out | Open; it now ends with the day | [1](bug-shared-key-discards.md) |
 | K40 | A failed breakdown uses its claim | Open, although the manual allows it | [1](bug-failed-query-uses-claim.md) |
-| K41 | Unpaid answers after wipes | Fixed: the buyer submits unsettled vouchers. Open if `state_dir` is deleted during a payment | [1](bug-payment-is-not-atomic.md) |
+| K41 | Unpaid answers after wipes | Fixed: the buyer submits unsettled vouchers. Open if `state_dir` is rolled back, or deleted under several processes | [1](bug-payment-is-not-atomic.md), [2](bug-deleted-state-loses-payment.md) |
 | K42 | A killed process pays; copies; two machines | Killed process: open; expected failure. Fast clock: not tried. Two machines: limit | [1](bug-payment-is-not-atomic.md) |
 | K43 | A replaced coordinator adds budget | Fixed for unsettled answers; open for unpaid ones | [1](bug-replaced-coordinator-adds-budget.md) |
-| K44 | An advance after a price cut | Open | [1](bug-price-cut-forfeits-advance.md) |
+| K44 | An advance after a price cut | Open, narrowed; expected failure | [1](bug-price-cut-forfeits-advance.md) |
 | K45 | A rerun query pays twice | Fixed while the key has free discards | [1](bug-repeated-query-pays-twice.md) |
 | K46 | Windows at every node; free classes | The windows are open; expected failure. The classes are fixed | [1](streams-and-runs-review.md) |
 | K47 | Wide whole-table scans time out | One cause fixed; not measured at that size again | [1](many-groups.md) |
-| K48 | Overlapping rotations stop the chain | Fixed in format 5; open if a validator fails during a rotation, or for a proposed one | [1](bug-overlapping-rotations-stop-chain.md) |
+| K48 | Overlapping rotations stop the chain | Fixed in format 5; open if a validator fails during a rotation, or for a proposed one; expected failures | [1](bug-overlapping-rotations-stop-chain.md) |
 | K49 | Wide inserts exceed the budget | Fixed, after its script showed a second cause | [1](bug-wide-inserts-exceed-budget.md) |
 | K50 | A node was down under load | Not reproduced in one run under load | [1](known-bugs.md) |
 | K51 | The proxy closed a connection | Not reproduced in that run; the test prints the proxy's errors | [1](test-cycle.md) |
