@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
-use tallyhouse_ledger::{TableId, Voucher};
+use tallyhouse_ledger::{FormatRules, TableId, Voucher};
 use tallyhouse_primitives::{NodeId, Signed};
 
 use crate::{
@@ -106,9 +106,12 @@ impl Charge {
         })
     }
 
-    pub fn record_verification(&self) -> Result<(), ClientError> {
+    /// `rules` are those of the answer's header.
+    pub fn record_verification(&self, rules: FormatRules) -> Result<(), ClientError> {
         let (table, cluster) = (self.table, self.coordinator.cluster);
-        let has_lasting_window = self.has_budget && !self.wallet.has_daily_credit_windows(table);
+        // Without a price there is no window, and further free discards would only hide from the ledger.
+        let has_lasting_window =
+            self.has_budget && (self.price == 0 || !rules.has_daily_credit_windows);
         self.wallet.update_account(table, cluster, |account| {
             (self.wallet).merge_voucher(account, table, cluster, self.coordinator_voucher.as_ref());
             account.record_verification(self.price, has_lasting_window);

@@ -278,7 +278,6 @@ impl Wallet {
                 balance,
                 escrows: escrows.into_iter().collect(),
                 height: header.height,
-                has_daily_credit_windows: header.get_rules().has_daily_credit_windows,
                 read_at: Instant::now(),
                 is_outdated: false,
                 is_insufficient: false,

@@ -47,7 +47,6 @@ struct Funds {
     balance: u64,
     escrows: HashMap<ClusterId, Escrow>,
     height: u64,
-    has_daily_credit_windows: bool,
     read_at: Instant,
     /// Whether a coordinator has refused this key since, so that the escrows may have changed.
     is_outdated: bool,
@@ -151,11 +150,6 @@ impl Wallet {
             .lock()
             .get(&table)
             .map_or(0, |funds| funds.height)
-    }
-
-    /// Returns whether every coordinator of `table` reopens a credit window each day under a budget.
-    pub fn has_daily_credit_windows(&self, table: TableId) -> bool {
-        (self.funds.lock().get(&table)).is_some_and(|funds| funds.has_daily_credit_windows)
     }
 
     /// Returns the free credits when the escrows of `table` were last read.

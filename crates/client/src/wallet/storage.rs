@@ -99,7 +99,7 @@ pub(super) mod tests {
     use std::{cell::Cell, fs, path::Path, sync::Arc, time::Duration};
 
     use tallyhouse_ledger::testing::{TestChain, build_genesis_config, derive_user_key};
-    use tallyhouse_primitives::NodeId;
+    use tallyhouse_primitives::{FormatRules, NodeId};
     use tallyhouse_rpc::{Clock, ErrorCause, Pool};
 
     use super::*;
@@ -148,7 +148,7 @@ pub(super) mod tests {
         let wallet = open_wallet(directory);
         let voucher = wallet.session.sign(build_voucher(coordinator_count));
         let charge = Charge::new(&wallet, TABLE, NODE, 5, Some(voucher));
-        charge.record_verification().unwrap();
+        charge.record_verification(FormatRules::LATEST).unwrap();
         charge.prepare_payment().unwrap().commit();
         drop((charge, wallet));
         sign_later_voucher(directory)
@@ -159,7 +159,7 @@ pub(super) mod tests {
         let directory = tempfile::tempdir().unwrap();
         let wallet = open_wallet(directory.path());
         let charge = Charge::new(&wallet, TABLE, NODE, 5, None);
-        charge.record_verification().unwrap();
+        charge.record_verification(FormatRules::LATEST).unwrap();
         let payment = charge.prepare_payment().unwrap();
         // A concurrent statement pays meanwhile.
         (wallet.update_and_pay(TABLE, NODE, |x| x.pay_answer(5, 32))).unwrap();
@@ -217,7 +217,8 @@ pub(super) mod tests {
             let directory = tempfile::tempdir().unwrap();
             let wallet = open_wallet(directory.path());
             let charges = [(); 40].map(|()| Charge::new(&wallet, TABLE, NODE, 5, None));
-            let verify_answer = |charge: &Charge| charge.record_verification().unwrap();
+            let verify_answer =
+                |charge: &Charge| charge.record_verification(FormatRules::LATEST).unwrap();
             charges[..32].iter().for_each(verify_answer);
             for charge in &charges[32..] {
                 let duration = Duration::from_secs(refusal_seconds);
@@ -228,6 +229,19 @@ pub(super) mod tests {
             drop((charges, wallet));
             let voucher = sign_later_voucher(directory.path());
             assert_eq!(voucher, build_voucher(expected_count));
+        }
+    }
+
+    #[test]
+    fn a_running_wallet_renews_free_discards_under_a_budget_after_an_upgrade() {
+        let directory = tempfile::tempdir().unwrap();
+        let wallet = open_wallet(directory.path());
+        for (format_version, expected) in [(4, false), (5, true)] {
+            let mut charge = Charge::new(&wallet, TABLE, NODE, 5, None);
+            charge.has_budget = true;
+            (charge.record_verification(FormatRules::new(format_version))).unwrap();
+            let account = wallet.read_account(TABLE, NODE.cluster).unwrap();
+            assert_eq!(account.get_discard_day().is_some(), expected);
         }
     }
 
