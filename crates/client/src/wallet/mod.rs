@@ -14,7 +14,7 @@ mod subtotals;
 mod vouchers;
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -40,6 +40,8 @@ const FLUSH_TIMEOUT: Duration = vouchers::LOCK_CALL_TIMEOUT.saturating_add(CALL_
 /// A credit window that stays full for this long holds unpaid answers that the account does not know,
 /// such as those of other machines.
 const PARTIAL_ADVANCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// For this long afterwards, an advance covers all verified answers at once.
+const FULL_ADVANCE_PERIOD: Duration = Duration::from_secs(30);
 
 /// A table's escrows in a verified state.
 #[derive(Clone)]
@@ -73,8 +75,8 @@ pub(crate) struct Wallet {
     /// The accounts for which a task waits for the coordinator's lock, with their payer locks.
     pending_payments: Mutex<HashMap<(TableId, NodeId), PayerLock>>,
     backups: Mutex<AccountBackups>,
-    /// The credit windows that a partial advance has failed to open.
-    blocked_windows: Mutex<HashSet<(TableId, NodeId)>>,
+    /// The credit windows that a partial advance has failed to open, with the latest such time.
+    blocked_windows: Mutex<HashMap<(TableId, NodeId), Instant>>,
     /// The end of the latest embargo of any account.
     embargo_end_ms: AtomicU64,
     unsettled: Mutex<settlements::UnsettledVouchers>,
@@ -116,9 +118,10 @@ impl Wallet {
             Some(CreditWindowFull) => {
                 let key = (table, coordinator);
                 if duration >= PARTIAL_ADVANCE_TIMEOUT {
-                    self.blocked_windows.lock().insert(key);
+                    self.blocked_windows.lock().insert(key, Instant::now());
                 }
-                let is_blocked = self.blocked_windows.lock().contains(&key);
+                let is_blocked = (self.blocked_windows.lock().get(&key))
+                    .is_some_and(|time| time.elapsed() < FULL_ADVANCE_PERIOD);
                 self.update_and_pay(table, coordinator, |account| match is_blocked {
                     true => account.pay_in_advance(false),
                     false => account.pay_partial_advance(charge.price, self.get_window_answers()),

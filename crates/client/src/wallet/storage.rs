@@ -103,7 +103,7 @@ pub(super) mod tests {
     use tallyhouse_rpc::{Clock, ErrorCause, Pool};
 
     use super::*;
-    use crate::{Session, charge::Charge};
+    use crate::{Session, charge::Charge, wallet::FULL_ADVANCE_PERIOD};
 
     const TABLE: TableId = TableId(0);
     const NODE: NodeId = NodeId {
@@ -226,6 +226,10 @@ pub(super) mod tests {
                     .unwrap();
             }
             charges[32..].iter().for_each(verify_answer);
+            // Once the period of full advances has ended, a refusal pays for no free answer.
+            (wallet.blocked_windows.lock().values_mut()).for_each(|x| *x -= FULL_ADVANCE_PERIOD);
+            let cause = Some(ErrorCause::CreditWindowFull);
+            (wallet.restore_credit(&charges[0], cause, Duration::ZERO)).unwrap();
             drop((charges, wallet));
             let voucher = sign_later_voucher(directory.path());
             assert_eq!(voucher, build_voucher(expected_count));
@@ -243,6 +247,19 @@ pub(super) mod tests {
             let account = wallet.read_account(TABLE, NODE.cluster).unwrap();
             assert_eq!(account.get_discard_day().is_some(), expected);
         }
+    }
+
+    #[test]
+    fn a_moved_state_directory_recovers_a_payment_while_its_process_awaits_the_embargo() {
+        let directory = tempfile::tempdir().unwrap();
+        let [original, moved] = ["original", "moved"].map(|name| directory.path().join(name));
+        let wallet = open_wallet(&original);
+        let payer_lock = wallet.acquire_payer_lock(TABLE, NODE.cluster).unwrap();
+        (wallet.update_account(TABLE, NODE.cluster, |x| x.prepare_payment(5))).unwrap();
+        fs::rename(&original, &moved).unwrap();
+        let commit = |account: &mut Account| account.commit_payment(5, 32);
+        (wallet.update_and_pay_with_lock(TABLE, NODE, payer_lock, commit)).unwrap();
+        assert_eq!(buy_answer(&moved, 0), build_voucher(2));
     }
 
     #[test]

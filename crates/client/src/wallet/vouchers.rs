@@ -83,10 +83,15 @@ impl Wallet {
         self: &Arc<Self>,
         table: TableId,
         coordinator: NodeId,
-        payer_lock: PayerLock,
+        mut payer_lock: PayerLock,
         update: impl Fn(&mut Account),
     ) -> Result<(), ClientError> {
         let account = self.update_account(table, coordinator.cluster, update)?;
+        // The locked file may be in a moved `state_dir`, whose processes must recover the payment too.
+        if account.get_embargo_end_ms().is_some() {
+            payer_lock =
+                (self.acquire_payer_lock(table, coordinator.cluster)).unwrap_or(payer_lock);
+        }
         // A recovery has signed the debt, which nobody has sent during its embargo.
         if (account.debt != Totals::default() || account.get_embargo_end_ms().is_some())
             && (self.pending_payments.lock())
