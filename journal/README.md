@@ -156,6 +156,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [D22: a binary `real` parameter gained digits](bug-binary-real-gains-digits.md)
 - [N39: The connection's zone was ignored if the field of `date_part` was a parameter](bug-bound-field-ignores-time-zone.md)
 - [N109: A buyer was denied while budget and credits remained](bug-budget-denied-at-funded-coordinators.md)
+- [Under a `query_budget`, free discards were never renewed, and a restart refilled the credit window](bug-budget-ends-free-discards.md)
 - [N57: A buyer was denied while half of its `query_budget` remained](bug-budget-is-denied-early.md)
 - [A large scan was refused after a burst, and its simulation was flaky](bug-burst-counts-as-saturation.md)
 - [N114, N126: A cached query failed for good, and was paid for, after its table changed type](bug-cached-statement-never-recovers.md)
@@ -173,6 +174,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N61: Six kinds of catalog query returned wrong rows](bug-catalog-query-differences.md)
 - [H11, H12, J10, J14: The chain's state took every node past its memory budget](bug-chain-state-exceeds-budget.md)
 - [N93: A long query never finished while a stream changed its plan](bug-changing-plan-starves-query.md)
+- [After pruning, `credits claim` reported only a missing table](bug-claim-after-pruning.md)
 - [J47: under the default grant, the shape of a proof depended on withheld rows](bug-classes-show-withheld-rows.md)
 - [An idle client lost the network after key rotations](bug-client-loses-network-after-rotations.md)
 - [`credits close` times out while the key buys answers](bug-close-starves-under-queries.md)
@@ -212,6 +214,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A `DELETE` removed rows that it never selected](bug-delete-reads-own-deletions.md)
 - [After a large `DELETE`, the remaining rows were refused for memory](bug-deleted-keys-refuse-select.md)
 - [After DROP COLUMN, deleted rows stay in the noise](bug-deleted-rows-stay-in-noise.md)
+- [K41: deleting `state_dir` during a payment left the answer unpaid](bug-deleted-state-loses-payment.md)
 - [H17: A node without `units/` stores no row, and `status` reports no fault](bug-deleted-units-directory.md)
 - [After a kill and a deletion, a Kafka feed could not continue](bug-deletion-between-lanes.md)
 - [`--allow-deleted-messages` accepts a replaced topic whose id was not recorded](bug-deletion-flag-accepts-replaced-topic.md)
@@ -422,7 +425,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H7: One paused client blocks all statements of its key](bug-paused-client-blocks-key.md)
 - [A1: Beside a paused process, a client returns an answer that is 20 s old](bug-paused-client-stale-answer.md)
 - [A node that was paused while it copied `prover.key` blocked the start of others](bug-paused-node-locks-prover-key.md)
-- [A killed process can pay for an unreturned answer, and a deleted `state_dir` can lose a payment](bug-payment-is-not-atomic.md)
+- [K42: a killed process can pay for an unreturned answer](bug-payment-is-not-atomic.md)
 - [A histogram of perturbed values had exact, wrong counts](bug-perturbed-group-keys.md)
 - [Texts and counts that depend on a perturbed subquery were exact](bug-perturbed-subquery-margins.md)
 - [A7: one buyer's query made another's fail verification](bug-piece-cache-collision.md)
@@ -433,7 +436,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H22: unfinished cursors outlived their transaction](bug-portals-outlive-transactions.md)
 - [A prepared statement skipped the time zone check after a change of type](bug-prepared-statement-skips-zone-check.md)
 - [X6: a change of price reset the buyer's claims](bug-price-change-resets-claims.md)
-- [N22: A price cut forfeited part of an advance](bug-price-cut-forfeits-advance.md)
+- [N22, K44: A price cut forfeited part of an advance](bug-price-cut-forfeits-advance.md)
 - [X18: A price increase leaves paid answers in the credit window](bug-price-increase-leaks-window.md)
 - [N5: Copying over `prover.key` ended running nodes](bug-prover-key-copy-ends-nodes.md)
 - [X24: After `credits close`, a running proxy times out on every query](bug-proxy-after-credits-close.md)
@@ -506,6 +509,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N10: the shell dropped lines that arrived together](bug-shell-drops-lines.md)
 - [Lead: The shell dropped tabs](bug-shell-drops-tabs.md)
 - [The shell lost a Ctrl-C, and ran the next statement](bug-shell-loses-interrupt.md)
+- [The shell wrote prompts to a redirected output, and a damaged history stopped it](bug-shell-output-and-history.md)
 - [N142: The shell ran a line that the terminal had truncated](bug-shell-runs-truncated-line.md)
 - [D20, N78: An unquoted delimiter in every row still shifted fields](bug-shift-check-has-exemptions.md)
 - [A sibling directory changes a load's identity](bug-sibling-directory-repeats-load.md)
