@@ -277,6 +277,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Lead: An advised flag renumbered a stream's saved rows](bug-flag-renumbers-stream.md)
 - [N1: A node without rows accepted another node's directory, and deleted its rows](bug-foreign-directory-without-owner.md)
 - [A coordinator could move sums between groups in a query with a percentile](bug-forged-sums-beside-percentiles.md)
+- [A forked child kept a killed write unfenced](bug-forked-child-keeps-write-marker.md)
+- [Forked Python workers repeated each other's random ids](bug-forked-workers-repeat-random-ids.md)
 - [N56: Right answers of release 0.1.0 failed verification](bug-format-1-answers-are-rejected.md)
 - [N58: a log of 0.1.0 with a rejected claim did not replay](bug-format-1-claim-does-not-replay.md)
 - [In format 4, a feed without any row does not report deleted messages](bug-format-4-feed-without-rows-misses-deletion.md)
@@ -402,6 +404,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N130: `--null 00000000` erased the zeros of a Parquet file](bug-null-code-erases-zeros.md)
 - [N141: `--null=-999` kept the JSON number `-999.0`](bug-null-flag-misses-json-floats.md)
 - [N151: A time offset with seconds was refused](bug-offset-with-seconds.md)
+- [A write across the start of a newer format blamed an honest node](bug-old-client-blames-node-at-upgrade.md)
 - [An old consent let the owner alone expire a writer's rows](bug-old-consent-expires-rows.md)
 - [A deletion before a feed's first run stops the feed in format 4](bug-old-deletion-stops-format-4-feed.md)
 - [D24: a load of release 0.1.0 that outlived the upgrade duplicated rows](bug-old-load-duplicates-rows.md)
