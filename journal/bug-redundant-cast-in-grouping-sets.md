@@ -1,6 +1,6 @@
 # A key and its redundant cast got other NULLs in grouping sets
 
-**Refused from format 5 on.** Earlier formats keep the bug, because the refusal includes some right answers that they may have saved.
+**Refused from format 5 on,** except for [two spellings](#open-two-more-spellings-of-a-key). Earlier formats keep the bug, because the refusal includes some right answers that they may have saved.
 
 - **Found by:** the random queries of `crates/testkit`, with seed 910270.
 - **Symptom:** `SELECT d, d::numeric(12,2) ... GROUP BY ROLLUP (d, d::numeric(12,2))` over a `DECIMAL(12,2)` had NULL in the second column of the subtotals, where PostgreSQL repeats `d`. With `d::numeric` it was the other way round. So it was with casts between `varchar`, `varchar(n)` and `text`, and with `left(v, 3)` beside `v::varchar(3)`.
@@ -10,3 +10,12 @@
 - **A wrong turn:** Keys that were named by position were at first exempt. An independent tester (a model) showed that `HAVING` and `grouping` then still read the wrong one. Two columns of a subquery are always two keys.
 - **Cost:** `ROLLUP (x, x::text)` over a `TEXT`, which was right, is refused too.
 - **Test:** `crates/sql/tests/sql/key_casts.rs`, against PostgreSQL.
+
+## Open: two more spellings of a key
+
+- **Found by:** an independent tester of the refusal (a model). Earlier releases have them too.
+- **Symptom:** `round(d)` keeps its value in the subtotals of `GROUP BY d, ROLLUP (round(d, 0))`, where PostgreSQL has NULL. `i::text::varchar(5)` under `CUBE (i::varchar(5), i::text)` follows the first key, and in PostgreSQL the second.
+- **Cause, not confirmed:** PostgreSQL inlines `round(d)` as `round(d, 0)`. In the second query `i` is no key, so the check takes no key for one that others determine.
+- **Tried:** Nothing beyond the refusal above.
+- **Workaround:** Write a key alike everywhere.
+- **Test:** `a_function_with_a_default_argument_is_the_key_that_spells_it_out` shows the first, and is expected to fail.
