@@ -421,7 +421,8 @@ def test_restart_refuses_another_symbol_again(owner: User, cluster: MockCluster)
         assert "differ in a symbol" in error and "--skip-messages 0:2" in error
     assert topic.read_numbers() == [0, None]
     assert "that of the message 0:0" in error
-    topic.consume_messages("--skip-messages=0:0")
+    with topic.run_consumer("--skip-messages=0:0"):
+        wait_until(lambda: 1 in topic.read_numbers())
     producer.produce(topic.name, json.dumps({"n €": 2}), partition=0)
     assert producer.flush(TIMEOUT_SECONDS) == 0
     topic.consume_messages()

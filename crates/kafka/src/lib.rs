@@ -80,17 +80,19 @@ pub async fn consume_topic(
             );
             let writers = try_join_all(names.iter().map(|name| open_writer(&feed, name))).await?;
             let symbol_names = [format!("{}/symbols", options.topic)];
-            let (marks, symbols) = try_join(
+            let (marks, mut symbols) = try_join(
                 SourceMarks::open(&feed, &names),
                 SourceMarks::<SymbolMark>::open(&feed, &symbol_names),
             )
             .await?;
+            // A run may never reach its end, so the entries of skipped messages are removed first.
+            let no_conflicts = SymbolMark::default();
+            (symbols.update_marks(|_, saved| Ok(no_conflicts.merge_into(saved, is_skipped))))
+                .await?;
             let parser = MessageParser::new(
                 &feed.table().definition,
                 read_options,
-                SymbolMark::default()
-                    .merge_into(symbols.get_mark(0), is_skipped)
-                    .unwrap_or_default(),
+                symbols.get_mark(0).cloned().unwrap_or_default(),
                 previous_parser.as_deref(),
             )?;
             let unread = find_unread_offsets(&client, topic, &writers, &marks, &parser).await?;
