@@ -160,6 +160,29 @@ def test_delete_voids_a_killed_insert_whose_forked_child_lives(network: Network)
         assert list_final_rows(network, "orphaned") == [[1, 10], [2, 20]]
 
 
+def test_delete_voids_a_killed_insert_that_had_lost_its_marker(network: Network) -> None:
+    """A process that copies its own `state_dir` loses its locks, so others remove its markers."""
+    create_table(network, "unmarked")
+    user = create_user(network, "unmarked", key_name="owner")
+
+    def list_markers() -> list[Path]:
+        return list(user.profile.parent.glob("unmarked-state/*/*/unsaved-writes/[0-9]*"))
+
+    with hold_batches(network):
+        sql = "INSERT INTO unmarked VALUES (3, 30)"
+        with user.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as process:
+            wait_until(list_markers)
+            [marker] = list_markers()
+            # An unlocked file takes its place.
+            marker.unlink()
+            marker.touch()
+            user.run_sql("DELETE FROM unmarked WHERE id = 4")
+            time.sleep(QUEUE_SECONDS / 2)
+            process.kill()
+        assert "DELETE 0" in user.run_sql("DELETE FROM unmarked WHERE id = 3").stderr
+    assert list_final_rows(network, "unmarked") == [[1, 10], [2, 20]]
+
+
 def test_timed_out_insert_does_not_follow_a_delete(network: Network) -> None:
     create_table(network, "erased")
     with hold_batches(network):

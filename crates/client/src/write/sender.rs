@@ -986,6 +986,11 @@ impl SessionTask {
             Event::Receipt(Ok((skipped, proven))) => {
                 let has_new_fence =
                     (self.proven.as_ref()).is_some_and(|x| x.fence_count < proven.fence_count);
+                // The fence's sender may have removed the marker, so the batches get a new one with
+                // their new signatures.
+                if let Some(marker) = self.marker.take_if(|_| has_new_fence) {
+                    marker.remove();
+                }
                 for receipt in skipped {
                     self.proven = Some(Box::new(receipt));
                     self.report_saved_batches()?;
