@@ -68,3 +68,14 @@ def test_column_for_one_of_two_ignored_keys_repeats_no_file(owner: User, tmp_pat
         owner.run_command("load", "nested", tmp_path)
     row_count = len(read_ids(owner, "nested"))
     check_promise(row_count == 5, f"5 files have {row_count} rows")
+
+
+@mark_open_bug("ignored-key-changes-load")
+def test_flag_repeats_no_equal_file_below_a_further_key(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE further (id INT); ALTER TABLE further ADD env INT")
+    for directory in ("a/env=1/run=1", "b/env=1"):
+        write_ids(tmp_path / directory / "out/0.csv", 1)
+    for flags in ([], [SKIP_FLAG]):
+        owner.run_command("load", *flags, "further", tmp_path)
+    ids = read_ids(owner, "further")
+    check_promise(ids == [1, 1], f"the ids are {ids}")

@@ -116,6 +116,16 @@ def test_equal_files_around_an_added_column_are_each_loaded_once(
     assert read_ids(owner, table) == [1, 1]
 
 
+def test_flag_repeats_no_file_below_a_column_and_an_ignored_key(
+    owner: User, tmp_path: Path
+) -> None:
+    owner.run_sql("CREATE TABLE two_keys (id INT, env INT)")
+    owner.run_command("load", "two_keys", write_ids(tmp_path / "env=1/run=1/out/0.csv", 1))
+    write_ids(tmp_path / "env=2/run=1/out/0.csv", 1)
+    owner.run_command("load", SKIP_FLAG, "two_keys", tmp_path)
+    assert owner.query_rows("SELECT * FROM two_keys ORDER BY 2") == [[1, 1], [1, 2]]
+
+
 def test_no_partitions_repeats_no_load_with_skipped_keys(owner: User, tmp_path: Path) -> None:
     owner.run_sql(f"CREATE TABLE unread (id INT); CREATE TABLE unread_keyed {KEYED_COLUMNS}")
     path = write_ids(tmp_path / "env=prod/out/0.csv", 1, 2)

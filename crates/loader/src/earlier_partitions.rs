@@ -129,7 +129,26 @@ fn has_same_partition(
     file: &CheckedFile,
 ) -> Result<bool, ClientError> {
     if let Some(record) = LoadedPaths::from_history(history).read_record(RecordKey::Load(id)) {
-        return Ok(record == hash_omitted_keys(file));
+        // The record also has the keys with a column that had no sibling at the time.
+        let keys = &file.all_partition_keys;
+        let is_column = |index: &usize| {
+            let key = &keys[*index];
+            !key.is_adjacent && find_column(&file.schema, &file.options, &key.name).is_some()
+        };
+        let columns = Vec::from_iter((0..keys.len()).filter(is_column).take(MAX_OPTIONAL_KEYS));
+        return Ok((0..1u32 << columns.len()).any(|subset| {
+            let is_recorded = |(index, key): &(usize, &PartitionKey)| {
+                let bit = columns.iter().position(|x| x == index);
+                !key.is_in_load_id || bit.is_some_and(|bit| subset >> bit & 1 == 1)
+            };
+            record
+                == hash_keys(
+                    keys.iter()
+                        .enumerate()
+                        .filter(is_recorded)
+                        .map(|(_, key)| key),
+                )
+        }));
     }
     match (file.all_partition_keys.iter()).find(|key| !key.is_in_load_id && key.has_sibling()) {
         Some(key) => Err(ClientError::invalid(format!(
