@@ -30,16 +30,16 @@ A build of c4e32d58 wrote the fixtures of format 4 before any of these changes. 
 
 ## Cost
 
-`experiments/measure_statements.py`, with release builds of c4e32d58 and 247097ca, alternately three times each, on an idle AMD EPYC with 32 cores. Four nodes of eight threads hold 2 million rows. Each statement is the median of seven commands, in seconds.
+`experiments/measure_statements.py`, with release builds of c4e32d58 and cb8507d0, alternately three times each, on an idle AMD EPYC with 32 cores. Four nodes of eight threads hold 2 million rows. Each statement is the median of seven commands, in seconds.
 
-| | c4e32d58 | 247097ca |
+| | c4e32d58 | cb8507d0 |
 |---|---|---|
-| File load | 2.79, 2.64, 2.79 | 2.61, 2.60, 2.69 |
-| Pipe of 500,000 rows | 3.17, 3.00, 3.07 | 2.96, 2.92, 2.53 |
+| File load | 2.71, 2.59, 2.61 | 2.60, 2.54, 2.61 |
+| Pipe of 500,000 rows | 3.16, 2.95, 2.94 | 3.06, 2.73, 2.55 |
 | `INSERT`, upsert, `UPDATE` | 0.40 in every run | 0.40 in every run |
-| Exact sums from a view | 0.148, 0.172, 0.187 | 0.164, 0.189, 0.183 |
-| Exact sums by a scan | 0.212, 0.243, 0.263 | 0.223, 0.247, 0.255 |
-| Perturbed sums from a view | 0.195, 0.212, 0.201 | 0.288, 0.322, 0.332 |
-| Perturbed sums by a scan | 0.300, 0.352, 0.368 | **1.52, 1.69, 1.58** |
+| Exact sums from a view | 0.153, 0.163, 0.168 | 0.150, 0.159, 0.167 |
+| Exact sums by a scan | 0.239, 0.216, 0.242 | 0.220, 0.226, 0.230 |
+| Perturbed sums from a view | 0.167, 0.179, 0.220 | 0.286, 0.312, 0.228 |
+| Perturbed sums by a scan | 0.279, 0.290, 0.334 | **1.37, 1.53, 1.62** |
 
-The row keys make a perturbed scan five times slower, and a query from a view 1.5 times, as they did at 14e0d378 and 3b7d57c7. The other fixes cost nothing that this shows. Keyed loads, wide inserts and `consume` were not timed.
+The row keys make a perturbed scan five times slower, and a query from a view 1.5 times, as they did at three earlier commits. The other fixes cost nothing that this shows. Keyed loads, wide inserts, `consume`, tied `WITH` queries and full credit windows were not timed.
