@@ -20,4 +20,4 @@
 
 **Open.** Batches that were signed before the statement returned can be sent after it, and so can the queued batches of a feed or of a table with a primary key. The replicas clear them. A writer that reads from a node over a second behind learns of the drop later.
 
-**Test.** `test_no_node_gets_a_value_of_a_dropped_dimension` in `tests/test_column_changes.py`. Five tests in `crates/client/tests/statements/column_changes.rs`. One in `crates/client/src/write/draft.rs`.
+**Test.** `test_no_node_gets_a_value_of_a_dropped_dimension` in `tests/test_column_changes.py`. Five tests in `crates/client/tests/statements/column_changes.rs`, and `a_resent_batch_has_no_value_of_a_dropped_column` there, which is expected to fail. One in `crates/client/src/write/draft.rs`.
