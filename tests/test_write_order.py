@@ -152,7 +152,13 @@ os.kill(os.getpid(), signal.SIGKILL)
 
 def test_delete_voids_a_killed_insert_whose_forked_child_lives(network: Network) -> None:
     create_table(network, "orphaned")
-    command = [sys.executable, "-c", FORKING_PROGRAM, network.owner.profile, str(QUEUE_SECONDS)]
+    command = [
+        sys.executable,
+        "-c",
+        FORKING_PROGRAM,
+        str(network.owner.profile),
+        str(QUEUE_SECONDS),
+    ]
     with hold_batches(network), subprocess.Popen(command, stdin=subprocess.PIPE) as parent:
         assert parent.wait() == -signal.SIGKILL
         assert "DELETE 0" in network.owner.run_sql("DELETE FROM orphaned WHERE id = 3").stderr
