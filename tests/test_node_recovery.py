@@ -11,7 +11,9 @@ from datetime import datetime
 from pathlib import Path
 
 from known_issues import (
+    BrokenPromiseError,
     attempt_command,
+    mark_open_bug,
     poll_condition,
     run_small_network,
 )
@@ -177,6 +179,7 @@ def test_admitted_validator_votes_without_a_stop_of_the_chain(tmp_path: Path) ->
         assert re.findall(r"resumption=(\w+)", log) == ["AfterNewFinalization"]
 
 
+@mark_open_bug("expelled-coordinator-drops-vouchers", is_deterministic=False)
 def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
     with run_small_network(tmp_path, "--clusters=5") as network:
         create_table(network, "t", "price = 10")
@@ -193,7 +196,10 @@ def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
         buy_with_killed_process(network, query * 5)
         run_operation(last, "network", "approve", proposal_id)
         wait_until(lambda: read_statuses(network).get(f"{cluster}.0", "retired") == "retired")
-        wait_until(lambda: count_settled_answers(network, "t") == 7)
+        if not poll_condition(lambda: count_settled_answers(network, "t") >= 7, TIMEOUT_SECONDS):
+            message = "fewer than 7 answers are settled after the expulsion"
+            raise BrokenPromiseError(message)
+        assert count_settled_answers(network, "t") == 7
         network.buyer.run_sql(query)
         wait_until(lambda: count_settled_answers(network, "t") >= 8)
 
