@@ -568,6 +568,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N16: A restarted node on a slow link never caught up](bug-tail-copy-saturates-link.md)
 - [The key of a namespace can block `UNDROP` of a table that it has transferred](bug-taken-name-blocks-undrop.md)
 - [N6: A node exited if it could not delete a temporary file](bug-temporary-file-ends-node.md)
+- [A test killed the buyer before its last voucher had left](bug-test-kills-buyer-before-last-voucher.md)
 - [H27: `text IN ('a', 'b')` was refused once a table had a full segment](bug-text-list-refused.md)
 - [N144: A `real` parameter in text format gained digits](bug-text-real-gains-digits.md)
 - [`measure_thresholds` allows a binary search for a measure under noise](bug-thresholds-disclose-measure.md)

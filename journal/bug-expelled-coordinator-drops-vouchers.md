@@ -11,5 +11,3 @@
 If that node stops first, [the buyer submits them](bug-acknowledged-voucher-is-lost.md).
 
 **Test.** `test_answers_of_an_expelled_coordinator_are_settled` in `tests/test_node_recovery.py`.
-
-**Open.** In one of three full runs of CI, that test did not have its 7 settled answers 300 s after the expulsion. The cause is not known, and recent changes of the wallet are not ruled out. Too few settled answers at that step are now an expected failure that depends on timing; its other checks still fail the test.

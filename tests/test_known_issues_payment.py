@@ -1,6 +1,7 @@
 """Open bugs of claims, budgets and charges."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -16,7 +17,7 @@ from known_issues import (
     poll_condition,
     run_small_network,
 )
-from network import Network, User, wait_until
+from network import TIMEOUT_SECONDS, Network, User, wait_until
 from test_credits import run_credits
 
 COORDINATOR_COUNT = 4
@@ -61,35 +62,48 @@ def find_account_file(network: Network, buyer: User) -> tuple[int, Path]:
     return int(node.removesuffix(".0")), path
 
 
+def read_voucher_counts(network: Network, identity: str) -> Counter[Path]:
+    """Return the answer count of the latest voucher in each account file of `identity`."""
+    counts: Counter[Path] = Counter()
+    for path in list_account_files(network, identity):
+        with suppress(FileNotFoundError, IsADirectoryError):
+            # The file ends with five counters of 8 bytes, of which the third is that count.
+            counts[path] = int.from_bytes(path.read_bytes()[-24:-16], "little")
+    return counts
+
+
+def wait_for_settlement(network: Network, table: str, expected_count: int) -> None:
+    poll_condition(lambda: count_settled_answers(network, table) >= expected_count, TIMEOUT_SECONDS)
+    voucher_counts = read_voucher_counts(network, network.buyer.get_identity())
+    assert count_settled_answers(network, table) == expected_count, voucher_counts
+
+
 @contextmanager
-def run_buyer_process(network: Network, sql: str) -> Iterator[None]:
-    """Yield once the coordinator has the vouchers for `sql`, and then kill the buyer's process."""
+def run_buyer_process(network: Network, query: str, answer_count: int = 1) -> Iterator[None]:
+    """Yield once coordinators have vouchers for `answer_count` answers, then kill the process.
 
+    A client can change its coordinator between two answers.
+    """
     identity = network.buyer.get_identity()
+    earlier_counts = read_voucher_counts(network, identity)
 
-    def read_paid_accounts() -> set[bytes]:
-        accounts = set()
-        for path in list_account_files(network, identity):
-            with suppress(FileNotFoundError, IsADirectoryError):
-                accounts.add(path.read_bytes())
-        # The file ends with five counters of 8 bytes, of which the first is the unpaid answers.
-        return {account for account in accounts if account[-40:-32] == bytes(8)}
+    def count_paid_answers() -> int:
+        return (read_voucher_counts(network, identity) - earlier_counts).total()
 
-    earlier_accounts = read_paid_accounts()
     with network.buyer.start_command("proxy", "--listen", "127.0.0.1:0") as process:
         try:
             assert process.stdout is not None
             with psycopg.connect(process.stdout.readline().strip(), autocommit=True) as connection:
-                connection.execute(sql.encode())
-            wait_until(lambda: read_paid_accounts() - earlier_accounts)
+                connection.execute(";".join([query] * answer_count).encode())
+            wait_until(lambda: count_paid_answers() >= answer_count)
             yield
         finally:
             process.kill()
 
 
-def buy_with_killed_process(network: Network, sql: str) -> None:
-    """Leave the settlement to the coordinator. A process that exits submits its vouchers too."""
-    with run_buyer_process(network, sql):
+def buy_with_killed_process(network: Network, query: str, answer_count: int = 1) -> None:
+    """Leave the settlement to the coordinators. A process that exits submits its vouchers too."""
+    with run_buyer_process(network, query, answer_count):
         pass
 
 

@@ -11,9 +11,7 @@ from datetime import datetime
 from pathlib import Path
 
 from known_issues import (
-    BrokenPromiseError,
     attempt_command,
-    mark_open_bug,
     poll_condition,
     run_small_network,
 )
@@ -30,6 +28,7 @@ from test_known_issues_payment import (
     count_settled_answers,
     create_table,
     find_account_file,
+    wait_for_settlement,
 )
 from test_operations import read_status
 from validators import create_validators
@@ -179,11 +178,10 @@ def test_admitted_validator_votes_without_a_stop_of_the_chain(tmp_path: Path) ->
         assert re.findall(r"resumption=(\w+)", log) == ["AfterNewFinalization"]
 
 
-@mark_open_bug("expelled-coordinator-drops-vouchers", is_deterministic=False)
 def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
     with run_small_network(tmp_path, "--clusters=5") as network:
         create_table(network, "t", "price = 10")
-        query = "SELECT sum(weight) FROM t;"
+        query = "SELECT sum(weight) FROM t"
         network.buyer.run_sql(query)
         cluster, _ = find_account_file(network, network.buyer)
         first, second, third, last = (network.get_operator(x) for x in range(5) if x != cluster)
@@ -193,13 +191,10 @@ def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
         # The expulsion must follow the last answers before the next periodic settlement.
         network.buyer.run_sql(query)
         poll_condition(lambda: count_settled_answers(network, "t") >= 2, SETTLEMENT_SECONDS)
-        buy_with_killed_process(network, query * 5)
+        buy_with_killed_process(network, query, answer_count=5)
         run_operation(last, "network", "approve", proposal_id)
         wait_until(lambda: read_statuses(network).get(f"{cluster}.0", "retired") == "retired")
-        if not poll_condition(lambda: count_settled_answers(network, "t") >= 7, TIMEOUT_SECONDS):
-            message = "fewer than 7 answers are settled after the expulsion"
-            raise BrokenPromiseError(message)
-        assert count_settled_answers(network, "t") == 7
+        wait_for_settlement(network, "t", 7)
         network.buyer.run_sql(query)
         wait_until(lambda: count_settled_answers(network, "t") >= 8)
 
@@ -228,10 +223,10 @@ def test_voucher_in_an_unreadable_file_is_settled_once_it_is_readable(tmp_path: 
 def test_renamed_account_file_does_not_replace_a_newer_voucher(tmp_path: Path) -> None:
     with run_small_network(tmp_path) as network:
         create_table(network, "t", "price = 10")
-        query = "SELECT sum(weight) FROM t;"
+        query = "SELECT sum(weight) FROM t"
         network.buyer.run_sql(query)
         old_account = find_account_file(network, network.buyer)[1].read_bytes()
-        buy_with_killed_process(network, query * 5)
+        buy_with_killed_process(network, query, answer_count=5)
         cluster, path = find_account_file(network, network.buyer)
         network.kill_clusters([cluster])
         account = path.read_bytes()
@@ -242,4 +237,4 @@ def test_renamed_account_file_does_not_replace_a_newer_voucher(tmp_path: Path) -
             if index == 10:
                 path.write_bytes(account)
         network.start_nodes()
-        wait_until(lambda: count_settled_answers(network, "t") == 6)
+        wait_for_settlement(network, "t", 6)
