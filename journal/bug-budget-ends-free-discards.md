@@ -10,6 +10,6 @@
 
 **Cost.** 27 more bytes in each account's file. Under a budget, an operator now loses up to 16 discarded answers a day to an honest buyer. Format 4 keeps both bugs: a coordinator may run 0.4.0, or be rolled back to it, which would discard the longer file.
 
-**Faults of the first version**, found by an independent tester (a model). A running client took the format from its cached escrows, and missed an upgrade. It now uses each answer's header (`a_running_wallet_renews_free_discards_under_a_budget_after_an_upgrade`). The other one remains: an account gets no renewal on the day of its first answer in format 5. The coordinator's file has no window's day until then, so further free discards could fill the window. Nor does it on the first priced day after answers at price 0, as a second tester (a model) showed. `the_first_day_with_a_daily_window_has_free_discards` is expected to fail.
+**Faults of the first version**, found by an independent tester (a model). A running client took the format from its cached escrows, and missed an upgrade. It now uses each answer's header (`a_running_wallet_renews_free_discards_under_a_budget_after_an_upgrade`). The other one remains: an account gets no renewal on the day of its first answer in format 5. The coordinator's file has no window's day until then, so further free discards could fill the window. `the_first_day_with_a_daily_window_has_free_discards` is expected to fail.
 
 **Tests.** `test_each_day_under_a_budget_has_free_discards_and_a_new_credit_window`, which fails without the fix, and `a_restart_keeps_earlier_answers_out_of_the_window`.

@@ -109,9 +109,7 @@ impl Charge {
     /// `rules` are those of the answer's header.
     pub fn record_verification(&self, rules: FormatRules) -> Result<(), ClientError> {
         let (table, cluster) = (self.table, self.coordinator.cluster);
-        // Without a price there is no window, and further free discards would only hide from the ledger.
-        let has_lasting_window =
-            self.has_budget && (self.price == 0 || !rules.has_daily_credit_windows);
+        let has_lasting_window = self.has_budget && !rules.has_daily_credit_windows;
         self.wallet.update_account(table, cluster, |account| {
             (self.wallet).merge_voucher(account, table, cluster, self.coordinator_voucher.as_ref());
             account.record_verification(self.price, has_lasting_window);

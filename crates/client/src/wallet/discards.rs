@@ -12,6 +12,8 @@ use crate::{ClientError, session::CALL_TIMEOUT};
 impl Wallet {
     /// Records an answer that may have been delivered and is not returned. It has a `price` if it
     /// was verified, and is then paid for unless it `is_late` or among the key's free discards.
+    ///
+    /// At price 0 it needs no free discard, and its voucher shows the ledger the use of a budget.
     pub fn discard_answer(
         self: &Arc<Self>,
         table: TableId,
@@ -20,6 +22,9 @@ impl Wallet {
         is_late: bool,
     ) -> Result<(), ClientError> {
         let (window_answers, free_day) = (self.get_window_answers(), Cell::new(None));
+        if price == Some(0) && !is_late {
+            return self.update_and_pay(table, coordinator, |x| x.pay_answer(0, window_answers));
+        }
         self.update_and_pay(table, coordinator, |account| {
             let is_free = account.has_free_discard(window_answers);
             free_day.set(is_free.then_some(account.get_discard_day()));

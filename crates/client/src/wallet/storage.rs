@@ -249,6 +249,32 @@ pub(super) mod tests {
         }
     }
 
+    const DAY_MS: u64 = 86_400_000;
+
+    /// Discards `count` verified answers under a budget in a new process, and returns the next voucher.
+    fn discard_answers(directory: &Path, format_version: u16, price: u64, count: u64) -> Voucher {
+        let wallet = open_wallet(directory);
+        for _ in 0..count {
+            let mut charge = Charge::new(&wallet, TABLE, NODE, price, None);
+            charge.has_budget = true;
+            (charge.record_verification(FormatRules::new(format_version))).unwrap();
+        }
+        drop(wallet);
+        sign_later_voucher(directory)
+    }
+
+    #[test]
+    fn discards_at_price_0_are_counted_and_use_no_free_discard() {
+        for delay_ms in [DAY_MS, 0] {
+            let directory = tempfile::tempdir().unwrap();
+            let unpriced = discard_answers(directory.path(), 5, 0, 20);
+            START_TIME_MS.set(START_TIME_MS.get() + delay_ms);
+            let amounts = [16, 1].map(|x| discard_answers(directory.path(), 5, 5, x).amount);
+            assert_eq!(amounts, [0, 5], "after {delay_ms} ms");
+            assert_eq!((unpriced.answer_count, unpriced.amount), (20, 0));
+        }
+    }
+
     #[test]
     fn a_moved_state_directory_recovers_a_payment_while_its_process_awaits_the_embargo() {
         let directory = tempfile::tempdir().unwrap();
