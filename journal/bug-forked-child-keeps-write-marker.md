@@ -10,7 +10,7 @@
 
 **A regression,** found by another tester (a model): a process that copies its own `state_dir` loses its locks. Another then fenced its running write and removed the marker, and the write went on without one. A session now creates a new marker after each fence. `test_delete_voids_a_killed_insert_that_had_lost_its_marker` covers it.
 
-**The same mistake elsewhere,** by reading: a child that was forked during the short lock of a state file kept it, which would block every user of the `state_dir`. Those locks are now released explicitly. A child still keeps one whose parent is killed within that time, and one that delays the recovery of a payment.
+**The same mistake elsewhere,** by reading: a child that was forked during the short lock of a state file kept it, which would block every user of the `state_dir`. Those locks are now released explicitly. A child still keeps one whose parent is killed within that time. [The payer lock](bug-forked-child-keeps-payer-lock.md) had the same mistake.
 
 **Cost.** One `rename` for each marker.
 

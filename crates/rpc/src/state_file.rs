@@ -15,11 +15,25 @@ const FORMAT_VERSION: u8 = 1;
 const MAX_FILE_BYTES: u64 = 512;
 
 /// Unlocks its file when it is dropped. Closing would not, while a forked child has the descriptor.
-pub(crate) struct LockedFile(File);
+pub struct LockedFile(File);
 
 impl LockedFile {
     pub fn lock(file: File) -> io::Result<Self> {
         file.lock().map(|()| Self(file))
+    }
+
+    pub fn try_lock(file: File) -> Option<Self> {
+        file.try_lock().ok().map(|()| Self(file))
+    }
+
+    pub fn try_lock_shared(file: File) -> Option<Self> {
+        file.try_lock_shared().ok().map(|()| Self(file))
+    }
+}
+
+impl AsRef<File> for LockedFile {
+    fn as_ref(&self) -> &File {
+        &self.0
     }
 }
 

@@ -9,6 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use tallyhouse_ledger::TableId;
 use tallyhouse_primitives::ClusterId;
+use tallyhouse_rpc::state_file::LockedFile;
 
 use super::{Wallet, account::Account};
 use crate::ClientError;
@@ -21,7 +22,7 @@ pub(super) type AccountBackups = HashMap<(TableId, ClusterId), Weak<AccountBacku
 
 pub(super) struct PayerLock {
     /// Its shared lock keeps other processes from recovering the payment. Nobody waits for it.
-    _file: File,
+    _file: Option<LockedFile>,
     /// Keeps the payment if the `state_dir` is deleted.
     _backup: Arc<AccountBackup>,
 }
@@ -52,10 +53,9 @@ impl Wallet {
         cluster: ClusterId,
     ) -> Result<PayerLock, ClientError> {
         let file = self.open_payer_lock(table, cluster)?;
-        // This fails only while another process recovers payments. This one is then recovered too.
-        _ = file.try_lock_shared();
         Ok(PayerLock {
-            _file: file,
+            // This fails only while another process recovers payments. This one is then recovered too.
+            _file: LockedFile::try_lock_shared(file),
             _backup: self.get_backup(table, cluster),
         })
     }
@@ -67,5 +67,40 @@ impl Wallet {
         let backup = entry.upgrade().unwrap_or_default();
         *entry = Arc::downgrade(&backup);
         backup
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::wallet::storage::tests::{NODE, TABLE, open_wallet, sign_later_voucher};
+
+    /// Returns the amount that is recovered of a killed process's payment, while a child that was forked
+    /// during that payment or an earlier one lives.
+    fn recover_after_fork(is_same_payment: bool) -> u64 {
+        let directory = tempfile::tempdir().unwrap();
+        let wallet = open_wallet(directory.path());
+        let payer_lock = wallet.acquire_payer_lock(TABLE, NODE.cluster).unwrap();
+        let file = payer_lock._file.as_ref().unwrap().as_ref();
+        let _inherited_file = file.try_clone().unwrap();
+        match is_same_payment {
+            // A killed process runs no destructor.
+            true => std::mem::forget(payer_lock),
+            false => drop(payer_lock),
+        }
+        (wallet.update_account(TABLE, NODE.cluster, |x| x.prepare_payment(5))).unwrap();
+        sign_later_voucher(directory.path());
+        sign_later_voucher(directory.path()).amount
+    }
+
+    #[test]
+    fn a_forked_child_does_not_block_the_recovery_of_later_payments() {
+        assert_eq!(recover_after_fork(false), 5);
+    }
+
+    /// An open bug: journal/bug-forked-child-keeps-payer-lock.md.
+    #[test]
+    #[should_panic(expected = "the payment was not recovered")]
+    fn a_forked_child_does_not_block_the_recovery_of_the_concurrent_payment() {
+        assert_eq!(recover_after_fork(true), 5, "the payment was not recovered");
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use tallyhouse_ledger::{Parameters, TableId, Voucher};
 use tallyhouse_primitives::ClusterId;
-use tallyhouse_rpc::state_file::StateFile;
+use tallyhouse_rpc::state_file::{LockedFile, StateFile};
 
 use super::{
     Wallet,
@@ -74,7 +74,7 @@ impl Wallet {
                 account = backup.restore_payments(self.get_window_answers(), now_ms, margin_ms);
             }
             if account.has_pending_payments()
-                && self.open_payer_lock(table, cluster)?.try_lock().is_ok()
+                && LockedFile::try_lock(self.open_payer_lock(table, cluster)?).is_some()
             {
                 account.recover_payments(self.get_window_answers(), now_ms, margin_ms);
             }
@@ -105,8 +105,8 @@ pub(super) mod tests {
     use super::*;
     use crate::{Session, charge::Charge, wallet::FULL_ADVANCE_PERIOD};
 
-    const TABLE: TableId = TableId(0);
-    const NODE: NodeId = NodeId {
+    pub const TABLE: TableId = TableId(0);
+    pub const NODE: NodeId = NodeId {
         cluster: ClusterId(0),
         index: 0,
     };
@@ -117,7 +117,7 @@ pub(super) mod tests {
     }
 
     /// Returns the voucher that a process sends a minute later.
-    fn sign_later_voucher(directory: &Path) -> Voucher {
+    pub fn sign_later_voucher(directory: &Path) -> Voucher {
         START_TIME_MS.set(START_TIME_MS.get() + 60_000);
         open_wallet(directory)
             .sign_latest_voucher(TABLE, NODE)
