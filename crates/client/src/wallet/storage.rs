@@ -314,6 +314,25 @@ pub(super) mod tests {
         }
     }
 
+    /// An open bug: journal/bug-deleted-state-loses-payment.md.
+    #[test]
+    #[should_panic(expected = "the answer was returned")]
+    fn an_answer_is_paid_although_the_state_directory_is_rolled_back_during_its_payment() {
+        let directory = tempfile::tempdir().unwrap();
+        let [state, backup] = ["state", "backup"].map(|name| directory.path().join(name));
+        assert_eq!(buy_answer(&state, 0), build_voucher(1));
+        copy_directory(&state, &backup);
+        let wallet = open_wallet(&state);
+        let _payment = wallet.prepare_payment(TABLE, NODE, 5).unwrap();
+        fs::remove_dir_all(&state).unwrap();
+        fs::rename(backup, &state).unwrap();
+        (wallet.update_and_pay(TABLE, NODE, |x| x.commit_payment(5, 32))).unwrap();
+        wallet.sign_debt(TABLE, NODE.cluster, None).unwrap();
+        let voucher = sign_later_voucher(&state);
+        assert!(voucher.answer_count <= 2, "the buyer overpaid");
+        assert_eq!(voucher, build_voucher(2), "the answer was returned");
+    }
+
     /// Copies the directory of a wallet that has an unsigned debt, and returns that wallet.
     fn copy_pending_debt(original: &Path, copy: &Path) -> Arc<Wallet> {
         let wallet = open_wallet(original);
