@@ -247,7 +247,7 @@ mod tests {
         account.record_delivery(9, 8, true);
         for (today, has_budget, expected) in [(8, true, 1), (9, true, 0), (9, false, 0)] {
             let mut loaded: CreditAccount = codec::decode(&codec::encode(&account)).unwrap();
-            loaded.restore_window(account.encode_window(8));
+            loaded.restore_window(account.encode_window(today));
             assert_eq!(loaded, account);
             if !has_budget {
                 loaded.restore_expiry(today);
@@ -256,6 +256,9 @@ mod tests {
             let counts = (loaded.count_window_answers(), loaded.unpaid_count);
             assert_eq!(counts, (expected, 21));
         }
+        account.restore_expiry(8);
+        account.expire_unpaid(9);
+        assert_eq!((account.earlier_count, account.unpaid_count), (0, 0));
     }
 
     #[test]

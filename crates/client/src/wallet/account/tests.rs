@@ -166,6 +166,39 @@ fn an_advance_does_not_include_the_price_of_free_discards() {
 }
 
 #[test]
+fn a_partial_advance_covers_only_verified_answers_that_are_not_discarded() {
+    // At another price than that of the verified answers, it covers all 22.
+    for (price, expected_count) in [(5, 22 - 6), (100, 22)] {
+        let mut account = Account::default();
+        (0..32).for_each(|_| account.record_verification(5, false));
+        (0..10).for_each(|_| account.discard_answer(5, 32));
+        account.pay_partial_advance(price, 32);
+        assert_eq!(
+            account.debt,
+            Totals::new(expected_count, 5 * expected_count)
+        );
+    }
+}
+
+#[test]
+fn a_restored_account_has_an_embargo_and_no_unpaid_answers() {
+    let mut backup = Account::default();
+    (0..2).for_each(|_| backup.record_verification(5, false));
+    backup.apply_update(0, |x| x.prepare_payment(5));
+    let mut account = backup.restore_payments(32, 0, 0);
+    // Another process may have paid for the second answer.
+    account.pay_in_advance(true);
+    account.sign_debt();
+    for (now_ms, expected) in [
+        (LEASE_MS - 1, Totals::default()),
+        (LEASE_MS, Totals::new(1, 5)),
+    ] {
+        account.advance_clock(now_ms, 0);
+        assert_eq!(account.get_voucher_totals(), expected);
+    }
+}
+
+#[test]
 fn an_advance_is_used_up_after_a_price_cut() {
     let mut account = Account::default();
     account.record_verification(100, false);
