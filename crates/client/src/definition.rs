@@ -24,7 +24,7 @@ use crate::{
     Client, ClientError, OnConflict, Response, StatementScope,
     catalog::resolve_name,
     describe_expired_rows,
-    error::DUPLICATE_TABLE_SQLSTATE,
+    error::{CHANGED_COLUMNS_SQLSTATE, DUPLICATE_TABLE_SQLSTATE},
     query::{Attempt, RemoteCatalog},
     retry_until,
     tables::{UNKNOWN_TABLE_SQLSTATE, report_unknown_table},
@@ -354,16 +354,25 @@ impl Client {
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let name = resolve_name(&insert.table, self.namespace());
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        let writer = self
-            .writers
-            .open_writer(self.session(), &name, timeout)
-            .await?;
-        let schema = &writer.table().definition.schema;
-        let action = insert.bind_conflict_action(schema, bindings)?;
-        let on_conflict = action.map_or(OnConflict::Fail, |x| OnConflict::Evaluate(x.into()));
-        let rows = insert.to_batch(schema, bindings)?;
-        let report = writer.insert_rows(rows, on_conflict, deadline).await?;
+        let report = loop {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            let writer = self
+                .writers
+                .open_writer(self.session(), &name, timeout)
+                .await?;
+            let schema = &writer.table().definition.schema;
+            let action = insert.bind_conflict_action(schema, bindings)?;
+            let on_conflict = action.map_or(OnConflict::Fail, |x| OnConflict::Evaluate(x.into()));
+            let rows = insert.to_batch(schema, bindings)?;
+            match writer.insert_rows(rows, on_conflict, deadline).await {
+                // No batch of this attempt can be saved, so the statement is bound to the new columns.
+                Err(error)
+                    if error.cause.sqlstate == CHANGED_COLUMNS_SQLSTATE
+                        && error.unconfirmed_rows.is_empty()
+                        && Instant::now() < deadline => {}
+                result => break result?,
+            }
+        };
         Ok(Response::Command {
             tag: "INSERT",
             notice: describe_expired_rows(report.expired_row_count),

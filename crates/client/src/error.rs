@@ -14,6 +14,8 @@ pub const DUPLICATE_TABLE_SQLSTATE: &str = "42P07";
 pub(crate) const NODE_OVERLOADED_SQLSTATE: &str = "53300";
 /// The network lacks the capacity for a query, which is not retried.
 pub(crate) const NETWORK_OVERLOADED_SQLSTATE: &str = "53000";
+/// `object_not_in_prerequisite_state`. Drivers repeat no statement after it.
+pub(crate) const CHANGED_COLUMNS_SQLSTATE: &str = "55000";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ErrorKind {

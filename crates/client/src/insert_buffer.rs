@@ -11,13 +11,11 @@ use tallyhouse_sql::{Description, SqlType, Statement, TableName, parse_statement
 
 use crate::{
     Client, ClientError, StatementOptions, TableWriter, WriteError, describe_expired_rows,
-    resolve_name,
+    error::CHANGED_COLUMNS_SQLSTATE, resolve_name,
 };
 
 /// The memory at which a buffer is saved.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
-/// `object_not_in_prerequisite_state`. Drivers repeat no statement after it.
-const CHANGED_COLUMNS_SQLSTATE: &str = "55000";
 
 /// Valid rows that are not saved yet. Dropping the buffer discards them.
 #[derive(Default)]

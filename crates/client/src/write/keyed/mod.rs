@@ -53,6 +53,7 @@ use super::{
 };
 use crate::{
     ClientError, HeaderChoice, Session,
+    error::CHANGED_COLUMNS_SQLSTATE,
     mutation::holders::{build_segment_queries, list_segments},
     retry_until,
 };
@@ -390,9 +391,10 @@ impl KeyedWriter {
             }
             (write.unconfirmed).take_if(|(version, _)| *version < state.history.version);
             if is_statement && table.definition.schema != *encoder.schema() {
-                return Err(ClientError::unavailable(
-                    "ALTER TABLE changed the columns during the statement; run it again",
-                ));
+                let message = "ALTER TABLE changed the columns during the statement";
+                return Err(
+                    ClientError::unavailable(message).with_sqlstate(CHANGED_COLUMNS_SQLSTATE)
+                );
             }
             // A batch has the vectors of the current schema, so `ADD COLUMN` can lower its limit.
             let layout = Layout::new(&table.definition.schema);
