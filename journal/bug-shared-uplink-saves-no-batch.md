@@ -19,4 +19,4 @@ Each is one run. In the first, four copies shared the link, and connections ende
 
 **Cost.** A sequencer that answers probes but stalls a large upload delays the broadcast eight times as long, up to half the timeout. Smaller requests are unchanged.
 
-**Test.** `a_large_batch_is_saved_over_an_uplink_below_2_mbit_per_second`.
+**Tests.** `a_large_batch_is_saved_over_an_uplink_below_2_mbit_per_second`. `a_batch_whose_upload_needs_over_half_of_the_timeout_is_saved` is expected to fail.

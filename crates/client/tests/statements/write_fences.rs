@@ -9,11 +9,13 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tallyhouse_client::TableWriter;
+use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::is_write_fence;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{Pool, Rpc, RpcError, Transport, messages::chain::SubmitRecord};
+use tokio::time::{Instant, sleep};
 
-use crate::fixture::*;
+use crate::{fixture::*, writes::TIMEOUT};
 
 /// Once `forwarding_node` is set, all other nodes wait forever for their validators.
 struct StalledForwarders {
@@ -59,4 +61,51 @@ async fn a_timed_out_write_gets_its_fence_to_the_only_running_validator() {
         assert!(network.take_pending_records().iter().any(is_write_fence));
         network.lock_faults().is_chain_stopped = false;
     }
+}
+
+/// A write times out while the chain is stopped and all disks are slow. Then another machine reads the table.
+async fn check_read_after_timeout(are_fences_lost: bool) {
+    let mut fixture = Fixture::start().await;
+    let [client, reader] = [(); 2].map(|()| fixture.open_client(0, 0));
+    let (network, name) = (&mut fixture.network, get_table_name());
+    let set_disk_delay = |network: &TestNetwork, delay| {
+        (network.nodes.values()).for_each(|node| *node.disk_delay.lock() = delay);
+    };
+    let count_rows = async || {
+        let session = reader.session();
+        let header = (session.choose_current_header(false, Instant::now() + TIMEOUT)).await;
+        let snapshot = session.read_table(&name, header).await.unwrap();
+        snapshot.table.head.row_count
+    };
+    let open = TableWriter::open(client.session(), &name, Duration::from_secs(5));
+    let writer = network.run_until(open).await.unwrap();
+
+    network.lock_faults().is_chain_stopped = true;
+    set_disk_delay(network, Duration::from_secs(10));
+    let write = writer.write_rows(build_null_row());
+    let error = network.run_until(write).await.unwrap_err();
+    assert_eq!(error.unconfirmed_rows.len(), 1, "{error}");
+    if are_fences_lost {
+        // Validators that restart have an empty mempool.
+        assert!(network.take_pending_records().iter().any(is_write_fence));
+    }
+    network.lock_faults().is_chain_stopped = false;
+    assert_eq!(network.run_until(count_rows()).await, 0);
+
+    set_disk_delay(network, Duration::ZERO);
+    network.run_until(sleep(TIMEOUT)).await;
+    let row_count = network.run_until(count_rows()).await;
+    assert_eq!(row_count, 0, "the row was saved after a read had missed it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timed_out_write_does_not_follow_a_read_from_another_machine() {
+    check_read_after_timeout(false).await;
+}
+
+/// An open bug: journal/bug-unconfirmed-rows-saved-after-query.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the row was saved after a read had missed it")]
+async fn a_timed_out_write_whose_fence_is_lost_does_not_follow_a_read_from_another_machine() {
+    check_read_after_timeout(true).await;
 }

@@ -526,6 +526,14 @@ async fn a_large_batch_is_saved_over_an_uplink_below_2_mbit_per_second() {
     }
 }
 
+/// An open bug: journal/bug-shared-uplink-saves-no-batch.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no batch was saved within 60s")]
+async fn a_batch_whose_upload_needs_over_half_of_the_timeout_is_saved() {
+    // The upload takes 44 s.
+    write_over_slow_uplink(220, false).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_timeout_of_an_insert_covers_all_its_steps() {
     let mut config = build_genesis_config(4, 1);
