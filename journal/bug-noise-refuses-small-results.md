@@ -18,6 +18,4 @@ Another tester (a model) found 16 sums of 300 rows refused on nodes with 4 GiB.
 
 **A second wrong turn.** Running the parts concurrently answered that query under a stream in 2 of 8 runs, on a machine with five to seven runnable threads for each core. But nodes refused each part for the work of the others, also on a table that did not change, where the sequence succeeds. It was undone. Neither was run on an idle machine.
 
-**The timeout has no test.** It shows only if the parts together outlast a header, so a test would depend on the machine's speed. The client then repeats them for at least 20 s before it gives up. A lower `max_header_age_ms` would not shorten that.
-
-**Tests.** `tests/test_noise_memory.py`, and `crates/sql/tests/sql/divided_sums.rs`.
+**Tests.** `tests/test_noise_memory.py`, and `crates/sql/tests/sql/divided_sums.rs`. `sums_that_are_divided_twice_are_answered_while_the_table_changes` is expected to fail. Its transport refuses all but single sums, and inserts a row and waits 4 s in each part, so the outcome does not depend on the machine's speed.
