@@ -1,7 +1,7 @@
 //! The encoding of a batch's rows between writers and replicas, and its validation.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     io::Cursor,
 };
 
@@ -132,6 +132,20 @@ pub fn clear_dropped_columns(rows: &mut EncodedRows, schema: &TableSchema) {
             rows.vectors[usize::from(vector)] = IntVector::U8(vec![0; rows.row_count]);
         }
     }
+}
+
+/// Removes the long texts that no row refers to.
+pub fn remove_unused_texts(rows: &mut EncodedRows, schema: &TableSchema) {
+    if rows.long_texts.is_empty() {
+        return;
+    }
+    let mut used = HashSet::new();
+    for column in Layout::new(schema).columns() {
+        if let Encoding::Text(vector) = column.encoding {
+            used.extend(rows.vectors[usize::from(vector)].as_slice().iter());
+        }
+    }
+    (rows.long_texts).retain(|text| used.contains(&encode_text(text)));
 }
 
 /// As [`pack_rows`], without the trailing vectors of added columns that are 0.

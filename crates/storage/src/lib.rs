@@ -31,7 +31,7 @@ mod tests;
 pub use append::{Append, BuiltUnits, build_units, compute_block_commitments};
 pub use batch::{
     MAX_BATCH_BYTES, clear_dropped_columns, get_max_batch_rows, get_max_packed_rows, pack_rows,
-    pack_table_rows, unpack_rows,
+    pack_table_rows, remove_unused_texts, unpack_rows,
 };
 pub use block_prefix::BlockPrefix;
 pub use disk::{Disk, Durability, FileContent, LocalDisk};

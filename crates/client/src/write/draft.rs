@@ -10,9 +10,11 @@ use parking_lot::Mutex;
 use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_schema::{
     BatchError, ColumnIndex, Dictionaries, Dictionary, EncodedRows, Encoding, Layout, RowBatch,
-    TableSchema, Value, encode_text,
+    TableSchema, Value,
 };
-use tallyhouse_storage::{clear_dropped_columns, pack_table_rows, unpack_rows};
+use tallyhouse_storage::{
+    clear_dropped_columns, pack_table_rows, remove_unused_texts, unpack_rows,
+};
 
 use super::{DimensionValues, encoder::PackedBatch};
 use crate::{ClientError, TableSnapshot};
@@ -40,17 +42,6 @@ fn remove_dropped_values<'a>(rows: &'a RowBatch, schema: &TableSchema) -> Cow<'a
         }
     }
     result
-}
-
-/// Removes the long texts that no row refers to.
-fn remove_unused_texts(rows: &mut EncodedRows, schema: &TableSchema) {
-    let mut used = foldhash::HashSet::default();
-    for column in Layout::new(schema).columns() {
-        if let Encoding::Text(vector) = column.encoding {
-            used.extend(rows.vectors[usize::from(vector)].as_slice().iter());
-        }
-    }
-    (rows.long_texts).retain(|text| used.contains(&encode_text(text)));
 }
 
 impl DraftBatch {

@@ -7,7 +7,7 @@ use tallyhouse_primitives::{Digest, Geometry, IntVector, Level};
 use tallyhouse_schema::{Dictionaries, EncodedRows, Layout, TableSchema};
 
 use super::{PackedLabels, RowLabel, RowSalt, TreeNode, fold_levels, hash_rows};
-use crate::{gather_rows, get_max_packed_rows, pack_table_rows, unpack_rows};
+use crate::{gather_rows, get_max_packed_rows, pack_table_rows, remove_unused_texts, unpack_rows};
 
 /// At least one row of `segment`. Nothing in it is trusted before [`Self::verify_rows`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,7 +118,7 @@ impl VerifiedRows {
             return (!selected.is_empty()).then_some(self);
         }
         let (_, siblings) = self.fold_tree(is_selected);
-        let rows = EncodedRows {
+        let mut rows = EncodedRows {
             row_count: selected.len(),
             vectors: (self
                 .rows
@@ -128,6 +128,7 @@ impl VerifiedRows {
             .collect(),
             long_texts: self.rows.long_texts,
         };
+        remove_unused_texts(&mut rows, schema);
         let labels = gather(&self.labels, &selected);
         Some(Self {
             proof: RowProof {
@@ -143,5 +144,69 @@ impl VerifiedRows {
             labels,
             level_count: self.level_count,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger::{LaneId, TableId};
+    use tallyhouse_schema::{Column, DataType, DayRange, Role, RowBatch, Value};
+
+    use super::*;
+
+    #[test]
+    fn a_selection_has_only_the_long_texts_of_its_rows() {
+        let build_column = |name| {
+            Column::new(
+                name,
+                DataType::Varchar { max_length: None },
+                Role::Identifier,
+            )
+        };
+        let schema = TableSchema::new(vec![build_column("a"), build_column("b")]).unwrap();
+        let texts = ["w", "x", "y", "z"].map(|letter| letter.repeat(100));
+        let values =
+            [[0, 1], [2, 1], [3, 3]].map(|row| row.map(|x| Value::Text(texts[x].clone())).to_vec());
+        let (geometry, dictionaries) = (Geometry::SMALLEST, Dictionaries::default());
+        let rows = (RowBatch::from_rows(2, values).encode(&schema, &dictionaries)).unwrap();
+        let (table, lane) = (TableId(0), LaneId::Stream(0));
+        let labels = vec![
+            RowLabel {
+                load_id: 0,
+                source: None
+            };
+            3
+        ];
+        let part = VerifiedRows {
+            proof: RowProof {
+                segment: SegmentId {
+                    table,
+                    lane,
+                    index: 0,
+                },
+                offsets: vec![0, 1, 2],
+                rows: pack_table_rows(rows.clone(), &schema),
+                salts: vec![RowSalt::default(); 3],
+                labels: PackedLabels::new(&labels),
+                siblings: Vec::new(),
+            },
+            rows,
+            ids: (0..3).map(|row| RowId::new(lane, row)).collect(),
+            labels,
+            level_count: geometry.row_capacity(Level::Segment).ilog2(),
+        };
+        let root = RowRoot {
+            digest: part.fold_tree(|_| false).0,
+            row_count: 3,
+            cohort: 0,
+            days: DayRange::EMPTY,
+        };
+
+        let selected = (part.select_rows(|id| id == RowId::new(lane, 1), &schema)).unwrap();
+        let received = (selected.proof).verify_rows(geometry, &root, &schema, &dictionaries);
+        assert_eq!(
+            Vec::from_iter(received.unwrap().rows.long_texts),
+            texts[1..3]
+        );
     }
 }
