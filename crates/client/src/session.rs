@@ -177,6 +177,11 @@ impl Session {
         Ok(())
     }
 
+    /// Returns whether one of the last verified headers has a format with write fences.
+    pub(crate) fn has_verified_write_fences(&self) -> bool {
+        (self.verified_headers.lock().iter()).any(|x| x.header.get_rules().has_write_fences)
+    }
+
     /// Returns the choice of the latest header. It excludes headers in the second half of their
     /// lifetime, so that a lagging node is skipped before an answer at its header can expire.
     pub fn choose_recent_header(&self, is_release_point: bool, min_height: u64) -> HeaderChoice {

@@ -173,7 +173,6 @@ impl TableEncoder {
             max_request_rows: self.max_batch_rows,
             window: None,
             compares_content: true,
-            has_fences: self.get_snapshot().header().get_rules().has_write_fences,
             timeout: self.timeout,
         }
     }

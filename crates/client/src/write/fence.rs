@@ -114,6 +114,10 @@ impl Session {
     /// Fences a write to `table` that has just timed out, because statements from another `state_dir` cannot.
     /// Its marker remains, since the fence may not reach a validator.
     pub(super) async fn fence_timed_out_write(&self, table: TableId) {
+        // The format can change while a writer is open.
+        if !self.has_verified_write_fences() {
+            return;
+        }
         let operations = vec![Operation::FenceWrites { table }];
         let fence = self.broadcast_transaction(operations, Instant::now() + FENCE_WAIT);
         Box::pin(fence).await;

@@ -113,8 +113,6 @@ pub(super) struct SenderConfig {
     pub window: Option<Arc<CongestionWindow>>,
     /// Whether saved batches must have the bytes of this process's, and not only their row counts.
     pub compares_content: bool,
-    /// Whether the network's format has write fences.
-    pub has_fences: bool,
     /// The session fails if it has unsaved batches and none is saved for this long.
     pub timeout: Duration,
 }
@@ -188,14 +186,13 @@ struct Abandonment {
     client: Arc<crate::Session>,
     table: TableId,
     is_abandoned: AtomicBool,
-    has_fences: bool,
     /// The batches of one statement share their deadline, and one fence.
     fenced_deadline: Mutex<Option<Instant>>,
 }
 
 impl Abandonment {
     async fn fence_once(&self, deadline: Instant) {
-        if self.has_fences && self.fenced_deadline.lock().replace(deadline) != Some(deadline) {
+        if self.fenced_deadline.lock().replace(deadline) != Some(deadline) {
             self.client.fence_timed_out_write(self.table).await;
         }
     }
@@ -233,7 +230,6 @@ impl BatchSender {
             client: config.client.clone(),
             table: config.table,
             is_abandoned: AtomicBool::new(false),
-            has_fences: config.has_fences,
             fenced_deadline: Mutex::default(),
         });
         let task = SessionTask::new(config, mark, min_height);
@@ -467,10 +463,7 @@ impl SessionTask {
             self.conflict_height.is_some() || cause.cause == Some(ErrorCause::RowRetracted);
         if let Some(marker) = self.marker.take().filter(|_| has_conflict) {
             marker.remove();
-        } else if self.config.has_fences
-            && self.mark.next_sequence < self.sent_end
-            && Instant::now() >= self.deadline
-        {
+        } else if self.mark.next_sequence < self.sent_end && Instant::now() >= self.deadline {
             let SenderConfig { client, table, .. } = &self.config;
             client.fence_timed_out_write(*table).await;
         }
