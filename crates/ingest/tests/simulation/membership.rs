@@ -14,7 +14,7 @@ const SEGMENT_ROWS: i64 = 1_024;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Streams three segments and loads three, with the ids after those of the table's rows.
-async fn write_segments(fixture: &mut Fixture) {
+pub async fn write_segments(fixture: &mut Fixture) {
     for index in 0..6 {
         let head = fixture.get_state().get_table_head(fixture.table);
         let first_id = head.unwrap().row_count as i64;

@@ -5,7 +5,7 @@ use tallyhouse_rpc::Misbehavior;
 
 use crate::fixture::*;
 
-fn disable_read_copies(fixture: &mut Fixture) {
+pub fn disable_read_copies(fixture: &mut Fixture) {
     let operation = Operation::SetReplication {
         automatic_views_percent: None,
         table: fixture.table,
