@@ -9,6 +9,7 @@ Models that wrote none of the product's code recorded clients' requests on real 
 | 088c7dc4 | 1 and 2 | 6,712 requests | 76 of nodes, 241 of clients | No violation |
 | 247097ca | 1 and 2 | 1,780 requests | 20 of nodes, 56 of clients | No violation |
 | 247097ca | Up to 3 | About 4,000 requests | Up to 3 nodes in a cluster, faults of 75 s, lies, latency, limited bandwidth | No violation. Slow uplinks showed [another bug](bug-shared-uplink-saves-no-batch.md) |
+| d4202374 | 1 and 2 | 14,565 requests | 78 of nodes, 1,232 of clients | No violation. Two reports were the checker's errors, and it caught 21 of 21 planted violations. 147 of 536 queries of rows were not checked by value |
 
 In the third and fourth records, 163 of 450 queries of rows had too many possible states to be checked, and one answer stayed unpaid until `credits close`. The checker caught 17 planted violations, one only after its error was raised above what concurrent writes allowed. Kafka feeds and expiry at midnight were not covered.
 
