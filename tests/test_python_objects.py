@@ -39,6 +39,8 @@ def connection(owner: User) -> Iterator[tallyhouse.Connection]:
         ({0: DAY, 1: 45_306}.values(), "row 2, .* is a number"),
         ([DAY, np.True_], "row 2, .* is a boolean"),
         ([1, np.float16(1.5)], "row 2, .*float16"),
+        ([np.uint64(2**64 - 1), 1.5], "row 1, .* too large"),
+        (pd.Series([np.float32(1.5), np.uint64(2**64 - 1)], dtype=object), "row 2, .* too large"),
         ([time(10, tzinfo=timezone(timedelta(hours=2)))], "row 1, .* time zone"),
     ],
 )

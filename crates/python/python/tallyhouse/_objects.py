@@ -173,6 +173,9 @@ def _is_nan(value: object) -> bool:
 
 def _check_kinds(name: str, values: list[Any]) -> None:
     expected_kind, numpy_time_types = None, get_loaded_types("numpy", "datetime64", "timedelta64")
+    float_types = (float, get_loaded_types("numpy", "floating"))
+    unsigned_types = get_loaded_types("numpy", "uint64", "ulonglong")
+    has_floats = any(isinstance(value, float_types) for value in values)
     for row, value in enumerate(values, 1):
         if value is None:
             continue
@@ -185,6 +188,9 @@ def _check_kinds(name: str, values: list[Any]) -> None:
             cause = f"is {kind}, expected {expected_kind}"
         elif isinstance(value, time) and value.tzinfo is not None:
             cause = "has a time zone but no date"
+        elif has_floats and isinstance(value, unsigned_types) and value >= 2**63:
+            # pyarrow would read it as a negative int64.
+            cause = "is too large for a column that also has floats"
         else:
             if isinstance(value, numpy_time_types):
                 _check_time_unit(name, value)
