@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 
 import tallyhouse
-from network import Network, User
+from network import TIMEOUT_SECONDS, Network, User, wait_until
 
 TODAY = datetime.now(UTC).date()
 HEADER = "n,day,kind\n"
@@ -58,6 +58,22 @@ def test_killed_and_concurrent_feeds_save_each_row_once(network: Network) -> Non
     with ThreadPoolExecutor() as pool:
         list(pool.map(run_processes, range(2)))
     check_numbers(network.owner, "killed", range(30_000))
+
+
+def test_overtaken_feed_does_not_advise_another_name(owner: User) -> None:
+    create_table(owner, "overtaken")
+    arguments = ("load", "--feed=events", "--timeout", TIMEOUT_SECONDS, "overtaken", "-")
+    with owner.start_command(*arguments) as process:
+        assert process.stdin is not None
+        process.stdin.write(HEADER + format_rows(range(2)))
+        process.stdin.flush()
+        wait_until(lambda: owner.query_rows("SELECT count(*) FROM overtaken") == [[2]])
+        run_feed(owner, "overtaken", HEADER + format_rows(range(4)))
+        _, error = process.communicate(format_rows(range(2, 3)))
+    assert process.returncode == 4, error
+    assert "run the feed again" in error
+    run_feed(owner, "overtaken", HEADER + format_rows(range(5)))
+    check_numbers(owner, "overtaken", range(5))
 
 
 def test_growing_file_saves_only_complete_new_lines(owner: User, tmp_path: Path) -> None:

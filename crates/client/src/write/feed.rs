@@ -76,6 +76,8 @@ pub struct FeedWriter {
     report: LoadReport,
     /// Whether an input may end before the saved position, and so without being compared with it.
     pub allows_short_input: bool,
+    /// Whether another process of the feed has saved rows since this writer was opened.
+    has_concurrent_writer: bool,
 }
 
 fn describe_offset(offset: u64) -> String {
@@ -162,6 +164,7 @@ impl Feed {
             outcomes: FuturesOrdered::new(),
             report: LoadReport::default(),
             allows_short_input: false,
+            has_concurrent_writer: false,
         };
         let open_marks = (partition.is_none() && self.keyed.is_none())
             .then(|| SourceMarks::open_partitions(self, vec![None]));
@@ -319,7 +322,7 @@ impl FeedWriter {
         self.save_loaded_prefix().await?;
         end.unwrap_or(Ok(()))?;
         if !self.allows_short_input {
-            self.cursor.check_input_end()?;
+            self.check_input_end()?;
         }
         Ok(LoadReport {
             row_count: record_count,
@@ -342,6 +345,12 @@ impl FeedWriter {
 
     /// Fails if the records so far end before the saved ones.
     pub fn check_input_end(&self) -> Result<(), ClientError> {
+        // The source may have grown after this writer had read its end.
+        if self.has_concurrent_writer && !self.cursor.is_verified() {
+            return Err(ClientError::unavailable(
+                "another process of this feed has saved rows beyond the end of this input; run the feed again with the current input",
+            ));
+        }
         self.cursor.check_input_end()
     }
 
@@ -583,6 +592,7 @@ impl FeedWriter {
             return self.send_records().await;
         };
         let height = failure.conflict_height.ok_or(failure.cause)?;
+        self.has_concurrent_writer = true;
         // The rows of later failures are sent again too, whatever their cause.
         while let Some(outcomes) = self.outcomes.next().await {
             self.record_outcomes(outcomes);
