@@ -378,3 +378,42 @@ fn an_upgrade_ends_the_consents_that_outlived_a_longer_retention() {
     fixture.set_retention(10);
     assert_eq!(fixture.count_live_rows(), [4, 0]);
 }
+
+/// User 2 consents to a shorter retention, and user 1 deletes all its rows instead.
+fn check_expiry_after_delete(is_consent_first: bool) {
+    let mut fixture = Fixture::with_mutable_table(90, 5);
+    let batch = fixture.build_batch(get_identity(2), 3);
+    let mut chunk = fixture.build_aged_chunk(LaneId::Late, batch, 20);
+    chunk.mutations = Some(Box::new(ChunkMutations {
+        row_roots: vec![Digest::default()],
+        ..ChunkMutations::default()
+    }));
+    fixture.commit_chunk(chunk).unwrap();
+    fixture.set_retention(10);
+    if is_consent_first {
+        fixture.give_consent(2, 10);
+    }
+    assert_eq!(fixture.count_live_rows(), [10, 3]);
+    let mut deletion = fixture.build_update(5);
+    deletion.mutations.as_mut().unwrap().revisions = None;
+    fixture.commit_chunk(deletion).unwrap();
+    if !is_consent_first {
+        fixture.give_consent(2, 10);
+    }
+    fixture.advance_time(1_000);
+    let [deleted_count, expired_count] = fixture.count_live_rows();
+    assert_eq!(deleted_count, 0);
+    assert_eq!(expired_count, 0, "the consent has not taken effect");
+}
+
+#[test]
+fn a_consent_applies_if_the_other_writer_has_deleted_its_rows() {
+    check_expiry_after_delete(false);
+}
+
+/// An open bug: journal/bug-consent-waits-after-delete.md.
+#[test]
+#[should_panic(expected = "the consent has not taken effect")]
+fn a_consent_applies_once_the_other_writer_deletes_its_rows() {
+    check_expiry_after_delete(true);
+}
