@@ -234,7 +234,11 @@ define_format_rules! {
         has_expiry_priority,
         /// A new reservation of dictionary capacity must fit the state's memory together with all others.
         has_reserved_memory,
-        /// A subquery that is joined on a hidden key can have the MIN and MAX of a table with retractions.
+        /// Gates four fixes of plans:
+        /// - A subquery that is joined on a hidden key can have the MIN and MAX of a table with retractions.
+        /// - All references to a `WITH` query select the same of its tied rows.
+        /// - Expressions match the keys of grouping sets by their spelling, as in PostgreSQL.
+        /// - A buyer's covariance raises no error for a row whose `FILTER` is NULL.
         has_joined_histograms,
         /// Above their share of the memory, the records of a deleted table are removed once its escrows are empty.
         has_record_pruning,
