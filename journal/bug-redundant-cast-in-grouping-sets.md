@@ -1,6 +1,6 @@
 # A key and its redundant cast got other NULLs in grouping sets
 
-**Refused from format 5 on,** except for [two spellings](#open-two-more-spellings-of-a-key). Earlier formats keep the bug, because the refusal includes some right answers that they may have saved.
+**Refused from format 5 on,** and [other spellings of a key](#other-spellings-of-a-key) are fixed. Earlier formats keep the bug, because the refusal includes some right answers that they may have saved.
 
 - **Found by:** the random queries of `crates/testkit`, with seed 910270.
 - **Symptom:** `SELECT d, d::numeric(12,2) ... GROUP BY ROLLUP (d, d::numeric(12,2))` over a `DECIMAL(12,2)` had NULL in the second column of the subtotals, where PostgreSQL repeats `d`. With `d::numeric` it was the other way round. So it was with casts between `varchar`, `varchar(n)` and `text`, and with `left(v, 3)` beside `v::varchar(3)`.
@@ -11,11 +11,21 @@
 - **Cost:** `ROLLUP (x, x::text)` over a `TEXT`, which was right, is refused too.
 - **Test:** `crates/sql/tests/sql/key_casts.rs`, against PostgreSQL.
 
-## Open: two more spellings of a key
+## Other spellings of a key
 
 - **Found by:** an independent tester of the refusal (a model). Earlier releases have them too.
-- **Symptom:** `round(d)` keeps its value in the subtotals of `GROUP BY d, ROLLUP (round(d, 0))`, where PostgreSQL has NULL. `i::text::varchar(5)` under `CUBE (i::varchar(5), i::text)` follows the first key, and in PostgreSQL the second.
-- **Cause, not confirmed:** PostgreSQL inlines `round(d)` as `round(d, 0)`. In the second query `i` is no key, so the check takes no key for one that others determine.
-- **Tried:** Nothing beyond the refusal above.
-- **Workaround:** Write a key alike everywhere.
-- **Test:** `a_function_with_a_default_argument_is_the_key_that_spells_it_out` shows the first, and is expected to fail.
+- **Symptom:** `round(d)` kept its value in the subtotals of `GROUP BY d, ROLLUP (round(d, 0))`, where PostgreSQL has NULL. `i::text::varchar(5)` under `CUBE (i::varchar(5), i::text)` followed the first key, and in PostgreSQL the second. Generated queries showed dozens more, such as `mod(i, 2)` beside `i % 2`.
+- **Cause:** PostgreSQL matches keys twice: by their parse trees, and after its planner has folded constants, inlined functions and pushed down `NOT`. The binder matched once, and its trees merge forms that PostgreSQL keeps apart.
+- **Fix,** from format 5 on: In a `SELECT` with grouping sets, expressions have PostgreSQL's tree until the keys are matched (`bind/key_spellings.rs`). A cast to the operand's own precision or length is dropped. The second match follows (`bind/simplified_keys.rs`).
+- **Refused:** a second match in `HAVING` or beside a window function, and a reference to one of two keys that simplify alike, unless it is a whole select item and no item repeats. PostgreSQL's plan decides these. `COLLATE`, `timestamp(6)` and a longer `varchar` count as casts that keep a value.
+- **Limit:** Parameters are not folded, as in PostgreSQL's generic plan. Its custom plan takes `i + $1` for the key `i + $2` if the values are equal. The second match copies the rules of PostgreSQL 18 that generated queries have shown, so others may be missing.
+- **Test:** `crates/sql/tests/sql/key_spellings.rs`, against PostgreSQL.
+
+A generator nested about 65 groups of similar expressions in 21 forms of query. Its earlier seeds guided the fix. PostgreSQL 18 answered 52,996 queries of the last run, and no result of format 4 changed.
+
+| | Right | Wrong | Refused | Other error |
+|---|---|---|---|---|
+| Before | 42,064 | 7,788 | 2,601 | 543 |
+| After | 48,115 | 0 | 4,881 | 0 |
+
+**Cost:** 1,871 of those refusals were right answers before. Some queries that PostgreSQL rejects now fail too, such as `grouping(mod(i, 2))` for the key `i % 2`.

@@ -22,7 +22,7 @@ Format 5 has only fixes. `FormatRules` names each, and a network that stays in f
 | `has_record_pruning` | [Deleted tables that outgrow the budget](bug-entries-skip-state-limit.md#records-of-deleted-tables) | Keeps their records, also after the upgrade |
 | `has_override_grant_margin` | [A refused grant that restricts one key](bug-state-limit-refuses-override-grant.md) | Keeps the bug |
 | `has_daily_credit_windows` | [Free discards and credit windows that a budget keeps from renewing](bug-budget-ends-free-discards.md) | Keeps both bugs |
-| `has_joined_histograms` | [Extremes of a joined subquery after a `DELETE`](bug-joined-extremes-after-delete.md); also [ties of a `WITH` query](bug-with-query-evaluated-twice.md), [casts in grouping sets](bug-redundant-cast-in-grouping-sets.md) and [errors of a buyer's covariance](bug-errors-from-excluded-rows.md) | Refuses the first, and keeps the others |
+| `has_joined_histograms` | [Extremes of a joined subquery after a `DELETE`](bug-joined-extremes-after-delete.md); also [ties of a `WITH` query](bug-with-query-evaluated-twice.md), [spellings of keys in grouping sets](bug-redundant-cast-in-grouping-sets.md) and [errors of a buyer's covariance](bug-errors-from-excluded-rows.md) | Refuses the first, and keeps the others |
 
 The forged sums beside a percentile needed no rule: every format refuses that proof.
 

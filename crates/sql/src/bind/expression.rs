@@ -7,6 +7,7 @@ use sqlparser::ast::{
 
 use super::{
     Binder, ScopeColumn, Table,
+    key_spellings::{record_spelling, spell_test},
     literal::{find_signed_number, parse_number},
     parameter_only_types::has_parameter_only_type,
 };
@@ -14,8 +15,8 @@ use crate::{
     Datum, SqlType,
     error::{Result, bail},
     logical::{
-        ColumnSet, Comparison, Function, Node, Operator, Relation, Scalar, SubqueryKind,
-        WindowFunction,
+        ColumnSet, Comparison, Function, ModifierRule, Node, Operator, Relation, Scalar,
+        SubqueryKind, WindowFunction,
     },
     statement::normalize_identifier,
 };
@@ -27,6 +28,9 @@ impl<'a> Binder<'a> {
         scalar.check_size()?;
         if let Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. } = syntax {
             self.intern_subquery(&mut scalar);
+        }
+        if self.records_spellings() {
+            record_spelling(&mut scalar, syntax);
         }
         Ok(scalar.into_explicit())
     }
@@ -53,7 +57,15 @@ impl<'a> Binder<'a> {
             }
             Expr::Collate { expr, collation } if collation.to_string() == "\"C\"" => {
                 let value = self.bind_expression(expr)?;
-                self.coerce(value, SqlType::Text)
+                let mut value = self.coerce(value, SqlType::Text)?;
+                if self.records_spellings() {
+                    // As a key, this differs from its operand as a cast to `text` can.
+                    value.cast_hash = value.cast_hash.rotate_left(1) ^ 2;
+                    if value.as_column().is_none() {
+                        value.modifier_rule = ModifierRule::Removed;
+                    }
+                }
+                Ok(value)
             }
             Expr::Value(literal) => self.bind_literal(&literal.value),
             Expr::TypedString(typed) => self.bind_typed_string(typed),
@@ -85,6 +97,9 @@ impl<'a> Binder<'a> {
                 ))
             }
             _ => match self.bind_test(syntax)? {
+                Some((test, is_negated)) if self.records_spellings() => {
+                    Ok(spell_test(test, is_negated, syntax))
+                }
                 Some((test, is_negated)) => Ok(if is_negated { test.negate() } else { test }),
                 None => self.bind_keyword_call(syntax),
             },
@@ -138,8 +153,9 @@ impl<'a> Binder<'a> {
                 let value = self.bind_expression(expr)?;
                 let is_above = self.bind_comparison(value.clone(), Comparison::AT_LEAST, low)?;
                 let is_below = self.bind_comparison(value, Comparison::AT_MOST, high)?;
+                let is_explicit = !negated || self.records_spellings();
                 let bounds = [is_above, is_below].map(|test| Scalar {
-                    is_explicit: !negated,
+                    is_explicit,
                     ..test
                 });
                 (Scalar::all(bounds), *negated)
@@ -230,13 +246,14 @@ impl<'a> Binder<'a> {
                 "timezone",
                 self.bind_expressions([&**time_zone, timestamp])?,
             ),
-            Expr::Extract { field, expr, .. } => (
-                "extract",
-                vec![
-                    Scalar::from_text(field.to_string().trim_matches('\'')),
-                    self.bind_expression(expr)?,
-                ],
-            ),
+            Expr::Extract { field, expr, .. } => {
+                let mut name = field.to_string();
+                if self.records_spellings() && !name.starts_with('\'') {
+                    name.make_ascii_lowercase();
+                }
+                let name = Scalar::from_text(name.trim_matches('\''));
+                ("extract", vec![name, self.bind_expression(expr)?])
+            }
             Expr::Floor { expr, field } if *field == NO_FIELD => {
                 ("floor", vec![self.bind_expression(expr)?])
             }
@@ -367,14 +384,19 @@ impl<'a> Binder<'a> {
     ) -> Result<Scalar> {
         let comparison = match operator {
             BinaryOperator::And | BinaryOperator::Or => {
+                // PostgreSQL's parser flattens only the left operand.
+                let keeps_nesting = self.records_spellings();
                 // A loop, so that long chains do not count against the nesting limit.
                 let mut operands = vec![right];
                 while let Expr::BinaryOp {
                     left: rest,
                     op,
                     right: last,
-                } = left
-                    && op == operator
+                } = (if keeps_nesting {
+                    strip_parentheses(left)
+                } else {
+                    left
+                }) && op == operator
                 {
                     operands.push(last);
                     left = rest;
@@ -385,10 +407,11 @@ impl<'a> Binder<'a> {
                     .rev()
                     .map(|operand| self.bind_predicate(operand))
                     .collect::<Result<Vec<_>>>()?;
-                return Ok(if *operator == BinaryOperator::And {
-                    Scalar::all(operands)
-                } else {
-                    Scalar::any(operands)
+                return Ok(match (*operator == BinaryOperator::And, keeps_nesting) {
+                    (true, true) => Scalar::new(Operator::And, operands, SqlType::Boolean),
+                    (false, true) => Scalar::new(Operator::Or, operands, SqlType::Boolean),
+                    (true, false) => Scalar::all(operands),
+                    (false, false) => Scalar::any(operands),
                 });
             }
             BinaryOperator::Eq => Comparison::EQUAL,
@@ -501,17 +524,18 @@ impl<'a> Binder<'a> {
             array.extend(values.iter().filter(|value| is_constant(value)).cloned());
             array = self.unify(array)?.0;
         }
+        let has_spellings = self.records_spellings();
         let mut elements = array.split_off(1).into_iter();
         let compare = |value: Scalar| {
             let element = (has_array && is_constant(&value))
                 .then(|| elements.next())
                 .flatten();
-            let is_explicit = !is_negated && element.is_none();
+            let is_explicit = (!is_negated || has_spellings) && element.is_none();
             let equality = match element {
                 // Only the list is rounded to `real`, and not the operand.
-                Some(element) if element.sql_type != SqlType::Real => {
-                    array[0].clone().compare(Comparison::EQUAL, element)
-                }
+                Some(element) if element.sql_type != SqlType::Real => array[0]
+                    .clone()
+                    .compare(Comparison::EQUAL, element.into_explicit()),
                 element => self.build_equality(operand.clone(), element.unwrap_or(value))?,
             };
             Ok(Scalar {

@@ -6,7 +6,8 @@ use sqlparser::ast::{Expr, GroupByExpr};
 
 use super::{
     Binder, ScopeColumn, expression::strip_parentheses, function::parse_call, intern,
-    key_casts::has_same_casts, query::find_output_index,
+    key_casts::has_same_casts, key_spellings::erase_spellings, query::find_output_index,
+    simplified_keys::match_simplified_keys,
 };
 use crate::{
     SqlType,
@@ -33,12 +34,7 @@ impl<'a> Binder<'a> {
             GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
             _ => bail!(Unsupported, "{syntax} is not supported"),
         };
-        let has_sets = items.iter().any(|item| match item {
-            Expr::Function(function) => parse_call(function)
-                .is_ok_and(|call| matches!(call.name.as_str(), "rollup" | "cube")),
-            _ => matches!(item, Expr::GroupingSets(_)),
-        });
-        self.get_scope().constant_keys = has_sets.then(BTreeMap::new);
+        self.get_scope().constant_keys = has_grouping_sets(syntax).then(BTreeMap::new);
         let mut sets = vec![Vec::new()];
         for item in items {
             let factor = self.bind_grouping_item(item, outputs)?;
@@ -243,6 +239,7 @@ impl<'a> Binder<'a> {
         sets: GroupingSets,
         input: &Relation,
         later_nodes: &mut [Node],
+        has_repeated_items: bool,
     ) -> Result<Grouping> {
         let mut ungrouped = ColumnSet::from_iter(input.list_columns());
         let constants = self.get_scope().constant_keys.take().unwrap_or_default();
@@ -279,14 +276,24 @@ impl<'a> Binder<'a> {
             .iter()
             .map(define_call)
             .collect::<Result<_>>()?;
+        let mut plain_keys = keys.clone();
+        let is_match = if scope.has_spellings {
+            (plain_keys.iter_mut()).try_for_each(|(_, key)| erase_spellings(key))?;
+            Scalar::eq
+        } else {
+            has_same_syntax
+        };
         for scalar in later_nodes.iter_mut().flat_map(Node::list_scalars_mut) {
             // A grouping set makes a key NULL, but not an equivalent expression over other keys.
             let mut replaced = scalar.clone();
-            replace_keys(&mut replaced, &keys, has_same_syntax);
+            replace_keys(&mut replaced, &keys, is_match);
             if sets.len() > 1 && replaced.list_columns().is_disjoint(&ungrouped) {
                 *scalar = replaced;
             } else {
-                replace_keys(scalar, &keys, Scalar::eq);
+                if scope.has_spellings {
+                    erase_spellings(scalar)?;
+                }
+                replace_keys(scalar, &plain_keys, Scalar::eq);
             }
             scalar.substitute(&grouping_calls)?;
             if let Some(id) = scalar.list_columns().intersection(&ungrouped).next() {
@@ -300,6 +307,9 @@ impl<'a> Binder<'a> {
                     "column {name:?} must appear in the GROUP BY clause or be used in an aggregate function"
                 );
             }
+        }
+        if scope.has_spellings && sets.len() > 1 {
+            match_simplified_keys(&keys, later_nodes, has_repeated_items)?;
         }
         let sets = sets
             .iter()
@@ -316,6 +326,18 @@ impl<'a> Binder<'a> {
     }
 }
 
+pub(super) fn has_grouping_sets(syntax: &GroupByExpr) -> bool {
+    let GroupByExpr::Expressions(items, _) = syntax else {
+        return false;
+    };
+    items.iter().any(|item| match item {
+        Expr::Function(function) => {
+            parse_call(function).is_ok_and(|call| matches!(call.name.as_str(), "rollup" | "cube"))
+        }
+        _ => matches!(item, Expr::GroupingSets(_)),
+    })
+}
+
 fn check_set_count(count: usize) -> Result<()> {
     if count > MAX_GROUPING_SETS {
         bail!(
@@ -326,7 +348,7 @@ fn check_set_count(count: usize) -> Result<()> {
     Ok(())
 }
 
-fn is_constant(value: &Scalar) -> bool {
+pub(super) fn is_constant(value: &Scalar) -> bool {
     value.list_columns().is_empty()
 }
 
@@ -349,7 +371,7 @@ fn refer_to_constant(value: &Scalar, constants: &BTreeMap<ColumnId, Scalar>) -> 
     )
 }
 
-fn replace_keys(
+pub(super) fn replace_keys(
     scalar: &mut Scalar,
     keys: &[(ColumnId, Scalar)],
     is_match: fn(&Scalar, &Scalar) -> bool,
@@ -372,7 +394,7 @@ fn replace_keys(
     }
 }
 
-/// Returns whether PostgreSQL takes the two for the same expression.
+/// Returns whether formats 1 to 4, which have no spellings, take the two for the same expression.
 fn has_same_syntax(left: &Scalar, right: &Scalar) -> bool {
     let is_exempt = left.operands.is_empty() || left.operator == Operator::Call(Function::Cast);
     (is_exempt || left.is_explicit == right.is_explicit)

@@ -6,18 +6,36 @@
 use crate::{
     error::{Result, bail},
     logical::{
-        ModifierRule, Relation, Scalar,
-        modifiers::{Modifiers, infer_modifiers, strip_redundant_cast},
+        ModifierRule, Scalar,
+        modifiers::{Modifiers, strip_redundant_cast, strip_widening_cast},
     },
 };
 
 /// Returns whether the two are equal without the casts that keep a value.
 fn has_same_value(left: &Scalar, right: &Scalar, modifiers: &Modifiers) -> bool {
-    let [left, right] = [left, right].map(|x| strip_redundant_cast(x, modifiers));
-    (left.sql_type, &left.operator, left.operands.len())
-        == (right.sql_type, &right.operator, right.operands.len())
+    let [left, right] = [left, right].map(|x| match x.modifier_rule {
+        // PostgreSQL merges the two casts in `v::varchar(20)::text`.
+        ModifierRule::Removed => strip_widening_cast(x, modifiers),
+        _ => strip_redundant_cast(x, modifiers),
+    });
+    (left.sql_type, &left.operator, left.spelling)
+        == (right.sql_type, &right.operator, right.spelling)
+        && left.operands.len() == right.operands.len()
         && std::iter::zip(&left.operands, &right.operands)
-            .all(|(left, right)| has_same_value(left, right, modifiers))
+            .map(|(left, right)| [left, right].map(|x| strip_widening_cast(x, modifiers)))
+            .all(|[left, right]| has_same_value(left, right, modifiers))
+}
+
+/// Returns whether `scalar` can be computed from `keys`.
+fn is_determined(scalar: &Scalar, keys: &[Scalar], modifiers: &Modifiers) -> bool {
+    keys.iter()
+        .any(|key| has_same_value(key, scalar, modifiers))
+        || scalar.as_column().is_none()
+            && (scalar.operands.iter()).all(|operand| is_determined(operand, keys, modifiers))
+}
+
+fn has_casts(scalar: &Scalar) -> bool {
+    scalar.cast_hash != 0 || scalar.operands.iter().any(has_casts)
 }
 
 pub(super) fn has_same_casts(left: &Scalar, right: &Scalar) -> bool {
@@ -32,24 +50,22 @@ fn has_same_operand_casts(left: &Scalar, right: &Scalar) -> bool {
 /// that the other keys also determine.
 pub(super) fn check_key_casts(
     keys: &[Scalar],
-    input: &Relation,
+    modifiers: &Modifiers,
     mut scalars: Vec<&Scalar>,
 ) -> Result<()> {
-    let modifiers = infer_modifiers(input);
+    if !keys.iter().chain(scalars.iter().copied()).any(has_casts) {
+        return Ok(());
+    }
     let is_variant =
-        |x: &Scalar, y: &Scalar| !has_same_casts(x, y) && has_same_value(x, y, &modifiers);
+        |x: &Scalar, y: &Scalar| !has_same_casts(x, y) && has_same_value(x, y, modifiers);
     let mut is_ambiguous = keys
         .iter()
         .any(|key| keys.iter().any(|other| is_variant(key, other)));
 
-    let is_key_column = |column| {
-        keys.iter()
-            .any(|key| strip_redundant_cast(key, &modifiers).as_column() == Some(column))
+    let is_derived = |key| {
+        let operands = &strip_redundant_cast(key, modifiers).operands;
+        !operands.is_empty() && operands.iter().all(|x| is_determined(x, keys, modifiers))
     };
-    let derived_keys = Vec::from_iter(keys.iter().filter(|key| {
-        !strip_redundant_cast(key, &modifiers).operands.is_empty()
-            && key.list_columns().into_iter().all(is_key_column)
-    }));
     while let Some(scalar) = scalars.pop() {
         // PostgreSQL finds the key below such a cast, if it keeps the cast at all.
         let is_cast_of = |key: &Scalar| {
@@ -58,7 +74,8 @@ pub(super) fn check_key_casts(
                 && has_same_operand_casts(scalar, key)
         };
         if !(keys.iter()).any(|key| key == scalar && has_same_casts(key, scalar)) {
-            is_ambiguous |= (derived_keys.iter()).any(|x| is_variant(scalar, x) && !is_cast_of(x));
+            is_ambiguous |=
+                (keys.iter()).any(|x| is_variant(scalar, x) && !is_cast_of(x) && is_derived(x));
             scalars.extend(&scalar.operands);
         }
     }

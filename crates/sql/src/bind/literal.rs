@@ -7,13 +7,14 @@ use sqlparser::ast::{self, CastKind, DateTimeField, Expr, SelectItem, UnaryOpera
 use super::{
     Binder, ScopeColumn, bind_type,
     expression::strip_parentheses,
+    key_spellings::mark_varchar_cast,
     parameter_only_types::{cast_real, round_to_real},
     type_name::{TypeName, is_real},
 };
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
-    logical::{Function, ModifierRule, Operator, Scalar},
+    logical::{Function, ModifierRule, Operator, Scalar, modifiers::strip_redundant_cast},
 };
 
 const MAX_PARAMETERS: usize = 65_535;
@@ -101,24 +102,46 @@ impl<'a> Binder<'a> {
     ) -> Result<Scalar> {
         let target = bind_type(syntax)?;
         let value = self.bind_cast_operand(operand, target.sql_type)?;
+        let is_varchar = target.sql_type == SqlType::Text
+            && *syntax != ast::DataType::Text
+            && self.records_spellings();
         let is_ambiguous = match target.sql_type {
-            SqlType::Text => true,
+            // The spelling identifies a conversion to `varchar`.
+            SqlType::Text => {
+                !is_varchar
+                    || target.length.is_some()
+                    || matches!(value.sql_type, SqlType::Text | SqlType::Unknown)
+            }
             SqlType::Numeric => target.length.is_some() || value.sql_type == SqlType::Numeric,
-            _ => false,
-        } && !matches!(
-            value.operator,
-            Operator::Literal(_) | Operator::Parameter(_)
-        );
+            _ => {
+                matches!(syntax, ast::DataType::Timestamp(Some(_), _))
+                    || value.sql_type.is_timestamp() && value.cast_hash != 0
+            }
+        } && match value.operator {
+            Operator::Literal(_) => is_varchar,
+            Operator::Parameter(_) => false,
+            _ => true,
+        };
         let spelling = (
             value.cast_hash,
-            *syntax == ast::DataType::Text,
+            matches!(
+                syntax,
+                ast::DataType::Text | ast::DataType::Timestamp(Some(_), _)
+            ),
             target.length,
             target.scale,
         );
         let mut value = self.apply_cast(value, target)?;
+        if is_varchar {
+            mark_varchar_cast(&mut value);
+        }
         if is_ambiguous {
             value.cast_hash =
                 BuildHasherDefault::<DefaultHasher>::default().hash_one(spelling) as u32 | 1;
+        }
+        if self.records_spellings() {
+            // PostgreSQL's parser drops such a cast.
+            return Ok(strip_redundant_cast(&value, &self.get_scope().input_modifiers).clone());
         }
         Ok(value)
     }

@@ -7,6 +7,7 @@ mod from;
 mod function;
 mod grouping;
 mod key_casts;
+mod key_spellings;
 mod literal;
 mod parameter_only_types;
 mod parameters;
@@ -14,6 +15,7 @@ mod qualifier;
 mod query;
 mod repeated_subqueries;
 mod select;
+mod simplified_keys;
 mod type_name;
 mod window;
 
@@ -38,7 +40,7 @@ use crate::{
     error::{Result, bail},
     logical::{
         AggregateCall, ColumnId, MAX_SCALAR_DEPTH, Operator, Relation, Scalar, WindowCall,
-        modifiers::infer_modifiers,
+        modifiers::{Modifiers, infer_modifiers},
     },
     value::calendar::lacks_zone,
 };
@@ -96,6 +98,10 @@ struct Scope<'a> {
     columns: Vec<ScopeColumn>,
     allows_aggregates: bool,
     allows_windows: bool,
+    /// Set if the `SELECT` has grouping sets, and its format matches their keys by spelling.
+    has_spellings: bool,
+    /// With `has_spellings`, the precisions and lengths of `columns`.
+    input_modifiers: Modifiers,
     aggregates: Vec<(ColumnId, AggregateCall)>,
     windows: Vec<(ColumnId, WindowCall)>,
     /// The arguments of each `GROUPING(...)`, and the column that stands for its result.
@@ -279,6 +285,12 @@ impl<'a> Binder<'a> {
         self.scopes
             .last_mut()
             .expect("the outermost scope is never removed")
+    }
+
+    /// Returns whether the current expression gets a spelling. Arguments of aggregates are never keys.
+    fn records_spellings(&mut self) -> bool {
+        let scope = self.get_scope();
+        scope.has_spellings && scope.allows_aggregates
     }
 
     /// Runs `bind` in a new scope that has `columns`.

@@ -3,13 +3,19 @@
 use sqlparser::ast::{self, Distinct, Expr, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::{
-    Binder, ScopeColumn, Table, grouping::GroupingSets, intern, key_casts::check_key_casts,
+    Binder, ScopeColumn, Table,
+    grouping::{GroupingSets, has_grouping_sets},
+    intern,
+    key_casts::check_key_casts,
+    key_spellings::erase_spellings,
     query::to_sort_key,
+    simplified_keys::simplify_scalar,
 };
 use crate::{
     MutationStatement, SqlType,
     error::{Result, bail},
-    logical::{ColumnId, Grouping, Node, Relation, Scalar, SortKey},
+    local::Evaluator,
+    logical::{ColumnId, Grouping, Node, Relation, Scalar, SortKey, modifiers::infer_modifiers},
     statement::normalize_identifier,
 };
 
@@ -59,7 +65,13 @@ impl<'a> Binder<'a> {
         if let Some(predicate) = &select.selection {
             relation = relation.filter(self.bind_predicate(predicate)?);
         }
+        // The saved answers of earlier formats keep the keys that they matched.
+        let has_spellings =
+            has_grouping_sets(&select.group_by) && self.get_rules().has_joined_histograms;
         let scope = self.get_scope();
+        if has_spellings {
+            (scope.has_spellings, scope.input_modifiers) = (true, infer_modifiers(&relation));
+        }
         (scope.allows_aggregates, scope.named_windows) = (true, &select.named_window);
         let having = select
             .having
@@ -90,14 +102,18 @@ impl<'a> Binder<'a> {
             _ => Vec::new(),
         };
         check_distinct_order(&distinct_keys, &sort_keys)?;
-        // The saved answers of earlier formats can have such keys.
-        if sets.as_ref().is_some_and(|x| x.len() > 1) && self.get_rules().has_joined_histograms {
+        if has_spellings && sets.as_ref().is_some_and(|x| x.len() > 1) {
             let scope = self.get_scope();
             let windows = Node::Window(scope.windows.clone());
             let mut scalars = windows.list_scalars();
             scalars.extend(columns.iter().map(|x| &x.value).chain(&having));
             scalars.extend(sort_keys.iter().map(|x| &x.value).chain(&distinct_keys));
-            check_key_casts(&scope.written_keys, &relation, scalars)?;
+            check_key_casts(&scope.written_keys, &scope.input_modifiers, scalars.clone())?;
+            let evaluator = Evaluator::default();
+            let simplify = |scalar| simplify_scalar(scalar, &evaluator);
+            let keys = Vec::from_iter(scope.written_keys.iter().map(simplify));
+            let scalars = Vec::from_iter(scalars.into_iter().map(simplify));
+            check_key_casts(&keys, &scope.input_modifiers, scalars.iter().collect())?;
         }
 
         // Untyped literals stay out of the projection, so that a set operation can still type them.
@@ -108,6 +124,11 @@ impl<'a> Binder<'a> {
             .filter(|value| value.sql_type != SqlType::Unknown);
         typed_values.try_for_each(|value| self.add_output(value, &mut outputs))?;
         let selected_count = outputs.len();
+        let has_repeated_items = selected_count
+            < columns
+                .iter()
+                .filter(|x| x.value.as_column().is_some())
+                .count();
         for value in sort_keys
             .iter_mut()
             .map(|SortKey { value, .. }| value)
@@ -138,6 +159,7 @@ impl<'a> Binder<'a> {
                 sets.unwrap_or_else(|| GroupingSets::from([Vec::new()])),
                 &relation,
                 &mut nodes,
+                has_repeated_items,
             )?;
             nodes.insert(0, Node::Aggregate(grouping));
         }
@@ -156,6 +178,9 @@ impl<'a> Binder<'a> {
         }
         nodes.extend((!sort_keys.is_empty()).then_some(Node::Sort(sort_keys)));
         nodes.extend((!distinct_keys.is_empty()).then_some(Node::DistinctOn(distinct_keys)));
+        if has_spellings {
+            (nodes.iter_mut().flat_map(Node::list_scalars_mut)).try_for_each(erase_spellings)?;
+        }
         Ok(Table {
             relation: nodes.into_iter().fold(relation, Relation::apply),
             columns,

@@ -62,6 +62,17 @@ pub fn strip_redundant_cast<'a>(scalar: &'a Scalar, columns: &Modifiers) -> &'a 
     scalar
 }
 
+/// Returns `scalar` without its outer casts to at least the precision or length of their operand.
+pub fn strip_widening_cast<'a>(scalar: &'a Scalar, columns: &Modifiers) -> &'a Scalar {
+    if let Some((Function::FitNumeric { .. } | Function::Left, [operand, ..])) = scalar.as_call()
+        && let Some((length, scale)) = infer_from_operator(scalar, columns)
+        && infer_from_operator(operand, columns).is_some_and(|x| x.0 <= length && x.1 == scale)
+    {
+        return strip_widening_cast(operand, columns);
+    }
+    scalar
+}
+
 fn find_modifier(scalar: &Scalar, columns: &Modifiers) -> Option<Modifier> {
     match scalar.modifier_rule {
         ModifierRule::Inferred => infer_from_operator(scalar, columns),

@@ -35,6 +35,18 @@ pub struct Scalar {
     pub modifier_rule: ModifierRule,
     /// A hash of the casts to text or `numeric` that the query applies to this expression, or 0.
     pub cast_hash: u32,
+    pub spelling: Spelling,
+}
+
+/// Separates expressions that have the same value but not the same parse tree in PostgreSQL. It is
+/// `Standard` except while the binder matches the keys of grouping sets.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Spelling {
+    Standard,
+    /// PostgreSQL has no node for this part of its parent.
+    Internal,
+    /// Another name of the operator, such as `mod` for `%`.
+    Synonym(u8),
 }
 
 /// How the syntax determines the precision and scale of a `numeric` expression.
@@ -291,7 +303,7 @@ impl ColumnId {
 /// Equal expressions can replace each other.
 impl PartialEq for Scalar {
     fn eq(&self, other: &Self) -> bool {
-        self.sql_type == other.sql_type
+        (self.sql_type, self.spelling) == (other.sql_type, other.spelling)
             && match (&self.operator, &other.operator) {
                 (Operator::Literal(left), Operator::Literal(right)) => left.is_identical(right),
                 (left, right) => left == right && self.operands == other.operands,
@@ -308,6 +320,7 @@ impl Scalar {
             is_explicit: false,
             modifier_rule: ModifierRule::Inferred,
             cast_hash: 0,
+            spelling: Spelling::Standard,
         }
     }
 

@@ -96,17 +96,3 @@ fn keys_that_differ_only_in_casts_match_postgresql_or_are_refused() {
     );
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
-
-/// An open bug: journal/bug-redundant-cast-in-grouping-sets.md.
-#[test]
-#[should_panic(expected = "the subtotal has a value")]
-fn a_function_with_a_default_argument_is_the_key_that_spells_it_out() {
-    let mut database = ReferenceDatabase::default();
-    let mut run_sql = |sql| database.run_statement(User::Owner, sql).expect(sql).rows;
-    run_sql("CREATE TABLE t (d DECIMAL(12,2))");
-    run_sql("INSERT INTO t VALUES (1.5)");
-    let rows = run_sql("SELECT round(d, 0), round(d) FROM t GROUP BY d, ROLLUP (round(d, 0))");
-    assert_eq!(rows.len(), 2);
-    let has_equal_values = rows.iter().all(|row| row[0] == row[1]);
-    assert!(has_equal_values, "the subtotal has a value");
-}

@@ -10,6 +10,7 @@ mod grant_options;
 mod hidden_join_inputs;
 mod interval_fields;
 mod key_casts;
+mod key_spellings;
 mod large_joins;
 mod limits;
 mod margins;
