@@ -93,6 +93,13 @@ class User:
     def query_rows(self, sql: str) -> Any:
         return self.query_json(sql)["rows"]
 
+    def refresh_state(self) -> None:
+        """Make later queries include every completed write, also those of another `state_dir`.
+
+        A query may otherwise be answered at the header of a lagging node.
+        """
+        self.run_command("credits", "show", "--timeout", TIMEOUT_SECONDS)
+
     def get_identity(self) -> str:
         return self.run_command("whoami").stdout.strip()
 

@@ -26,6 +26,7 @@ def test_moved_keyed_file_restores_no_row_from_another_state_dir(
     owner.run_sql("DELETE FROM moved WHERE id = 2")
     path = write_ids(tmp_path / "archive/0.csv", 1, 2)
     copy_user(owner, "moved").run_command("load", "moved", path)
+    owner.refresh_state()
     ids = read_ids(owner, "moved")
     check_promise(ids == [1], f"the ids are {ids}")
 

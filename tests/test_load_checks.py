@@ -375,6 +375,7 @@ def test_feed_remembers_the_loaded_rows_that_it_skipped(
     assert "differs" in other.run_command(*command, stdin="id\n7\n2\n", expected_code=2).stderr
     for text in ("id\n1\n", "id\n1\n2\n", "id\n1\n2\n3\n"):
         other.run_command(*command, stdin=text)
+    owner.refresh_state()
     assert owner.query_rows(f"SELECT id FROM {table} ORDER BY 1") == [[1], [2], [3]]
 
 

@@ -164,6 +164,7 @@ def test_rows_and_keys_alone_identify_a_file(
         generator.choice(users).run_command("load", "--ignore-extra-columns", table, *paths)
         loaded |= {(x, present[x]) for x in runs}
         expected = sorted([n] for _, n in loaded)
+        owner.refresh_state()
         assert owner.query_rows(f"SELECT n FROM {table} ORDER BY 1") == expected, step
 
 

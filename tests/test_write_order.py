@@ -114,6 +114,7 @@ def test_timed_out_writes_do_not_follow_a_delete_from_another_machine(network: N
     # The writer's next statement would send a fence too.
     last_writer = create_user(network, "last-writer", key_name="writer")
     last_writer.run_sql("INSERT INTO remote VALUES (5, 50)")
+    network.owner.refresh_state()
     assert network.owner.query_rows("SELECT id FROM remote ORDER BY id") == [[1], [2], [5]]
 
 

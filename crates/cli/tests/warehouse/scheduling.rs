@@ -170,6 +170,8 @@ async fn a_query_under_a_stream_leaves_a_coordinator_with_a_slow_uplink() {
         200,
         16 << 10,
     );
+    // With a new `state_dir`, the query could otherwise precede the fixture's rows.
+    query_lines(&client, "SHOW TABLES").await;
     let write_rows = async {
         for id in ROW_COUNT.. {
             fixture.append_rows(id..id + 1).await;
