@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from collections import Counter
 from collections.abc import Generator, Iterator
 
 import pytest
@@ -10,11 +11,32 @@ from network import Network, User, format_node_logs, run_network
 
 CORES_PER_WORKER = 3
 # On 32 cores a network has up to 2,000 threads, and Linux's default pid_max is 32,768.
-MAX_WORKER_COUNT = 7
+MAX_WORKER_COUNT = 8
+# These take over a minute with at most three tests each, and would otherwise run last.
+SLOW_FILE_NAMES = {
+    "test_cluster_replacement.py",
+    "test_column_change_model.py",
+    "test_disk_limits.py",
+    "test_keyed_load_model.py",
+    "test_known_issues_overload.py",
+    "test_known_issues_payment.py",
+    "test_proof_caches.py",
+    "test_split_pieces.py",
+    "test_state_memory.py",
+    "test_validator_changes.py",
+}
+SLOW_FILE_WEIGHT = 4
 
 
 def pytest_xdist_auto_num_workers() -> int:
     return min(MAX_WORKER_COUNT, max(1, len(os.sched_getaffinity(0)) // CORES_PER_WORKER))
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Start the files with the most tests first, and count a slow file as `SLOW_FILE_WEIGHT`."""
+    weights = Counter(item.path.name for item in items)
+    weights |= Counter(dict.fromkeys(SLOW_FILE_NAMES, SLOW_FILE_WEIGHT))
+    items.sort(key=lambda item: -weights[item.path.name])
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
