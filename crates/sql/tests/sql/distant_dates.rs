@@ -36,3 +36,18 @@ fn month_tables_match_the_local_calendar() {
     let plan = database.executed_plans.lock().pop().unwrap();
     plan.group_keys[0].visit_nodes(&mut |node| assert!(!matches!(node, Expr::FloorDivide(..))));
 }
+
+/// An open bug: journal/bug-distant-epoch-bucket.md.
+#[test]
+#[should_panic(expected = "the proved bucket differs")]
+fn the_epoch_bucket_of_a_distant_time_has_the_rounding_of_postgresql() {
+    let mut database = ReferenceDatabase::default();
+    let mut run_sql = |sql| database.run_statement(User::Owner, sql).expect(sql).rows;
+    run_sql("CREATE TABLE calls (at TIMESTAMP)");
+    run_sql("INSERT INTO calls VALUES ('9999-12-31 23:59:59.999999')");
+    let expected =
+        run_sql("SELECT floor(extract(epoch FROM TIMESTAMP '9999-12-31 23:59:59.999999') / 900)");
+    assert_eq!(expected[0][0].to_string(), "281558112");
+    let actual = run_sql("SELECT sum(floor(extract(epoch FROM at) / 900)) FROM calls");
+    assert_eq!(actual, expected, "the proved bucket differs");
+}
