@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use tallyhouse_ledger::CertificateError;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
-    Pool, RETENTION_MS,
+    Pool, RETENTION_MS, TrackerError,
     messages::{
         chain::GetStatus,
         sync::{BlockBatch, GetBlocks, GetSnapshot, MAX_BATCH_BLOCKS},
@@ -121,7 +121,11 @@ impl Fetcher {
                 return Some(outcome);
             }
             Err(error) => {
-                if let Some(CertificateError::UnsupportedVersion(version)) = error.downcast_ref() {
+                let cause = match error.downcast_ref() {
+                    Some(TrackerError::Certificate(cause)) => Some(cause),
+                    _ => error.downcast_ref(),
+                };
+                if let Some(CertificateError::UnsupportedVersion(version)) = cause {
                     _ = self.unsupported_version.set(*version);
                 }
                 tracing::debug!(%source, "cannot fetch blocks: {error:#}");

@@ -2,7 +2,10 @@
 
 use std::path::Path;
 
-use tallyhouse_ledger::{AggregateTerms, Grant, Grantee, testing::build_genesis_config};
+use tallyhouse_ledger::{
+    AggregateTerms, Grant, Grantee, MembershipAction, MembershipChange,
+    testing::build_genesis_config,
+};
 use tallyhouse_plan::{AggregatePolicy, Expr};
 
 use super::*;
@@ -198,6 +201,33 @@ async fn newer_format_in_a_snapshot_or_at_a_peer_is_fatal() {
         fetcher.wait_for_unsupported_format().now_or_never(),
         Some(expected)
     );
+}
+
+#[tokio::test]
+async fn newer_format_is_fatal_after_a_missed_membership_change() {
+    let (mut chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+    let (source, router) = (create_replica(&chain), Router::default());
+    let change = MembershipChange::SetDiskLimit {
+        node: PEER,
+        limit_mib: Some(100_000),
+    };
+    (chain.execute_as_operator(PEER.cluster, MembershipAction::Apply(change))).unwrap();
+    chain.commit_records(&[]);
+    let head = take_head(&mut chain);
+    (source.import_snapshot(&encode_snapshot(&head))).unwrap();
+    let version = source.get_header().version;
+    let genesis = tallyhouse_ledger::Genesis::new(chain.genesis.to_file_config()).unwrap();
+    chain.genesis = Arc::new(genesis.with_supported_version(version - 1));
+
+    register_sync_handlers(&router, &source, directory.path().into());
+    let pool = Pool::from_transport(Arc::new(RouterTransport(router)));
+    let replica = create_replica(&chain);
+    assert!(replica.tracker.is_behind(&source.get_header()));
+    let fetcher = Fetcher::new(replica, pool, PEER, directory.path().into());
+    fetcher.fetch_blocks(PEER, Duration::from_secs(600)).await;
+    let expected = tallyhouse_ledger::CertificateError::UnsupportedVersion(version);
+    let error = fetcher.wait_for_unsupported_format().now_or_never();
+    assert_eq!(error, Some(expected));
 }
 
 #[test]
