@@ -11,3 +11,5 @@
 If that node stops first, [the buyer submits them](bug-acknowledged-voucher-is-lost.md).
 
 **Test.** `test_answers_of_an_expelled_coordinator_are_settled` in `tests/test_node_recovery.py`.
+
+**A node that misses its expulsion.** An independent tester of a fix (a model) paused the coordinator until it was retired: 2 of 7 answers were settled. A retired node gets no blocks, so it never ended its epoch and kept submitting to its own mempool. Its membership is now checked before that choice. The same test covers it with `is_paused`.

@@ -1,14 +1,18 @@
 """Starting, stopping, recovering and expelling nodes."""
 
+import json
+import os
 import re
 import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from datetime import datetime
 from pathlib import Path
+
+import pytest
 
 from known_issues import (
     attempt_command,
@@ -178,7 +182,19 @@ def test_admitted_validator_votes_without_a_stop_of_the_chain(tmp_path: Path) ->
         assert re.findall(r"resumption=(\w+)", log) == ["AfterNewFinalization"]
 
 
-def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
+@contextmanager
+def pause_cluster(network: Network, cluster: int) -> Iterator[None]:
+    nodes = json.loads((network.directory / "nodes.json").read_text())
+    [pid] = (node["pid"] for node in nodes if node["cluster"] == cluster)
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path, is_paused: bool) -> None:
     with run_small_network(tmp_path, "--clusters=5") as network:
         create_table(network, "t", "price = 10")
         query = "SELECT sum(weight) FROM t"
@@ -192,8 +208,9 @@ def test_answers_of_an_expelled_coordinator_are_settled(tmp_path: Path) -> None:
         network.buyer.run_sql(query)
         poll_condition(lambda: count_settled_answers(network, "t") >= 2, SETTLEMENT_SECONDS)
         buy_with_killed_process(network, query, answer_count=5)
-        run_operation(last, "network", "approve", proposal_id)
-        wait_until(lambda: read_statuses(network).get(f"{cluster}.0", "retired") == "retired")
+        with pause_cluster(network, cluster) if is_paused else nullcontext():
+            run_operation(last, "network", "approve", proposal_id)
+            wait_until(lambda: read_statuses(network).get(f"{cluster}.0", "retired") == "retired")
         wait_for_settlement(network, "t", 7)
         network.buyer.run_sql(query)
         wait_until(lambda: count_settled_answers(network, "t") >= 8)

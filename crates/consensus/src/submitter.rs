@@ -55,18 +55,15 @@ impl Submitter {
         sink.submit_record(record).await
     }
 
+    async fn submit_as_user(&self, record: Record) -> Result<(), RpcError> {
+        let validator = choose_validator(&self.tracker, self.node.cluster);
+        (self.pool)
+            .call(validator, &SubmitRecord(record), FIRST_CALL_TIMEOUT)
+            .await
+    }
+
     /// Another cluster's validator may accept a record and drop it, so it is chosen anew each time.
     async fn forward_record(&self, record: Record) -> Result<(), RpcError> {
-        // A node that has left the network still settles its vouchers, as any user can.
-        if matches!(record.get_source(), RecordSource::User(_))
-            && !self.tracker.get_membership().is_authorized(self.node)
-        {
-            let validator = choose_validator(&self.tracker, self.node.cluster);
-            return (self
-                .pool
-                .call(validator, &SubmitRecord(record), FIRST_CALL_TIMEOUT))
-            .await;
-        }
         let request = ForwardRecord(record);
         let transfer_time = compute_max_transfer_time(codec::encode(&request).len());
         let own_cluster = self.node.cluster;
@@ -97,6 +94,13 @@ impl Submitter {
 
 impl RecordSink for Submitter {
     fn submit_record(&self, record: Record) -> BoxFuture<'_, Result<(), RpcError>> {
+        // A node that has left the network still settles its vouchers, as any user can. It keeps its
+        // mempool if it has missed the last block of its epoch.
+        if matches!(record.get_source(), RecordSource::User(_))
+            && !self.tracker.get_membership().is_authorized(self.node)
+        {
+            return self.submit_as_user(record).boxed();
+        }
         match self.is_voting() {
             true => self.submit_locally(record).boxed(),
             false => self.forward_record(record).boxed(),
