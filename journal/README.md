@@ -119,6 +119,8 @@ Each file records one decision or one bug: the problem, the options with their m
 
 ## Bugs
 
+- [Answers stayed unpaid after their coordinator was wiped, expelled or lost](bug-acknowledged-voucher-is-lost.md)
+- [`ALTER TABLE` failed concurrent `INSERT`s into a table with a primary key](bug-add-column-fails-keyed-insert.md)
 - [`ADD COLUMN` ended a running load into a table with a primary key](bug-add-column-stops-keyed-writer.md)
 - [Selecting by an added column gives equal rows another draw](bug-added-column-gives-second-draw.md)
 - [ADD COLUMN ignored AUTO_INCREMENT](bug-added-column-ignores-option.md)
@@ -140,8 +142,10 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H21: `append` hung in a forked worker](bug-append-hangs-after-fork.md)
 - [N34: `append` saved dates that were not in its input](bug-append-invents-dates.md)
 - [N82, N83: `append` misread Python containers and mixed objects](bug-append-misreads-containers.md)
+- [`append` padded the numbers of a `VARCHAR` column](bug-append-pads-numbers.md)
 - [`append` failed while another thread imported pandas](bug-append-races-with-pandas-import.md)
 - [N160: `append` truncated the nanoseconds of pandas objects](bug-append-truncates-nanoseconds.md)
+- [`append` saved a large `numpy.uint64` as a negative number](bug-append-wraps-large-uint64.md)
 - [N77: Finalized appends circulated among the mempools](bug-appends-circulate-among-mempools.md)
 - [N47: Appends could take the whole capacity of every block](bug-appends-fill-blocks.md)
 - [`AUDIT VIEW` accepted an automatic view with wrong sums](bug-audit-accepts-forged-automatic-view.md)
@@ -183,13 +187,14 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N29: `credits close` left answers unpaid](bug-closing-escrows-leaves-debts.md)
 - [N35: The namespace of `namespace.table.column` was ignored](bug-column-namespace-is-ignored.md)
 - [N53: `CREATE TABLE` ignored `AUTO_INCREMENT`](bug-column-options-are-ignored.md)
-- [N30: A command exited before its voucher reached the validators](bug-command-exits-before-paying.md)
 - [A command that had succeeded could end with SIGABRT](bug-command-aborts-at-exit.md)
+- [N30: A command exited before its voucher reached the validators](bug-command-exits-before-paying.md)
 - [Top-N charts that no withheld group can enter were partial](bug-complete-top-charts.md)
 - [N116, N127: Concurrent `load --create` and `DROP ... IF EXISTS` failed](bug-concurrent-definitions-fail.md)
 - [N88: Concurrent first queries escrowed the whole balance](bug-concurrent-funding-empties-balance.md)
 - [Concurrent conditional column changes fail](bug-conditional-column-change-fails.md)
 - [J32: a connection's time zone was ignored](bug-connection-time-zone-is-ignored.md)
+- [A shorter retention waits for midnight if the last other writer deletes its rows](bug-consent-waits-after-delete.md)
 - [`consume` ignores `--timeout` if a partition cannot be fetched](bug-consume-ignores-timeout-of-fetch.md)
 - [`consume` saved `price $` and `price €` into one column](bug-consume-mixes-symbols.md)
 - [A consumer that runs across the upgrade to format 5 saves no marks](bug-consumer-across-upgrade-saves-no-marks.md)
@@ -226,6 +231,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [J27: a buyer pays for statements that fail after delivery](bug-discarded-answers-are-paid.md)
 - [`set-disk-limit` moves nothing in two common cases](bug-disk-limit-moves-nothing.md)
 - [A13: one distant date denied "by port and day" under the default grant](bug-distant-date-denies-buyers.md)
+- [The epoch bucket of a distant time differs from PostgreSQL's](bug-distant-epoch-bucket.md)
 - [N41: A distant validator did not rejoin after a restart or a partition](bug-distant-validator-never-rejoins.md)
 - [N66: With one validator down and one distant, gaps of over 5 s recur](bug-distant-validator-recurring-gaps.md)
 - [`DISTINCT` reported perturbed values as exact](bug-distinct-margins.md)
@@ -277,6 +283,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Lead: An advised flag renumbered a stream's saved rows](bug-flag-renumbers-stream.md)
 - [N1: A node without rows accepted another node's directory, and deleted its rows](bug-foreign-directory-without-owner.md)
 - [A coordinator could move sums between groups in a query with a percentile](bug-forged-sums-beside-percentiles.md)
+- [A forked child kept its parent's payer lock](bug-forked-child-keeps-payer-lock.md)
 - [A forked child kept a killed write unfenced](bug-forked-child-keeps-write-marker.md)
 - [Forked Python workers repeated each other's random ids](bug-forked-workers-repeat-random-ids.md)
 - [N56: Right answers of release 0.1.0 failed verification](bug-format-1-answers-are-rejected.md)
@@ -311,6 +318,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [K57: a coordinator rejected honest workers' proofs in joins](bug-honest-join-ranges-rejected.md)
 - [N140: `load` read the digits after a date and a hyphen as an offset](bug-hyphen-after-date-is-offset.md)
 - [J12: Free keys filled a coordinator's table of buyers](bug-idle-buyers-accumulate.md)
+- [An ignored partition key changed a load's id](bug-ignored-key-changes-load.md)
 - [An index with `INCLUDE` is accepted in format 3](bug-include-index-in-format-3.md)
 - [A feed misreads the incomplete last line of a growing file](bug-incomplete-last-line-of-feed.md)
 - [Lead: Unnamed indexes shared a name, and three statements ignored a namespace](bug-index-names-and-namespaces.md)
@@ -338,6 +346,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [`join_columns` lets a buyer read the row of a guessed key](bug-join-columns-select-rows.md)
 - [A top-N by the count of a join omitted its largest group](bug-join-counts-hide-withheld-groups.md)
 - [An owner's join never finishes if its refusal takes over 9 s](bug-join-fallback-never-runs.md)
+- [With `join_columns`, a buyer can leave a credit window unpaid at every node](bug-join-opens-credit-windows.md)
 - [N92: a first breakdown was denied when it joined a table that the buyer writes to](bug-join-uses-up-breakdown.md)
 - [After a `DELETE`, `MIN` and `MAX` were refused in a joined subquery](bug-joined-extremes-after-delete.md)
 - [A measure times a joined value is withheld at random](bug-joined-factor-under-noise.md)
@@ -350,6 +359,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [With a primary key, a repeated load skipped rows that the table lacked](bug-keyed-load-skips-unsaved-rows.md)
 - [With a primary key, a longer retention did not apply to new rows](bug-keyed-table-ignores-longer-retention.md)
 - [X19: A buyer that is killed after it prints its rows never pays](bug-killed-buyer-forgets-debt.md)
+- [A killed load's reservation blocked a load that fits the state](bug-killed-load-blocks-load-that-fits.md)
 - [N164: A killed shell left the terminal in non-canonical mode](bug-killed-shell-keeps-terminal-mode.md)
 - [N19: Coordinators that lag by a block deny a buyer's first query](bug-lagging-coordinator-denies-escrow.md)
 - [D10, D11: lanes kept destroyed candidates for good](bug-lanes-keep-dead-candidates.md)
@@ -362,6 +372,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A grant denies some of its own `expressions`](bug-listed-expression-is-denied.md)
 - [N51: the scan for inactive candidates halted a network of 300 nodes](bug-liveness-scan-halts-chain.md)
 - [A load without `--upsert` restored a deleted row that the same file had upserted](bug-load-after-upsert-restores-row.md)
+- [`load` repeated the rows of a feed whose run ended with an error](bug-load-repeats-stopped-feed.md)
 - [A repeated keyed load restored a deleted row that an `UPDATE` had made equal](bug-load-restores-corrected-row.md)
 - [H24: A load times out behind its own dictionary registrations](bug-load-waits-for-own-registrations.md)
 - [H14: With a small memory budget, concurrent loads deadlocked](bug-loads-deadlock-on-memory.md)
@@ -379,6 +390,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [X15: Packet loss fills a buyer's credit windows](bug-lost-replies-fill-window.md)
 - [X12: A running proxy ignores a lowered price limit](bug-lowered-price-limit.md)
 - [N60: Files with damaged headers were never deleted](bug-malformed-files-remain.md)
+- [A running node never repaired its membership file](bug-membership-file-is-not-repaired.md)
+- [A read error of the membership file replaced intact snapshots with an older one](bug-membership-read-error-loses-rows.md)
 - [A query that was too large for a job timed out instead of being refused](bug-memory-refusal-times-out.md)
 - [A8: a query got another query's cached merge](bug-merge-cache-collision.md)
 - [N139: Small nodes refuse part of a table's 125 MiB of metadata](bug-metadata-quota-exceeds-small-nodes.md)
@@ -394,6 +407,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H23: a nested Parquet column overflowed the stack](bug-nested-parquet-overflows-stack.md)
 - [H29: The documented 48 levels of parentheses were 22](bug-nesting-limit.md)
 - [J11: a new key renews the budget and credit window of a `PUBLIC` grant](bug-new-keys-renew-public-limits.md)
+- [New nodes do not restore writes if every disk is full](bug-new-nodes-leave-candidates-full.md)
 - [New segments were given to nodes that had died](bug-new-segments-get-dead-replicas.md)
 - [N43: Concurrent `INSERT`s with new dimension values timed out](bug-new-values-serialize-inserts.md)
 - [N42: An older node did not exit on a snapshot in a newer format](bug-newer-format-taken-for-damage.md)
@@ -413,6 +427,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A key reads an older version after a load has failed at a duplicate key](bug-older-state-after-failed-load.md)
 - [A key read an older version after a statement that changed nothing](bug-older-state-after-statement.md)
 - [N132: A write to another column made two accepted loads block each other](bug-other-column-blocks-loads.md)
+- [An outdated node kept running if it had also missed a membership change](bug-outdated-node-waits-silently.md)
 - [N150: An outer aggregate in a subquery's `WHERE` was reported as misplaced](bug-outer-aggregate-error.md)
 - [An outer join reported a withheld group as an exact 0](bug-outer-join-margins.md)
 - [A buyer's left join on a text dimension was a "malformed plan"](bug-outer-join-on-text-dimension.md)
@@ -420,6 +435,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Overlapping key rotations stopped the chain](bug-overlapping-rotations-stop-chain.md)
 - [N44: One load that exceeded the free disk space stopped the chain](bug-oversized-load-stops-chain.md)
 - [H30: an oversized view made honest nodes reject each other](bug-oversized-view-rejected.md)
+- [An overtaken feed advised another feed name](bug-overtaken-feed-blames-input.md)
 - [N31: A load that a repeated load overtook never ended](bug-overtaken-load-hangs.md)
 - [J6: rows that add nothing count toward the minimum group size](bug-padded-groups.md)
 - [A3: An untyped parameter took its type from WHERE](bug-parameter-type-order.md)
@@ -438,6 +454,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Pipelined `INSERT`s stored NULL in a column that was dropped and added](bug-pipeline-keeps-old-columns.md)
 - [H22: unfinished cursors outlived their transaction](bug-portals-outlive-transactions.md)
 - [A prepared statement skipped the time zone check after a change of type](bug-prepared-statement-skips-zone-check.md)
+- [Discards at price 0 used up the next priced day's free discards](bug-price-0-uses-free-discards.md)
 - [X6: a change of price reset the buyer's claims](bug-price-change-resets-claims.md)
 - [N22, K44: A price cut forfeited part of an advance](bug-price-cut-forfeits-advance.md)
 - [X18: A price increase leaves paid answers in the credit window](bug-price-increase-leaks-window.md)
@@ -480,6 +497,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [H5: A writer's own resends stop a stream on a slow uplink](bug-resends-saturate-uplink.md)
 - [N70: A paused load blocked writes of the same values](bug-reservation-blocks-same-values.md)
 - [J10: freed memory took nodes past their budget](bug-resident-size-exceeds-budget.md)
+- [A restarted `consume` saved the message that it had refused for its symbol](bug-restarted-consume-mixes-symbols.md)
 - [D4: A wiped validator panicked on its restored finalize vote](bug-restored-finalize-vote.md)
 - [N95: Restoring the directory of `prover.key` ended running nodes](bug-restored-key-copy-ends-nodes.md)
 - [X13: A restored `state_dir` pays a second time](bug-restored-state-pays-twice.md)
@@ -509,6 +527,8 @@ Each file records one decision or one bug: the problem, the options with their m
 - [X16: Two machines with one key lock it out by their free discards](bug-shared-key-discards.md)
 - [X17: Machines with one key empty an escrow that none refills](bug-shared-key-escrow.md)
 - [J25: two machines with one key underpaid a coordinator that lost a voucher](bug-shared-key-underpays.md)
+- [An honest sequencer that led several lanes was replaced in an overload](bug-shared-sequencer-is-replaced.md)
+- [A large write timed out if its share of the uplink was under 2 Mbit/s](bug-shared-uplink-saves-no-batch.md)
 - [N10: the shell dropped lines that arrived together](bug-shell-drops-lines.md)
 - [Lead: The shell dropped tabs](bug-shell-drops-tabs.md)
 - [The shell lost a Ctrl-C, and ran the next statement](bug-shell-loses-interrupt.md)
@@ -526,6 +546,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N40: With round trips of 260 ms, a partition or restart halted the chain](bug-simultaneous-dials.md)
 - [N63: One failed read of a snapshot let an older one replace it](bug-single-snapshot-read-error.md)
 - [A feed below a skipped key refuses a pipe after a column is replaced](bug-skipped-key-stops-feed.md)
+- [`consume --upsert` kept an older row after a skipped message](bug-skipped-message-keeps-older-row.md)
 - [N79, N80: Skipping a stream's invalid row lost a row or saved a total](bug-skipped-rows-change-stream.md)
 - [X9: A client that is short of CPU pays for answers that it never returns](bug-slow-client-overpays.md)
 - [N100: One coordinator with a slow uplink made a query fail at every attempt](bug-slow-coordinator-starves-query.md)
@@ -600,7 +621,9 @@ Each file records one decision or one bug: the problem, the options with their m
 - [`--until-end` did not exit while a producer was writing](bug-until-end-follows-producer.md)
 - [`UPDATE` stored values that PostgreSQL refuses](bug-update-casts-explicitly.md)
 - [An `UPDATE` of all of a writer's rows erased its consent](bug-update-erases-consent.md)
+- [After a longer retention, `UPDATE` refused a day with a false reason](bug-update-misnames-retention.md)
 - [An `UPDATE` that raced with expiry duplicated a primary key](bug-update-races-with-expiry.md)
+- [An `UPDATE` of four rows exceeded 12 MiB](bug-update-sends-other-rows-texts.md)
 - [`UPDATE` types a parameter by `SET` before `WHERE`](bug-update-types-parameter-by-set.md)
 - [An upgrade waited for a node that had been removed](bug-upgrade-ignores-removed-nodes.md)
 - [N28: `append` added a frame again that release 0.2 had saved](bug-upgrade-repeats-append.md)
@@ -629,17 +652,10 @@ Each file records one decision or one bug: the problem, the options with their m
 - [N152: A buyer cannot get the variance of a `DECIMAL` of over 30 digits](bug-wide-variance-is-refused.md)
 - [After key rotations, a wiped validator cannot rejoin a stopped chain](bug-wiped-validator-cannot-rejoin-stopped-chain.md)
 - [A2: Two references to one WITH query saw different rows](bug-with-query-evaluated-twice.md)
+- [A repeated keyed load did not report a row that left with a withdrawn load](bug-withdrawn-load-drops-shared-row.md)
 - [J35: Withheld cells looked like NULL in JSON and CSV](bug-withheld-cells-in-json.md)
 - [A damaged block that its holder cannot replace is not repaired elsewhere](bug-withheld-object-is-not-repaired.md)
 - [One cluster blocked every audit of a right automatic view](bug-withheld-proof-blocks-audit.md)
 - [J19: A holder that withheld its copies cancelled their repair](bug-withholder-cancels-repair.md)
+- [A writer that started in format 4 sent no fence in format 5](bug-writer-across-upgrade-sends-no-fence.md)
 - [A buyer that writes can test guesses of a row](bug-written-rows-match-row-keys.md)
-- [A repeated keyed load did not report a row that left with a withdrawn load](bug-withdrawn-load-drops-shared-row.md)
-- [A killed load's reservation blocked a load that fits the state](bug-killed-load-blocks-load-that-fits.md)
-- [A large write timed out if its share of the uplink was under 2 Mbit/s](bug-shared-uplink-saves-no-batch.md)
-- [After a longer retention, `UPDATE` refused a day with a false reason](bug-update-misnames-retention.md)
-- [`append` padded the numbers of a `VARCHAR` column](bug-append-pads-numbers.md)
-- [`consume --upsert` kept an older row after a skipped message](bug-skipped-message-keeps-older-row.md)
-- [An ignored partition key changed a load's id](bug-ignored-key-changes-load.md)
-- [`load` repeated the rows of a feed whose run ended with an error](bug-load-repeats-stopped-feed.md)
-- [A restarted `consume` saved the message that it had refused for its symbol](bug-restarted-consume-mixes-symbols.md)
