@@ -237,6 +237,16 @@ def test_grown_file_repeats_no_row(
     assert owner.query_rows(f"SELECT id FROM {table} ORDER BY 1") == [[x] for x in expected]
 
 
+def test_grown_file_repeats_no_row_after_an_empty_export(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE emptied (id INT)")
+    path = tmp_path / "export.csv"
+    for text, code in [("id\n1\n", 0), ("id\n", 0), ("id\n1\n2\n", 2)]:
+        path.write_text(text)
+        owner.run_command("load", "emptied", path, expected_code=code)
+    owner.run_command("load", "--feed=log", "emptied", path)
+    assert owner.query_rows("SELECT id FROM emptied ORDER BY 1") == [[1], [2]]
+
+
 def test_grown_file_repeats_no_row_after_its_field_gets_a_column(
     owner: User, tmp_path: Path
 ) -> None:

@@ -89,10 +89,10 @@ impl Loader {
     }
 
     /// Records the length of `file`, and its rows as a stream counts them. Without the record, a grown
-    /// file is added in full.
+    /// file is added in full. A file without rows has no load, and keeps the path's record.
     pub fn record_length(&self, table: &Table, file: &CheckedFile) -> io::Result<()> {
         let source = &file.source;
-        let records = self.open_records(table, source);
+        let records = (self.open_records(table, source)).filter(|_| file.row_count > 0);
         let Some(((records, path), length)) =
             records.zip(source.path.as_ref()).zip(source.byte_count)
         else {

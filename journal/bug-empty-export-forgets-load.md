@@ -1,0 +1,15 @@
+# An empty export made `load` repeat a grown file
+
+**Found by** an independent tester of daily work with the clients (a model).
+
+**Symptom.** A cumulative export had 100 rows, then only its header, then 150 rows. The third load exited with 0 and added all 150.
+
+**Cause.** A path has [one recorded length](bug-advice-repeats-grown-file.md), and the file without rows replaced it.
+
+**Fix.** A file without rows records nothing.
+
+**Limit.** A file with other rows still replaces the record, even if its load then fails.
+
+**Cost.** None.
+
+**Test.** `test_grown_file_repeats_no_row_after_an_empty_export` in `tests/test_load_checks.py`.
