@@ -294,6 +294,24 @@ def test_advice_for_a_file_that_grows_during_its_load_adds_each_row_once(
     assert owner.query_rows("SELECT count(*), sum(id) FROM busy_log") == expected
 
 
+def test_feed_saves_no_truncated_row_of_a_failed_load(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE cut_log (id INT, amount INT)")
+    row_count, path = 120_000, tmp_path / "events.csv"
+    text = "id,amount\n" + "".join(f"{row},12345\n" for row in range(row_count))
+    path.write_text(text.removesuffix("345\n"))
+    # The load checks the file, and reads it again once the stream has ended.
+    with owner.start_command("load", "cut_log", "-", path) as process:
+        assert process.stdin is not None
+        print("id,amount\n-1,12345", file=process.stdin, flush=True)
+        wait_until(lambda: process.poll() is not None or count_rows(owner, "cut_log"))
+        path.write_text(text)
+        assert "the file changed during the load" in process.communicate()[1]
+    for _ in range(2):
+        owner.run_command("load", "--feed=log", "cut_log", path)
+    expected = [[row_count + 1, (row_count + 1) * 12345]]
+    assert owner.query_rows("SELECT count(*), sum(amount) FROM cut_log") == expected
+
+
 def test_load_repeats_no_row_of_a_feed(owner: User, tmp_path: Path) -> None:
     (path := tmp_path / "events.csv").write_text("id\n1\n")
     owner.run_command("load", "--create", "--feed=log", "fed", path)

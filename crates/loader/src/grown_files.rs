@@ -128,7 +128,7 @@ impl Loader {
             ..options.clone()
         };
         let check = CheckedFile::check(source.select_prefix(length), schema, &options, |_| {});
-        let Some(file) = check.await.ok().filter(|file| file.row_count > 0) else {
+        let Some(mut file) = check.await.ok().filter(|file| file.row_count > 0) else {
             return Ok(None);
         };
         let history = LoadHistory::open(&self.session, &self.table, self.timeout).await?;
@@ -145,6 +145,7 @@ impl Loader {
         let last_row = file.row_count - 1;
         let is_complete = read_row(&file.source, &file, last_row).await
             == read_row(source, &file, last_row).await;
+        file.has_truncated_row = !is_complete;
         let row_count = last_row + u64::from(is_complete);
         Ok((row_count > 0).then_some(LoadedPrefix { file, row_count }))
     }

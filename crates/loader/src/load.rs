@@ -88,6 +88,8 @@ pub struct CheckedFile {
     pub(crate) has_added_columns: bool,
     /// The input of releases 0.1 and 0.2. It differs from `source` if the caller converted data to it.
     pub(crate) earlier_source: Source,
+    /// Whether it is the start of a grown file, in which its last row has other values.
+    pub(crate) has_truncated_row: bool,
     /// The first of the `skipped_line_count` titles, repeated headers and shells' lines.
     pub skipped_lines: Vec<SkippedLine>,
     pub skipped_line_count: usize,
@@ -167,6 +169,7 @@ impl CheckedFile {
             differs_from_release_0_2: false,
             differs_from_release_0_3: false,
             has_added_columns: false,
+            has_truncated_row: false,
             skipped_lines: Vec::new(),
             skipped_line_count: 0,
             row_count: 0,
@@ -259,6 +262,7 @@ impl CheckedFile {
             dataset_path: self.dataset_path.clone(),
             earlier_source: self.earlier_source.clone(),
             differs_from_release_0_2: self.differs_from_release_0_2,
+            has_truncated_row: self.has_truncated_row,
             ..file
         })
     }
@@ -302,7 +306,8 @@ impl CheckedFile {
         })
     }
 
-    /// Reads the rows again, and fails at the first batch that differs from the checked one.
+    /// Reads the rows again, and fails at the first batch that differs from the checked one. It
+    /// omits a truncated row.
     pub(crate) fn read_checked_rows(&self) -> impl Stream<Item = Result<RowBatch, ClientError>> {
         let hash_rows = |bytes: SerializedRows, rows| (bytes.compute_hash(), rows);
         let batches = read_serialized_rows(&self.source, &self.schema, &self.options, hash_rows);
@@ -312,7 +317,10 @@ impl CheckedFile {
                 self.batch_hashes.get(index),
             ) {
                 (None, None) => Ok(None),
-                (Some((hash, rows)), Some(expected)) if hash == *expected => {
+                (Some((hash, mut rows)), Some(expected)) if hash == *expected => {
+                    if self.has_truncated_row && index + 1 == self.batch_hashes.len() {
+                        rows = rows.copy_rows(0..rows.row_count() - 1);
+                    }
                     Ok(Some((rows, (batches, index + 1))))
                 }
                 _ => Err(ClientError::invalid("the file changed during the load")),
@@ -464,7 +472,7 @@ impl Loader {
         history: &LoadHistory,
         file: &'a CheckedFile,
     ) -> Result<(Load, Cow<'a, CheckedFile>), ClientError> {
-        let (version, file) = self.find_reading(history, file).await?;
+        let (version, mut file) = self.find_reading(history, file).await?;
         let options = LoadOptions {
             id: (!self.allows_duplicates).then(|| file.derive_load_id(file.rows_digest, version)),
             timeout: self.timeout,
@@ -472,6 +480,10 @@ impl Loader {
         };
         if let Some(id) = options.id {
             record_partition(history, id, &file);
+            // A load must repeat each batch that it may have sent.
+            if file.has_truncated_row && history.has_reserved_row(id, file.row_count - 1).await? {
+                file.to_mut().has_truncated_row = false;
+            }
         }
         let mut load = history.start_load(version, options)?;
         load.check_dimensions(file.dimension_values.clone()).await?;

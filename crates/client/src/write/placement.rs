@@ -6,7 +6,7 @@ use tallyhouse_ledger::{
     LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, Reservation, ReservationRequest,
     RowOrigin, SessionId, StateQuery, StateReader, Table, TableHead, TableName,
 };
-use tallyhouse_primitives::{Digest, FormatRules};
+use tallyhouse_primitives::{Digest, FormatRules, Level};
 use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{DayRange, RowBatch, TableSchema, Value};
 use tokio::time::Instant;
@@ -387,18 +387,43 @@ impl LoadHistory {
         &self.0.table
     }
 
-    /// Returns `None` unless a load with `id` has started.
-    pub async fn find_load(&self, id: Digest) -> Result<Option<LoadOrigin>, ClientError> {
+    async fn read_placement(
+        &self,
+        id: Digest,
+        segment: u64,
+    ) -> Result<Option<SegmentPlacement>, ClientError> {
         let placer = LoadPlacer::new(self.0.clone(), Some(id));
         let id = SessionId {
             expires_at_ms: SessionId::NEVER_EXPIRES,
-            nonce: placer.derive_nonce(0),
+            nonce: placer.derive_nonce(segment),
         };
         let (height, deadline) = (
             self.0.get_snapshot().header().height,
             Instant::now() + self.0.timeout,
         );
-        let parts = retry_until(deadline, || placer.read_parts(0, id, height)).await?;
+        retry_until(deadline, || placer.read_parts(segment, id, height)).await
+    }
+
+    /// Returns whether the load with `id` may have sent its row with the index `row`.
+    pub async fn has_reserved_row(&self, id: Digest, row: u64) -> Result<bool, ClientError> {
+        let segment_rows = self
+            .0
+            .client
+            .genesis()
+            .geometry()
+            .row_capacity(Level::Segment) as u64;
+        let row_count = match self.read_placement(id, row / segment_rows).await? {
+            None => return Ok(false),
+            Some(SegmentPlacement::Finished { row_count, .. }) => row_count,
+            Some(SegmentPlacement::Parts(parts)) => parts.iter().map(|x| x.row_count).sum(),
+        };
+        // A load of format 1 has no count.
+        Ok(row_count == 0 || row % segment_rows < u64::from(row_count))
+    }
+
+    /// Returns `None` unless a load with `id` has started.
+    pub async fn find_load(&self, id: Digest) -> Result<Option<LoadOrigin>, ClientError> {
+        let parts = self.read_placement(id, 0).await?;
         Ok(parts.map(|parts| match parts {
             SegmentPlacement::Parts(parts) if parts.iter().all(|x| x.row_count == 0) => {
                 LoadOrigin::Format1
