@@ -24,7 +24,9 @@ A keyed load also accepts the runs under its id without ignored keys. The `state
 | Reserving no index for a file whose key has an added column | The same tester had a file below a further key take its load |
 | A keyed id without the ignored key (by argument) | Another `state_dir` would restore deleted rows once the directory has a sibling |
 
-**Open.** From another `state_dir`, a keyed file that has left an ignored `key=value` directory still restores its deleted rows: the ledger cannot derive one id from the other. `test_moved_keyed_file_restores_no_row_from_another_state_dir` is the expected failure. So does a keyed file that was loaded without such a key in its id, and then with `--ignore-extra-columns`, which makes it a partition of its own: `test_flag_after_no_partitions_restores_no_deleted_row`. And a file can still be repeated if equal ones lie below different combinations of ignored keys, one key gets a column, and further equal files follow: `test_column_for_one_of_two_ignored_keys_repeats_no_file`. That history was right before this fix, which stays because it fails far fewer of the tester's random histories than the 25 of 140 before it. Adding the flag can repeat such a file too, because the file with fewer keys then takes the first id: `test_flag_repeats_no_equal_file_below_a_further_key`.
+**Open.** From another `state_dir`, a keyed file that has left an ignored `key=value` directory still restores its deleted rows: the ledger cannot derive one id from the other. `test_moved_keyed_file_restores_no_row_from_another_state_dir` is the expected failure. So does [a change of the flags](bug-flag-restores-deleted-row.md).
+
+A file can still be repeated if equal ones lie below different combinations of ignored keys, one key gets a column, and further equal files follow: `test_column_for_one_of_two_ignored_keys_repeats_no_file`. That history was right before this fix, which stays because it fails far fewer of the tester's random histories than the 25 of 140 before it. Adding the flag can repeat such a file too, because the file with fewer keys then takes the first id: `test_flag_repeats_no_equal_file_below_a_further_key`.
 
 An independent tester (a model) also had a file repeated when the flag was dropped, beside an equal one whose path has the same keys in another order. That form has no test of its own.
 

@@ -46,12 +46,14 @@ def test_other_state_dir_repeats_a_load_whose_directory_has_got_a_sibling(
 
 
 @mark_open_bug("ignored-key-changes-load")
-def test_flag_after_no_partitions_restores_no_deleted_row(owner: User, tmp_path: Path) -> None:
+def test_flag_after_no_partitions_restores_no_row_from_another_state_dir(
+    owner: User, tmp_path: Path
+) -> None:
     owner.run_sql(f"CREATE TABLE flagged {KEYED_COLUMNS}")
     path = write_ids(tmp_path / "env=prod/exports/0.csv", 1, 2)
     owner.run_command("load", "--no-partitions", "flagged", path)
     owner.run_sql("DELETE FROM flagged WHERE id = 2")
-    owner.run_command("load", SKIP_FLAG, "flagged", path)
+    copy_user(owner, "flagged").run_command("load", SKIP_FLAG, "flagged", path)
     ids = read_ids(owner, "flagged")
     check_promise(ids == [1], f"the ids are {ids}")
 

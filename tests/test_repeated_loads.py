@@ -163,3 +163,22 @@ def test_moved_keyed_file_restores_no_deleted_row(
     for path in later_paths:
         owner.run_command("load", table, path)
         assert read_ids(owner, table) == [1], path
+
+
+@pytest.mark.parametrize(
+    ("table", "directory", "flags"),
+    [
+        ("read_outer", "env=prod/exports", ["--no-partitions", SKIP_FLAG]),
+        ("read_inner", "env=prod", ["--no-partitions", SKIP_FLAG]),
+        ("unread_inner", "env=prod", [SKIP_FLAG, "--no-partitions"]),
+    ],
+)
+def test_other_flag_restores_no_deleted_row(
+    owner: User, tmp_path: Path, table: str, directory: str, flags: list[str]
+) -> None:
+    owner.run_sql(f"CREATE TABLE {table} {KEYED_COLUMNS}")
+    path = write_ids(tmp_path / directory / "0.csv", 1, 2)
+    owner.run_command("load", flags[0], table, path)
+    owner.run_sql(f"DELETE FROM {table} WHERE id = 2")
+    owner.run_command("load", flags[1], table, path)
+    assert read_ids(owner, table) == [1]

@@ -70,7 +70,13 @@ async fn check_linked_keys(
 
 /// Returns each set of keys that the id of `file` may have had.
 fn list_key_selections(schemas: &[TableSchema], file: &CheckedFile) -> Vec<Vec<PartitionKey>> {
-    if let Some(keys) = file.list_unread_keys() {
+    let can_be_ignored = |key: &PartitionKey| {
+        !key.is_adjacent && find_column(&file.schema, &file.options, &key.name).is_none()
+    };
+    if let Some(keys) = file
+        .list_unread_keys()
+        .filter(|x| x.iter().all(can_be_ignored))
+    {
         return vec![keys, Vec::new()];
     }
     let keys = &file.all_partition_keys;

@@ -52,6 +52,11 @@ fn derive_plain_id(reading: &CheckedFile, file: &CheckedFile) -> Digest {
     }
 }
 
+/// Returns the id that `reading` has with the keys that `--no-partitions` has left unread.
+fn derive_partition_id(reading: &CheckedFile) -> Option<Digest> {
+    (reading.list_unread_keys()).map(|keys| get_input_id(&reading.select_keys(keys)))
+}
+
 /// Returns the ids that earlier loads of `file` may have had as `reading`, also in other directories.
 fn list_input_ids(
     reading: &CheckedFile,
@@ -61,7 +66,7 @@ fn list_input_ids(
     let plain_id = derive_plain_id(reading, file);
     let mut ids = vec![get_input_id(reading), plain_id];
     ids.extend(records.read_linked_id(plain_id));
-    ids.extend((reading.list_unread_keys()).map(|keys| get_input_id(&reading.select_keys(keys))));
+    ids.extend(derive_partition_id(reading));
     ids
 }
 
@@ -144,7 +149,7 @@ impl Loader {
         report_progress: impl Fn(u64),
     ) -> Result<(), WriteError> {
         let id = (self.is_upsert || !self.allows_duplicates).then(|| get_input_id(file));
-        let plain_id = derive_plain_id(file, file);
+        let alias = derive_partition_id(file).unwrap_or_else(|| derive_plain_id(file, file));
         let open = self.interrupt.run_until_cancelled(async {
             let writer =
                 KeyedWriter::open_load(&self.session, &self.table, self.timeout, id).await?;
@@ -160,9 +165,9 @@ impl Loader {
             Ok::<_, WriteError>((writer, file, on_conflict))
         });
         let (writer, file, on_conflict) = open.await.ok_or_else(report_interrupt)??;
-        if let Some(id) = id.filter(|id| *id != plain_id) {
-            // Without the record, the file is another load once it has been moved.
-            _ = self.open_input_records(&writer).link_input_id(plain_id, id);
+        if let Some(id) = id.filter(|id| *id != alias) {
+            // Without the record, the file is another load once it has been moved, or its keys are read.
+            _ = self.open_input_records(&writer).link_input_id(alias, id);
         }
         let mut batches = pin!(read_full_batches(&file, writer.get_batch_rows()));
         while let Some(rows) = batches.try_next().await? {

@@ -212,15 +212,15 @@ impl CheckedFile {
         file
     }
 
-    /// Returns the keys that `--no-partitions` has left unread, if a load without it would ignore them all.
+    /// Returns the keys that `--no-partitions` has left unread, as `--ignore-extra-columns` would read them.
     pub(crate) fn list_unread_keys(&self) -> Option<Vec<PartitionKey>> {
         let path = (self.source.path.as_ref()).filter(|_| self.all_partition_keys.is_empty())?;
-        let ignore_key = |key: PartitionKey| {
-            let lacks_column = find_column(&self.schema, &self.options, &key.name).is_none();
-            (lacks_column && !key.is_adjacent).then(|| key.convert_to_skipped())
-        };
         let keys = list_partition_keys(path).ok().filter(|x| !x.is_empty())?;
-        keys.into_iter().map(ignore_key).collect()
+        Some(
+            keys.into_iter()
+                .map(PartitionKey::convert_to_skipped)
+                .collect(),
+        )
     }
 
     /// Returns the number of skipped records before the index `row` that a stream counts as rows.

@@ -28,8 +28,8 @@ pub(crate) enum RecordKey<'a> {
     FeedPath(&'a Path),
     /// The id of a load that lacks partition keys. Its record has the digest of those keys.
     Load(Digest),
-    /// The input id of a keyed file without its ignored keys, and 0 or 1. Its record has that half of the
-    /// id under which the file was first loaded.
+    /// The input id of a keyed file without its ignored keys, or with its unread ones, and 0 or 1. Its record
+    /// has that half of the id under which the file was first loaded.
     KeyedInput(Digest, u8),
 }
 
@@ -101,7 +101,7 @@ impl<'a> LoadedPaths<'a> {
             .map(Digest)
     }
 
-    /// Records that the input `id` is `plain_id` without its ignored keys, unless that has a record.
+    /// Records that the input `id` is `plain_id` under other partition keys, unless that has a record.
     pub fn link_input_id(&self, plain_id: Digest, id: Digest) -> io::Result<()> {
         if self.read_linked_id(plain_id).is_some() {
             return Ok(());
