@@ -58,27 +58,22 @@ def test_flag_after_no_partitions_restores_no_row_from_another_state_dir(
     check_promise(ids == [1], f"the ids are {ids}")
 
 
-@mark_open_bug("ignored-key-changes-load")
-def test_column_for_one_of_two_ignored_keys_repeats_no_file(owner: User, tmp_path: Path) -> None:
-    owner.run_sql("CREATE TABLE nested (id INT)")
-    for directory in ("a/env=1/run=1", "b/env=1", "d/run=1"):
-        write_ids(tmp_path / directory / "out/1.csv", 1)
-    copy_user(owner, "nested").run_command("load", "nested", tmp_path)
-    owner.run_sql("ALTER TABLE nested ADD env INT")
-    owner.run_command("load", "nested", tmp_path)
-    for name in ("1.csv", "0.csv"):
-        write_ids(tmp_path / "a/env=1/out" / name, 1)
-        owner.run_command("load", "nested", tmp_path)
-    row_count = len(read_ids(owner, "nested"))
-    check_promise(row_count == 5, f"5 files have {row_count} rows")
+@mark_open_bug("equal-files-take-other-loads")
+def test_no_partitions_repeats_no_file_of_a_skipped_partition(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE unread (id INT)")
+    path = write_ids(tmp_path / "env=1/0.csv", 1)
+    for flag in (SKIP_FLAG, "--no-partitions"):
+        owner.run_command("load", flag, "unread", path)
+    ids = read_ids(owner, "unread")
+    check_promise(ids == [1], f"the ids are {ids}")
 
 
-@mark_open_bug("ignored-key-changes-load")
-def test_flag_repeats_no_equal_file_below_a_further_key(owner: User, tmp_path: Path) -> None:
-    owner.run_sql("CREATE TABLE further (id INT); ALTER TABLE further ADD env INT")
-    for directory in ("a/env=1/run=1", "b/env=1"):
-        write_ids(tmp_path / directory / "out/0.csv", 1)
-    for flags in ([], [SKIP_FLAG]):
-        owner.run_command("load", *flags, "further", tmp_path)
-    ids = read_ids(owner, "further")
-    check_promise(ids == [1, 1], f"the ids are {ids}")
+@mark_open_bug("equal-files-take-other-loads")
+def test_new_file_takes_no_load_from_before_its_column(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE noted (id INT)")
+    for note in (2, 1):
+        (tmp_path / f"{note}.csv").write_text(f"id,note\n1,{note}\n")
+        owner.run_command("load", SKIP_FLAG, "noted", tmp_path)
+        owner.run_sql("ALTER TABLE noted ADD COLUMN IF NOT EXISTS note INT")
+    notes = owner.query_rows("SELECT note FROM noted ORDER BY 1")
+    check_promise(notes == [[1], [None]], f"the notes are {notes}")
