@@ -10,8 +10,8 @@
 
 **Cost.** 27 more bytes in each account's file. Under a budget, an operator now loses up to 16 discarded answers a day to an honest buyer. Format 4 keeps both bugs: a coordinator may run 0.4.0, or be rolled back to it, which would discard the longer file.
 
-**Faults of the first version**, found by an independent tester (a model). A running client took the format from its cached escrows, and missed an upgrade. It now uses each answer's header (`a_running_wallet_renews_free_discards_under_a_budget_after_an_upgrade`). And an account got no renewal on the day of its first answer in format 5, because the coordinator's file had no window's day until then. The coordinator now takes that from the file's modification time, and the client renews unless it had an answer in format 4 on the same day. [Price 0](bug-price-0-uses-free-discards.md) was a third fault.
+**Faults of the first version**, found by an independent tester (a model). A running client took the format from its cached escrows, and missed an upgrade. It now uses each answer's header (`a_running_wallet_renews_free_discards_under_a_budget_after_an_upgrade`). The other one remains: an account gets no renewal on the day of its first answer in format 5. The coordinator's file has no window's day until then, so further free discards could fill the window. `the_first_day_with_a_daily_window_has_free_discards` is expected to fail. [Price 0](bug-price-0-uses-free-discards.md) was a third fault.
 
-**What remains.** After an answer in format 4, the renewal waits for the next day: a restart may have put the earlier days' answers back into the window. So may a restart after the file was copied, or changed by another machine of the key. On that one day, 16 old and 16 new discards can fill that coordinator's window.
+**A failed attempt.** In e068a721 the client renewed on that day too, and the coordinator dated its file by the modification time. An independent tester of the fix (a model) let a second machine of the key get answers before the upgrade on the same day. The old and new discards then filled every window, and that machine was locked out. That is worse than paying for 16 discards once, so it was undone.
 
-**Tests.** `test_each_day_under_a_budget_has_free_discards_and_a_new_credit_window`, which fails without the fix, `a_restart_keeps_earlier_answers_out_of_the_window`, `the_first_day_with_a_daily_window_has_free_discards` and `a_file_without_a_window_fills_it_only_on_the_day_of_its_modification`.
+**Tests.** `test_each_day_under_a_budget_has_free_discards_and_a_new_credit_window`, which fails without the fix, and `a_restart_keeps_earlier_answers_out_of_the_window`.

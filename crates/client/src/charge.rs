@@ -112,7 +112,6 @@ impl Charge {
         let has_lasting_window = self.has_budget && !rules.has_daily_credit_windows;
         self.wallet.update_account(table, cluster, |account| {
             (self.wallet).merge_voucher(account, table, cluster, self.coordinator_voucher.as_ref());
-            account.record_answer_day(self.wallet.get_today(), rules.has_daily_credit_windows);
             account.record_verification(self.price, has_lasting_window);
         })?;
         *self.stage.lock() = Stage::Verified;

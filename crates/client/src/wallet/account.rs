@@ -67,8 +67,7 @@ pub(crate) struct Account {
     /// The credits that remain of advances for answers at a higher price.
     #[serde(with = "Extension::<3>")]
     overpaid_amount: u64,
-    /// The UTC day of the fields below, after which the coordinator forgets unpaid answers. With
-    /// `has_budget`, it is the day of the latest answer.
+    /// The UTC day of the fields below, after which the coordinator forgets unpaid answers.
     day: u64,
     /// Whether the latest answer had a query budget under which unpaid answers may never leave the
     /// credit window, as before format 5.
@@ -100,16 +99,6 @@ impl Account {
         }
         let is_idle = !self.has_pending_payments();
         (self.subtotal).take_if(|state| state.is_expired && state.is_reported && is_idle);
-        if !self.has_budget {
-            self.day = self.day.max(day);
-        }
-    }
-
-    /// Precedes [`Self::record_verification`]. The first answer with daily credit windows renews the free
-    /// discards, unless an answer of that `day` without them may have kept earlier days in the window.
-    pub fn record_answer_day(&mut self, day: u64, has_daily_credit_windows: bool) {
-        self.has_budget &= !has_daily_credit_windows;
-        self.start_day(day);
         self.day = self.day.max(day);
     }
 

@@ -23,7 +23,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Escrow, Parameters, TableId};
+use tallyhouse_ledger::{Escrow, TableId};
 use tallyhouse_primitives::{ClusterId, NodeId};
 use tallyhouse_rpc::ErrorCause;
 use tokio::time::Instant;
@@ -102,10 +102,6 @@ impl Wallet {
 
     pub fn get_window_answers(&self) -> u64 {
         self.session.genesis().parameters().credit_window_answers
-    }
-
-    pub fn get_today(&self) -> u64 {
-        Parameters::get_credit_day(self.session.clock().now_ms())
     }
 
     /// Removes the `cause` for which a coordinator has refused the delivery of `charge` for `duration`,

@@ -276,26 +276,6 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn the_first_day_with_a_daily_window_has_free_discards() {
-        // Each case has the formats of the second day, in which 16 answers each are discarded.
-        for (format_versions, expected_count) in [(&[5][..], 0), (&[5, 5], 16), (&[4, 5], 32)] {
-            let directory = tempfile::tempdir().unwrap();
-            let mut voucher = discard_answers(directory.path(), 4, 5, 16);
-            START_TIME_MS.set(START_TIME_MS.get() + DAY_MS);
-            // Each query reads the accounts of all coordinators.
-            sign_later_voucher(directory.path());
-            for &format_version in format_versions {
-                voucher = discard_answers(directory.path(), format_version, 5, 16);
-            }
-            assert_eq!(
-                voucher,
-                build_voucher(expected_count),
-                "{format_versions:?}"
-            );
-        }
-    }
-
-    #[test]
     fn a_moved_state_directory_recovers_a_payment_while_its_process_awaits_the_embargo() {
         let directory = tempfile::tempdir().unwrap();
         let [original, moved] = ["original", "moved"].map(|name| directory.path().join(name));

@@ -265,6 +265,21 @@ fn free_discards_are_renewed_each_day_only_without_a_budget() {
     }
 }
 
+/// An open bug: journal/bug-budget-ends-free-discards.md.
+#[test]
+#[should_panic(expected = "the free discards were not renewed")]
+fn the_first_day_with_a_daily_window_has_free_discards() {
+    let mut account = Account::default();
+    for (day, has_budget, discard_count) in [(1, true, 16), (2, false, 1)] {
+        account.start_day(day);
+        for _ in 0..discard_count {
+            account.record_verification(5, has_budget);
+            account.discard_answer(5, 32);
+        }
+    }
+    assert_eq!(account.debt.amount, 0, "the free discards were not renewed");
+}
+
 /// An open bug: journal/bug-deleted-state-loses-payment.md.
 #[test]
 #[should_panic(expected = "a payment is missing")]
