@@ -9,7 +9,7 @@ Format 5 has only fixes. `FormatRules` names each, and a network that stays in f
 | `has_committed_audit_witnesses` | Forged views that passed an audit | Lists them in `not_proved` |
 | `has_keyed_cohorts` | Lost rows after a keyed table's retention grew | Refuses those rows |
 | `has_expiry_epochs` | An `UPDATE` that raced with expiry | Keeps the bug |
-| `has_persistent_consent` | Consents that ended too early, or never. The upgrade ends all | Keeps both |
+| `has_persistent_consent` | Consents that ended too early, or never, or [waited for midnight](bug-consent-waits-after-delete.md). The upgrade ends all | Keeps these bugs |
 | `has_minimum_recovery_period` | A `drop_delay` under a day | Keeps the bug |
 | `has_source_marks` | [Kafka positions](source-marks.md), and [starving upserts](bug-upsert-stream-starves-upsert.md) | Knows a topic by its last message; keeps the bug |
 | `has_write_fences` | [Timed-out writes that follow later ones](write-fences.md) | Keeps the bug |

@@ -174,10 +174,23 @@ impl Executor {
         key: (CohortId, Identity),
         rows: WriterRows,
     ) {
-        match rows.count_rows() {
-            0 => self.state.remove::<CohortWriters>(&table, &key),
-            _ => self.state.put::<CohortWriters>(table, key, rows),
+        if rows.count_rows() > 0 {
+            self.state.put::<CohortWriters>(table, key, rows);
+            return;
         }
+        self.state.remove::<CohortWriters>(&table, &key);
+        // The cohort's remaining writers may all have consented to a shorter retention.
+        if self.get_rules().has_persistent_consent && self.is_awaiting_consent(table, key.0) {
+            self.schedule_expiry(table);
+        }
+    }
+
+    /// Returns whether `cohort` keeps its rows longer than the current cohort of `table`.
+    fn is_awaiting_consent(&self, table: TableId, cohort: CohortId) -> bool {
+        self.state.get_retention(table).is_some_and(|retention| {
+            let policy = (retention.get_current_cohort()).and_then(|(_, x)| x.retention_days);
+            (retention.cohorts.get(&cohort)).is_some_and(|x| x.retention_days != policy)
+        })
     }
 
     /// A writer whose grant was revoked can still consent.

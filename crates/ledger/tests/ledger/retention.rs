@@ -411,9 +411,40 @@ fn a_consent_applies_if_the_other_writer_has_deleted_its_rows() {
     check_expiry_after_delete(false);
 }
 
-/// An open bug: journal/bug-consent-waits-after-delete.md.
 #[test]
-#[should_panic(expected = "the consent has not taken effect")]
 fn a_consent_applies_once_the_other_writer_deletes_its_rows() {
     check_expiry_after_delete(true);
+}
+
+/// Only user 2 consents to 10 days, and the rows of user 1 expire. Returns the live rows a block later.
+fn count_rows_after_last_expiry(version: u16, has_third_writer: bool) -> u64 {
+    let mut fixture = Fixture::with_dated_table(GenesisConfig {
+        version,
+        ..build_genesis_config(4, 1)
+    });
+    fixture.set_retention(30);
+    fixture.append_aged_rows(1, 4, 30);
+    fixture.append_aged_rows(2, 3, 15);
+    fixture.append_aged_rows(2, 2, 5);
+    if has_third_writer {
+        fixture.append_aged_rows(3, 1, 15);
+    }
+    fixture.set_retention(10);
+    fixture.give_consent(2, 10);
+    assert_eq!(
+        fixture.get_head().row_count,
+        9 + u64::from(has_third_writer)
+    );
+    fixture.advance_time(MILLISECONDS_PER_DAY);
+    fixture.advance_time(1_000);
+    fixture.get_head().row_count
+}
+
+#[test]
+fn a_consent_applies_once_the_rows_of_all_other_writers_expire() {
+    let version = FormatRules::find_first_version(|rules| rules.has_persistent_consent);
+    assert_eq!(count_rows_after_last_expiry(version, false), 2);
+    assert_eq!(count_rows_after_last_expiry(version, true), 6);
+    // The blocks of a released format must execute as before.
+    assert_eq!(count_rows_after_last_expiry(version - 1, false), 5);
 }
