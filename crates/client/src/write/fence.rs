@@ -19,7 +19,7 @@ use std::{
 
 use futures::future::try_join_all;
 use rustix::fs::{FlockOperation, fcntl_lock};
-use tallyhouse_ledger::{Operation, TableId};
+use tallyhouse_ledger::{Operation, Rejection, TableId};
 use tempfile::NamedTempFile;
 use tokio::time::Instant;
 
@@ -27,6 +27,9 @@ use crate::{ClientError, Session, retry_until};
 
 /// How long a write waits for its fence after it has timed out.
 const FENCE_WAIT: Duration = Duration::from_secs(1);
+/// How long after its creation a marker outlasts a rejected fence. Until then, each statement of the key
+/// sends a fence. A running candidate keeps a batch for 300 s.
+const REJECTED_MARKER_LIFETIME: Duration = Duration::from_secs(3_600);
 
 /// The file of one session's unsaved batches. Dropping it abandons them.
 pub(super) struct WriteMarker {
@@ -105,6 +108,11 @@ fn list_abandoned_markers(directory: &Path) -> io::Result<BTreeMap<TableId, Vec<
     Ok(markers)
 }
 
+fn is_recent_marker(path: &Path) -> bool {
+    let created_at = fs::metadata(path).and_then(|x| x.modified());
+    created_at.is_ok_and(|x| x.elapsed().unwrap_or_default() < REJECTED_MARKER_LIFETIME)
+}
+
 impl Session {
     fn get_marker_directory(&self) -> PathBuf {
         let key_directory = self.state_directory.join(self.identity().to_string());
@@ -124,7 +132,7 @@ impl Session {
     }
 
     /// Afterwards, each write of this key and `state_dir` that has ended is in every later read, or is
-    /// never saved. It needs format 5.
+    /// never saved. It needs format 5, and a key that can write to the table or has done so.
     pub(crate) async fn fence_abandoned_writes(
         &self,
         deadline: Instant,
@@ -141,11 +149,10 @@ impl Session {
             .await?
             .header()
             .get_rules();
-        let fences = markers.into_iter().map(|(table, paths)| async move {
+        let fences = markers.into_iter().map(|(table, mut paths)| async move {
             if rules.has_write_fences {
-                // The ledger rejects only the fence of a key whose batches the nodes refuse.
                 let fence = self.commit_transaction(vec![Operation::FenceWrites { table }], deadline);
-                let (header, _) = fence.await.map_err(|error| {
+                let (header, result) = fence.await.map_err(|error| {
                     let message = format!(
                         "the statement did not start, because an unconfirmed earlier write of this key could not be voided: {}",
                         error.message
@@ -153,6 +160,10 @@ impl Session {
                     ClientError { message, ..error }
                 })?;
                 self.advance_write_height(header.height)?;
+                // Nodes refuse the batches of a key whose fence is rejected, but a new grant admits them again.
+                if result.is_err_and(|x| !matches!(x, Rejection::UnknownTable(_))) {
+                    paths.retain(|path| !is_recent_marker(path));
+                }
             }
             // Another process may have removed them.
             paths.iter().for_each(|path| _ = fs::remove_file(path));

@@ -1,7 +1,8 @@
-//! The fence of a write that times out during an outage.
+//! The fence of a write that times out during an outage, or whose key is revoked.
 
 use std::{
     future::pending,
+    pin::pin,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -10,10 +11,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tallyhouse_client::TableWriter;
 use tallyhouse_ingest::testing::TestNetwork;
-use tallyhouse_ledger::is_write_fence;
+use tallyhouse_ledger::{StateReader, is_write_fence};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{Pool, Rpc, RpcError, Transport, messages::chain::SubmitRecord};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{fixture::*, writes::TIMEOUT};
 
@@ -63,14 +64,15 @@ async fn a_timed_out_write_gets_its_fence_to_the_only_running_validator() {
     }
 }
 
+fn set_disk_delay(network: &TestNetwork, delay: Duration) {
+    (network.nodes.values()).for_each(|node| *node.disk_delay.lock() = delay);
+}
+
 /// A write times out while the chain is stopped and all disks are slow. Then another machine reads the table.
 async fn check_read_after_timeout(are_fences_lost: bool) {
     let mut fixture = Fixture::start().await;
     let [client, reader] = [(); 2].map(|()| fixture.open_client(0, 0));
     let (network, name) = (&mut fixture.network, get_table_name());
-    let set_disk_delay = |network: &TestNetwork, delay| {
-        (network.nodes.values()).for_each(|node| *node.disk_delay.lock() = delay);
-    };
     let count_rows = async || {
         let session = reader.session();
         let header = (session.choose_current_header(false, Instant::now() + TIMEOUT)).await;
@@ -128,4 +130,51 @@ async fn a_writer_that_started_in_format_4_fences_its_timed_out_write_in_format_
     let error = network.run_until(write).await.unwrap_err();
     assert_eq!(error.unconfirmed_rows.len(), 1, "{error}");
     assert!(network.take_pending_records().iter().any(is_write_fence));
+}
+
+/// A key's first write waits while all disks are slow, and the key is revoked before its fence.
+async fn check_rejected_fence(is_granted_again: bool) {
+    let mut fixture = Fixture::start().await;
+    let (client, name) = (fixture.open_client(1, 0), get_table_name());
+    let grant = format!("GRANT INSERT ON calls TO '{}'", get_identity(1));
+    let revocation = format!("REVOKE INSERT ON calls FROM '{}'", get_identity(1));
+    let open_writer = || TableWriter::open(client.session(), &name, Duration::from_secs(3));
+    let count_rows = |network: &TestNetwork| {
+        let state = &network.ledger.state;
+        state.get_contribution(TABLE, get_identity(1)).row_count
+    };
+    fixture.run_as_owner(&grant).await;
+    let writer = fixture.network.run_until(open_writer()).await.unwrap();
+
+    set_disk_delay(&fixture.network, Duration::from_secs(10));
+    let mut write = pin!(writer.write_rows(build_null_row()));
+    let start = timeout(Duration::from_secs(1), &mut write);
+    assert!(fixture.network.run_until(start).await.is_err());
+    fixture.run_as_owner(&revocation).await;
+    let error = fixture.network.run_until(write).await.unwrap_err();
+    assert_eq!(error.unconfirmed_rows.len(), 1, "{error}");
+    fixture.advance_time(Duration::from_secs(1)).await;
+    assert!(fixture.network.run_until(open_writer()).await.is_err());
+    if is_granted_again {
+        fixture.run_as_owner(&grant).await;
+        fixture.network.run_until(open_writer()).await.unwrap();
+    }
+    assert_eq!(count_rows(&fixture.network), 0);
+
+    set_disk_delay(&fixture.network, Duration::ZERO);
+    fixture.network.run_until(sleep(TIMEOUT)).await;
+    let row_count = count_rows(&fixture.network);
+    assert_eq!(row_count, 0, "the row was saved after a later statement");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rejected_fence_is_sent_again_after_a_new_grant() {
+    check_rejected_fence(true).await;
+}
+
+/// An open bug: journal/bug-rejected-fence-removes-marker.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the row was saved after a later statement")]
+async fn an_unconfirmed_first_write_does_not_follow_a_statement_of_its_revoked_key() {
+    check_rejected_fence(false).await;
 }
