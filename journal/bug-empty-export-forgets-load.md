@@ -8,6 +8,8 @@
 
 **Fix.** A file without rows records nothing.
 
+**A second trigger.** A file whose total row was loaded with `--keep-total-row` grew, and no longer needed the flag. Its start then failed the check for totals, which was taken for a missing load. That check is now omitted for the start (`test_grown_file_repeats_no_row_after_a_kept_total`).
+
 **Limit.** A file with other rows still replaces the record, even if its load then fails.
 
 **Cost.** None.

@@ -247,6 +247,17 @@ def test_grown_file_repeats_no_row_after_an_empty_export(owner: User, tmp_path: 
     assert owner.query_rows("SELECT id FROM emptied ORDER BY 1") == [[1], [2]]
 
 
+def test_grown_file_repeats_no_row_after_a_kept_total(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE totalled (id INT, name VARCHAR, amount INT)")
+    text = "id,name,amount\n1,a,5\n2,a,5\n3,a,5\n4,Total,15\n"
+    (path := tmp_path / "export.csv").write_text(text)
+    owner.run_command("load", "--keep-total-row", "totalled", path)
+    path.write_text(text + "".join(f"{index},a,5\n" for index in range(5, 41)))
+    assert "has grown" in owner.run_command("load", "totalled", path, expected_code=2).stderr
+    owner.run_command("load", "--feed=log", "totalled", path)
+    assert owner.query_rows("SELECT count(*), count(DISTINCT id) FROM totalled") == [[40, 40]]
+
+
 def test_grown_file_repeats_no_row_after_its_field_gets_a_column(
     owner: User, tmp_path: Path
 ) -> None:

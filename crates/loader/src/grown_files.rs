@@ -125,6 +125,8 @@ impl Loader {
         };
         let options = ReadOptions {
             is_feed: false,
+            // The earlier load may have kept a total that is no longer the last row.
+            rejects_total_row: false,
             ..options.clone()
         };
         let check = CheckedFile::check(source.select_prefix(length), schema, &options, |_| {});
