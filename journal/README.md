@@ -195,6 +195,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Concurrent conditional column changes fail](bug-conditional-column-change-fails.md)
 - [J32: a connection's time zone was ignored](bug-connection-time-zone-is-ignored.md)
 - [A shorter retention waits for midnight if the last other writer deletes its rows](bug-consent-waits-after-delete.md)
+- [Constant keys of grouping sets are refused, or have other NULLs](bug-constant-grouping-keys.md)
 - [`consume` ignores `--timeout` if a partition cannot be fetched](bug-consume-ignores-timeout-of-fetch.md)
 - [`consume` saved `price $` and `price €` into one column](bug-consume-mixes-symbols.md)
 - [A consumer that runs across the upgrade to format 5 saves no marks](bug-consumer-across-upgrade-saves-no-marks.md)
@@ -248,10 +249,12 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A duplicate key stopped a feed without its position](bug-duplicate-key-lacks-offset.md)
 - [A duplicate key left part of a `COPY` or a file saved](bug-duplicate-key-saves-prefix.md)
 - [Two earlier names of one column stopped a feed of frames](bug-earlier-names-collide.md)
+- [An empty export made `load` repeat a grown file](bug-empty-export-forgets-load.md)
 - [Lead: an empty line of a one-column CSV file was skipped](bug-empty-line-is-skipped.md)
 - [A10: A buyer's ROLLUP over no rows lost its grand total](bug-empty-rollup-total.md)
 - [J9: A change of timeouts synced the whole file system](bug-engine-restart-syncs-file-system.md)
 - [N137: Empty accounts, empty escrows and free keys skipped the limit on the chain's state](bug-entries-skip-state-limit.md)
+- [Equal files took each other's loads](bug-equal-files-take-other-loads.md)
 - [Equal totals got equal noise, which revealed exact measures](bug-equal-noise-reveals-measures.md)
 - [A14: Rows and branches that a query left out raised errors](bug-errors-from-excluded-rows.md)
 - [N89, N106: Unpaid answers locked out a buyer that had enough credits](bug-escrow-omits-unpaid-answers.md)
@@ -277,10 +280,12 @@ Each file records one decision or one bug: the problem, the options with their m
 - [Unnumbered: a fast lane never replaced a dead candidate](bug-fast-lane-keeps-dead-candidate.md)
 - [A feed refused its own input after a change of type](bug-feed-context-refuses-replay.md)
 - [A running feed kept its first columns, and lost values](bug-feed-keeps-old-columns.md)
+- [A feed saved a truncated row that its file did not have](bug-feed-saves-truncated-row.md)
 - [`load` ignored what surrounds a file's values](bug-file-context-is-ignored.md)
 - [D20, J34: files were misread with exit code 0](bug-files-are-misread.md)
 - [load skips rows that a table's first retention expired](bug-first-retention-hides-skipped-rows.md)
 - [Lead: An advised flag renumbered a stream's saved rows](bug-flag-renumbers-stream.md)
+- [With a primary key, another partition flag restored deleted rows](bug-flag-restores-deleted-row.md)
 - [N1: A node without rows accepted another node's directory, and deleted its rows](bug-foreign-directory-without-owner.md)
 - [A coordinator could move sums between groups in a query with a percentile](bug-forged-sums-beside-percentiles.md)
 - [A forked child kept its parent's payer lock](bug-forked-child-keeps-payer-lock.md)

@@ -96,6 +96,32 @@ fn each_spelling_of_a_key_has_the_nulls_of_postgresql() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+fn compare_with_postgresql(sql: &str) {
+    let expected = create_table(Postgres::start().unwrap()).run_statement(User::Owner, sql);
+    let expected = expected.expect(sql);
+    let actual = create_table(ReferenceDatabase::default()).run_statement(User::Owner, sql);
+    let actual = actual.expect("the query is refused");
+    compare_outputs(&actual, &expected).expect("the rows differ");
+}
+
+/// An open bug: journal/bug-constant-grouping-keys.md.
+#[test]
+#[should_panic(expected = "the query is refused")]
+fn equal_constants_of_two_types_can_be_keys_of_every_set() {
+    compare_with_postgresql(
+        "SELECT NULL::varchar(10), NULL::varchar(20), v FROM t GROUP BY 1, 2, ROLLUP (v) ORDER BY 3",
+    );
+}
+
+/// An open bug: journal/bug-constant-grouping-keys.md.
+#[test]
+#[should_panic(expected = "the rows differ")]
+fn a_window_reads_a_constant_key() {
+    compare_with_postgresql(
+        "SELECT 'All'::varchar, dense_rank() OVER (ORDER BY 'All'::varchar) FROM t GROUP BY ROLLUP (1) ORDER BY 1",
+    );
+}
+
 /// The saved answers of format 4 are verified by planning their queries again.
 #[test]
 fn format_4_takes_synonyms_for_one_key() {
