@@ -8,6 +8,8 @@
 
 **Fix.** If none of its batches can still be saved, the statement is bound again, within its timeout.
 
+**A fault of the first version**, found by an independent tester of the fix (a model). A retry opened its writer with the remaining time, which is part of the cache's key. Statements then had separate indexes of keys: with a million keys a proxy took 800 MB instead of 400, and upserts timed out. A retry now uses the statement's whole timeout as that key. No test in CI shows this.
+
 **What remains.** A batch that was refused for a concurrent `DELETE` or `UPDATE` of its row is not proved to be void. If the columns change just then, the statement fails with `55000`, and reports its rows as unconfirmed.
 
 **Cost.** Such a statement opens the table again, which takes a block.

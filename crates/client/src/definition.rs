@@ -354,12 +354,11 @@ impl Client {
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let name = resolve_name(&insert.table, self.namespace());
+        // Statements share a writer, and its index of keys, only if `timeout` is the same.
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let open_writer = || self.writers.open_writer(self.session(), &name, timeout);
+        let mut writer = open_writer().await?;
         let report = loop {
-            let timeout = deadline.saturating_duration_since(Instant::now());
-            let writer = self
-                .writers
-                .open_writer(self.session(), &name, timeout)
-                .await?;
             let schema = &writer.table().definition.schema;
             let action = insert.bind_conflict_action(schema, bindings)?;
             let on_conflict = action.map_or(OnConflict::Fail, |x| OnConflict::Evaluate(x.into()));
@@ -369,7 +368,11 @@ impl Client {
                 Err(error)
                     if error.cause.sqlstate == CHANGED_COLUMNS_SQLSTATE
                         && error.unconfirmed_rows.is_empty()
-                        && Instant::now() < deadline => {}
+                        && Instant::now() < deadline =>
+                {
+                    let opening = tokio::time::timeout_at(deadline, open_writer());
+                    writer = opening.await.map_err(|_| error)??;
+                }
                 result => break result?,
             }
         };
