@@ -41,6 +41,6 @@ So the tests mostly wait for blocks and timeouts, and the build is two thirds of
 
 The higher threshold has a cost. At the onset of a simulated overload, timely answers fall from 44 to 36 and from 64 to 52 a second. Sustained throughput changes by under 2%. No other value was tried, and none on a real network.
 
-**Reads from another `state_dir`.** A developer (a model) found by reading that five tests queried a write from another `state_dir` at once, although only a shared one guarantees to see it. At a load average of 200, none of 218 such reads was stale. With pauses of one node for 100 to 240 ms, 3 of 121 were. These tests now read the current state first (`User.refresh_state`), and their assertions are unchanged.
+**Reads from another `state_dir`.** A developer (a model) found by reading that six tests queried a write from another `state_dir` at once, although only a shared one guarantees to see it. At a load average of 200, none of 218 such reads was stale. With pauses of one node for 100 to 240 ms, 3 of 121 were. These tests now read the current state first (`User.refresh_state`), and their assertions are unchanged.
 
 **An eighth worker.** In a run of 1,146 s on a loaded machine, seven workers were busy for 92% of the time, and the files with few slow tests ran last. In a simulation with those durations, starting these files earlier saves 3%, and an eighth worker 11% more. Seven workers' networks had at most 12,300 threads.

@@ -54,6 +54,7 @@ def test_flag_after_no_partitions_restores_no_row_from_another_state_dir(
     owner.run_command("load", "--no-partitions", "flagged", path)
     owner.run_sql("DELETE FROM flagged WHERE id = 2")
     copy_user(owner, "flagged").run_command("load", SKIP_FLAG, "flagged", path)
+    owner.refresh_state()
     ids = read_ids(owner, "flagged")
     check_promise(ids == [1], f"the ids are {ids}")
 
