@@ -44,3 +44,5 @@ The higher threshold has a cost. At the onset of a simulated overload, timely an
 **Reads from another `state_dir`.** A developer (a model) found by reading that six tests queried a write from another `state_dir` at once, although only a shared one guarantees to see it. At a load average of 200, none of 218 such reads was stale. With pauses of one node for 100 to 240 ms, 3 of 121 were. These tests now read the current state first (`User.refresh_state`), and their assertions are unchanged.
 
 **An eighth worker.** In a run of 1,146 s on a loaded machine, seven workers were busy for 92% of the time, and the files with few slow tests ran last. In a simulation with those durations, starting these files earlier saves 3%, and an eighth worker 11% more. Seven workers' networks had at most 12,300 threads.
+
+**A test that needed a slow machine.** A full run failed `test_refused_join_is_not_requested_again` once the machine became idle. It waits for two refusals in the nodes' logs, which by default have only slow queries, and a refusal then takes about 0.7 s. Its nodes now log every query, so it also counts a fast repetition.

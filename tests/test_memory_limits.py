@@ -22,8 +22,11 @@ MAX_HEADER_AGE_SECONDS = 10
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
     directory = tmp_path_factory.mktemp("limits") / "network"
     flags = "--nodes-per-cluster=1", "--threads-per-node=1", "--memory-budget-mib=512"
-    with run_network(directory, *flags) as running_network:
-        yield running_network
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        # At the default level, a coordinator logs the outcomes of slow queries only.
+        monkeypatch.setenv("TALLYHOUSE_LOG", "warn,tallyhouse_query=debug")
+        with run_network(directory, *flags) as running_network:
+            yield running_network
     shutil.rmtree(directory)
 
 
