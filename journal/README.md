@@ -254,7 +254,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A10: A buyer's ROLLUP over no rows lost its grand total](bug-empty-rollup-total.md)
 - [J9: A change of timeouts synced the whole file system](bug-engine-restart-syncs-file-system.md)
 - [N137: Empty accounts, empty escrows and free keys skipped the limit on the chain's state](bug-entries-skip-state-limit.md)
-- [Equal files took each other's loads](bug-equal-files-take-other-loads.md)
+- [Equal files take each other's loads](bug-equal-files-take-other-loads.md)
 - [Equal totals got equal noise, which revealed exact measures](bug-equal-noise-reveals-measures.md)
 - [A14: Rows and branches that a query left out raised errors](bug-errors-from-excluded-rows.md)
 - [N89, N106: Unpaid answers locked out a buyer that had enough credits](bug-escrow-omits-unpaid-answers.md)
@@ -489,6 +489,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A run that refused a replaced topic saved its other partitions](bug-refused-topic-saves-rows.md)
 - [A short `regexp_replace` takes the client past 2 GiB](bug-regexp-replace-exhausts-client.md)
 - [H1: concurrent registrations of dimension values stalled the chain](bug-registrations-stall-chain.md)
+- [A key's first write follows its `DELETE` if its fence was rejected](bug-rejected-fence-removes-marker.md)
 - [N64: The `GRANT` that a denial printed allowed only the statement's first plan](bug-remedy-covers-first-plan.md)
 - [After `RENAME COLUMN`, a loaded file with the new name was added again](bug-rename-duplicates-load.md)
 - [N111: a repeated narrowing reset the buyer's claims](bug-repeated-narrowing-resets-claims.md)

@@ -26,8 +26,10 @@ A keyed load also accepts the runs under its id without ignored keys. The `state
 
 **Open.** From another `state_dir`, a keyed file that has left an ignored `key=value` directory still restores its deleted rows: the ledger cannot derive one id from the other. `test_moved_keyed_file_restores_no_row_from_another_state_dir` is the expected failure. So does [a change of the flags](bug-flag-restores-deleted-row.md).
 
-This fix still repeated some equal files, so [a matching](bug-equal-files-take-other-loads.md) has replaced its numbering.
+A file can still be repeated if equal ones lie below different combinations of ignored keys, one key gets a column, and further equal files follow: `test_column_for_one_of_two_ignored_keys_repeats_no_file`. That history was right before this fix, which stays because it fails far fewer of the tester's random histories than the 25 of 140 before it. Adding the flag can repeat such a file too, because the file with fewer keys then takes the first id: `test_flag_repeats_no_equal_file_below_a_further_key`.
+
+An independent tester (a model) also had a file repeated when the flag was dropped, beside an equal one whose path has the same keys in another order. That is `test_dropped_flag_repeats_no_equal_file_below_reordered_keys`. [A replacement of the numbering](bug-equal-files-take-other-loads.md) failed.
 
 **Cost.** One more look-up for a file below such keys under `--no-partitions`, and up to three more ids in a keyed load's state read.
 
-**Tests.** In `tests/test_repeated_loads.py`.
+**Tests.** The last seven in `tests/test_repeated_loads.py`.

@@ -13,3 +13,5 @@
 **Open.** While its fence is rejected, the key's statements void nothing. So a chunk that was signed before the revocation, or a batch that a new grant admits before the key's next statement, can be saved after a query has missed it. By reading, the same holds for a key that relies on a `PUBLIC` grant at the state limit. A fix needs an entry that expires, which is a new encoding, and was not tried.
 
 **Tests.** `a_rejected_fence_is_sent_again_after_a_new_grant`. `an_unconfirmed_first_write_does_not_follow_a_statement_of_its_revoked_key` is expected to fail.
+
+**Measured cost.** An independent tester of the fix (a model) had a `REVOKE` refuse a key's first write. Through a proxy, that key's queries on other tables then took 201 ms instead of 3, and priced ones about 1 s instead of 25 to 55 ms. None failed. The fix stays, since it prevents a row after its `DELETE`. Skipping a fence that the state would reject was not tried.

@@ -30,16 +30,16 @@ A build of c4e32d58 wrote the fixtures of format 4 before any of these changes. 
 
 ## Cost
 
-`experiments/measure_statements.py`, with release builds of c4e32d58 and cb8507d0, alternately three times each, on an idle AMD EPYC with 32 cores. Four nodes of eight threads hold 2 million rows. Each statement is the median of seven commands, in seconds.
+`experiments/measure_statements.py`, with release builds of c4e32d58 and 46f8e8cf, alternately three times each, on an idle AMD EPYC with 32 cores. Four nodes of eight threads hold 2 million rows. Each statement is the median of seven commands, in seconds.
 
-| | c4e32d58 | cb8507d0 |
+| | c4e32d58 | 46f8e8cf |
 |---|---|---|
-| File load | 2.71, 2.59, 2.61 | 2.60, 2.54, 2.61 |
-| Pipe of 500,000 rows | 3.16, 2.95, 2.94 | 3.06, 2.73, 2.55 |
+| File load | 2.63, 2.67, 2.56 | 2.63, 2.62, 2.57 |
+| Pipe of 500,000 rows | 3.29, 3.14, 3.11 | 2.75, 2.76, 2.77 |
 | `INSERT`, upsert, `UPDATE` | 0.40 in every run | 0.40 in every run |
-| Exact sums from a view | 0.153, 0.163, 0.168 | 0.150, 0.159, 0.167 |
-| Exact sums by a scan | 0.239, 0.216, 0.242 | 0.220, 0.226, 0.230 |
-| Perturbed sums from a view | 0.167, 0.179, 0.220 | 0.286, 0.312, 0.228 |
-| Perturbed sums by a scan | 0.279, 0.290, 0.334 | **1.37, 1.53, 1.62** |
+| Exact sums from a view | 0.173, 0.170, 0.191 | 0.134, 0.165, 0.152 |
+| Exact sums by a scan | 0.260, 0.216, 0.261 | 0.199, 0.228, 0.225 |
+| Perturbed sums from a view | 0.204, 0.173, 0.208 | 0.271, 0.310, 0.247 |
+| Perturbed sums by a scan | 0.317, 0.359, 0.342 | **1.46, 1.30, 1.45** |
 
-The row keys make a perturbed scan five times slower, and a query from a view 1.5 times, as they did at three earlier commits. The other fixes cost nothing that this shows. Keyed loads, wide inserts, `consume`, tied `WITH` queries and full credit windows were not timed.
+The row keys make a perturbed scan four to five times slower, and a query from a view 1.5 times, here and at four earlier commits. The other fixes cost nothing that this shows. Keyed loads, wide inserts, `consume`, tied `WITH` queries and full credit windows were not timed.

@@ -59,6 +59,60 @@ def test_flag_after_no_partitions_restores_no_row_from_another_state_dir(
     check_promise(ids == [1], f"the ids are {ids}")
 
 
+@mark_open_bug("ignored-key-changes-load")
+def test_column_for_one_of_two_ignored_keys_repeats_no_file(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE nested (id INT)")
+    for directory in ("a/env=1/run=1", "b/env=1", "d/run=1"):
+        write_ids(tmp_path / directory / "out/1.csv", 1)
+    copy_user(owner, "nested").run_command("load", "nested", tmp_path)
+    owner.run_sql("ALTER TABLE nested ADD env INT")
+    owner.run_command("load", "nested", tmp_path)
+    for name in ("1.csv", "0.csv"):
+        write_ids(tmp_path / "a/env=1/out" / name, 1)
+        owner.run_command("load", "nested", tmp_path)
+    row_count = len(read_ids(owner, "nested"))
+    check_promise(row_count == 5, f"5 files have {row_count} rows")
+
+
+@mark_open_bug("ignored-key-changes-load")
+def test_flag_repeats_no_equal_file_below_a_further_key(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE further (id INT); ALTER TABLE further ADD env INT")
+    for directory in ("a/env=1/run=1", "b/env=1"):
+        write_ids(tmp_path / directory / "out/0.csv", 1)
+    for flags in ([], [SKIP_FLAG]):
+        owner.run_command("load", *flags, "further", tmp_path)
+    ids = read_ids(owner, "further")
+    check_promise(ids == [1, 1], f"the ids are {ids}")
+
+
+@mark_open_bug("ignored-key-changes-load")
+def test_dropped_flag_repeats_no_equal_file_below_reordered_keys(
+    owner: User, tmp_path: Path
+) -> None:
+    owner.run_sql("CREATE TABLE reordered (id INT)")
+    for name in ("1.csv", "2.csv"):
+        write_ids(tmp_path / "a/env=1/run=1/out" / name, 1)
+    copy_user(owner, "reordered").run_command("load", "reordered", tmp_path)
+    write_ids(tmp_path / "b/run=1/env=1/out/0.csv", 1)
+    owner.run_sql("ALTER TABLE reordered ADD run INT")
+    for flags in ([SKIP_FLAG], []):
+        owner.run_command("load", *flags, "reordered", tmp_path)
+    ids = read_ids(owner, "reordered")
+    check_promise(ids == [1, 1, 1], f"the ids are {ids}")
+
+
+@mark_open_bug("equal-files-take-other-loads")
+def test_column_for_a_skipped_key_repeats_no_plain_file(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE mixed (id INT)")
+    for directory in ("a/env=1", "b"):
+        write_ids(tmp_path / directory / "0.csv", 1)
+    for _ in range(2):
+        owner.run_command("load", SKIP_FLAG, "mixed", tmp_path)
+        owner.run_sql("ALTER TABLE mixed ADD COLUMN IF NOT EXISTS env INT")
+    ids = read_ids(owner, "mixed")
+    check_promise(ids == [1, 1], f"the ids are {ids}")
+
+
 @mark_open_bug("equal-files-take-other-loads")
 def test_no_partitions_repeats_no_file_of_a_skipped_partition(owner: User, tmp_path: Path) -> None:
     owner.run_sql("CREATE TABLE unread (id INT)")

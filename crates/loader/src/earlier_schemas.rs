@@ -43,7 +43,7 @@ fn can_truncate_columns(file: &CheckedFile, earlier: &TableSchema) -> bool {
 /// A way in which an earlier load may have read a file.
 pub(crate) struct Reading {
     /// The index of that load's schema.
-    pub version: usize,
+    version: usize,
     /// It has the columns of that schema, but may have later names.
     pub schema: TableSchema,
     pub options: ReadOptions,
@@ -98,10 +98,7 @@ pub(crate) fn list_readings(schemas: &[TableSchema], options: &ReadOptions) -> V
 }
 
 /// Returns those of `readings` that some options make valid for `file`, each with its digest.
-pub(crate) async fn list_digests(
-    readings: Vec<Reading>,
-    file: &CheckedFile,
-) -> Vec<(Reading, Digest)> {
+async fn list_digests(readings: Vec<Reading>, file: &CheckedFile) -> Vec<(Reading, Digest)> {
     let (mut pass, mut digests) = (Cow::Borrowed(file), Vec::new());
     for reading in readings {
         let Reading {
@@ -156,25 +153,17 @@ pub(crate) async fn find_earlier_schema_load(
     let Some(&(version, _)) = loads.last().filter(|_| !loads.contains(&current)) else {
         return Ok(None);
     };
-    let is_started = |(x, digest): &(Reading, Digest)| {
-        x.version == version && loads.contains(&(version, *digest))
-    };
-    let earlier = read_as_earlier_load(file, digests.into_iter().filter(is_started).collect());
-    Ok(Some((version, earlier.await?)))
-}
-
-/// Returns `file` under the first of `readings` that gives it the digest beside it. Only a command that
-/// would have been a load before the change counts as its repetition.
-pub(crate) async fn read_as_earlier_load(
-    file: &CheckedFile,
-    readings: Vec<(Reading, Digest)>,
-) -> Result<CheckedFile, ClientError> {
+    // Only a command that would have been that load before the change counts as its repetition.
     let mut difference = None;
-    for (reading, digest) in readings {
-        match file.check_again(&reading.schema, &reading.options).await {
-            Ok(earlier) if earlier.rows_digest == digest => return Ok(earlier),
-            Ok(_) => {}
-            Err(error) => difference = Some(error.to_string()),
+    for (reading, digest) in digests {
+        if reading.version == version && loads.contains(&(version, digest)) {
+            match file.check_again(&reading.schema, &reading.options).await {
+                Ok(earlier) if earlier.rows_digest == digest => {
+                    return Ok(Some((version, earlier)));
+                }
+                Ok(_) => {}
+                Err(error) => difference = Some(error.to_string()),
+            }
         }
     }
     Err(ClientError::invalid(format!(

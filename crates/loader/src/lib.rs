@@ -24,7 +24,6 @@ mod json_lines;
 mod keyed;
 mod later_headers;
 mod load;
-mod load_matching;
 mod loaded_paths;
 mod messages;
 mod name_symbols;

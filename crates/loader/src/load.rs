@@ -6,6 +6,7 @@
 use std::{
     borrow::Cow,
     collections::{BTreeSet, HashMap},
+    path::PathBuf,
     pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -64,12 +65,12 @@ pub struct CheckedFile {
     /// At each index, what `rows_digest` would be with only that many added columns.
     pub(crate) prefix_digests: Vec<Digest>,
     /// The same without the partition.
-    pub(crate) value_digests: Vec<Digest>,
+    value_digests: Vec<Digest>,
     /// For each of `prefix_digests`, the number of earlier files of its dataset that have it too.
     pub(crate) copy_indexes: HashMap<Digest, usize>,
     pub(crate) equal_files: EqualFiles,
-    /// Its group in `equal_files` and its index there, if it is part of a dataset.
-    pub(crate) group_position: Option<(Digest, usize)>,
+    /// Its path in `equal_files`, if it is part of a dataset.
+    pub(crate) dataset_path: Option<PathBuf>,
     /// The added columns up to the last one with a value.
     pub(crate) used_column_count: usize,
     /// Those of `source`, and those that do not apply to `schema`.
@@ -160,7 +161,7 @@ impl CheckedFile {
             used_column_count: 0,
             copy_indexes: HashMap::new(),
             equal_files: EqualFiles::default(),
-            group_position: None,
+            dataset_path: None,
             all_partition_keys,
             batch_hashes: Vec::new(),
             days: RowDays::default(),
@@ -258,7 +259,7 @@ impl CheckedFile {
                 self.get_copy_index(file.rows_digest),
             )]),
             equal_files: self.equal_files.clone(),
-            group_position: self.group_position,
+            dataset_path: self.dataset_path.clone(),
             earlier_source: self.earlier_source.clone(),
             differs_from_release_0_2: self.differs_from_release_0_2,
             has_truncated_row: self.has_truncated_row,
@@ -376,32 +377,19 @@ impl CheckedFile {
 
     /// Returns the id of this file's load in `schema_version`, in which it has `rows_digest`.
     pub(crate) fn derive_load_id(&self, rows_digest: Digest, schema_version: usize) -> Digest {
-        derive_copy_id(
-            rows_digest,
-            self.get_copy_index(rows_digest),
-            schema_version,
-        )
+        let id = match self.get_copy_index(rows_digest) as u64 {
+            0 => rows_digest,
+            index => Digest::hash_value("tallyhouse/loaded-copy/v1", &(rows_digest, index)),
+        };
+        match schema_version as u64 {
+            0 => id,
+            version => Digest::hash_value("tallyhouse/loaded-schema/v4", &(id, version)),
+        }
     }
 
     /// Names the file to which releases 0.1 and 0.2 converted the same data, with other values.
     pub fn set_earlier_source(&mut self, source: Source) {
         (self.earlier_source, self.differs_from_release_0_2) = (source, true);
-    }
-}
-
-/// Returns the id of the load of the file with `copy_index` among those with `rows_digest`.
-pub(crate) fn derive_copy_id(
-    rows_digest: Digest,
-    copy_index: usize,
-    schema_version: usize,
-) -> Digest {
-    let id = match copy_index as u64 {
-        0 => rows_digest,
-        index => Digest::hash_value("tallyhouse/loaded-copy/v1", &(rows_digest, index)),
-    };
-    match schema_version as u64 {
-        0 => id,
-        version => Digest::hash_value("tallyhouse/loaded-schema/v4", &(id, version)),
     }
 }
 
@@ -463,10 +451,13 @@ impl Loader {
     ) -> Result<(usize, Cow<'a, CheckedFile>), ClientError> {
         let definition = &history.table().definition;
         let schemas = definition.list_schemas().map_err(ClientError::invalid)?;
-        let mut file = file.convert_to_current(definition).await?;
+        let mut file = match file.renumber_copies() {
+            Cow::Borrowed(file) => file.convert_to_current(definition).await?,
+            Cow::Owned(file) => Cow::Owned(file.convert_to_current(definition).await?.into_owned()),
+        };
         let mut version = schemas.len() - 1;
         if !self.allows_duplicates {
-            if let Some(earlier) = find_partition_load(history, &schemas, &mut file).await? {
+            if let Some(earlier) = find_partition_load(history, &schemas, &file).await? {
                 (version, file) = (earlier.0, Cow::Owned(earlier.1));
             } else if let Some(earlier) = resolve_earlier_load(history, &schemas[0], &file).await? {
                 (version, file) = (0, Cow::Owned(earlier));
