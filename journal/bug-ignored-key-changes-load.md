@@ -32,4 +32,4 @@ An independent tester (a model) also had a file repeated when the flag was dropp
 
 **Cost.** One more look-up for a file below such keys under `--no-partitions`, and up to three more ids in a keyed load's state read.
 
-**Tests.** The last seven in `tests/test_repeated_loads.py`.
+**Tests.** In `tests/test_repeated_loads.py`, from `test_flag_changes_no_load_of_equal_files` to `test_moved_keyed_file_restores_no_deleted_row`.

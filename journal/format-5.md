@@ -42,4 +42,4 @@ A build of c4e32d58 wrote the fixtures of format 4 before any of these changes. 
 | Perturbed sums from a view | 0.204, 0.173, 0.208 | 0.271, 0.310, 0.247 |
 | Perturbed sums by a scan | 0.317, 0.359, 0.342 | **1.46, 1.30, 1.45** |
 
-The row keys make a perturbed scan four to five times slower, and a query from a view 1.5 times, here and at four earlier commits. The other fixes cost nothing that this shows. Keyed loads, wide inserts, `consume`, tied `WITH` queries and full credit windows were not timed.
+The row keys make a perturbed scan four to five times slower, and a query from a view 1.5 times, here and at four earlier commits. The other fixes cost nothing that this shows. 46f8e8cf still had [a matching of equal files](bug-equal-files-take-other-loads.md) in its loader. Keyed loads, wide inserts, `consume`, tied `WITH` queries and full credit windows were not timed.
