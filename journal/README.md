@@ -432,6 +432,7 @@ Each file records one decision or one bug: the problem, the options with their m
 - [A key reads an older version after a load has failed at a duplicate key](bug-older-state-after-failed-load.md)
 - [A key read an older version after a statement that changed nothing](bug-older-state-after-statement.md)
 - [N132: A write to another column made two accepted loads block each other](bug-other-column-blocks-loads.md)
+- [A load that meets an `ALTER TABLE` and then an outage exits with 2](bug-outage-after-alter-exits-with-2.md)
 - [An outdated node kept running if it had also missed a membership change](bug-outdated-node-waits-silently.md)
 - [N150: An outer aggregate in a subquery's `WHERE` was reported as misplaced](bug-outer-aggregate-error.md)
 - [An outer join reported a withheld group as an exact 0](bug-outer-join-margins.md)

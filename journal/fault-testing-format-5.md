@@ -10,6 +10,7 @@ Models that wrote none of the product's code recorded clients' requests on real 
 | 247097ca | 1 and 2 | 1,780 requests | 20 of nodes, 56 of clients | No violation |
 | 247097ca | Up to 3 | About 4,000 requests | Up to 3 nodes in a cluster, faults of 75 s, lies, latency, limited bandwidth | No violation. Slow uplinks showed [another bug](bug-shared-uplink-saves-no-batch.md) |
 | d4202374 | 1 and 2 | 14,565 requests | 78 of nodes, 1,232 of clients | No violation. Two reports were the checker's errors, and it caught 21 of 21 planted violations. 147 of 536 queries of rows were not checked by value |
+| 46f8e8cf | 1 and 2 | 25,836 requests | 213 of nodes, 842 of clients | No lost, repeated or wrong row, and no wrong charge. [A wrong exit code](bug-outage-after-alter-exits-with-2.md). The checker was relaxed for a `DELETE` in batches and for revenue that an empty table's owner probably got, and caught 31 of 31 planted violations. 262 of 946 queries of rows were not checked by value |
 
 In the third and fourth records, 163 of 450 queries of rows had too many possible states to be checked, and one answer stayed unpaid until `credits close`. The checker caught 17 planted violations, one only after its error was raised above what concurrent writes allowed. Kafka feeds and expiry at midnight were not covered.
 
