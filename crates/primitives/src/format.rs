@@ -247,6 +247,18 @@ define_formats! {
             has_unscheduled_start,
             /// Holders can replace segments by others whose rows keep their ids.
             has_rewrites,
+            /// A rewrite can change a table's stored columns: it adds perturbed ones, or widens a type.
+            has_column_rewrites,
+            /// The state has a record of each load, which decides whether a file is new.
+            has_load_records,
+            /// A batch names its schema version and its deadline.
+            has_batch_preconditions,
+            /// A table has a configured number of stream lanes, and one record ends a lane's epoch.
+            has_configured_lanes,
+            /// A table has automatic views unless its owner turns them off.
+            has_default_automatic_views,
+            /// The leader schedule of an epoch skips validators whose recent views failed.
+            has_leader_reputation,
         }
         answers {
             /// A table can store a perturbed value beside each measure, which grants with noise read.
@@ -261,6 +273,10 @@ define_formats! {
             /// Constant grouping keys, epoch buckets and sums of quotients have PostgreSQL's value, or
             /// are refused.
             has_exact_keys_and_quotients,
+            /// One root in the state covers all automatic views of a partition.
+            has_cuboids,
+            /// The nodes combine the proofs of many pieces, so that an answer does not grow with them.
+            has_combined_pieces,
         }
     }
 }
