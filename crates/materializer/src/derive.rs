@@ -3,6 +3,7 @@
 use std::{io::ErrorKind, sync::LazyLock};
 
 use rayon::prelude::*;
+use tallyhouse_circuit::Rollup;
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ledger_types::ViewAttestation;
 use tallyhouse_primitives::{IntVector, Level};
@@ -10,12 +11,13 @@ use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_storage::{PackedVector, StorageError, UnitReader, concatenate_vectors};
 
 use crate::{
-    PreparedView, ViewCommitments, ViewData,
+    CellLimit, Cells, Cuboid, Grouping, PreparedView, ViewCommitments, ViewData,
+    grouping::compact_groups,
     index_sums::sum_index_pages,
     memory::MemoryLimit,
     parts::PartBuilder,
-    rows::{compact_groups, group_rows, pad_groups},
     sorting::{SortedRows, sort_pages},
+    vectors::pad_groups,
 };
 
 /// The groups of a block are held packed, unpacked and concatenated, and may all remain after a merge.
@@ -43,14 +45,28 @@ impl Derivation<'_> {
         let Some(rollup) = self.view.layout.get_rollup() else {
             return self.commit_rows(None, claims);
         };
-        let (table, memory) = (
-            &self.view.table_layout,
-            &MemoryLimit::new(self.max_vector_bytes),
-        );
-        match group_rows(self.unit, table, rollup, self.count_max_rows(), memory)? {
-            None => Ok(ViewData::default()),
-            groups => self.commit_rows(groups, claims),
+        match self.group_rows(self.unit, rollup, self.count_max_rows())? {
+            Err(CellLimit::Count(_)) => Ok(ViewData::default()),
+            groups => self.commit_rows(Some(groups?), claims),
         }
+    }
+
+    fn group_rows(
+        &self,
+        unit: &UnitReader,
+        rollup: &Rollup,
+        max_cell_count: usize,
+    ) -> Result<Cells, StorageError> {
+        let grouping = Grouping {
+            units: std::slice::from_ref(unit),
+            table: &self.view.table_layout,
+            max_cell_rows: self.key.geometry().row_capacity(Level::Segment),
+            max_bytes: self.max_vector_bytes,
+        };
+        grouping.group_single(Cuboid {
+            rollup,
+            max_cell_count,
+        })
     }
 
     /// Returns the most rows with which the view's pages have no more values than the unit.
@@ -66,20 +82,16 @@ impl Derivation<'_> {
         let Some(rollup) = self.view.find_mergeable_rollup() else {
             return self.derive_view(None);
         };
-        let (table, memory) = (
-            &self.view.table_layout,
-            &MemoryLimit::new(self.max_vector_bytes),
-        );
+        let memory = MemoryLimit::new(self.max_vector_bytes);
         let read_groups = |(block, data): &BlockView<'_>| {
             let groups = match data
                 .as_ref()
                 .and_then(|data| data.read_groups(self.key.geometry()))
             {
-                None => group_rows(block, table, rollup, usize::MAX, memory)?,
-                groups => groups,
+                None => self.group_rows(block, rollup, usize::MAX)??,
+                Some(groups) => groups,
             };
-            let vectors = groups.into_iter().flatten();
-            vectors
+            (groups.into_iter())
                 .map(|vector| memory.add_vector(vector, MERGE_COPY_COUNT))
                 .collect()
         };

@@ -1,183 +1,410 @@
-//! The evaluation of a validated expression over a batch of rows, one operator at a time.
+//! The evaluation of validated expressions over batches of rows, one operator at a time.
+//!
+//! Equal subexpressions are evaluated once. Each operator uses 64 bits if the batch's own values allow
+//! it, since those are usually far narrower than their types.
 
-use std::{borrow::Cow, collections::BTreeMap, ops::Range};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use tallyhouse_plan::{Expr, noise::compute_row_key};
+use foldhash::HashMap;
+use tallyhouse_plan::{
+    Expr, StepFunction,
+    noise::{hash_weighted_sum, list_row_key_coefficients},
+};
 use tallyhouse_primitives::{I256, IntSlice, match_int_slice};
-use tallyhouse_schema::{ColumnIndex, ColumnLayout, Encoding, VectorIndex};
+use tallyhouse_schema::{ColumnIndex, ColumnLayout, Encoding, Layout, VectorIndex};
+use tallyhouse_storage::{StorageError, UnitReader, find_bounds};
 
 /// The intermediate values of this many rows stay in the processor's cache.
 pub(crate) const BATCH_ROW_COUNT: usize = 512;
+/// The sum or difference of two values of this many bits fits an `i64`.
+const MAX_NARROW_BITS: u32 = 62;
+/// A step function with more steps is evaluated by binary search.
+const MAX_COMPARED_STEPS: usize = 8;
 
-/// A type that holds every intermediate value of the expressions that are evaluated in it.
-pub(crate) trait Integer: Copy + Ord + From<bool> + Into<I256> {
-    /// Holds the value of a number that has digits.
-    type Column: Integer + Into<Self>;
-
-    fn from_truncated(value: i128) -> Self;
-    fn from_saturated(value: I256) -> Self;
-    fn add(self, other: Self) -> Self;
-    fn subtract(self, other: Self) -> Self;
-    fn multiply(self, other: Self) -> Self;
-    fn divide(self, other: Self) -> Self;
-    fn take_remainder(self, other: Self) -> Self;
+/// The values of an expression in consecutive rows.
+pub(crate) struct Values {
+    /// Every magnitude is below 2 to this power.
+    pub bit_count: u32,
+    pub array: ValueArray,
 }
 
-macro_rules! implement_integer {
-    ($type:ty, $column:ty, $convert:expr) => {
-        impl Integer for $type {
-            type Column = $column;
+/// It is narrow if [`Values::bit_count`] is at most [`MAX_NARROW_BITS`].
+pub(crate) enum ValueArray {
+    Narrow(Vec<i64>),
+    Wide(Vec<I256>),
+}
 
-            fn from_truncated(value: i128) -> Self {
-                $convert(I256::new(value))
-            }
-            fn from_saturated(value: I256) -> Self {
-                $convert(value.clamp(Self::MIN.into(), Self::MAX.into()))
-            }
-            fn add(self, other: Self) -> Self {
-                self.wrapping_add(other)
-            }
-            fn subtract(self, other: Self) -> Self {
-                self.wrapping_sub(other)
-            }
-            fn multiply(self, other: Self) -> Self {
-                self.wrapping_mul(other)
-            }
-            fn take_remainder(self, other: Self) -> Self {
-                self.rem_euclid(other)
-            }
-            fn divide(self, other: Self) -> Self {
-                self.div_euclid(other)
-            }
+/// The index of an operation in a [`Program`].
+pub(crate) type Register = usize;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Operator {
+    Add,
+    Subtract,
+    Multiply,
+    FloorDivide,
+    Remainder,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Operation<'a> {
+    Constant(i128),
+    Vector(VectorIndex),
+    Column(ColumnIndex),
+    IsNonZero(Register),
+    Binary(Operator, Register, Register),
+    Step(Register, &'a StepFunction),
+    RowKey(Vec<Register>),
+}
+
+/// A step function of narrow inputs whose values are narrow too.
+struct NarrowSteps {
+    starts: Vec<i64>,
+    values: Vec<i64>,
+}
+
+/// Expressions over one table, as distinct operations of which each reads only earlier ones.
+pub(crate) struct Program<'a> {
+    table: &'a Layout,
+    operations: Vec<Operation<'a>>,
+    registers: HashMap<Operation<'a>, Register>,
+    narrow_steps: HashMap<Register, NarrowSteps>,
+}
+
+impl Values {
+    fn from_narrow(values: Vec<i64>) -> Self {
+        let magnitudes = values.iter().fold(0, |all, x| all | x.unsigned_abs());
+        let bit_count = u64::BITS - magnitudes.leading_zeros();
+        let array = match bit_count <= MAX_NARROW_BITS {
+            true => ValueArray::Narrow(values),
+            false => ValueArray::Wide(values.into_iter().map(I256::from).collect()),
+        };
+        Self { bit_count, array }
+    }
+
+    fn from_wide(values: Vec<I256>) -> Self {
+        let magnitudes = (values.iter()).fold(I256::ZERO, |all, x| all | x.wrapping_abs());
+        let bit_count = I256::BITS - magnitudes.leading_zeros();
+        let array = match bit_count <= MAX_NARROW_BITS {
+            true => ValueArray::Narrow(values.into_iter().map(I256::as_i64).collect()),
+            false => ValueArray::Wide(values),
+        };
+        Self { bit_count, array }
+    }
+
+    /// Returns the weighted sum of `terms` in `row_count` rows. An empty term is 0.
+    fn from_terms(terms: &[(IntSlice<'_>, i128)], row_count: usize) -> Self {
+        fn add_term<S, T: Copy + Into<I256>>(
+            sums: &mut [S],
+            term: &[T],
+            add: impl Fn(&mut S, I256),
+        ) {
+            (sums.iter_mut().zip(term)).for_each(|(sum, x)| add(sum, (*x).into()));
         }
-    };
-}
+        let magnitudes = terms.iter().map(|(term, weight)| {
+            let (min, max) = find_bounds(*term);
+            min.abs().max(max.abs()) * weight
+        });
+        if magnitudes.sum::<I256>() <= I256::from(i64::MAX) {
+            let mut sums = vec![0i64; row_count];
+            for (term, weight) in terms {
+                let add = |sum: &mut i64, x: I256| {
+                    *sum = sum.wrapping_add(x.as_i64().wrapping_mul(*weight as i64));
+                };
+                match_int_slice!(*term, term => add_term(&mut sums, term, add));
+            }
+            return Self::from_narrow(sums);
+        }
+        let mut sums = vec![I256::ZERO; row_count];
+        for (term, weight) in terms {
+            let add =
+                |sum: &mut I256, x: I256| *sum = sum.wrapping_add(x.wrapping_mul((*weight).into()));
+            match_int_slice!(*term, term => add_term(&mut sums, term, add));
+        }
+        Self::from_wide(sums)
+    }
 
-implement_integer!(i64, i64, I256::as_i64);
-implement_integer!(i128, i128, I256::as_i128);
-implement_integer!(I256, i128, std::convert::identity);
+    pub fn from_slice(values: IntSlice<'_>) -> Self {
+        Self::from_terms(&[(values, 1)], values.len())
+    }
 
-/// The [`Expr::Value`] and [`Expr::IsValid`] of one column in each row of a batch.
-#[derive(Default)]
-pub(crate) struct ColumnValues<T = I256> {
-    pub values: Vec<T>,
-    pub validity: Vec<bool>,
-}
-
-impl<T: Integer> ColumnValues<T> {
-    pub fn new<'a>(
+    /// Returns the [`Expr::Value`] of `column`. A vector that is 0 in all `rows` may be empty.
+    pub fn read_column<'a>(
         column: &ColumnLayout,
         get_vector: impl Fn(VectorIndex) -> IntSlice<'a>,
         rows: Range<usize>,
     ) -> Self {
-        fn add_digits<S: Integer, D: Copy + Into<I256>>(sums: &mut [S], digits: &[D], weight: S) {
-            for (sum, digit) in sums.iter_mut().zip(digits) {
-                *sum = sum.add(S::from_truncated((*digit).into().as_i128()).multiply(weight));
-            }
-        }
-        fn convert_values<S: Integer, D: Copy + Into<I256>>(values: &[D]) -> Vec<S> {
-            values
-                .iter()
-                .map(|x| S::from_saturated((*x).into()))
-                .collect()
-        }
-        let read = |vector| get_vector(vector).slice(rows.clone());
-        let values = match &column.encoding {
-            Encoding::Code(vector) | Encoding::Text(vector) => {
-                match_int_slice!(read(*vector), x => convert_values(x))
-            }
+        let read_vector = |vector| get_vector(vector).slice(rows.clone());
+        let terms = match &column.encoding {
+            Encoding::Code(vector) | Encoding::Text(vector) => vec![(read_vector(*vector), 1)],
             Encoding::Digits(digits) => {
-                let mut values = Vec::with_capacity(rows.len());
-                for start in (0..rows.len()).step_by(BATCH_ROW_COUNT) {
-                    let batch = start..rows.len().min(start + BATCH_ROW_COUNT);
-                    let mut sums = vec![T::Column::from(false); batch.len()];
-                    for digit in digits {
-                        let weight = T::Column::from_truncated(digit.weight);
-                        match_int_slice!(read(digit.vector).slice(batch.clone()), x => add_digits(&mut sums, x, weight));
-                    }
-                    values.extend(sums.into_iter().map(Into::<T>::into));
+                Vec::from_iter(digits.iter().map(|x| (read_vector(x.vector), x.weight)))
+            }
+        };
+        Self::from_terms(&terms, rows.len())
+    }
+
+    pub fn as_slice(&self) -> IntSlice<'_> {
+        match &self.array {
+            ValueArray::Narrow(values) => IntSlice::I64(values),
+            ValueArray::Wide(values) => IntSlice::Wide(values),
+        }
+    }
+
+    /// Calls `update` with each item of `outputs` and the value of its row.
+    #[inline]
+    pub fn update_each<T>(
+        &self,
+        outputs: impl IntoIterator<Item = T>,
+        mut update: impl FnMut(T, I256),
+    ) {
+        let outputs = outputs.into_iter();
+        match &self.array {
+            ValueArray::Narrow(values) => {
+                (outputs.zip(values)).for_each(|(output, x)| update(output, (*x).into()));
+            }
+            ValueArray::Wide(values) => outputs
+                .zip(values)
+                .for_each(|(output, x)| update(output, *x)),
+        }
+    }
+
+    fn to_wide(&self) -> Cow<'_, [I256]> {
+        match &self.array {
+            ValueArray::Narrow(values) => values.iter().copied().map(I256::from).collect(),
+            ValueArray::Wide(values) => Cow::Borrowed(values),
+        }
+    }
+
+    fn combine_with(&self, operator: Operator, other: &Self) -> Self {
+        fn combine<T: Copy>(left: &[T], right: &[T], operate: impl Fn(T, T) -> T) -> Vec<T> {
+            (left.iter().zip(right).map(|(x, y)| operate(*x, *y))).collect()
+        }
+        macro_rules! apply_operator {
+            ($type:ty, $left:expr, $right:expr) => {
+                match operator {
+                    Operator::Add => combine($left, $right, <$type>::wrapping_add),
+                    Operator::Subtract => combine($left, $right, <$type>::wrapping_sub),
+                    Operator::Multiply => combine($left, $right, <$type>::wrapping_mul),
+                    Operator::FloorDivide => combine($left, $right, <$type>::div_euclid),
+                    Operator::Remainder => combine($left, $right, <$type>::rem_euclid),
                 }
-                values
+            };
+        }
+        let is_product = operator == Operator::Multiply;
+        // Sums often share a condition that few batches pass, such as a time of exactly midnight.
+        if is_product && self.bit_count.min(other.bit_count) == 0 {
+            return Self::from_narrow(vec![0; self.as_slice().len()]);
+        }
+        match (&self.array, &other.array) {
+            (ValueArray::Narrow(left), ValueArray::Narrow(right))
+                if !is_product || self.bit_count + other.bit_count < i64::BITS =>
+            {
+                Self::from_narrow(apply_operator!(i64, left, right))
             }
-        };
-        let validity = match (&column.encoding, &column.validity) {
+            _ => Self::from_wide(apply_operator!(I256, &self.to_wide(), &other.to_wide())),
+        }
+    }
+}
+
+impl NarrowSteps {
+    fn new(function: &StepFunction) -> Option<Self> {
+        let limit = I256::ONE << MAX_NARROW_BITS;
+        let narrow_value = |x: i128| (I256::from(x).abs() < limit).then_some(x as i64);
+        let starts = function.iter_steps().map(|(x, _)| x.clamp(-limit, limit));
+        Some(Self {
+            starts: starts.map(I256::as_i64).collect(),
+            values: function
+                .iter_values()
+                .map(narrow_value)
+                .collect::<Option<_>>()?,
+        })
+    }
+
+    fn evaluate_inputs(&self, inputs: &[i64]) -> Vec<i64> {
+        if self.starts.len() > MAX_COMPARED_STEPS {
+            let look_up = |x: &i64| self.values[self.starts.partition_point(|start| start <= x)];
+            return inputs.iter().map(look_up).collect();
+        }
+        let mut outputs = vec![self.values[0]; inputs.len()];
+        for (start, pair) in self.starts.iter().zip(self.values.windows(2)) {
+            let (last_before, rise) = (start - 1, pair[1] - pair[0]);
+            for (output, input) in outputs.iter_mut().zip(inputs) {
+                *output = output.wrapping_add(rise & (last_before.wrapping_sub(*input) >> 63));
+            }
+        }
+        outputs
+    }
+}
+
+impl<'a> Program<'a> {
+    pub fn new(table: &'a Layout) -> Self {
+        Self {
+            table,
+            operations: Vec::new(),
+            registers: HashMap::default(),
+            narrow_steps: HashMap::default(),
+        }
+    }
+
+    fn add_operation(&mut self, operation: Operation<'a>) -> Register {
+        *(self.registers.entry(operation)).or_insert_with_key(|operation| {
+            let register = self.operations.len();
+            if let Operation::Step(_, function) = operation {
+                (self.narrow_steps).extend(NarrowSteps::new(function).map(|x| (register, x)));
+            }
+            self.operations.push(operation.clone());
+            register
+        })
+    }
+
+    pub fn add_vector(&mut self, vector: VectorIndex) -> Register {
+        self.add_operation(Operation::Vector(vector))
+    }
+
+    /// Returns the register of the column's [`Expr::Value`].
+    pub fn add_value(&mut self, column: ColumnIndex) -> Register {
+        self.add_operation(Operation::Column(column))
+    }
+
+    /// Returns the register of the column's [`Expr::IsValid`].
+    pub fn add_validity(&mut self, column: ColumnIndex) -> Register {
+        let column = &self.table.columns()[usize::from(column)];
+        let operation = match (&column.encoding, &column.validity) {
             (Encoding::Code(vector), _) | (_, Some(vector)) => {
-                match_int_slice!(read(*vector), x => x.iter().map(|x| *x != 0).collect())
+                Operation::IsNonZero(self.add_vector(*vector))
             }
-            _ => vec![true; rows.len()],
+            _ => Operation::Constant(1),
         };
-        Self { values, validity }
+        self.add_operation(operation)
     }
-}
 
-/// Returns [`Expr::evaluate`] of each of `row_count` rows. `columns` has every column that it reads.
-pub(crate) fn evaluate_rows<T: Integer>(
-    expression: &Expr,
-    columns: &BTreeMap<ColumnIndex, ColumnValues<T>>,
-    row_count: usize,
-) -> Vec<T> {
-    evaluate_batch(expression, &|x| &columns[&x], &(0..row_count)).into_owned()
-}
-
-/// As [`evaluate_rows`], for some `rows` of the columns.
-pub(crate) fn evaluate_batch<'a, T: Integer>(
-    expression: &Expr,
-    get_column: &dyn Fn(ColumnIndex) -> &'a ColumnValues<T>,
-    rows: &Range<usize>,
-) -> Cow<'a, [T]> {
-    fn combine<T: Copy>(left: Cow<[T]>, right: Cow<[T]>, operate: impl Fn(T, T) -> T) -> Vec<T> {
-        let mut left = left.into_owned();
-        (left.iter_mut().zip(&*right)).for_each(|(x, y)| *x = operate(*x, *y));
-        left
+    /// Returns the register that will have [`Expr::evaluate`] of each row.
+    pub fn add_expression(&mut self, expression: &'a Expr) -> Register {
+        let operands = expression.list_operands().into_iter();
+        let operands = Vec::from_iter(operands.map(|x| self.add_expression(x)));
+        let combine = |operator| Operation::Binary(operator, operands[0], operands[1]);
+        let operation = match expression {
+            Expr::Constant(value) => Operation::Constant(*value),
+            Expr::RowSample(_) => Operation::Constant(1),
+            Expr::Value(column) => return self.add_value(*column),
+            Expr::IsValid(column) => return self.add_validity(*column),
+            Expr::Add(..) => combine(Operator::Add),
+            Expr::Subtract(..) => combine(Operator::Subtract),
+            Expr::Multiply(..) => combine(Operator::Multiply),
+            Expr::FloorDivide(..) => combine(Operator::FloorDivide),
+            Expr::Remainder(_, divisor) => {
+                let divisor = self.add_operation(Operation::Constant(*divisor));
+                Operation::Binary(Operator::Remainder, operands[0], divisor)
+            }
+            Expr::Not(_) => {
+                let one = self.add_operation(Operation::Constant(1));
+                Operation::Binary(Operator::Subtract, one, operands[0])
+            }
+            Expr::And(_) => {
+                let multiply =
+                    |x, y| self.add_operation(Operation::Binary(Operator::Multiply, x, y));
+                match operands.into_iter().reduce(multiply) {
+                    Some(product) => return product,
+                    None => Operation::Constant(1),
+                }
+            }
+            Expr::Step(_, function) => Operation::Step(operands[0], function),
+            Expr::RowKey(_) => Operation::RowKey(operands),
+        };
+        self.add_operation(operation)
     }
-    let evaluate = |operand: &Expr| evaluate_batch(operand, get_column, rows);
-    Cow::Owned(match expression {
-        Expr::Constant(value) => vec![T::from_truncated(*value); rows.len()],
-        Expr::RowSample(_) => return evaluate(&Expr::TRUE),
-        Expr::Value(column) => return Cow::Borrowed(&get_column(*column).values[rows.clone()]),
-        Expr::IsValid(column) => Vec::from_iter(
-            get_column(*column).validity[rows.clone()]
-                .iter()
-                .map(|x| T::from(*x)),
-        ),
-        Expr::Add(x, y) => combine(evaluate(x), evaluate(y), T::add),
-        Expr::Subtract(x, y) => combine(evaluate(x), evaluate(y), T::subtract),
-        Expr::Multiply(x, y) => combine(evaluate(x), evaluate(y), T::multiply),
-        Expr::FloorDivide(x, y) => combine(evaluate(x), evaluate(y), T::divide),
-        Expr::Remainder(x, y) => combine(
-            evaluate(x),
-            evaluate(&Expr::Constant(*y)),
-            T::take_remainder,
-        ),
-        Expr::RowKey(operands) => {
-            let operands = Vec::from_iter(operands.iter().map(|x| evaluate(x)));
-            let read_row = |row: usize| operands.iter().map(move |x| x[row].into());
-            let keys = (0..rows.len()).map(|row| compute_row_key(read_row(row)));
-            keys.map(T::from_saturated).collect()
-        }
-        Expr::Step(input, function) => {
-            let starts = Vec::from_iter(function.iter_steps().map(|(x, _)| T::from_saturated(x)));
-            let values = Vec::from_iter(function.iter_values().map(T::from_truncated));
-            let look_up = |x: &T| values[starts.partition_point(|start| start <= x)];
-            evaluate(input).iter().map(look_up).collect()
-        }
-        Expr::And(operands) => (operands.iter())
-            .fold(vec![true.into(); rows.len()], |all, operand| {
-                combine(all.into(), evaluate(operand), T::min)
-            }),
-        Expr::Not(x) => combine(evaluate(&Expr::TRUE), evaluate(x), T::subtract),
-    })
-}
 
-/// Returns the step functions that are factors or conjuncts of `expression`.
-pub(crate) fn list_step_factors(expression: &Expr) -> Vec<&Expr> {
-    match expression {
-        Expr::Step(..) => vec![expression],
-        Expr::Multiply(..) | Expr::And(_) => (expression
-            .list_operands()
-            .into_iter()
-            .flat_map(list_step_factors))
-        .collect(),
-        _ => Vec::new(),
+    /// Calls `visit` with consecutive batches of the `rows` of a page or `block`, and the values of each
+    /// register in that batch. The caller must call [`UnitReader::check_readable`] afterwards.
+    pub fn evaluate_rows(
+        &self,
+        block: &UnitReader,
+        rows: Range<usize>,
+        mut visit: impl FnMut(Range<usize>, &[Values]),
+    ) -> Result<(), StorageError> {
+        let vectors = self
+            .operations
+            .iter()
+            .flat_map(|operation| match operation {
+                Operation::Vector(vector) => vec![*vector],
+                Operation::Column(column) => {
+                    self.table.columns()[usize::from(*column)].list_vectors()
+                }
+                _ => Vec::new(),
+            });
+        let vectors = BTreeSet::from_iter(vectors).into_iter();
+        let vectors = vectors.map(|vector| Ok((vector, block.read_vector(vector)?)));
+        let vectors = vectors.collect::<Result<BTreeMap<_, _>, StorageError>>()?;
+        let get_vector = |vector| {
+            let run = vectors[&vector].iter_runs().next();
+            run.map_or(IntSlice::U8(&[]), |(_, values)| values)
+        };
+        let mut registers = Vec::with_capacity(self.operations.len());
+        for start in rows.clone().step_by(BATCH_ROW_COUNT) {
+            let batch = start..rows.end.min(start + BATCH_ROW_COUNT);
+            registers.clear();
+            while registers.len() < self.operations.len() {
+                registers.push(self.evaluate_next(&registers, get_vector, batch.clone()));
+            }
+            visit(batch, &registers);
+        }
+        Ok(())
+    }
+
+    /// Evaluates the operation that follows those of `registers`.
+    fn evaluate_next<'v>(
+        &self,
+        registers: &[Values],
+        get_vector: impl Fn(VectorIndex) -> IntSlice<'v>,
+        rows: Range<usize>,
+    ) -> Values {
+        let row_count = rows.len();
+        match &self.operations[registers.len()] {
+            Operation::Constant(value) => match i64::try_from(*value) {
+                Ok(value) => Values::from_narrow(vec![value; row_count]),
+                Err(_) => Values::from_wide(vec![I256::new(*value); row_count]),
+            },
+            Operation::Vector(vector) => {
+                Values::from_terms(&[(get_vector(*vector).slice(rows), 1)], row_count)
+            }
+            Operation::Column(column) => Values::read_column(
+                &self.table.columns()[usize::from(*column)],
+                get_vector,
+                rows,
+            ),
+            Operation::IsNonZero(input) => {
+                let mut flags = vec![0; row_count];
+                registers[*input].update_each(&mut flags, |flag, x| *flag = (x != 0).into());
+                Values::from_narrow(flags)
+            }
+            Operation::Binary(operator, left, right) => {
+                registers[*left].combine_with(*operator, &registers[*right])
+            }
+            Operation::Step(input, function) => {
+                let input = &registers[*input];
+                match (&input.array, self.narrow_steps.get(&registers.len())) {
+                    (ValueArray::Narrow(inputs), Some(steps)) => {
+                        Values::from_narrow(steps.evaluate_inputs(inputs))
+                    }
+                    _ => Values::from_wide(Vec::from_iter(
+                        (input.to_wide().iter()).map(|x| function.evaluate(*x).into()),
+                    )),
+                }
+            }
+            Operation::RowKey(operands) => {
+                let mut sums = vec![0u64; row_count];
+                for (operand, factor) in operands.iter().zip(list_row_key_coefficients()) {
+                    registers[*operand].update_each(&mut sums, |sum, x| {
+                        *sum = sum.wrapping_add(x.as_u64().wrapping_mul(*factor));
+                    });
+                }
+                Values::from_wide(sums.into_iter().map(hash_weighted_sum).collect())
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! The maintenance of indexes and materialized views on the nodes that hold a table's rows.
 //!
 //! A node finds the units that lack views (`tracker`), and works through them (`queue`, `worker`).
-//! Every holder of a full unit derives the same [`ViewData`] from it (`derive`, `rows`, `sorting`,
+//! Every holder of a full unit derives the same [`ViewData`] from it (`derive`, `grouping`, `sorting`,
 //! `parts`), keeps it in a file (`store`), and signs its root. One of them submits the certificate
 //! (`attestation`). One computes an index's commitments, and the others check them (`exchange`,
 //! `commitments`). The views of many segments are merged into [`generations`]. All of it can be
@@ -17,16 +17,14 @@ mod derive;
 mod evaluation;
 mod exchange;
 pub mod generations;
+mod grouping;
 mod index_sums;
 mod memory;
 mod parts;
 mod queue;
 mod reading;
 mod replacements;
-mod row_keys;
 mod row_list;
-mod rows;
-mod run_groups;
 mod selection;
 mod separators;
 mod service;
@@ -40,6 +38,7 @@ mod stream_rate;
 mod tracker;
 mod tree;
 mod usage;
+mod vectors;
 mod worker;
 
 pub use attestation::SignViews;
@@ -48,8 +47,8 @@ pub use commitments::ViewCommitments;
 pub use data::{LoadedPart, ViewData};
 pub use derive::{BlockView, Derivation};
 pub use exchange::GetViewCommitments;
+pub use grouping::{CellLimit, Cells, Cuboid, Grouping};
 pub use reading::{Selection, ViewReader};
-pub use run_groups::RunGrouping;
 pub use selection::{UsableView, list_usable_views, list_usable_views_with};
 pub use service::{Materializer, start_service};
 pub use store::{ViewFile, ViewStore, compute_file_id};

@@ -36,10 +36,15 @@ impl MemoryLimit {
         if self.used_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count <= self.max_bytes {
             return Ok(vector);
         }
-        let message = format!(
-            "the view needs more than the {} MiB that the node's memory_budget_mib allows a derivation",
-            self.max_bytes >> 20
-        );
-        Err(io::Error::new(io::ErrorKind::OutOfMemory, message).into())
+        Err(describe_memory_limit(self.max_bytes))
     }
+}
+
+/// Returns an error of the kind [`io::ErrorKind::OutOfMemory`].
+pub(crate) fn describe_memory_limit(max_bytes: usize) -> StorageError {
+    let message = format!(
+        "the view needs more than the {} MiB that the node's memory_budget_mib allows a derivation",
+        max_bytes >> 20
+    );
+    io::Error::new(io::ErrorKind::OutOfMemory, message).into()
 }

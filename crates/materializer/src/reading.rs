@@ -257,8 +257,11 @@ impl ViewReader<'_> {
         let rows = self.units.open_unit(content)?;
         let count_row_bytes = |vector| {
             let (min, max) = rows.get_bounds(vector)?;
-            let sample =
-                IntVector::collect_in_range((min != max).then_some(max).into_iter(), min, max);
+            let sample = IntVector::collect_in_range(
+                (min != 0 || max != 0).then_some(max).into_iter(),
+                min,
+                max,
+            );
             Ok(count_vector_bytes(&sample) as u64)
         };
         let row_bytes: Result<u64, StorageError> = vectors.into_iter().map(count_row_bytes).sum();

@@ -8,8 +8,8 @@ use tallyhouse_views::{KeyRange, Separator};
 
 use crate::{
     PreparedView,
-    rows::sort_by_bucket,
     sort_keys::{KeyDecoder, KeyRanks},
+    vectors::sort_by_bucket,
 };
 
 /// One pass sorts by this many bits of a rank.

@@ -157,11 +157,14 @@ impl UnitReader<'_> {
         Ok(UnitVector { parts })
     }
 
-    /// Returns bounds of the values of `vector` that include 0, without reading those values.
+    /// Returns the least and the greatest value of `vector`, without reading the values.
     pub fn get_bounds(&self, vector: VectorIndex) -> Result<(I256, I256), StorageError> {
-        let (mut min, mut max) = (I256::ZERO, I256::ZERO);
-        for part in self.parts.iter().filter(|_| self.has_vector(vector)) {
-            let packing = part.get_packing(vector)?;
+        let (mut min, mut max) = (I256::MAX, I256::MIN);
+        for part in &self.parts {
+            let packing = match self.has_vector(vector) {
+                true => part.get_packing(vector)?,
+                false => &Packing::ZERO,
+            };
             (min, max) = (min.min(packing.min), max.max(packing.max));
         }
         Ok((min, max))

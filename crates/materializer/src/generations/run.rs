@@ -19,10 +19,9 @@ use tallyhouse_views::Separator;
 
 use super::{DerivedShard, MergePlan, ShardDerivation, shard::MAX_BATCH_BYTES};
 use crate::{
-    PreparedView, ViewCommitments,
+    Cuboid, Grouping, PreparedView, ViewCommitments,
     index_sums::sum_index_pages,
     parts::PartBuilder,
-    run_groups::RunGrouping,
     sort_keys::KeyDecoder,
     sorting::{SortedRows, sort_pages},
     store::ShardOrigin,
@@ -154,18 +153,17 @@ impl RunDerivation<'_> {
         claims: Option<ViewCommitments>,
     ) -> Result<DerivedShard, StorageError> {
         let segments = self.segments.iter().map(|x| self.units.open_unit(*x));
-        let grouping = RunGrouping {
-            segments: &segments.collect::<Result<Vec<_>, _>>()?,
+        let max_cell_rows = self.key.geometry().row_capacity(Level::Segment);
+        let grouping = Grouping {
+            units: &segments.collect::<Result<Vec<_>, _>>()?,
             table: &self.view.table_layout,
-            rollup,
-            max_group_count: MAX_GROUPED_SEGMENTS
-                * self.key.geometry().row_capacity(Level::Segment),
+            max_cell_rows,
+            max_bytes: usize::MAX,
         };
-        let vectors = grouping.group_rows()?;
-        grouping
-            .segments
-            .iter()
-            .try_for_each(|x| x.check_readable())?;
+        let vectors = grouping.group_single(Cuboid {
+            rollup,
+            max_cell_count: MAX_GROUPED_SEGMENTS * max_cell_rows,
+        })??;
         let derivation = ShardDerivation {
             key: self.key,
             view: self.view,

@@ -12,10 +12,11 @@ use tallyhouse_views::Separator;
 use super::{CheckedRuns, MergePlan, ShardSummary, directory::MergeFile};
 use crate::{
     PreparedView, ViewCommitments, ViewData,
+    grouping::compact_groups,
     parts::PartBuilder,
-    rows::{compact_groups, pad_groups},
     sorting::SortedRows,
     store::{ShardOrigin, encode_view},
+    vectors::pad_groups,
 };
 
 /// Limits the copies of vectors that are committed to together.

@@ -7,6 +7,7 @@ mod fixture;
 mod forgeries;
 mod formats;
 mod generations;
+mod grouping;
 mod measures;
 mod row_noise;
 mod runs;

@@ -40,10 +40,10 @@ fn a_memory_limit_stops_a_derivation_or_leaves_its_result_unchanged() {
     };
     let error = derive(8, 16 << 10).map(drop).unwrap_err().to_string();
     assert!(error.contains("memory_budget_mib"), "{error}");
-    // The larger view has no parts, which is known before any of its sums is computed.
+    // The larger view has no parts, which is known although its sums do not fit.
     for aggregate_count in [2, 60] {
         assert!(
-            derive(aggregate_count, 160 << 10).unwrap()
+            derive(aggregate_count, 640 << 10).unwrap()
                 == derive(aggregate_count, usize::MAX).unwrap()
         );
     }
@@ -65,7 +65,6 @@ fn a_view_with_row_keys_does_not_hold_all_hashed_columns_at_once() {
     };
     Fixture::new(false).with_derivation(plan, |derivation| {
         let expected = codec::encode(&derivation.derive_view(None).unwrap());
-        // The sums of the keys' operands take 32 KiB.
         let limited = Derivation {
             max_vector_bytes: 48 << 10,
             ..derivation
