@@ -8,6 +8,7 @@ from pathlib import Path
 from support.network import is_process_running, run_network
 
 ROW_COUNT = 700_000
+DENIED_CODE = 3
 FIRST_TIME = datetime(2024, 1, 1)
 
 
@@ -24,11 +25,13 @@ def test_a_query_with_too_many_groups_stops_no_node(tmp_path: Path) -> None:
             CREATE TABLE shipments (
                 port VARCHAR, arrived_at TIMESTAMP NOT NULL, due_date DATE, weight INTEGER NOT NULL
             ) WITH (dimensions = 'port', measures = 'weight', time_column = 'arrived_at');
-            GRANT AGGREGATE ON shipments TO '{network.buyer.get_identity()}'""")
+            GRANT AGGREGATE ON shipments TO '{network.buyer.get_identity()}'
+              WITH (all_time_columns = true)""")
         network.owner.run_command("load", "shipments", path)
         sql = "SELECT port, arrived_at::date, due_date, count(*) FROM shipments GROUP BY 1, 2, 3"
         with network.buyer.start_command("sql", "--timeout=60", sql) as process:
-            print(process.communicate()[1])
+            print(error := process.communicate()[1])
+        assert process.returncode != DENIED_CODE, error
         nodes = json.loads((network.directory / "nodes.json").read_text())
         assert [node for node in nodes if not is_process_running(node["pid"])] == []
         assert network.owner.query_rows("SELECT count(*) FROM shipments") == [[ROW_COUNT]]
