@@ -66,6 +66,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Multi-scalar multiplication](msm.md)
 - [DELETE and UPDATE](mutations.md)
 - [No guess drops or changes a row](no-guessed-rows.md)
+- [Answer noise and row noise on the same traffic](noise-comparison.md)
 - [Review of the proved noise](noise-review.md)
 - [Proved noise](noise.md)
 - [Queries under row noise](row-noise-queries.md)
