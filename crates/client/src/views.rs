@@ -10,8 +10,8 @@ use tallyhouse_answer::QueryResponse;
 use tallyhouse_client_types::ClientError;
 use tallyhouse_connection::{CALL_TIMEOUT, READ_HEDGE_DELAY, retry_until};
 use tallyhouse_ledger_types::{
-    Generation, Header, ManifestQuery, ManifestUnit, ProvenState, SegmentSet, StateQuery,
-    StateReader, TableId, View,
+    Generation, Header, ManifestQuery, ManifestUnit, PARTITION_FANOUT, ProvenState, SegmentSet,
+    StateQuery, StateReader, TableId, View,
 };
 use tallyhouse_plan::ViewKind;
 use tallyhouse_primitives::Geometry;
@@ -30,7 +30,7 @@ use crate::{
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ViewProgress {
     pub name: String,
-    /// The table's full blocks and segments. For an automatic view, only the segments in runs.
+    /// The table's full blocks and segments. For an automatic view, only the segments in partitions.
     pub unit_count: usize,
     pub attested_unit_count: usize,
     /// Without those that a larger one replaces.
@@ -120,9 +120,15 @@ fn format_view_keys(schema: &TableSchema, layout: &ViewLayout) -> String {
 }
 
 /// Returns how many of `units` get `view`.
-fn count_units(view: &View, units: &[ManifestUnit], run_segment_count: usize) -> usize {
+fn count_units(view: &View, units: &[ManifestUnit]) -> usize {
     match view.definition.kind {
-        ViewKind::Automatic => run_segment_count,
+        ViewKind::Automatic => {
+            let numbers = units.iter().filter_map(|unit| unit.number);
+            let end = numbers.clone().max().map_or(0, |number| number + 1);
+            numbers
+                .filter(|x| *x < end - end % PARTITION_FANOUT)
+                .count()
+        }
         ViewKind::Materialized | ViewKind::Index => {
             units.iter().filter(|x| is_attestable(x.id.level)).count()
         }
@@ -130,29 +136,6 @@ fn count_units(view: &View, units: &[ManifestUnit], run_segment_count: usize) ->
 }
 
 impl Client {
-    /// Returns 0 unless one of `views` is automatic.
-    async fn count_run_segments(
-        &self,
-        table: TableId,
-        views: &[MergedView],
-        deadline: Instant,
-    ) -> Result<usize, ClientError> {
-        if views
-            .iter()
-            .all(|(view, _)| view.definition.kind != ViewKind::Automatic)
-        {
-            return Ok(0);
-        }
-        self.read_current_state(vec![StateQuery::IndexRuns(table)], deadline, |state| {
-            state
-                .list_index_runs(table)
-                .iter()
-                .map(|run| run.count_segments() as usize)
-                .sum()
-        })
-        .await
-    }
-
     /// Returns the views of a table, and the units that `selection` selects with their attestations.
     async fn read_views(
         &self,
@@ -226,11 +209,10 @@ impl Client {
         })
         .await?;
         let geometry = self.connection().genesis().geometry();
-        let run_segment_count = self.count_run_segments(table, &views, deadline).await?;
         let to_progress = |merged @ (view, generations): &MergedView| ViewProgress {
             generations: generations.clone(),
             name: view.name.clone(),
-            unit_count: count_units(view, &units, run_segment_count),
+            unit_count: count_units(view, &units),
             attested_unit_count: list_page_counts(geometry, merged, &units).len(),
         };
         Ok(views.iter().map(to_progress).collect())
@@ -256,7 +238,6 @@ impl Client {
             self.connection().genesis().geometry(),
             &table.definition.schema,
         );
-        let run_segment_count = self.count_run_segments(table.id, &views, deadline).await?;
         let describe_view = |merged @ (view, generations): &MergedView| {
             let layout = ViewLayout::new(geometry, schema, &view.definition);
             let page_counts = list_page_counts(geometry, merged, &units);
@@ -266,7 +247,7 @@ impl Client {
                 to_text(get_kind_name(view.definition.kind)),
                 to_text(layout.map_or(String::new(), |x| format_view_keys(schema, &x))),
                 to_integer(page_counts.len() as u64),
-                to_integer(count_units(view, &units, run_segment_count) as u64),
+                to_integer(count_units(view, &units) as u64),
                 to_integer(page_count << geometry.page_bits),
                 to_integer(generations.len() as u64),
                 to_integer(u64::from(count_merged_segments(generations))),

@@ -18,6 +18,13 @@ pub const MAX_GENERATION_SEGMENTS: u32 = 4_096;
 pub const MIN_RUN_SEGMENTS: u32 = 4;
 pub const MAX_RUN_SEGMENTS: u32 = 64;
 
+/// A partition has this many segments, or is this many partitions.
+pub const PARTITION_FANOUT: u32 = 4;
+/// Rows are soon in a larger partition than these, which therefore get only the smaller cuboids.
+const MAX_SMALL_PARTITION_SEGMENTS: u32 = 16;
+/// The cells of a cuboid over one run are at most the rows of this many segments.
+const MAX_SOURCE_CELL_SEGMENTS: usize = 4;
+
 /// Returns how many rows of a view share each separator, at least.
 pub fn count_separator_rows(geometry: Geometry) -> usize {
     geometry.row_capacity(Level::Page) / 16
@@ -123,6 +130,53 @@ impl SegmentInterval {
             (count >= MIN_GENERATION_SEGMENTS).then_some(Self { start, end })
         };
         std::iter::successors(find_next(0), move |last| find_next(last.end))
+    }
+
+    /// Returns whether a generation of an automatic view may have this interval. Any two such are nested or
+    /// disjoint.
+    pub fn is_partition(self) -> bool {
+        let count = self.count_segments();
+        (PARTITION_FANOUT..=MAX_GENERATION_SEGMENTS).contains(&count)
+            && count == PARTITION_FANOUT.pow(count.ilog(PARTITION_FANOUT))
+            && self.start.is_multiple_of(count)
+    }
+
+    /// Returns the partitions of an automatic view of `segment_count` segments. Each lies within one of any
+    /// greater count. A view without a day key serves only the partitions that lie wholly in a query's window, so
+    /// each of its large ones has at most a quarter of the segments.
+    pub fn list_partitions(segment_count: u32, has_day_key: bool) -> impl Iterator<Item = Self> {
+        let max_count = match has_day_key {
+            true => segment_count,
+            false => MAX_SMALL_PARTITION_SEGMENTS.max(segment_count / PARTITION_FANOUT),
+        };
+        let find_next = move |start: u32| {
+            let limit = (segment_count - start).min(max_count.min(MAX_GENERATION_SEGMENTS));
+            let end = start + PARTITION_FANOUT.pow(limit.checked_ilog(PARTITION_FANOUT)?);
+            (limit >= PARTITION_FANOUT).then_some(Self { start, end })
+        };
+        std::iter::successors(find_next(0), move |last| find_next(last.end))
+    }
+
+    /// Returns the partitions of the next smaller size within this one.
+    pub fn split_partition(self) -> impl Iterator<Item = Self> {
+        let count = self.count_segments() / PARTITION_FANOUT;
+        let starts = (0..PARTITION_FANOUT).map(move |index| self.start + index * count);
+        (starts.map(move |start| Self {
+            start,
+            end: start + count,
+        }))
+        .filter(|x| x.is_partition())
+    }
+
+    /// An automatic view has no generation of this partition if one of its runs has more cells.
+    pub fn count_max_source_cells(self, geometry: Geometry) -> usize {
+        let (count, segment_rows) = (self.count_segments(), geometry.row_capacity(Level::Segment));
+        let divisor = if count > MAX_SMALL_PARTITION_SEGMENTS {
+            8
+        } else {
+            16
+        };
+        (count as usize * segment_rows / divisor).min(MAX_SOURCE_CELL_SEGMENTS * segment_rows)
     }
 }
 

@@ -39,14 +39,18 @@ impl State {
             })
     }
 
-    /// Returns whether `id` names whole runs of an automatic view.
+    /// Returns whether `id` names a partition of an automatic view, or whole runs of one before format 6.
     pub(crate) fn is_automatic_generation(&self, table: TableId, id: GenerationId) -> bool {
         let runs = self.list_index_runs(table);
         let (first, last) = (
             runs.binary_search_by_key(&id.segments.start, |run| run.start),
             runs.binary_search_by_key(&id.segments.end, |run| run.end),
         );
-        matches!((first, last), (Ok(first), Ok(last)) if first <= last)
+        let has_valid_segments = match self.get_rules().has_default_automatic_views {
+            true => id.segments.is_partition(),
+            false => matches!((first, last), (Ok(first), Ok(last)) if first <= last),
+        };
+        has_valid_segments
             && self
                 .list_automatic_views(table)
                 .iter()

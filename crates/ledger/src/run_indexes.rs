@@ -106,10 +106,12 @@ impl State {
 
     /// Returns whether the replicas of a run derive the generation `id`, and not the merge nodes.
     pub fn is_run_generation(&self, table: TableId, id: GenerationId) -> bool {
+        let has_partitions = self.get_rules().has_default_automatic_views;
         self.list_index_runs(table)
             .binary_search(&id.segments)
             .is_ok()
             && (self.list_views(table).iter())
+                .filter(|x| !(has_partitions && x.definition.is_merged))
                 .any(|x| x.id == id.view && x.definition.is_derived_by_run())
     }
 

@@ -12,9 +12,15 @@ use std::{error::Error, fs, path::PathBuf};
 
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ledger_types::ViewId;
-use tallyhouse_materializer::{Derivation, PreparedView, generations::RunDerivation};
+use tallyhouse_materializer::{
+    Cuboid, Derivation, Grouping, PreparedView,
+    generations::{
+        MergePlan, RunDerivation, ShardDerivation,
+        cuboids::{CellCodec, CellPlan, ShardCells},
+    },
+};
 use tallyhouse_plan::{Expr, QueryPlan, ViewDefinition, ViewKind};
-use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_primitives::{Digest, Level, codec};
 use tallyhouse_runtime::get_thread_cpu_time;
 use tallyhouse_schema::{Dictionaries, Role, TableSchema};
 use tallyhouse_storage::{StorageError, Store};
@@ -60,11 +66,13 @@ fn main() -> Result<(), Box<dyn Error>> {
             merge_id: Digest::default(),
             segments: &segments,
         };
-        if definition.kind != ViewKind::Automatic {
+        if definition.kind == ViewKind::Automatic {
+            time_cuboid(&run)?;
+        } else {
             time_segment(&run)?;
-        }
-        if definition.is_derived_by_run() {
-            time_run(&run)?;
+            if definition.is_derived_by_run() {
+                time_run(&run)?;
+            }
         }
         println!();
     }
@@ -94,24 +102,67 @@ fn time_segment(run: &RunDerivation) -> Result<(), StorageError> {
     Ok(())
 }
 
+/// Takes all segments as one source.
+fn time_cuboid(run: &RunDerivation) -> Result<(), StorageError> {
+    let (geometry, view, count) = (run.key.geometry(), run.view, run.segments.len());
+    let units = run.segments.iter().map(|x| run.units.open_unit(*x));
+    let grouping = Grouping {
+        units: &units.collect::<Result<Vec<_>, _>>()?,
+        table: &view.table_layout,
+        max_cell_rows: geometry.row_capacity(Level::Segment),
+        max_bytes: usize::MAX,
+    };
+    let cuboid = Cuboid {
+        rollup: view.layout.get_rollup().expect("it is no index"),
+        max_cell_count: usize::MAX,
+    };
+    let vectors = print_time("group", count, || grouping.group_single(cuboid))??;
+    print!(" cells {}", vectors[0].len() / count);
+    let codec = CellCodec::new(geometry, view, run.dictionaries);
+    let (outline, file) = print_time("encode", count, || {
+        codec.encode_cells(run.merge_id, vectors)
+    })?;
+    let plan = CellPlan::new(geometry, view, vec![outline.into()]).expect("it has pages");
+    let add_cells = |index| {
+        let mut cells = ShardCells::new(index);
+        for batch in plan.list_batches(geometry, view, index) {
+            let read_pages =
+                |x: (usize, _)| (x.clone(), &file[plan.outlines[0].locate_pages(&x.1)]);
+            cells.add_batch(&codec, &plan, batch.into_iter().map(read_pages).collect())?;
+        }
+        Ok::<_, StorageError>(cells)
+    };
+    let add_all = || Result::<Vec<_>, _>::from_iter((0..plan.count_shards() as u32).map(add_cells));
+    let (cells, other_cells) = (print_time("add", count, add_all)?, add_all()?);
+    let derivation = ShardDerivation {
+        key: run.key,
+        view,
+        dictionaries: run.dictionaries,
+        merge_id: run.merge_id,
+        plan: &MergePlan::for_cuboid(plan.count_shards(), run.merge_id),
+    };
+    let shards = cells.into_iter().map(|x| x.commit_cells(&derivation, None));
+    let shards: Vec<_> = print_time("compute", count, || shards.collect::<Result<_, _>>())?;
+    let checks = (other_cells.into_iter().zip(shards))
+        .map(|(cells, shard)| cells.commit_cells(&derivation, Some(shard.commitments)));
+    let shards: Vec<_> = print_time("check", count, || checks.collect::<Result<_, _>>())?;
+    let byte_count: usize = shards.iter().flat_map(|x| &x.file).map(|x| x.1.len()).sum();
+    print!(" KB {}", byte_count / count / 1_000);
+    Ok(())
+}
+
 fn time_run(run: &RunDerivation) -> Result<(), StorageError> {
     let count = run.segments.len();
-    let shard = if let Some(rollup) = run.view.layout.get_rollup() {
-        let shard = print_time("compute", count, || run.derive_groups(rollup, None))?;
-        let claims = Some(shard.commitments);
-        print_time("check", count, || run.derive_groups(rollup, claims))?
-    } else {
-        let buckets = &print_time("| run: partition", count, || run.partition_rows())?;
-        let indexes = count as u32 * 3 / 4..count as u32;
-        let compute_claims = |index| Ok((index, run.compute_shard(index, buckets)?.commitments));
-        let claims: Result<_, StorageError> = print_time("compute", indexes.len(), || {
-            indexes.clone().map(compute_claims).collect()
-        });
-        let mut shards = print_time("check", indexes.len(), || {
-            run.check_shards(claims?, buckets)
-        })?;
-        shards.remove(0).ok_or(StorageError::WrongCommitments)?
-    };
+    let buckets = &print_time("| run: partition", count, || run.partition_rows())?;
+    let indexes = count as u32 * 3 / 4..count as u32;
+    let compute_claims = |index| Ok((index, run.compute_shard(index, buckets)?.commitments));
+    let claims: Result<_, StorageError> = print_time("compute", indexes.len(), || {
+        indexes.clone().map(compute_claims).collect()
+    });
+    let mut shards = print_time("check", indexes.len(), || {
+        run.check_shards(claims?, buckets)
+    })?;
+    let shard = shards.remove(0).ok_or(StorageError::WrongCommitments)?;
     let (_, file) = shard.file.unwrap_or_default();
     let digest = Digest::hash_bytes("tallyhouse/time-views/v1", &file).to_string();
     print!(" KB {} digest {digest:.8}", file.len() / 1_000);

@@ -2,19 +2,20 @@
 
 use std::{
     cell::LazyCell,
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use moka::sync::Cache;
 use parking_lot::Mutex;
-use tallyhouse_advisor::MergePolicy;
 use tallyhouse_circuit::Rollup;
 use tallyhouse_ledger::{IndexPolicy, State};
 use tallyhouse_ledger_types::{StateReader, Table, TableId, Unit, ViewAttestation, ViewId};
-use tallyhouse_plan::ViewKind;
+use tallyhouse_plan::Expr;
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{ColumnIndex, Encoding, Layout, TableSchema, VectorIndex};
 use tallyhouse_views::{ViewLayout, is_comparable_number};
@@ -23,6 +24,9 @@ use crate::PartTree;
 
 const MIN_QUERIES_FOR_UNUSED_INDEX: u64 = 1_024;
 const MAX_CACHED_VIEWS: u64 = 16_384;
+const MAX_CACHED_TABLES: u64 = 4_096;
+/// The list of an earlier state keeps its dropped views in memory for this long.
+const TABLE_IDLE_TIME: Duration = Duration::from_secs(30);
 /// A text that is not a dimension has 32 bytes, and a digit has 2.
 const TEXT_WEIGHT: usize = 16;
 
@@ -43,20 +47,42 @@ pub struct PreparedView {
     pub id: ViewId,
     pub layout: ViewLayout,
     pub layout_digest: Digest,
-    pub(crate) table_layout: Arc<Layout>,
+    pub table_layout: Arc<Layout>,
     /// The vectors of each part, in the order of its commitments.
     pub(crate) vectors: Vec<VectorIndex>,
     /// The number of `vectors`, in which a text counts as [`TEXT_WEIGHT`].
     pub(crate) row_weight: usize,
     /// Whether the first key is a number, date or timestamp, of which queries select long ranges.
     pub(crate) has_range_key: bool,
-    /// Whether the holders of a run derive one generation of it from their own rows.
+    /// Whether its generations are derived from the rows of runs, and not from the views of segments.
     pub is_derived_by_run: bool,
-    /// Set for an automatic view, which has only generations.
-    pub(crate) merge_policy: Option<MergePolicy>,
+    /// Whether the merge nodes hold its generations.
+    pub is_merged: bool,
+    /// Whether it has a date or timestamp as a key, or the table has none.
+    pub(crate) serves_all_windows: bool,
+    /// The columns that the keys of its rollup read.
+    pub(crate) key_columns: BTreeSet<ColumnIndex>,
+    /// Those, and the columns of its sums and extremes.
+    pub(crate) stored_columns: BTreeSet<ColumnIndex>,
     demand: Mutex<Demand>,
     table_query_count: AtomicU64,
     sample: Mutex<Option<Arc<Unit>>>,
+}
+
+/// Returns the columns that the keys of `rollup` read, and all that it reads.
+fn list_rollup_columns(
+    table: &Layout,
+    rollup: &Rollup,
+) -> (BTreeSet<ColumnIndex>, BTreeSet<ColumnIndex>) {
+    let is_key = |vector: &VectorIndex| rollup.key_vectors.contains(vector);
+    let columns = (0..).zip(table.columns());
+    let keys = columns.filter(|(_, column)| column.list_vectors().iter().any(is_key));
+    let buckets = rollup.computed.buckets.iter().flat_map(Expr::list_columns);
+    let keys = BTreeSet::from_iter(keys.map(|(index, _)| index).chain(buckets));
+    let summed = rollup.summands.iter().flat_map(Expr::list_columns);
+    let extremes = rollup.computed.extremes.iter().map(|(_, column)| *column);
+    let stored = keys.iter().copied().chain(summed).chain(extremes).collect();
+    (keys, stored)
 }
 
 impl PreparedView {
@@ -76,8 +102,15 @@ impl PreparedView {
             .columns()
             .iter()
             .filter(|x| matches!(x.encoding, Encoding::Text(vector) if vectors.contains(&vector)));
+        let (key_columns, stored_columns) = (layout.get_rollup())
+            .map_or_else(Default::default, |x| list_rollup_columns(&table_layout, x));
+        let times = (schema.iter_columns()).filter(|(_, x)| x.data_type.ticks_per_day().is_some());
+        let is_key = |column| layout.get_keys().iter().any(|key| key.column == column);
         Self {
             id,
+            serves_all_windows: times.map(|(column, _)| is_key(column)).max() != Some(false),
+            key_columns,
+            stored_columns,
             layout_digest: layout.compute_digest(),
             row_weight: vectors.len() + (TEXT_WEIGHT - 1) * texts.count(),
             vectors,
@@ -86,38 +119,21 @@ impl PreparedView {
             layout,
             table_layout,
             is_derived_by_run: false,
-            merge_policy: None,
+            is_merged: false,
             demand: Mutex::default(),
             table_query_count: AtomicU64::new(0),
             sample: Mutex::default(),
         }
     }
 
+    /// Such a view is a cuboid, which has only generations.
     pub fn is_automatic(&self) -> bool {
-        self.merge_policy.is_some()
+        self.is_merged && self.is_derived_by_run
     }
 
     /// Returns the rollup, if it stores extremes as vectors.
     pub(crate) fn find_rollup_with_extremes(&self) -> Option<&Rollup> {
         (self.layout.get_rollup()).filter(|rollup| !rollup.computed.extremes.is_empty())
-    }
-
-    /// Returns whether the keys of its rollup read each of `columns`.
-    pub(crate) fn has_key_columns(&self, columns: &[ColumnIndex]) -> bool {
-        let is_key = |rollup: &Rollup, column: &ColumnIndex| {
-            let mut vectors = self
-                .table_layout
-                .get_column(*column)
-                .into_iter()
-                .flat_map(|x| x.list_vectors());
-            vectors.any(|vector| rollup.key_vectors.contains(&vector))
-                || rollup
-                    .computed
-                    .buckets
-                    .iter()
-                    .any(|x| x.list_columns().contains(column))
-        };
-        (self.layout.get_rollup()).is_some_and(|rollup| columns.iter().all(|x| is_key(rollup, x)))
     }
 
     pub fn build_attestation(&self, tree: &PartTree) -> ViewAttestation {
@@ -134,7 +150,7 @@ impl PreparedView {
         !self.is_derived_by_run
             || is_attested(self.id)
             || is_attested(self.id.to_inherited())
-            || !self.is_automatic() && policy.needs_own_indexes(unit)
+            || policy.needs_own_indexes(unit)
     }
 
     /// Returns the number of the table's vectors that precede the view's sums. All signers of a
@@ -198,30 +214,55 @@ impl PreparedView {
     }
 }
 
-/// View ids are never reused, so entries stay valid. `None` is a definition without a layout.
-pub(crate) struct Catalog(Cache<(TableId, ViewId), Option<Arc<PreparedView>>>);
+pub(crate) struct Catalog {
+    /// View ids are never reused, so entries stay valid. `None` is a definition without a layout.
+    views: Cache<(TableId, ViewId), Option<Arc<PreparedView>>>,
+    /// By [`State::hash_views`].
+    tables: Cache<Digest, TableViews>,
+}
+
+/// Both lists are in order of id.
+#[derive(Clone)]
+pub(crate) struct TableViews {
+    pub declared: Arc<[Arc<PreparedView>]>,
+    pub cuboids: Arc<[Arc<PreparedView>]>,
+}
 
 impl Catalog {
     pub fn new() -> Self {
-        Self(Cache::new(MAX_CACHED_VIEWS))
+        Self {
+            views: Cache::new(MAX_CACHED_VIEWS),
+            tables: (Cache::builder().max_capacity(MAX_CACHED_TABLES))
+                .time_to_idle(TABLE_IDLE_TIME)
+                .build(),
+        }
     }
 
     pub fn remove_view(&self, table: TableId, view: ViewId) {
-        self.0.invalidate(&(table, view));
+        self.views.invalidate(&(table, view));
     }
 
-    /// Returns the views of `table` in order of id.
+    /// Returns the views of `table` that are not automatic, in order of id.
     pub fn list_views(&self, state: &State, table: &Table) -> Vec<Arc<PreparedView>> {
+        self.get_table_views(state, table).declared.to_vec()
+    }
+
+    pub fn get_table_views(&self, state: &State, table: &Table) -> TableViews {
+        (self.tables).get_with(state.hash_views(table.id), || {
+            self.prepare_views(state, table)
+        })
+    }
+
+    fn prepare_views(&self, state: &State, table: &Table) -> TableViews {
         let (geometry, schema) = (state.genesis().geometry(), &table.definition.schema);
         let table_layout = LazyCell::new(|| Arc::new(Layout::new(schema)));
         let mut views = Vec::from_iter(state.list_views(table.id).iter().filter_map(|view| {
-            self.0.get_with((table.id, view.id), || {
+            self.views.get_with((table.id, view.id), || {
                 let layout = ViewLayout::new(geometry, schema, &view.definition)
                     .inspect_err(|error| tracing::warn!(view.name, %error, "ignoring a view"));
                 Some(Arc::new(PreparedView {
                     is_derived_by_run: view.definition.is_derived_by_run(),
-                    merge_policy: (view.definition.kind == ViewKind::Automatic)
-                        .then(|| MergePolicy::new(&view.definition.plan, schema)),
+                    is_merged: view.definition.is_merged,
                     ..PreparedView::with_table_layout(
                         view.id,
                         layout.ok()?,
@@ -232,6 +273,11 @@ impl Catalog {
             })
         }));
         views.sort_by_key(|view| view.id);
-        views
+        let (cuboids, declared): (Vec<_>, Vec<_>) =
+            views.into_iter().partition(|x| x.is_automatic());
+        TableViews {
+            declared: declared.into(),
+            cuboids: cuboids.into(),
+        }
     }
 }

@@ -8,13 +8,14 @@
 //! which each finds its next tasks (`table_pass`, `duties`, `compactor`).
 //!
 //! The index of a run takes the same steps on the run's replicas. They read their own rows, and its shards
-//! store only the order of those (`run`).
+//! store only the order of those (`run`). The shards of [`cuboids`] have other inputs, too.
 //!
 //! See `journal/generations.md` and `journal/run-indexes.md`.
 
 mod building;
 mod certification;
 mod compactor;
+pub mod cuboids;
 mod cuts;
 mod directory;
 mod duties;
@@ -51,6 +52,7 @@ use tallyhouse_runtime::{ThreadPriority, configure_thread_pool};
 use self::{
     building::Merge,
     compactor::Compactor,
+    cuboids::HeldCells,
     inventory::Inventory,
     memory::{Directories, TaskMemory},
     peers::Peers,
@@ -76,6 +78,7 @@ pub(crate) struct Generations {
     pub peers: Peers,
     directories: Directories,
     task_memory: TaskMemory,
+    held_cells: HeldCells,
     /// By merge id.
     pending_merges: Mutex<HashMap<Digest, Arc<Merge>>>,
     /// The changes that this node signs if it is asked to.
@@ -110,6 +113,7 @@ impl Generations {
             peers: Peers::new(context.pool.clone()),
             directories: Directories::new(context.memory.clone()),
             task_memory: TaskMemory::new(context.memory.clone()),
+            held_cells: HeldCells::default(),
             pending_merges: Mutex::default(),
             approved_actions: Mutex::default(),
             read_failures: Mutex::default(),
@@ -157,6 +161,8 @@ impl Materializer {
         router.register_method(self, Self::serve_inventory);
         router.register_method(self, Self::serve_pages);
         router.register_method(self, Self::serve_file);
+        router.register_method(self, Self::serve_cells);
+        router.register_method(self, Self::serve_cells_digest);
         router.register_method(self, Self::serve_shard_signatures);
         router.register_method(self, Self::sign_generation_change);
         tokio::spawn(Compactor::new(self.clone()).run_tasks());
@@ -227,6 +233,8 @@ mod tests {
         fuzz_call::<inventory::WatchInventory>();
         fuzz_call::<certification::ListShardSignatures>();
         fuzz_call::<certification::SignGenerationChange>();
+        fuzz_call::<cuboids::GetCellsDigest>();
+        fuzz_call::<cuboids::ReadCells>();
         fuzz_call::<transfer::OpenPages>();
         fuzz_call::<transfer::ReadMergeFile>();
         fuzz_type(&[vec![ShardSummary::default()]]);
@@ -239,6 +247,8 @@ mod tests {
             inventory::WatchInventory,
             certification::ListShardSignatures,
             certification::SignGenerationChange,
+            cuboids::GetCellsDigest,
+            cuboids::ReadCells,
             transfer::OpenPages,
             transfer::ReadMergeFile
         );

@@ -33,7 +33,7 @@ impl Materializer {
             let is_in_run =
                 unit.id.level == Level::Segment && segment_count >= MIN_RUN_SEGMENTS as usize;
             let is_needed = |view: &&Arc<PreparedView>| match view.layout.get_rollup() {
-                Some(_) => !view.is_automatic(),
+                Some(_) => true,
                 None => view.get_demand() == Demand::Read && !(is_in_run && view.is_derived_by_run),
             };
             tasks.extend(views.iter().filter(is_needed).map(|view| ViewTask {

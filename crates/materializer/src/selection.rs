@@ -3,12 +3,17 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use tallyhouse_ledger_types::{Access, Unit, ViewAttestation};
-use tallyhouse_plan::{DimensionUse, Expr, GrantNoise, RowFacts, Suppression};
+use tallyhouse_plan::{DimensionUse, GrantNoise, RowFacts, Suppression};
 use tallyhouse_schema::{ColumnIndex, Role};
 use tallyhouse_verifier::{CompiledQuery, allows_separators};
 use tallyhouse_views::{Cover, SortKey, build_count_plan};
 
 use crate::PreparedView;
+
+/// A query may read this many automatic views, and one more if none of those serves all windows.
+const MAX_USABLE_CUBOIDS: usize = 3;
+/// Bounds the time of the choice.
+const MAX_CHECKED_CUBOIDS: usize = 32;
 
 /// A view that can answer a query, and may save work.
 #[derive(Clone)]
@@ -91,7 +96,8 @@ impl UsableView {
 }
 
 /// Returns the usable ones of `views`, those that are likely to read the fewest rows first. `access`
-/// is the requester's, and the caller has checked that its current grant allows `query`.
+/// is the requester's, and the caller has checked that its current grant allows `query`. Of the automatic
+/// views it returns only the first few that are usable.
 pub fn list_usable_views(
     views: Vec<Arc<PreparedView>>,
     query: &CompiledQuery,
@@ -148,12 +154,19 @@ pub fn list_usable_views_with(
     };
     let (automatic, declared): (Vec<_>, Vec<_>) = views.into_iter().partition(|x| x.is_automatic());
     let mut usable = Vec::from_iter(declared.into_iter().filter_map(check_view));
-    if !automatic.is_empty() && !usable.iter().any(UsableView::is_complete_rollup) {
-        let columns = list_key_columns(query);
-        let candidates = automatic
-            .into_iter()
-            .filter(|view| view.has_key_columns(&columns));
-        usable.extend(candidates.filter_map(check_view));
+    if !usable.iter().any(UsableView::is_complete_rollup) {
+        let mut cuboids = Vec::<UsableView>::new();
+        let is_complete = |x: &UsableView| x.decided_columns.is_empty();
+        for view in automatic.into_iter().take(MAX_CHECKED_CUBOIDS) {
+            if cuboids.len() < MAX_USABLE_CUBOIDS {
+                cuboids.extend(check_view(view));
+            } else if view.serves_all_windows && !cuboids.iter().any(is_complete) {
+                cuboids.extend(check_view(view).filter(is_complete));
+            }
+        }
+        // Caches are keyed by this list, so its order must not follow the sizes.
+        cuboids.sort_by_key(|usable| usable.view.id);
+        usable.extend(cuboids);
     }
     let indexes = usable.iter().filter(|view| view.is_index());
     let first_keys = Vec::from_iter(indexes.map(|view| view.get_keys()[0]));
@@ -183,25 +196,6 @@ fn groups_by_measure(view: &PreparedView, query: &CompiledQuery) -> bool {
         vectors.any(|vector| rollup.key_vectors.contains(&vector))
             || (rollup.computed.buckets.iter()).any(|x| x.list_columns().contains(&index))
     })
-}
-
-/// Returns columns that the keys of any automatic view for `query` read. Testing them first saves most
-/// checks of layouts.
-fn list_key_columns(query: &CompiledQuery) -> Vec<ColumnIndex> {
-    let (plan, schema) = (query.circuit().plan(), &query.table().definition.schema);
-    let mut columns = Vec::new();
-    for expression in plan.group_keys.iter().chain([&plan.filter]) {
-        expression.visit_nodes(&mut |node| {
-            if let Expr::Value(column) = node
-                && schema
-                    .get_column(*column)
-                    .is_some_and(|x| x.data_type.ticks_per_day().is_none())
-            {
-                columns.push(*column);
-            }
-        });
-    }
-    columns
 }
 
 /// Separators tell roughly how many rows each range of keys has, so a requester may see them only if

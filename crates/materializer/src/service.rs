@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tallyhouse_ledger::State;
-use tallyhouse_ledger_types::{Table, TableId, Unit};
+use tallyhouse_ledger_types::{Table, TableId, Unit, ViewId};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_rpc::ServiceContext;
 use tallyhouse_runtime::{ThreadPriority, configure_thread_pool};
@@ -112,9 +112,20 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
 }
 
 impl Materializer {
-    /// Returns the views of `table` in order of id.
+    /// Returns the views of `table` that are not automatic, in order of id.
     pub fn list_views(&self, state: &State, table: &Table) -> Vec<Arc<PreparedView>> {
         self.catalog.list_views(state, table)
+    }
+
+    /// Returns the automatic views of `table` in order of id.
+    pub fn list_cuboids(&self, state: &State, table: &Table) -> Arc<[Arc<PreparedView>]> {
+        self.catalog.get_table_views(state, table).cuboids
+    }
+
+    pub fn find_view(&self, state: &State, table: &Table, id: ViewId) -> Option<Arc<PreparedView>> {
+        let views = self.catalog.get_table_views(state, table);
+        let mut all = views.declared.iter().chain(&*views.cuboids);
+        all.find(|view| view.id == id).cloned()
     }
 
     /// Returns whether no node needs `view` of `unit` for now.

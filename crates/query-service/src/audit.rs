@@ -126,13 +126,12 @@ impl QueryService {
         let access = (latest.state.get_access(table.id, request.signer))
             .filter(|access| access.can_select || access.aggregate.is_some())
             .ok_or_else(|| RpcError::denied("the requester has no grant on the table"))?;
-        let views = self.materializer.list_views(&latest.state, table);
-        let view = (views.iter().find(|view| view.id == message.view))
-            .ok_or_else(|| RpcError::invalid(format!("view {} does not exist", message.view.0)))?;
-        let is_merged =
-            |x: &Arc<tallyhouse_ledger_types::View>| x.id == view.id && x.definition.is_merged;
+        let view = (self
+            .materializer
+            .find_view(&latest.state, table, message.view))
+        .ok_or_else(|| RpcError::invalid(format!("view {} does not exist", message.view.0)))?;
         if message.challenge.is_some()
-            && !latest.state.list_views(table.id).iter().any(is_merged)
+            && !view.is_merged
             && (!view.is_derived_by_run || latest.state.list_index_runs(table.id).is_empty())
         {
             return Err(RpcError::denied(
@@ -208,8 +207,7 @@ impl QueryService {
         };
         let build_task = || {
             let unit = self.materializer.find_unit(state, table.id, message.unit)?;
-            let views = self.materializer.list_views(state, &table);
-            let view = views.into_iter().find(|view| view.id == message.view)?;
+            let view = self.materializer.find_view(state, &table, message.view)?;
             let is_run_segment =
                 view.is_derived_by_run && message.challenge.is_some() && unit.number.is_some();
             let audit = UnitAudit {

@@ -87,10 +87,11 @@ impl UsableViews {
             &service.materializer,
             service.layout_checks.bind_query(query),
         );
-        let views = materializer.list_views(state, query.table());
+        let mut views = materializer.list_views(state, query.table());
         if query.get_part_id().is_none() {
             views.iter().for_each(|view| view.record_table_query());
         }
+        views.extend(materializer.list_cuboid_candidates(state, query));
         let views = list_usable_views_with(views, query, access.as_ref(), check_layout);
         let mut bound = BTreeMap::new();
         for UsableView { view, .. } in &views {

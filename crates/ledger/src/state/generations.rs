@@ -3,7 +3,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::entry::{Entry, Generations};
+use tallyhouse_primitives::Digest;
+
+use super::entry::{Collection, Entry, Generations, Views};
 use crate::State;
 use tallyhouse_ledger_types::{Generation, GenerationId, TableId, ViewId};
 
@@ -18,6 +20,12 @@ impl State {
     /// As [`StateReader::read_generations`](tallyhouse_ledger_types::StateReader::read_generations), without a copy.
     pub fn list_generations(&self, table: TableId, view: ViewId) -> &[Generation] {
         self.generations.get(&(table, view)).map_or(&[], |x| x)
+    }
+
+    /// Returns a digest that changes with the definitions of the views of `table`, without reading them.
+    pub fn hash_views(&self, table: TableId) -> Digest {
+        let subtree = self.entries.find_subtree(&Views::compute_prefix(&table));
+        subtree.map_or_else(Digest::default, |node| *node.summarize())
     }
 
     /// Returns the generations of each view of `table` that has any.

@@ -545,3 +545,78 @@ fn enough_merge_nodes_stay_active_after_the_first_ones_are_lost() {
         );
     }
 }
+
+#[test]
+fn partitions_cover_all_but_three_segments_and_only_ever_merge() {
+    let list_sizes = |count, has_day_key| {
+        Vec::from_iter(
+            SegmentInterval::list_partitions(count, has_day_key).map(|x| x.count_segments()),
+        )
+    };
+    assert_eq!(
+        list_sizes(1_907, true),
+        [1_024, 256, 256, 256, 64, 16, 16, 16]
+    );
+    assert_eq!(
+        list_sizes(1_907, false),
+        [&[256; 7][..], &[64, 16, 16, 16]].concat()
+    );
+    for has_day_key in [false, true] {
+        let mut earlier = Vec::new();
+        for count in 0..20_000 {
+            let partitions = Vec::from_iter(SegmentInterval::list_partitions(count, has_day_key));
+            assert!(partitions.iter().all(|x| x.is_partition()));
+            let covered = SegmentSet::from_disjoint(partitions.iter().copied()).unwrap();
+            assert!(count < 4 || covered.contains(build_interval(0, count - count % 4)));
+            assert!(
+                earlier
+                    .iter()
+                    .all(|x| partitions.iter().any(|y| y.contains(*x)))
+            );
+            earlier = partitions;
+        }
+    }
+}
+
+#[test]
+fn merge_nodes_add_the_generations_of_an_automatic_view_for_partitions_only() {
+    let mut fixture = Fixture::with_numbered_segments(32);
+    let table = fixture.table;
+    let operation = Operation::SetReplication {
+        table,
+        automatic_views_percent: Some(100),
+        max_read_replicas: None,
+        replicated_segments: None,
+    };
+    fixture.execute_as_owner(operation).unwrap();
+    let selection = ViewSelection {
+        table,
+        expires_at_height: u64::MAX,
+        expected_views: Vec::new(),
+        removed_views: Vec::new(),
+        added_plans: vec![build_view().plan],
+    };
+    let signers = fixture.chain.state.list_view_selectors(table);
+    let certificate = fixture.chain.sign_certificate(&signers[..3], selection);
+    (fixture
+        .chain
+        .commit_record(Record::ViewSelection(certificate)))
+    .unwrap();
+    let view = fixture.chain.state.list_automatic_views(table)[0].id;
+    for (start, end, is_valid) in [
+        (0, 12, false),
+        (0, 2, false),
+        (2, 6, false),
+        (4, 8, true),
+        (0, 16, true),
+    ] {
+        let mut generation = fixture.build_generation(start, end);
+        generation.id.view = view;
+        let change = fixture.build_change(GenerationAction::Add(generation));
+        assert_eq!(
+            fixture.commit_change(change).is_ok(),
+            is_valid,
+            "{start}..{end}"
+        );
+    }
+}

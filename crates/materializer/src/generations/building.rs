@@ -9,9 +9,8 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use tallyhouse_circuit::Rollup;
 use tallyhouse_ledger::State;
-use tallyhouse_ledger_types::{Generation, Rejection, TableId};
+use tallyhouse_ledger_types::{Generation, Rejection, SegmentInterval, TableId};
 use tallyhouse_primitives::{Digest, Geometry, Level, NodeId, codec};
 use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_schema::Dictionaries;
@@ -21,15 +20,16 @@ use super::{
     CheckedRuns, DerivedShard, MergePlan, OpenedPages, PageRun, RowBuckets, RunDerivation,
     ShardDerivation, SourceOutline,
     certification::SignedShard,
+    cuboids::{CuboidInputs, ShardCells},
     directory::{MergeFile, hash_file},
     run::MAX_CONCURRENT_SORTS,
     run_on_pool,
-    schedule::{ScheduledMerge, Source},
+    schedule::{ScheduledMerge, Source, count_shard_pages},
     transfer::ReadMergeFile,
 };
 use crate::{Materializer, PreparedView, ViewCommitments};
 
-const MAX_CONCURRENT_DOWNLOADS: usize = 8;
+pub(super) const MAX_CONCURRENT_DOWNLOADS: usize = 8;
 /// For each vector and each page of a segment. It suffices for a shard of four segments.
 const MAX_CLAIM_BYTES_PER_PAGE: usize = 288;
 /// The memory of a derivation for an input row: by its weight, and for each sum and sort key.
@@ -42,8 +42,6 @@ const BYTES_PER_RUN_ROW: usize = 224;
 /// The same in a check: for its order and its commitments, and further while it is sorted.
 const BYTES_PER_CHECKED_ROW: usize = 6;
 const BYTES_PER_SORTED_ROW: usize = 16;
-/// For the hash tables of an automatic view, and the decoded columns of two segments.
-const BYTES_PER_GROUPED_ROW: usize = 160;
 /// The rows of a run are then read about twice for each index.
 const MAX_CHECKED_SHARDS: usize = 16;
 
@@ -51,8 +49,7 @@ const MAX_CHECKED_SHARDS: usize = 16;
 enum ShardRows {
     Pages(CheckedRuns),
     Run(RowBuckets),
-    /// All rows of a run, which this rollup groups.
-    RunGroups(Rollup),
+    Cells(ShardCells),
 }
 
 /// A merge whose generation is not in the state yet.
@@ -65,6 +62,7 @@ pub(super) struct Merge {
     pub is_deferrable: bool,
     sources: Vec<Source>,
     pub plan: OnceLock<MergePlan>,
+    pub cuboid: CuboidInputs,
     pub progress: Mutex<MergeProgress>,
     /// The digest of [`MergeFile::Buckets`], locked while a task reads or writes that file.
     buckets_digest: tokio::sync::Mutex<Digest>,
@@ -82,8 +80,9 @@ pub(super) struct MergeProgress {
     pub max_signature_count: usize,
     /// Whether some node reports a signature on each shard.
     pub is_computed: bool,
-    /// Set if a run has too many groups. Queries then read its rows.
+    /// Set if a cuboid has too many cells. Queries then read another view, or the rows.
     pub is_oversized: bool,
+    pub plan_attempt_count: u32,
     /// The nodes that sent wrong pages, or none in time. They are asked last.
     failed_nodes: BTreeSet<NodeId>,
 }
@@ -108,7 +107,7 @@ impl Merge {
             Source::Rows(_) => {
                 MergePlan::for_run(scheduled.count_shards(state.genesis().geometry(), view)).into()
             }
-            Source::Segment(_) | Source::Generation(_) => OnceLock::new(),
+            Source::Segment(_) | Source::Generation(_) | Source::Cells(_) => OnceLock::new(),
         };
         Some(Self {
             table,
@@ -117,6 +116,7 @@ impl Merge {
             is_deferrable: !scheduled.reads_segments(),
             sources: scheduled.sources,
             plan,
+            cuboid: CuboidInputs::default(),
             buckets_digest: Default::default(),
             progress: Mutex::default(),
         })
@@ -125,7 +125,7 @@ impl Merge {
     /// Returns how many shards one task checks within `max_bytes`, if this is the index of a run.
     pub fn count_checked_shards(&self, geometry: Geometry, max_bytes: usize) -> Option<usize> {
         let fits = |count: &usize| self.estimate_check_bytes(geometry, *count) <= max_bytes;
-        (matches!(self.sources[0], Source::Rows(_)) && !self.view.is_automatic())
+        matches!(self.sources[0], Source::Rows(_))
             .then(|| (1..=MAX_CHECKED_SHARDS).rfind(fits).unwrap_or(1))
     }
 
@@ -138,6 +138,18 @@ impl Merge {
         row_bytes * geometry.row_capacity(Level::Segment)
     }
 
+    pub fn list_cell_sources(&self) -> Vec<SegmentInterval> {
+        Vec::from_iter(self.sources.iter().filter_map(|source| match source {
+            Source::Cells(segments) => Some(*segments),
+            Source::Segment(_) | Source::Generation(_) | Source::Rows(_) => None,
+        }))
+    }
+
+    pub fn skip_oversized(&self, reason: impl std::fmt::Display) {
+        tracing::debug!(generation = %self.generation.id, %reason, "skipped an automatic view of a partition");
+        self.progress.lock().is_oversized = true;
+    }
+
     pub fn get_plan(&self) -> &MergePlan {
         self.plan
             .get()
@@ -147,7 +159,7 @@ impl Merge {
 
 impl Materializer {
     /// As [`Peers::try_nodes`](super::Peers::try_nodes), and asks the nodes that have failed in `merge` last.
-    async fn try_sources<T, F: Future<Output = Result<T, RpcError>>>(
+    pub(super) async fn try_sources<T, F: Future<Output = Result<T, RpcError>>>(
         &self,
         merge: &Merge,
         nodes: Vec<NodeId>,
@@ -194,7 +206,8 @@ impl Materializer {
         source: &Source,
     ) -> Result<SourceOutline, RpcError> {
         let unit = match source {
-            Source::Segment(unit) | Source::Rows(unit) => unit,
+            Source::Segment(unit) => unit,
+            Source::Rows(_) | Source::Cells(_) => unreachable!("such a merge has another plan"),
             Source::Generation(generation) => {
                 let (service, view, generation) =
                     (self.clone(), merge.view.clone(), generation.clone());
@@ -316,7 +329,7 @@ impl Materializer {
         codec::decode(&self.try_sources(merge, signers, download).await.ok()?).ok()
     }
 
-    fn get_dictionaries(&self, table: TableId) -> Result<Arc<Dictionaries>, Rejection> {
+    pub(super) fn get_dictionaries(&self, table: TableId) -> Result<Arc<Dictionaries>, Rejection> {
         let state = &self.context.chain.get_latest().state;
         (state.get_dictionaries(table).cloned()).ok_or(Rejection::UnknownTable(table))
     }
@@ -328,7 +341,7 @@ impl Materializer {
     ) -> Result<T, RpcError> {
         let segments = merge.sources.iter().filter_map(|source| match source {
             Source::Rows(unit) => Some(unit.content),
-            Source::Segment(_) | Source::Generation(_) => None,
+            Source::Segment(_) | Source::Generation(_) | Source::Cells(_) => None,
         });
         let derivation = RunDerivation {
             key: &self.context.prover_key,
@@ -342,7 +355,7 @@ impl Materializer {
     }
 
     /// Checks those of `segments` against their digests that no other shard has checked recently.
-    fn audit_segments(&self, segments: &[Digest]) -> Result<(), StorageError> {
+    pub(super) fn audit_segments(&self, segments: &[Digest]) -> Result<(), StorageError> {
         let audited = &self.generations.audited_segments;
         let others = segments.par_iter().filter(|x| !audited.contains_key(*x));
         others.try_for_each(|x| self.units.audit_unit(*x).map(|()| audited.insert(*x, ())))
@@ -378,29 +391,22 @@ impl Materializer {
         rows: ShardRows,
         claims: Option<ViewCommitments>,
     ) -> Result<DerivedShard, RpcError> {
+        let derivation = ShardDerivation {
+            key: &self.context.prover_key,
+            view: &merge.view,
+            dictionaries: &*self.get_dictionaries(merge.table)?,
+            merge_id: merge.generation.merge_id,
+            plan: merge.get_plan(),
+        };
         match rows {
-            ShardRows::Run(buckets) => {
-                self.with_run_derivation(merge, |run| {
-                    self.audit_segments(run.segments)?;
-                    run.compute_shard(index, &buckets)
-                })
-            }
-            ShardRows::RunGroups(rollup) => self.with_run_derivation(merge, |run| {
-                run.derive_groups(&rollup, claims).inspect_err(|error| {
-                    if matches!(error, StorageError::Io(x) if x.kind() == std::io::ErrorKind::FileTooLarge) {
-                        tracing::warn!(generation = %merge.generation.id, %error, "skipped an automatic view of a run");
-                        merge.progress.lock().is_oversized = true;
-                    }
-                })
+            ShardRows::Run(buckets) => self.with_run_derivation(merge, |run| {
+                self.audit_segments(run.segments)?;
+                run.compute_shard(index, &buckets)
             }),
+            ShardRows::Cells(cells) => {
+                (cells.commit_cells(&derivation, claims)).map_err(RpcError::internal)
+            }
             ShardRows::Pages(pages) => {
-                let derivation = ShardDerivation {
-                    key: &self.context.prover_key,
-                    view: &merge.view,
-                    dictionaries: &*self.get_dictionaries(merge.table)?,
-                    merge_id: merge.generation.merge_id,
-                    plan: merge.get_plan(),
-                };
                 (derivation.derive_shard(index, pages, claims)).map_err(RpcError::internal)
             }
         }
@@ -421,10 +427,10 @@ impl Materializer {
             + BYTES_PER_SUM * sum_count
             + BYTES_PER_KEY * (view.layout.get_keys().len() + 1);
         let byte_count = match is_run {
-            true if view.is_automatic() => {
-                (row_bytes + BYTES_PER_GROUPED_ROW) * geometry.row_capacity(Level::Segment)
-            }
             true => BYTES_PER_RUN_ROW * geometry.row_capacity(Level::Segment),
+            false if view.is_automatic() => {
+                row_bytes * (count_shard_pages(geometry, view) << geometry.page_bits)
+            }
             false => row_bytes * (input_pages << geometry.page_bits),
         };
         let _reservation = (self.generations.task_memory)
@@ -432,17 +438,15 @@ impl Materializer {
             .await?;
         let start = Instant::now();
         let rows = match is_run {
-            true if let Some(rollup) = view.layout.get_rollup() => {
-                ShardRows::RunGroups(rollup.clone())
-            }
             true => ShardRows::Run(self.load_buckets(&merge).await?),
+            false if view.is_automatic() => {
+                ShardRows::Cells(self.assemble_cells(&merge, index).await?)
+            }
             false => ShardRows::Pages(self.read_shard_inputs(&merge, index).await?),
         };
         let claims = match rows {
             ShardRows::Run(_) => None,
-            ShardRows::Pages(_) | ShardRows::RunGroups(_) => {
-                self.download_claims(&merge, index).await
-            }
+            ShardRows::Pages(_) | ShardRows::Cells(_) => self.download_claims(&merge, index).await,
         };
         let service = self.clone();
         run_on_pool(&self.generations.derivation_threads, move || {

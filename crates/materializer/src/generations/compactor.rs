@@ -14,8 +14,8 @@ use tallyhouse_rpc::RpcError;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 
 use super::{
-    building::Merge, directory::MergeFile, duties::Duties, placement::rotate_nodes,
-    table_pass::TablePass, transfer::RecordedGeneration,
+    building::Merge, cuboids::GroupingJob, directory::MergeFile, duties::Duties,
+    placement::rotate_nodes, table_pass::TablePass, transfer::RecordedGeneration,
 };
 use crate::Materializer;
 
@@ -35,6 +35,7 @@ const RANK_DELAY: Duration = Duration::from_millis(700);
 
 #[derive(Clone)]
 pub(super) enum Task {
+    GroupSource(Arc<GroupingJob>),
     PlanMerge(Arc<Merge>),
     /// `rank` counts the candidates before this node.
     BuildShard {
@@ -76,6 +77,7 @@ fn hash_action(table: TableId, action: &GenerationAction) -> Digest {
 impl Task {
     fn get_key(&self) -> TaskKey {
         let (subject, index) = match self {
+            Self::GroupSource(job) => (job.segments[0], job.cuboids[0].1.id.0),
             Self::PlanMerge(merge) | Self::CollectShards(merge) => (merge.generation.merge_id, 0),
             Self::BuildShard { merge, index, .. } => (merge.generation.merge_id, *index),
             Self::LoadDirectory(recorded) => (recorded.generation.merge_id, 0),
@@ -97,21 +99,29 @@ impl Task {
     }
 
     /// Returns how many tasks of this kind run at once.
-    fn get_max_concurrency(&self) -> usize {
+    fn get_max_concurrency(&self, is_grouping: bool) -> usize {
         match self {
+            // All shards of many cuboids wait for that task, which shares the threads.
+            Self::BuildShard { .. } if is_grouping => 2,
             // One downloads while the others compute. Their memory can limit them further.
             Self::BuildShard { .. } => rayon::current_num_threads() + 1,
+            Self::GroupSource(_) => 1,
             Self::CopyShard(..) => 2,
-            _ => 4,
+            Self::CollectShards(_) | Self::SubmitAction(..) => 4,
+            // They mostly wait for small responses.
+            Self::PlanMerge(_) | Self::LoadDirectory(_) => 16,
         }
     }
 
     /// The least task runs first. A large merge must not delay the small ones that follow the stream,
     /// the indexes of runs complete one at a time from those that queries read, and the other signers of a shard wait for its first
-    /// candidate.
-    fn get_priority(&self) -> Option<impl Ord + use<>> {
-        let Self::BuildShard { merge, rank, .. } = self else {
-            return None;
+    /// candidate. All holders group the cuboids in one order, and the plans that wait for them take turns.
+    fn get_priority(&self) -> (Option<impl Ord + use<>>, u32) {
+        let (merge, rank) = match self {
+            Self::BuildShard { merge, rank, .. } => (merge, rank),
+            Self::GroupSource(job) => return (None, job.cuboids[0].1.id.0),
+            Self::PlanMerge(merge) => return (None, merge.progress.lock().plan_attempt_count),
+            _ => return (None, 0),
         };
         let (id, is_index) = (
             merge.generation.id,
@@ -121,11 +131,16 @@ impl Task {
             .view
             .is_derived_by_run
             .then_some(Reverse((merge.view.get_demand(), id)));
-        Some((run, id.segments.count_segments(), is_index, *rank > 0))
+        (
+            Some((run, id.segments.count_segments(), is_index, *rank > 0)),
+            0,
+        )
     }
 
     async fn run_task(self, service: Arc<Materializer>) -> Result<(), RpcError> {
         match self {
+            Self::GroupSource(job) => service.group_source(job).await,
+            Self::PlanMerge(merge) if merge.view.is_automatic() => service.plan_cuboid(merge).await,
             Self::PlanMerge(merge) => service.plan_merge(merge).await,
             Self::BuildShard { merge, index, .. } => service.build_shard(merge, index).await,
             Self::CollectShards(merge) => service.collect_shards(merge).await,
@@ -302,6 +317,7 @@ impl Compactor {
             .retain_directories(|x| is_known(&x.generation.merge_id) || files.has_file(x.file_id));
         (generations.directories.run_views.write())
             .retain(|id, view| files.has_file(MergeFile::Directory.compute_file_id(*id, view)));
+        (generations.held_cells).retain_cells(|id| duties.cuboids.visited_cells.contains(id));
         (self.service.units).set_pinned_segments(std::mem::take(&mut duties.pinned_segments));
         generations
             .pending_merges
@@ -320,6 +336,7 @@ impl Compactor {
         self.paused_tasks.retain(|_, end| *end > Instant::now());
         let last_scan_time = *self.service.generations.last_scan_time.lock();
         let is_serving = last_scan_time.is_some_and(|time| time.elapsed() < MAX_PAUSE);
+        let is_grouping = (self.duties.tasks.iter()).any(|x| matches!(x, Task::GroupSource(_)));
         for task in &self.duties.tasks {
             let key = task.get_key();
             let running_count = (self
@@ -337,7 +354,10 @@ impl Compactor {
                     && !self.ended_tasks.contains(key)
                     && (self.running_tasks.values()).all(|(keys, _)| !keys.contains(key))
             };
-            if is_deferred || running_count >= task.get_max_concurrency() || !is_due(&key) {
+            if is_deferred
+                || running_count >= task.get_max_concurrency(is_grouping)
+                || !is_due(&key)
+            {
                 continue;
             }
             let service = self.service.clone();

@@ -142,6 +142,14 @@ impl MergePlan {
         }
     }
 
+    /// Returns the plan of a cuboid, whose shards read no committed pages.
+    pub fn for_cuboid(shard_count: usize, seed: Digest) -> Self {
+        Self {
+            seed,
+            ..Self::for_run(shard_count)
+        }
+    }
+
     pub fn count_shards(&self) -> u32 {
         self.shards.len() as u32
     }

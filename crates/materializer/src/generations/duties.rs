@@ -6,12 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tallyhouse_ledger_types::{Generation, GenerationAction, SegmentId, SegmentInterval, TableId};
+use tallyhouse_ledger_types::{
+    Generation, GenerationAction, SegmentId, SegmentInterval, TableId, ViewId,
+};
 use tallyhouse_primitives::{Digest, NodeId};
 
 use super::{
     building::Merge,
     compactor::Task,
+    cuboids::CuboidCaches,
     directory::MergeFile,
     inventory::{MergeFiles, MergeReports, Report},
     placement::{ShardPlacement, count_sharing_nodes, is_copied_to_coordinators, rotate_nodes},
@@ -42,11 +45,10 @@ pub(super) struct Duties {
     pub approved_actions: Vec<(TableId, GenerationAction, Arc<[NodeId]>)>,
     /// For each generation in the state, by merge id: its availability, and since when.
     pub availabilities: HashMap<Digest, (Availability, Instant)>,
-    /// For the segments of each pending merge.
-    pub escalations: HashMap<(TableId, SegmentInterval), Escalation>,
+    /// For the segments of each pending merge, and for its view if that has a team of its own.
+    pub escalations: HashMap<(TableId, SegmentInterval, Option<ViewId>), Escalation>,
     pub run_nodes: HashMap<(TableId, SegmentInterval), RunNodes>,
-    /// When each generation of a run was first seen within a merged one, by merge id.
-    pub replacement_times: HashMap<Digest, Instant>,
+    pub cuboids: CuboidCaches,
     pub watched_nodes: BTreeSet<NodeId>,
     pub pinned_segments: BTreeSet<SegmentId>,
     pub backlog: usize,
@@ -70,11 +72,11 @@ pub(super) enum Availability {
     Complete,
 }
 
-/// The visit of one merged view, or of one index of one run.
+/// The visit of one merged view, of one cuboid, or of one index of one run.
 pub(super) struct ViewPass<'a> {
     pub table: &'a TablePass<'a>,
     pub view: &'a Arc<PreparedView>,
-    /// The table's merge nodes in the view's order, or the nodes of the run.
+    /// The table's merge nodes in the view's order, the cuboid's team, or the nodes of the run.
     pub nodes: &'a Arc<[NodeId]>,
     /// Whether this node has all rows that the shards refer to.
     pub has_rows: bool,
@@ -90,7 +92,7 @@ impl ViewPass<'_> {
             earlier,
             ..
         } = self.table;
-        if self.is_run && !self.nodes.contains(&self.get_node()) {
+        if (self.is_run || self.view.is_automatic()) && !self.nodes.contains(&self.get_node()) {
             for generation in generations {
                 self.keep_directory(generation, duties);
             }
@@ -144,21 +146,6 @@ impl ViewPass<'_> {
         is_holder
     }
 
-    /// Approves the removal of a run's `generation`, once coordinators can read the one that contains it.
-    pub fn visit_replaced_run(&self, generation: &Generation, duties: &mut Duties) {
-        let earlier = self
-            .table
-            .earlier
-            .replacement_times
-            .get(&generation.merge_id);
-        let time = earlier.copied().unwrap_or_else(Instant::now);
-        duties.replacement_times.insert(generation.merge_id, time);
-        if time.elapsed() >= REPLACEMENT_DELAY * REPLACEMENT_DELAY_FACTOR {
-            let action = GenerationAction::Remove(generation.id);
-            (duties.approved_actions).push((self.get_table_id(), action, self.nodes.clone()));
-        }
-    }
-
     /// Returns whether this node derives a shard of `scheduled`.
     pub fn visit_scheduled_merge(&self, scheduled: ScheduledMerge, duties: &mut Duties) -> bool {
         let (state, table) = (self.table.state, self.get_table_id());
@@ -177,7 +164,7 @@ impl ViewPass<'_> {
         // holders.
         let mut nodes = self.nodes.clone();
         let shard_count = scheduled.count_shards(state.genesis().geometry(), self.view);
-        if !self.is_run && shard_count < nodes.len() {
+        if !self.is_run && !self.view.is_automatic() && shard_count < nodes.len() {
             let rotated = rotate_nodes(self.nodes, &merge_id);
             nodes = rotated[..count_sharing_nodes(&rotated, shard_count)].into();
         }
@@ -219,6 +206,7 @@ impl ViewPass<'_> {
 
     fn place_shard(
         &self,
+        generation: &Generation,
         sharing_count: usize,
         index: u32,
         shard_count: usize,
@@ -226,6 +214,9 @@ impl ViewPass<'_> {
         let quorum = self.table.state.membership().append_quorum();
         match self.is_run {
             true => ShardPlacement::for_run(self.nodes, quorum, index.wrapping_add(self.view.id.0)),
+            false if self.view.is_automatic() => {
+                ShardPlacement::for_cuboid(self.nodes, generation.id.segments, index, shard_count)
+            }
             false => ShardPlacement::new(self.nodes, sharing_count, index, shard_count),
         }
     }
@@ -325,7 +316,8 @@ impl ViewPass<'_> {
         let (mut own, mut availability) = (MergeFiles::default(), Availability::Complete);
         let mut is_holder = false;
         for index in directory.iter_indexes() {
-            let placement = self.place_shard(sharing_count, index, directory.shards.len());
+            let placement =
+                self.place_shard(generation, sharing_count, index, directory.shards.len());
             let is_live = |node: &NodeId| peers.live_nodes.contains(node);
             let is_assigned = is_copied
                 || placement
@@ -358,7 +350,7 @@ impl ViewPass<'_> {
     fn visit_merge(&self, merge: &Arc<Merge>, duties: &mut Duties) -> bool {
         let generation = &merge.generation;
         let Some(plan) = merge.plan.get() else {
-            if self.table.can_add_directory {
+            if self.table.can_add_directory || self.view.is_automatic() {
                 duties.tasks.push(Task::PlanMerge(merge.clone()));
             }
             return false;
@@ -371,7 +363,8 @@ impl ViewPass<'_> {
         {
             signer_counts[*index as usize] += 1;
         }
-        let key = (merge.table, generation.id.segments);
+        let cuboid = self.view.is_automatic().then_some(self.view.id);
+        let key = (merge.table, generation.id.segments, cuboid);
         let earlier = self.table.earlier.escalations.get(&key).copied();
         let escalation = duties
             .escalations
@@ -387,7 +380,8 @@ impl ViewPass<'_> {
         let (mut own, mut is_building) = (MergeFiles::default(), false);
         own.has_directory = self.keep_file(generation, MergeFile::Directory);
         for (index, signer_count) in (0..).zip(&signer_counts) {
-            let placement = self.place_shard(self.nodes.len(), index, plan.shards.len());
+            let placement =
+                self.place_shard(generation, self.nodes.len(), index, plan.shards.len());
             if progress.signed_shards.contains_key(&index) {
                 own.signed_shards.insert(index);
                 self.keep_file(generation, MergeFile::Commitments(index));

@@ -1,6 +1,7 @@
 //! The Byzantine mode of a merge node. Without the Cargo feature `byzantine` it is never active, and no
 //! function changes anything.
 
+use tallyhouse_primitives::IntVector;
 use tallyhouse_rpc::Misbehavior;
 
 use super::{OpenedPages, ShardSummary};
@@ -25,6 +26,14 @@ impl Materializer {
             page[0].2 = page[page.len() - 1].2.clone();
         }
         opened
+    }
+
+    /// Changes the lowest bit of each cell's last sum. All forging nodes get the same cells.
+    pub(super) fn corrupt_cells(&self, mut vectors: Vec<IntVector>) -> Vec<IntVector> {
+        if let Some(sums) = vectors.last_mut().filter(|_| self.is_forging()) {
+            *sums = IntVector::from_values(&Vec::from_iter(sums.as_slice().iter().map(|x| x ^ 1)));
+        }
+        vectors
     }
 
     pub(super) fn corrupt_chunk(&self, mut chunk: Vec<u8>) -> Vec<u8> {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use tallyhouse_ledger::State;
-use tallyhouse_ledger_types::{Generation, StateReader, Table};
+use tallyhouse_ledger_types::{Generation, SegmentInterval, StateReader, Table, TableId, ViewId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 
 use crate::PreparedView;
@@ -15,6 +15,7 @@ use crate::PreparedView;
 /// A coordinator copies a generation of a materialized view that has at most this share of the values
 /// of the table's replicated segments.
 const COPIED_SHARE_DIVISOR: u64 = 4;
+const CUBOID_COPY_COUNT: usize = 3;
 
 /// The order in which nodes sign or hold one shard.
 pub(super) struct ShardPlacement<'a> {
@@ -30,6 +31,31 @@ pub(super) fn rotate_nodes(merge_nodes: &[NodeId], key: &impl serde::Serialize) 
     let mut nodes = merge_nodes.to_vec();
     nodes.rotate_left(usize::from(u16::from_le_bytes([low, high])) % merge_nodes.len());
     nodes
+}
+
+/// Returns those of `merge_nodes` that derive and hold the generations of a cuboid: twice `min_cluster_count`, and
+/// more if they are in fewer clusters than that count. A node that joins or leaves displaces no more than one other.
+pub(super) fn select_team(
+    merge_nodes: &[NodeId],
+    min_cluster_count: usize,
+    cuboid: (TableId, ViewId),
+) -> Vec<NodeId> {
+    let (mut nodes, mut clusters) = (merge_nodes.to_vec(), BTreeSet::new());
+    nodes.sort_by_cached_key(|node| {
+        Digest::hash_value("tallyhouse/cuboid-team/v6", &(cuboid, node))
+    });
+    let is_needed = |(index, node): &(usize, NodeId)| {
+        let is_needed = *index < 2 * min_cluster_count || clusters.len() < min_cluster_count;
+        clusters.insert(node.cluster);
+        is_needed
+    };
+    Vec::from_iter(
+        nodes
+            .into_iter()
+            .enumerate()
+            .take_while(is_needed)
+            .map(|x| x.1),
+    )
 }
 
 /// Returns how many of the first `nodes` share `shard_count` shards. They include every cluster.
@@ -54,6 +80,22 @@ impl<'a> ShardPlacement<'a> {
     pub fn for_run(nodes: &'a [NodeId], quorum: usize, index: u32) -> Self {
         let sharing_count = quorum.min(nodes.len());
         Self::from_rotation(nodes, sharing_count, index as usize % sharing_count, quorum)
+    }
+
+    /// The generations that have one shard share their holders, so that a query over a small cuboid is one piece.
+    /// The shards of the others spread over the whole `team`.
+    pub fn for_cuboid(
+        team: &'a [NodeId],
+        partition: SegmentInterval,
+        index: u32,
+        shard_count: usize,
+    ) -> Self {
+        let partition_number = (partition.end / partition.count_segments()) as usize;
+        let first = match shard_count {
+            1 => 0,
+            _ => partition_number * CUBOID_COPY_COUNT + index as usize * team.len() / shard_count,
+        };
+        Self::from_rotation(team, team.len(), first % team.len(), CUBOID_COPY_COUNT)
     }
 
     fn from_rotation(
@@ -148,6 +190,27 @@ mod tests {
             assert_eq!(clusters, [0, 1, 2, 3, 4, 5]);
         }
         assert_eq!(first_nodes, BTreeSet::<NodeId>::from_iter(nodes));
+    }
+
+    #[test]
+    fn teams_have_enough_clusters_share_the_work_and_survive_a_departure() {
+        let build_node = |x: u16| NodeId {
+            cluster: ClusterId(x % 28),
+            index: (x / 28) as _,
+        };
+        let (nodes, mut team_counts) = (Vec::from_iter((0..140).map(build_node)), [0; 140]);
+        for cuboid in (0..300).map(|view| (TableId(1), ViewId(view))) {
+            let team = select_team(&nodes, 14, cuboid);
+            assert!(BTreeSet::from_iter(team.iter().map(|x| x.cluster)).len() >= 14);
+            (team_counts.iter_mut().zip(&nodes))
+                .for_each(|(x, y)| *x += u32::from(team.contains(y)));
+            let later_team = select_team(&nodes[1..], 14, cuboid);
+            assert!(team.iter().filter(|x| !later_team.contains(x)).count() <= 1);
+        }
+        assert!(
+            team_counts.iter().all(|count| (35..=85).contains(count)),
+            "{team_counts:?}"
+        );
     }
 
     #[test]

@@ -10,16 +10,15 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tallyhouse_circuit::Rollup;
 use tallyhouse_commit::{GridSum, PageGrid, ProverKey};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_schema::Dictionaries;
 use tallyhouse_storage::{PackedVector, StorageError, Store, UnitReader};
 use tallyhouse_views::Separator;
 
-use super::{DerivedShard, MergePlan, ShardDerivation, shard::MAX_BATCH_BYTES};
+use super::{DerivedShard, shard::MAX_BATCH_BYTES};
 use crate::{
-    Cuboid, Grouping, PreparedView, ViewCommitments,
+    PreparedView, ViewCommitments,
     index_sums::sum_index_pages,
     parts::PartBuilder,
     sort_keys::KeyDecoder,
@@ -27,8 +26,6 @@ use crate::{
     store::ShardOrigin,
 };
 
-/// Automatic views are chosen with an estimate of at most one segment of groups for each run.
-const MAX_GROUPED_SEGMENTS: usize = 2;
 /// Limits the memory of a check of many shards.
 pub(super) const MAX_CONCURRENT_SORTS: usize = 4;
 const BUCKET_COUNT: usize = 1 << u8::BITS;
@@ -143,42 +140,6 @@ impl RunDerivation<'_> {
         let seeds: Result<Vec<_>, StorageError> = self.segments.iter().map(derive_seed).collect();
         let content = (seeds?, self.view.layout_digest, index);
         Ok(Digest::hash_value("tallyhouse/run-shard-seed/v4", &content).0)
-    }
-
-    /// Derives the only shard of an automatic view. Another signer's untrusted `claims` lower the cost if
-    /// they are right.
-    pub fn derive_groups(
-        &self,
-        rollup: &Rollup,
-        claims: Option<ViewCommitments>,
-    ) -> Result<DerivedShard, StorageError> {
-        let segments = self.segments.iter().map(|x| self.units.open_unit(*x));
-        let max_cell_rows = self.key.geometry().row_capacity(Level::Segment);
-        let grouping = Grouping {
-            units: &segments.collect::<Result<Vec<_>, _>>()?,
-            table: &self.view.table_layout,
-            max_cell_rows,
-            max_bytes: usize::MAX,
-        };
-        let vectors = grouping.group_single(Cuboid {
-            rollup,
-            max_cell_count: MAX_GROUPED_SEGMENTS * max_cell_rows,
-        })??;
-        let derivation = ShardDerivation {
-            key: self.key,
-            view: self.view,
-            dictionaries: self.dictionaries,
-            merge_id: self.merge_id,
-            plan: &MergePlan::for_run(1),
-        };
-        let sorted = derivation.sort_rows(&vectors)?;
-        let shard =
-            derivation.commit_rows(0, self.derive_seed(0)?, vectors, sorted, claims.clone())?;
-        // Rows that yield another node's commitments are intact.
-        if claims.is_none_or(|claims| claims.points != shard.commitments.points) {
-            (self.segments.par_iter()).try_for_each(|content| self.units.audit_unit(*content))?;
-        }
-        Ok(shard)
     }
 
     /// The caller must have checked the rows against their digests.

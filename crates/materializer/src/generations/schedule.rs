@@ -3,12 +3,11 @@
 //! The generations of a view follow the binary digits of the table's segment count. A row is so
 //! merged again about once for every fourfold growth, and a query reads few generations.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use tallyhouse_ledger::State;
 use tallyhouse_ledger_types::{
-    Generation, GenerationId, MAX_GENERATION_SEGMENTS, MIN_GENERATION_SEGMENTS, SegmentInterval,
-    StateReader, TableId, Unit,
+    Generation, GenerationId, MIN_GENERATION_SEGMENTS, SegmentInterval, TableId, Unit,
 };
 use tallyhouse_primitives::{Digest, Geometry, Level};
 
@@ -27,6 +26,8 @@ pub(super) enum Source {
     Generation(Generation),
     /// The rows of a segment of a run. All sources of its merge are such.
     Rows(Arc<Unit>),
+    /// The partial cells of a cuboid over these segments. All sources of its merge are such.
+    Cells(SegmentInterval),
 }
 
 pub(super) struct ScheduledMerge {
@@ -62,6 +63,10 @@ impl ScheduledMerge {
             Source::Segment(unit) => unit.find_attestation(self.id.view).map(|x| x.root),
             Source::Generation(generation) => Some(generation.root),
             Source::Rows(unit) => Some(unit.content),
+            // No number is assigned twice.
+            Source::Cells(segments) => {
+                Some(Digest::hash_value("tallyhouse/cell-source/v6", segments))
+            }
         }));
         let content = (table, self.id, roots);
         Digest::hash_value("tallyhouse/merge-id/v2", &content)
@@ -73,7 +78,8 @@ impl ScheduledMerge {
             page_count += match source {
                 Source::Segment(unit) => unit.find_attestation(view.id).map_or(0, |x| x.page_count),
                 Source::Generation(generation) => generation.page_count,
-                Source::Rows(_) if view.is_automatic() => return 1,
+                // Only its plan tells.
+                Source::Cells(_) => return 1,
                 Source::Rows(_) => return self.sources.len(),
             } as usize;
         }
@@ -90,13 +96,6 @@ impl ScheduledMerge {
 impl Schedule {
     pub fn new(state: &State, table: TableId, view: &PreparedView) -> Self {
         let mut schedule = Self::default();
-        if let Some(policy) = view.merge_policy {
-            let segment_count = state.list_index_runs(table).last().map_or(0, |run| run.end);
-            for numbers in policy.list_ranges(segment_count, MAX_GENERATION_SEGMENTS) {
-                schedule.add_run_merges(state, table, view, numbers);
-            }
-            return schedule;
-        }
         for target in SegmentInterval::list_targets(state.count_numbered_segments(table)) {
             let mut steps = Self::default();
             steps.add_merges(state, table, view, target);
@@ -108,59 +107,6 @@ impl Schedule {
             schedule.waiting_count += steps.waiting_count;
         }
         schedule
-    }
-
-    /// Adds the merges of the adjacent runs that start in the aligned range `numbers`, or else those of its
-    /// halves. Their sources are generations.
-    fn add_run_merges(
-        &mut self,
-        state: &State,
-        table: TableId,
-        view: &PreparedView,
-        numbers: Range<u32>,
-    ) {
-        let (geometry, runs) = (state.genesis().geometry(), state.list_index_runs(table));
-        let [first, end] =
-            [numbers.start, numbers.end].map(|x| runs.partition_point(|run| run.start < x));
-        let (generations, mut merges) = (state.list_generations(table, view.id), Vec::new());
-        for runs in runs[first..end].chunk_by(|left, right| left.end == right.start) {
-            let segments = runs[0].compute_hull(runs[runs.len() - 1]);
-            if runs.len() == 1 || generations.iter().any(|x| x.id.segments.contains(segments)) {
-                continue;
-            }
-            let find_source = |start| {
-                generations
-                    .iter()
-                    .rfind(|x| x.id.segments.start == start && start < segments.end)
-            };
-            let sources = Vec::from_iter(std::iter::successors(find_source(segments.start), |x| {
-                find_source(x.id.segments.end)
-            }));
-            let is_complete = sources
-                .last()
-                .is_some_and(|x| x.id.segments.end == segments.end);
-            let merge = ScheduledMerge {
-                id: GenerationId {
-                    segments,
-                    view: view.id,
-                },
-                sources: sources
-                    .into_iter()
-                    .cloned()
-                    .map(Source::Generation)
-                    .collect(),
-            };
-            if merge.sources.len() > count_max_sources(geometry, view)
-                || merge.count_shards(geometry, view) > MAX_SHARD_COUNT
-                || is_complete && state.bound_segments(table, segments).is_none()
-            {
-                let middle = numbers.start.midpoint(numbers.end);
-                self.add_run_merges(state, table, view, numbers.start..middle);
-                return self.add_run_merges(state, table, view, middle..numbers.end);
-            }
-            merges.extend(is_complete.then_some(merge));
-        }
-        self.merges.extend(merges);
     }
 
     /// Adds the merge that yields the generation of `segments`, or else those of its halves.

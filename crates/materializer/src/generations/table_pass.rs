@@ -39,18 +39,14 @@ impl TablePass<'_> {
         if state.count_numbered_segments(table) >= MIN_GENERATION_SEGMENTS {
             self.visit_merged_views(duties);
         }
+        self.visit_cuboids(duties);
         let mut views = self.service.list_views(state, self.table);
         views.retain(|view| view.is_derived_by_run);
         if let (runs @ [_, ..], [_, ..]) = (state.list_index_runs(table), &views[..]) {
             let policy = state.get_index_policy(table);
-            // A merge node needs the directories and the holders of the generations that it merges.
-            let is_merge_node = views.iter().any(|view| view.is_automatic())
-                && state
-                    .list_merge_nodes(table)
-                    .contains(&self.service.context.node);
             for run in runs {
                 let nodes = self.find_run_nodes(*run, runs.len(), duties);
-                self.visit_run(*run, nodes, &views, &policy, is_merge_node, duties);
+                self.visit_run(*run, nodes, &views, &policy, duties);
             }
         }
     }
@@ -70,13 +66,7 @@ impl TablePass<'_> {
                 has_rows: true,
                 is_run: false,
             };
-            let (runs, mut generations) = (
-                state.list_index_runs(table),
-                state.list_generations(table, view.id).to_vec(),
-            );
-            generations
-                .retain(|x| !view.is_automatic() || runs.binary_search(&x.id.segments).is_err());
-            pass.visit_generations(&generations, duties);
+            pass.visit_generations(state.list_generations(table, view.id), duties);
             let schedule = Schedule::new(state, table, view);
             duties.backlog += schedule.waiting_count;
             for merge in schedule.merges {
@@ -110,12 +100,11 @@ impl TablePass<'_> {
         nodes: Arc<[NodeId]>,
         views: &[Arc<PreparedView>],
         policy: &IndexPolicy,
-        is_merge_node: bool,
         duties: &mut Duties,
     ) {
         let (state, table) = (self.state, self.table.id);
         let is_replica = nodes.contains(&self.service.context.node);
-        if nodes.is_empty() || !is_replica && !self.is_coordinator && !is_merge_node {
+        if nodes.is_empty() || !is_replica && !self.is_coordinator {
             return;
         }
         duties.watched_nodes.extend(nodes.iter());
@@ -124,10 +113,7 @@ impl TablePass<'_> {
             is_replica && (units.clone()).all(|x| self.service.units.has_unit(x.content));
         let is_replicated = policy.is_replicated(units.clone().map(Arc::as_ref));
         let mut needs_rows = false;
-        for view in views
-            .iter()
-            .filter(|x| is_replica || self.is_coordinator || x.is_automatic())
-        {
+        for view in views {
             let pass = ViewPass {
                 table: self,
                 view,
@@ -139,19 +125,9 @@ impl TablePass<'_> {
                 segments: run,
                 view: view.id,
             };
-            let is_replaced = view.is_automatic()
-                && (state.list_generations(table, view.id).iter())
-                    .any(|x| x.id.replaces_generation(id));
-            let is_needed = match view.is_automatic() {
-                true => !is_replaced && is_replica,
-                false => !is_replicated,
-            };
             if let Some(generation) = state.get_generation(table, id) {
-                if is_replaced && is_replica {
-                    pass.visit_replaced_run(generation, duties);
-                }
                 needs_rows |= pass.visit_generations(std::slice::from_ref(generation), duties);
-            } else if is_needed {
+            } else if !is_replicated {
                 let sources = units.clone().cloned().map(Source::Rows).collect();
                 needs_rows |= pass.visit_scheduled_merge(ScheduledMerge { id, sources }, duties);
             }

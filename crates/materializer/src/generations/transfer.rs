@@ -18,6 +18,7 @@ use crate::{Materializer, PreparedView, ViewReader};
 
 /// The pages of one call times [`PreparedView::row_weight`], unless it has only one page.
 const MAX_CALL_WEIGHT: usize = 512;
+pub(super) const MAX_PAGES_BYTES: usize = 72 << 20;
 const MAX_CHUNK_BYTES: usize = 2 << 20;
 pub(super) const MAX_DIRECTORY_BYTES: usize = 64 << 20;
 
@@ -32,7 +33,7 @@ pub(super) struct OpenPages {
 
 impl Rpc for OpenPages {
     const METHOD: &'static str = "/tallyhouse.v1.Views/OpenPages";
-    const MAX_RESPONSE_BYTES: usize = 72 << 20;
+    const MAX_RESPONSE_BYTES: usize = MAX_PAGES_BYTES;
     const MAX_CONCURRENT_REQUESTS: usize = 16;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = OpenedPages;
@@ -73,13 +74,13 @@ pub(super) struct RecordedGeneration {
     pub generation: Generation,
 }
 
-fn count_pages_per_call(view: &PreparedView) -> usize {
+pub(super) fn count_pages_per_call(view: &PreparedView) -> usize {
     (MAX_CALL_WEIGHT / view.row_weight).max(1)
 }
 
 /// Returns `view`, if it is one of `views` and `peer` is one of the `allowed_nodes`.
 fn authorize_peer(
-    views: Vec<Arc<PreparedView>>,
+    views: impl IntoIterator<Item = Arc<PreparedView>>,
     peer: Option<NodeId>,
     allowed_nodes: &[NodeId],
     (table, view): (TableId, ViewId),
@@ -115,12 +116,10 @@ impl Materializer {
         state: &State,
         table: TableId,
     ) -> Vec<Arc<PreparedView>> {
-        let mut definitions = state.list_views(table);
-        definitions.retain(|view| view.definition.is_merged);
         let mut views = state
             .get_table(table)
             .map_or(Vec::new(), |x| self.list_views(state, &x));
-        views.retain(|view| definitions.iter().any(|x| x.id == view.id));
+        views.retain(|view| view.is_merged);
         views
     }
 
@@ -192,22 +191,18 @@ impl Materializer {
         if file == MergeFile::Directory || !state.is_run_generation(table, generation.id) {
             allowed_nodes.extend(state.list_coordinators(table)?);
         }
-        let views = state
-            .get_table(table)
-            .map_or(Vec::new(), |x| self.list_views(&state, &x));
-        if let Some(automatic) = views.iter().find(|x| x.id == view && x.is_automatic()) {
-            allowed_nodes.extend(state.list_merge_nodes(table));
-            // The audit of a segment needs the extremes of its whole generation.
-            let runs = state.list_index_runs(table).iter().filter(|run| {
-                automatic.find_rollup_with_extremes().is_some()
-                    && generation.id.segments.contains(**run)
-            });
-            let mut run_nodes = runs.flat_map(|run| state.list_run_nodes(table, *run));
-            if let Some(peer) = peer.filter(|peer| !allowed_nodes.contains(peer)) {
-                allowed_nodes.extend(run_nodes.find(|node| *node == peer));
-            }
+        let found = (state.get_table(table)).and_then(|x| self.find_view(&state, &x, view));
+        // The audit of a segment needs the extremes of its whole generation.
+        if let Some(peer) = peer.filter(|peer| !allowed_nodes.contains(peer))
+            && (found.as_ref()).is_some_and(|x| x.find_rollup_with_extremes().is_some())
+        {
+            let numbers = generation.id.segments.start..generation.id.segments.end;
+            let units = numbers.filter_map(|number| state.get_numbered_segment(table, number));
+            let segments = units.map(|x| x.id.get_segment(state.genesis().geometry(), table));
+            let mut replicas = segments.flat_map(|segment| state.list_assigned_nodes(segment));
+            allowed_nodes.extend(replicas.find(|node| *node == peer));
         }
-        let view = authorize_peer(views, peer, &allowed_nodes, (table, view))?;
+        let view = authorize_peer(found, peer, &allowed_nodes, (table, view))?;
         let (files, file_id) = (self.files.clone(), file.compute_file_id(merge_id, &view));
         let read_chunk = move || {
             // A damaged shard is discarded here, since the caller would take it for a forgery.

@@ -1,6 +1,7 @@
 //! Answers that read views, with real proofs against a signed state.
 
 mod answers;
+mod cuboids;
 mod exchange;
 mod extremes;
 mod fixture;

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use tallyhouse_circuit::split::PartId;
-use tallyhouse_materializer::PreparedView;
+use tallyhouse_materializer::{PreparedView, RequiredColumns};
 use tallyhouse_primitives::{Digest, Signed};
 use tallyhouse_rpc::RpcError;
 
@@ -21,13 +21,14 @@ impl QueryService {
         let (state, table) = (&whole.block.state, whole.compiled.table());
         let compiled = (whole.compiled.derive_part(id.clone())).map_err(RpcError::invalid)?;
         // With buckets of its own choice, a coordinator could search for the value of one row.
+        let columns = RequiredColumns::new(&whole.compiled);
         let has_buckets = |view: &Arc<PreparedView>| {
-            (view.layout.get_rollup()).is_some_and(|rollup| {
+            (view.layout.get_rollup().filter(|_| columns.has_keys(view))).is_some_and(|rollup| {
                 whole.compiled.circuit().find_thresholds(&id.branch, rollup) == id.thresholds
             })
         };
         if !id.thresholds.is_empty()
-            && !(self.materializer.list_views(state, table).iter()).any(has_buckets)
+            && !(self.materializer.list_cuboids(state, table).iter()).any(has_buckets)
         {
             return Err(RpcError::denied(
                 "the thresholds of a part are not the buckets of one view of the table",

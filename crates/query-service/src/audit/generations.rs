@@ -159,12 +159,12 @@ impl QueryService {
         table: &Table,
         message: &ViewAuditRequest,
     ) -> Result<(Arc<PreparedView>, Arc<Directory>), RpcError> {
-        let mut views = self.materializer.list_views(state, table).into_iter();
+        let view = self.materializer.find_view(state, table, message.view);
         let shard = self.materializer.find_shard(state, table.id, message.unit);
         let directory = shard
             .map(|x| x.0)
             .filter(|x| x.generation.id.view == message.view);
-        (views.find(|view| view.id == message.view).zip(directory)).ok_or_else(|| {
+        view.zip(directory).ok_or_else(|| {
             RpcError::not_found(format!(
                 "node {} lacks the generation of {:?}",
                 self.node, message.unit

@@ -9,7 +9,7 @@ use std::{
 
 use tallyhouse_circuit::split::{Branch, Split, Thresholds};
 use tallyhouse_ledger_types::{LaneId, SegmentInterval, Unit};
-use tallyhouse_materializer::{PreparedView, UsableView};
+use tallyhouse_materializer::{PreparedView, RequiredColumns, UsableView};
 use tallyhouse_primitives::Level;
 use tallyhouse_query_prover::PieceStatementExt;
 use tallyhouse_rpc::RpcError;
@@ -55,7 +55,7 @@ struct PricedBranch {
 struct SplitSearch<'a> {
     service: &'a QueryService,
     whole: PricedCoverage,
-    /// The table's views that have buckets.
+    /// The table's cuboids that have buckets, generations, and the keys of the query.
     views: Vec<Arc<PreparedView>>,
 }
 
@@ -144,8 +144,16 @@ impl QueryService {
         if query.views.iter_views().any(UsableView::is_complete_rollup) {
             return Ok(None);
         }
-        let mut views = (self.materializer).list_views(&query.block.state, compiled.table());
-        views.retain(|x| (x.layout.get_rollup()).is_some_and(|x| !x.computed.buckets.is_empty()));
+        let (state, columns) = (&query.block.state, RequiredColumns::new(compiled));
+        let is_candidate = |view: &&Arc<PreparedView>| {
+            columns.has_keys(view)
+                && (view.layout.get_rollup()).is_some_and(|x| !x.computed.buckets.is_empty())
+                && !state
+                    .list_generations(compiled.table().id, view.id)
+                    .is_empty()
+        };
+        let cuboids = self.materializer.list_cuboids(state, compiled.table());
+        let views = Vec::from_iter(cuboids.iter().filter(is_candidate).cloned());
         let filters = circuit.list_separable_filters();
         let has_thresholds = |view: &Arc<PreparedView>| {
             let branch = Branch::Unfiltered(BTreeSet::new());
@@ -294,7 +302,8 @@ impl SplitSearch<'_> {
             let part = compiled.derive_part(branch.list_parts(thresholds).remove(0).into());
             part.is_ok_and(|part| {
                 let check_layout = self.service.layout_checks.bind_query(&part);
-                views.iter().any(|view| check_layout(view).is_some())
+                let columns = RequiredColumns::new(&part);
+                (views.iter()).any(|view| columns.has_all(view) && check_layout(view).is_some())
             })
         };
         let answered = choices.into_iter().filter(is_answered);

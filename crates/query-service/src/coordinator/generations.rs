@@ -1,9 +1,9 @@
 //! The choice of the generations that a query reads in place of their segments.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::{cell::OnceCell, cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use tallyhouse_ledger_types::{
-    Generation, ManifestQuery, SegmentInterval, SegmentSet, StateReader, Unit,
+    Generation, GenerationId, ManifestQuery, SegmentInterval, SegmentSet, StateReader, Unit,
 };
 use tallyhouse_materializer::{UsableView, generations::Directory};
 use tallyhouse_plan::DaysByColumn;
@@ -33,7 +33,7 @@ pub struct Coverage {
 }
 
 /// A generation that can stand in for its segments.
-pub(super) struct Candidate<'a> {
+struct Candidate<'a> {
     usable: &'a UsableView,
     directory: Arc<Directory>,
     days: DaysByColumn,
@@ -41,7 +41,7 @@ pub(super) struct Candidate<'a> {
     /// Whether another node must prove one of the shards.
     is_remote: bool,
     /// In pages.
-    pub cost: usize,
+    cost: usize,
 }
 
 impl Coverage {
@@ -100,16 +100,12 @@ impl QueryService {
     /// Reads each generation that costs less than its segments. It may block on the disk.
     pub(super) fn choose_coverage(&self, query: &AdmittedQuery) -> Result<Coverage, RpcError> {
         let mut options = BTreeMap::<_, Vec<_>>::new();
-        let automatic_view = self.choose_automatic_view(query);
         let runs = query.block.state.list_index_runs(query.compiled.table().id);
         for (usable, generation) in query.iter_generations() {
-            if usable.view.is_automatic() && Some(usable.view.id) != automatic_view {
-                continue;
-            }
             let segments = generation.id.segments;
             // A merged generation needs fewer pieces than the runs within it.
             let key = (
-                usable.view.is_derived_by_run && runs.binary_search(&segments).is_ok(),
+                !usable.view.is_merged,
                 Reverse(segments.count_segments()),
                 segments,
             );
@@ -128,6 +124,30 @@ impl QueryService {
                     / f64::from(run.count_segments()),
             )
         };
+        // The smaller partitions of another cuboid can cost less than a large one.
+        let cuboids = query
+            .iter_generations()
+            .filter(|(usable, _)| usable.view.is_automatic());
+        let cuboids = Vec::from_iter(cuboids.map(|option| (option, OnceCell::new())));
+        let estimate_cuboid_cost = |number: u32, outer: GenerationId| {
+            let inner = cuboids.iter().filter(|((_, Generation { id, .. }), _)| {
+                id.view != outer.view
+                    && id.segments != outer.segments
+                    && outer.segments.contains(id.segments)
+                    && id.segments.contains(SegmentInterval::from_number(number))
+            });
+            let costs = inner.filter_map(|((usable, generation), cost)| {
+                let find_cost = || {
+                    Some(
+                        self.find_candidate(query, usable, generation, 0, usize::MAX)?
+                            .cost,
+                    )
+                };
+                let cost = (*cost.get_or_init(find_cost))? + PAGES_PER_PROOF as usize;
+                Some(cost as f64 / f64::from(generation.id.segments.count_segments()))
+            });
+            costs.fold(f64::INFINITY, f64::min)
+        };
         let mut proof_cost = PAGES_PER_PROOF as usize;
         for (&(is_run, _, segments), options) in &options {
             let find_selected = || {
@@ -145,9 +165,13 @@ impl QueryService {
             let best = best.filter(|best| {
                 // A shard has fewer holders than a segment, so it must save a fifth.
                 let cost = (best.cost + usize::from(best.is_remote) * best.cost / 4) * cost_factor;
-                self.segments_exceed_cost(query, segments, cost, |x| {
-                    (!is_run).then(|| estimate_run_cost(x))?
-                })
+                self.segments_exceed_cost(
+                    query,
+                    segments,
+                    cost,
+                    |x| (!is_run).then(|| estimate_run_cost(x))?,
+                    |x| estimate_cuboid_cost(x, best.directory.generation.id),
+                )
             });
             // The remote shards of all generations tend to share one piece.
             if best.as_ref().is_some_and(|best| best.is_remote) {
@@ -199,7 +223,7 @@ impl QueryService {
     }
 
     /// Returns `None` if the query cannot read `generation`, or only at more than `max_cost` pages.
-    pub(super) fn find_candidate<'a>(
+    fn find_candidate<'a>(
         &self,
         query: &AdmittedQuery,
         usable: &'a UsableView,
@@ -249,13 +273,14 @@ impl QueryService {
 
     /// Returns whether reading `segments` one by one costs more than `cost` pages. It stops there, and
     /// estimates only a logarithmic number of them. `estimate_run_cost` returns the share of a
-    /// numbered segment in the cost of its run.
+    /// numbered segment in the cost of its run, and `estimate_cuboid_cost` in that of a smaller partition.
     fn segments_exceed_cost(
         &self,
         query: &AdmittedQuery,
         segments: SegmentInterval,
         cost: usize,
         estimate_run_cost: impl Fn(u32) -> Option<f64>,
+        estimate_cuboid_cost: impl Fn(u32) -> f64,
     ) -> bool {
         let (geometry, state) = (query.get_geometry(), &query.block.state);
         let run_length = state.placement().count_run_segments(0) as f64;
@@ -275,6 +300,8 @@ impl QueryService {
                 ) + 1.0
                     + f64::from(!self.can_read_unit(query, unit)) * PAGES_PER_PROOF as f64
                         / run_length;
+                segment_cost = (unit.number.map(&estimate_cuboid_cost))
+                    .map_or(segment_cost, |x| x.min(segment_cost));
             }
             total_cost += segment_cost;
             total_cost > cost as f64

@@ -1,0 +1,237 @@
+//! A holder's part: it groups the rows of a source for many cuboids in one pass, and serves the cells.
+
+use std::{
+    collections::HashMap,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger_types::{GenerationId, SegmentInterval, TableId};
+use tallyhouse_primitives::{Digest, Geometry, Level, NodeId, codec};
+use tallyhouse_rpc::{Rpc, RpcError};
+use tallyhouse_storage::StorageError;
+
+use super::CellCodec;
+use crate::{
+    Materializer, PreparedView, ViewStore,
+    generations::{directory::hash_file, run_on_pool, transfer::MAX_PAGES_BYTES},
+    grouping::{CellLimit, Cells, Cuboid, Grouping},
+};
+
+/// A holder keeps cells for this long after the last request. Those of a cuboid that another source has too
+/// many cells for are never read.
+const CELL_LIFETIME: Duration = Duration::from_secs(600);
+
+/// The partial cells of one cuboid over the segments of one source.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(in crate::generations) struct CellsId {
+    pub table: TableId,
+    pub generation: GenerationId,
+    pub source: SegmentInterval,
+}
+
+/// Returns the digest of the outline, or `None` until the node has computed it. It makes a replica that does
+/// not hold the rows fetch them. Only the table's merge nodes call it.
+#[derive(Serialize, Deserialize)]
+pub(in crate::generations) struct GetCellsDigest(pub CellsId);
+
+impl Rpc for GetCellsDigest {
+    const METHOD: &'static str = "/tallyhouse.v1.Views/GetCellsDigest";
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Option<Digest>;
+}
+
+/// Returns these bytes of the file of pages, or else the outline. Only the table's merge nodes call it.
+#[derive(Serialize, Deserialize)]
+pub(in crate::generations) struct ReadCells(pub CellsId, pub Option<Range<usize>>);
+
+impl Rpc for ReadCells {
+    const METHOD: &'static str = "/tallyhouse.v1.Views/ReadCells";
+    const MAX_RESPONSE_BYTES: usize = MAX_PAGES_BYTES;
+    const MAX_CONCURRENT_REQUESTS: usize = 64;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Bytes;
+
+    fn get_download_bytes(&self) -> usize {
+        Self::MAX_RESPONSE_BYTES
+    }
+}
+
+/// The cells that this node may be asked for, because their generation is missing.
+#[derive(Default)]
+pub(in crate::generations) struct HeldCells(Mutex<HashMap<CellsId, CellsEntry>>);
+
+struct CellsEntry {
+    /// Unset on a replica that no team has needed.
+    request_time: Option<Instant>,
+    /// That of the outline, once this process has written the files.
+    digest: Option<Digest>,
+}
+
+/// One pass over the rows of a source.
+pub(in crate::generations) struct GroupingJob {
+    /// The content of each segment, by number.
+    pub segments: Vec<Digest>,
+    /// They have one table and one source.
+    pub cuboids: Vec<(CellsId, Arc<PreparedView>)>,
+}
+
+impl CellsId {
+    /// Returns the ids of the files of the outline and of the pages.
+    fn compute_file_ids(self) -> [Digest; 2] {
+        [false, true].map(|x| Digest::hash_value("tallyhouse/cells-file-id/v6", &(self, x)))
+    }
+
+    fn count_max_cells(self, geometry: Geometry) -> usize {
+        self.generation.segments.count_max_source_cells(geometry)
+    }
+}
+
+impl HeldCells {
+    /// Keeps the files of `id` while teams need them. Returns whether they remain to be computed.
+    pub fn visit_cells(&self, id: CellsId, is_holder: bool, files: &ViewStore) -> bool {
+        let mut entries = self.0.lock();
+        let entry = entries.entry(id).or_insert_with(|| CellsEntry {
+            request_time: is_holder.then(Instant::now),
+            digest: None,
+        });
+        let is_needed = (entry.request_time).is_some_and(|time| time.elapsed() < CELL_LIFETIME);
+        let has_files = || (id.compute_file_ids().into_iter()).all(|x| files.mark_needed(x));
+        entry.digest = entry.digest.filter(|_| is_needed && has_files());
+        is_needed && entry.digest.is_none()
+    }
+
+    pub fn retain_cells(&self, is_visited: impl Fn(&CellsId) -> bool) {
+        self.0.lock().retain(|id, _| is_visited(id));
+    }
+
+    fn record_request(&self, id: CellsId) -> Option<Digest> {
+        let mut entries = self.0.lock();
+        let entry = entries.get_mut(&id)?;
+        entry.request_time = Some(Instant::now());
+        entry.digest
+    }
+}
+
+impl Materializer {
+    pub(in crate::generations) async fn group_source(
+        self: Arc<Self>,
+        job: Arc<GroupingJob>,
+    ) -> Result<(), RpcError> {
+        // The other half is left to the shards, for which other nodes wait.
+        let max_bytes = self.generations.task_memory.get_max_bytes() / 2;
+        let _reservation = self
+            .generations
+            .task_memory
+            .reserve_memory(max_bytes)
+            .await?;
+        let (service, start) = (self.clone(), Instant::now());
+        run_on_pool(&self.generations.derivation_threads, move || {
+            let (first_id, count) = (job.cuboids[0].0, job.cuboids.len());
+            service.write_cells(&job, max_bytes)?;
+            tracing::debug!(table = %first_id.table, source = ?first_id.source, count, elapsed = ?start.elapsed(), "grouped a source for cuboids");
+            Ok(())
+        })
+        .await
+    }
+
+    fn write_cells(&self, job: &GroupingJob, max_bytes: usize) -> Result<(), RpcError> {
+        let (geometry, views) = (self.context.genesis.geometry(), job.cuboids.iter());
+        let dictionaries = self.get_dictionaries(job.cuboids[0].0.table)?;
+        let codecs = Vec::from_iter(views.map(|(_, x)| CellCodec::new(geometry, x, &dictionaries)));
+        let cuboids =
+            Vec::from_iter(
+                job.cuboids
+                    .iter()
+                    .zip(&codecs)
+                    .map(|((id, _), codec)| Cuboid {
+                        rollup: codec.rollup,
+                        max_cell_count: id.count_max_cells(geometry),
+                    }),
+            );
+        let group_rows = || {
+            self.audit_segments(&job.segments)?;
+            let units = job.segments.iter().map(|x| self.units.open_unit(*x));
+            let units: Vec<_> = units.collect::<Result<_, _>>()?;
+            let store_cells = |index: usize, cells: Cells| {
+                let (id, codec) = (job.cuboids[index].0, &codecs[index]);
+                let file_ids = id.compute_file_ids();
+                let seeds = Vec::from_iter(units.iter().map(|x| x.derive_seed(file_ids[0])));
+                let secret = Digest::hash_value("tallyhouse/cells-secret/v6", &seeds);
+                let (outline, pages) = match cells {
+                    Ok(vectors) => codec.encode_cells(secret, self.corrupt_cells(vectors))?,
+                    // If this node has less memory than `f + 1` others, their cells are used.
+                    Err(CellLimit::Count(_) | CellLimit::Memory(_)) => Default::default(),
+                };
+                let outline = codec::encode(&outline);
+                self.files.write_bytes(file_ids[0], &outline)?;
+                self.files.write_bytes(file_ids[1], &pages)?;
+                if let Some(entry) = self.generations.held_cells.0.lock().get_mut(&id) {
+                    entry.digest = Some(hash_file(&outline));
+                }
+                Ok::<_, StorageError>(())
+            };
+            // Its layout has the columns of all views before it.
+            let (_, newest_view) = &job.cuboids[job.cuboids.len() - 1];
+            let grouping = Grouping {
+                units: &units,
+                table: &newest_view.table_layout,
+                max_cell_rows: geometry.row_capacity(Level::Segment),
+                max_bytes,
+            };
+            grouping
+                .group_rows(&cuboids, store_cells)?
+                .into_iter()
+                .collect::<Result<(), _>>()
+        };
+        group_rows().map_err(RpcError::internal)
+    }
+
+    fn check_merge_node(&self, peer: Option<NodeId>, table: TableId) -> Result<(), RpcError> {
+        let nodes = self
+            .context
+            .chain
+            .get_fresh()?
+            .state
+            .list_merge_nodes(table);
+        match peer.is_some_and(|peer| nodes.contains(&peer)) {
+            true => Ok(()),
+            false => Err(RpcError::denied(format!(
+                "the caller is not a merge node of table {table}"
+            ))),
+        }
+    }
+
+    pub(in crate::generations) async fn serve_cells_digest(
+        self: Arc<Self>,
+        peer: Option<NodeId>,
+        GetCellsDigest(id): GetCellsDigest,
+    ) -> Result<Option<Digest>, RpcError> {
+        self.check_merge_node(peer, id.table)?;
+        Ok(self.generations.held_cells.record_request(id))
+    }
+
+    pub(in crate::generations) async fn serve_cells(
+        self: Arc<Self>,
+        peer: Option<NodeId>,
+        ReadCells(id, range): ReadCells,
+    ) -> Result<Bytes, RpcError> {
+        self.check_merge_node(peer, id.table)?;
+        let (files, digest) = (
+            self.files.clone(),
+            self.generations.held_cells.record_request(id),
+        );
+        let read_bytes = move || {
+            let file_id = digest.map(|_| id.compute_file_ids()[usize::from(range.is_some())])?;
+            let range = range.unwrap_or(0..usize::MAX);
+            files.read_bytes(file_id, range.start, range.len().min(MAX_PAGES_BYTES))
+        };
+        let bytes = (tokio::task::spawn_blocking(read_bytes).await).map_err(RpcError::internal)?;
+        let bytes = bytes.ok_or_else(|| RpcError::not_found(format!("the node lacks {id:?}")))?;
+        Ok(self.corrupt_chunk(bytes).into())
+    }
+}
