@@ -107,4 +107,3 @@ Before it signs, a node derives the outputs' materialized views, and the indexes
 - Merging partitions that have shrunk. Each keeps up to 31 blocks and pages, without generations.
 - Tables whose record could exceed a block, from about 340 vectors on. Their pass is abandoned, and `VACUUM` says so.
 - An audit. A rewrite has the trust of an append.
-- Transformations: perturbed columns for existing tables, and wider types. They fit the pass that replaces all segments.

@@ -254,6 +254,9 @@ impl Client {
                     .consent_to_retention(&table, retention_days, deadline)
                     .await;
             }
+            Statement::AddRowNoise { table, options } => {
+                return self.add_row_noise(&table, &options, deadline).await;
+            }
             Statement::AlterColumns { table, changes } => {
                 return self.change_columns(&table, &changes, deadline).await;
             }

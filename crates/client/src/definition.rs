@@ -3,11 +3,13 @@
 mod alteration;
 mod grants;
 mod noise_key;
+mod noise_migration;
 mod ownership;
 mod vacuum;
 
 use std::sync::Arc;
 
+pub use noise_migration::describe_noise_migration;
 use tallyhouse_answer::{Response, resolve_name};
 use tallyhouse_client_types::{
     CHANGED_COLUMNS_SQLSTATE, ClientError, DUPLICATE_TABLE_SQLSTATE, UNKNOWN_TABLE_SQLSTATE,

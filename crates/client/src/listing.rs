@@ -18,7 +18,7 @@ use tallyhouse_sql::{
 use tokio::time::Instant;
 
 use crate::{
-    Client,
+    Client, describe_noise_migration,
     query::{Attempt, RemoteCatalog},
 };
 
@@ -312,7 +312,8 @@ impl Client {
         let rows = (schema.iter_visible_columns()).map(|(_, column)| describe_column(column));
         let mut response = Listing::Columns.build_response(rows);
         let options = format_noise_options(schema).map(|x| format!("the table has {x}"));
-        let parts = describe_row_noise(schema).into_iter().chain(options);
+        let migration = describe_noise_migration(&table, table.head.noise_key.is_some());
+        let parts = (migration.into_iter().chain(describe_row_noise(schema))).chain(options);
         response.notice = parts.reduce(|first, second| format!("{first}; {second}"));
         Ok(response)
     }

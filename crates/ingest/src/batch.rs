@@ -6,7 +6,6 @@ use tallyhouse_ledger_types::{
     Retention, SessionId, StateReader, Table, TableId, list_changed_units,
 };
 use tallyhouse_primitives::{Geometry, I256, Identity};
-use tallyhouse_row_noise::check_perturbed_rows;
 use tallyhouse_rpc::{
     Chain, RpcError,
     messages::ingest::{Batch, build_session_id},
@@ -16,7 +15,7 @@ use tallyhouse_schema::{
 };
 use tallyhouse_storage::{
     BatchRows, MAX_BATCH_BYTES, Mutation, RowLabel, clear_dropped_columns, get_max_packed_rows,
-    unpack_rows,
+    unpack_new_rows,
 };
 
 /// The memory that a buffered batch takes besides its rows.
@@ -276,9 +275,8 @@ fn verify_new_rows(
     batch: &Batch,
 ) -> Result<BatchRows, String> {
     let (schema, info) = (&table.definition.schema, &batch.info);
-    let rows = unpack_rows(&batch.rows, info.row_count as usize, schema, dictionaries)?;
+    let rows = unpack_new_rows(&batch.rows, (info, batch.salt), (schema, dictionaries), &[])?;
     let mut rows = check_writer(rows, info.writer, schema, dictionaries)?;
-    check_perturbed_rows(schema, &rows)?;
     clear_dropped_columns(&mut rows, schema);
     let label = RowLabel {
         load_id: info.session.get_load_id(),
@@ -314,7 +312,12 @@ fn verify_mutation(
     chain
         .verify_header(&mutation.certified)
         .map_err(|x| x.to_string())?;
-    let mut batch = mutation.verify_rows(geometry, (table, dictionaries), lane_index, info)?;
+    let mut batch = mutation.verify_rows(
+        geometry,
+        (table, dictionaries),
+        lane_index,
+        (info, batch.salt),
+    )?;
     if let Some(rows) = batch.revisions.take_if(|_| info.upsert.is_some()) {
         batch.revisions = Some(check_writer(
             rows,

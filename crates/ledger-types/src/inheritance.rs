@@ -25,6 +25,12 @@ impl ViewId {
         Self(Self::FIRST_DEFAULT.0 + offset as u32)
     }
 
+    /// Returns the id of the default index with this id once its layout has changed.
+    pub fn get_next_default(self) -> Self {
+        let stride = MAX_DEFAULT_INDEXES.next_multiple_of(VIEW_COLUMN_COUNT);
+        Self(self.0.saturating_add(stride as u32))
+    }
+
     pub fn is_default_index(self) -> bool {
         self >= Self::FIRST_DEFAULT
     }

@@ -40,6 +40,9 @@ pub struct RewriteHistory {
     pub rewrite_count: u64,
     /// The rows and retractions that rewrites have removed while the table had no retention.
     pub dropped_row_count: u64,
+    /// Set while the table's noise is [pending](tallyhouse_schema::NoiseMode::Pending): the stored rows that had
+    /// no perturbed values when the last job was planned.
+    pub unperturbed_row_count: Option<u64>,
 }
 
 /// The segments that a pass replaces. The later variant includes the earlier one.
@@ -73,6 +76,9 @@ pub struct RewritePass {
     pub retraction_ends: BTreeMap<LaneId, u64>,
     /// For [`RewriteScope::AllSegments`], the least partition that has yet to be replaced.
     pub next_partition: Option<Partition>,
+    /// Whether the table's noise was pending at its start, and all rows had their perturbed values. Then it drops
+    /// the last retractions that lack them.
+    pub completes_noise: bool,
 }
 
 /// Everything on which the outputs of a rewrite depend, besides the content of its inputs.
@@ -83,7 +89,7 @@ pub struct RewriteJob {
     pub epoch: u64,
     /// The partition of `rows`. A job without one only sorts `retractions`.
     pub partition: Option<Partition>,
-    /// All closed segments of `partition`.
+    /// Closed segments of `partition`: all of them, unless the job only adds perturbed values.
     pub rows: Vec<RewriteInput>,
     /// They name no row of a lower partition. A job without any replaces all of `rows`.
     pub retractions: Vec<RewriteInput>,
@@ -109,7 +115,7 @@ pub struct RewriteInput {
 ///
 /// The ledger sees no rows. A node signs only outputs that it has computed from the job's inputs and has
 /// durably stored. They are the replaced inputs without expired rows, without the values of dropped columns,
-/// and without each pair of a row and a retraction that names it.
+/// and without each pair of a row and a retraction that names it. A row that had no perturbed values gets them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rewrite {
     pub table: TableId,

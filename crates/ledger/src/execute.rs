@@ -15,6 +15,7 @@ mod metadata_recount;
 mod metadata_size;
 mod mutations;
 mod noise;
+mod noise_migration;
 mod numbering;
 mod ownership;
 mod payments;

@@ -151,7 +151,7 @@ impl AggregatePolicy {
             _ if !self.suppression.is_perturbed => GrantNoise::None,
             NoiseMode::Rows(_) => GrantNoise::Rows,
             // `validate` refuses noise on a table that has disabled it.
-            NoiseMode::Answers | NoiseMode::Disabled => GrantNoise::Answers,
+            NoiseMode::Answers | NoiseMode::Pending(_) | NoiseMode::Disabled => GrantNoise::Answers,
         }
     }
 
@@ -332,7 +332,7 @@ impl AggregatePolicy {
                 "the plan must use the grant's minimum group size, contributors and noise",
             ));
         }
-        plan.check_no_seed(schema)?;
+        plan.check_hidden_columns(schema)?;
         let mut checker = PlanChecker::new(self, schema);
         checker.schema = extended_schema;
         checker.time_bounds = time_bounds;

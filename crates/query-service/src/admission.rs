@@ -362,7 +362,7 @@ fn check_policy(
         .ok_or(Rejection::UnknownTable(table.id))?;
     let plans = std::iter::once(&request.message.plan).chain(&request.message.source_plan);
     (plans.clone())
-        .try_for_each(|plan| plan.check_no_seed(&table.definition.schema))
+        .try_for_each(|plan| plan.check_hidden_columns(&table.definition.schema))
         .map_err(RpcError::denied)?;
     if access.can_select || is_writer_count(state, table, request) {
         return Ok((None, None));

@@ -3,6 +3,7 @@
 //! One coordinator draws a secret, and coordinators of `f + 2` clusters store it and sign its commitment.
 //! Once the ledger has that commitment, every coordinator fetches the secret if it lacks it. A secret cannot
 //! be replaced, so a node scrubs its files, and reports each secret that it should have on disk and has not.
+//! It deletes the secret once the table has switched to row noise.
 
 mod store;
 
@@ -39,6 +40,10 @@ pub struct NoiseSecrets {
 
 fn get_commitment(state: &State, table: TableId) -> Option<Commitment> {
     Some(state.get_table_head(table)?.noise_key?.commitment)
+}
+
+fn has_row_noise(state: &State, table: TableId) -> bool {
+    (state.get_table(table)).is_some_and(|x| x.definition.schema.row_noise().is_some())
 }
 
 /// Includes the dropped tables that can be restored.
@@ -343,7 +348,7 @@ fn delete_obsolete_secrets(store: &SecretStore, state: &State) {
             (Some(commitment), Some(stored)) => stored != commitment,
             // The unreadable file could be the last copy until another one is intact.
             (Some(commitment), None) => store.has_durable_secret(table, commitment),
-            (None, _) => state.is_table_dropped(table),
+            (None, _) => state.is_table_dropped(table) || has_row_noise(state, table),
         },
     );
 }

@@ -8,5 +8,7 @@ mod grid;
 mod rows;
 mod seeds;
 
-pub use rows::{check_perturbed_rows, perturb_rows, read_seeds};
+pub use rows::{
+    check_perturbed_rows, fill_hidden_columns, is_seed_missing, perturb_rows, read_seeds,
+};
 pub use seeds::{NoiseSecret, RowPositions, RowSeed};

@@ -107,6 +107,33 @@ pub fn perturb_rows(
     Ok(RowBatch { columns })
 }
 
+/// Computes the hidden columns of valid `rows` from before the table had them. `seeds` has one for each row.
+pub fn fill_hidden_columns(schema: &TableSchema, rows: &mut EncodedRows, seeds: &[RowSeed]) {
+    let layout = Layout::new(schema);
+    let get_layout = |index: ColumnIndex| &layout.columns()[usize::from(index)];
+    for column in list_perturbed_columns(schema) {
+        let source = get_layout(column.source);
+        let validity = source.validity.map(|x| rows.get_vector(x));
+        let perturb_value = |(row, value)| match validity.is_some_and(|x| x.get_padded(row) == 0) {
+            true => Value::Null,
+            false => Value::Integer(column.compute_value(value, seeds[row])),
+        };
+        let values = rows.read_integers(source).into_iter().enumerate();
+        let values = Vec::from_iter(values.map(perturb_value));
+        rows.write_integers(get_layout(column.index), &values);
+    }
+    if let Some(index) = schema.find_seed_column() {
+        let values = Vec::from_iter(seeds.iter().map(|x| Value::Integer((*x).into())));
+        rows.write_integers(get_layout(index), &values);
+    }
+}
+
+/// Returns whether a row with the stored `seed` has yet to get its noise, so that its revision needs a new seed.
+/// No plan has read a perturbed value of such a table.
+pub fn is_seed_missing(schema: &TableSchema, seed: RowSeed) -> bool {
+    seed == 0 && schema.is_noise_pending()
+}
+
 /// Returns the stored seed of each of `rows`, if the table stores seeds.
 pub fn read_seeds(schema: &TableSchema, rows: &EncodedRows) -> Option<Vec<RowSeed>> {
     let index = schema.find_seed_column()?;
@@ -121,7 +148,7 @@ pub fn read_seeds(schema: &TableSchema, rows: &EncodedRows) -> Option<Vec<RowSee
 ///
 /// The caller has checked that each value of `rows` is in the range of its column.
 pub fn check_perturbed_rows(schema: &TableSchema, rows: &EncodedRows) -> Result<(), String> {
-    if schema.row_noise().is_none() {
+    if schema.stored_noise().is_none() {
         return Ok(());
     }
     let (layout, seeds) = (Layout::new(schema), read_seeds(schema, rows));

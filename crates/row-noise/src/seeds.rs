@@ -43,6 +43,15 @@ impl NoiseSecret {
         Self(Digest::hash_value("tallyhouse/noise-secret/v6", &input))
     }
 
+    /// Returns the secret of rows that nodes perturb, because their writer did not know of the noise. No buyer
+    /// may know `secret`.
+    pub fn for_nodes(secret: [u8; 32]) -> Self {
+        Self(Digest::hash_value(
+            "tallyhouse/node-noise-secret/v6",
+            &secret,
+        ))
+    }
+
     /// Returns the seed of each of `rows`, which have the input columns of `schema`. A row's identity is
     /// its primary key, or else its unique identifier, or else its position.
     pub fn derive_seeds(
@@ -51,7 +60,7 @@ impl NoiseSecret {
         rows: &RowBatch,
         positions: &RowPositions,
     ) -> Vec<RowSeed> {
-        let Some(noise) = schema.row_noise() else {
+        let Some(noise) = schema.stored_noise() else {
             return Vec::new();
         };
         // These columns are never added later, so no hidden column precedes them.
@@ -73,7 +82,7 @@ impl NoiseSecret {
         (0..rows.row_count()).map(derive_seed).collect()
     }
 
-    fn derive_position_seeds(&self, positions: &RowPositions) -> Vec<RowSeed> {
+    pub fn derive_position_seeds(&self, positions: &RowPositions) -> Vec<RowSeed> {
         let key = Digest::hash_value("tallyhouse/noise-source/v6", &(self.0, positions.source));
         let mut output = blake3::Hasher::new_keyed(&key.0).finalize_xof();
         let mut seeds = vec![[0; size_of::<RowSeed>()]; positions.indexes.len()];

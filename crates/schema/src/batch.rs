@@ -159,10 +159,7 @@ impl RowBatch {
                 Encoding::Digits(digits) => vectors.extend(encode_digits(values, digits)),
                 Encoding::Text(_) => vectors.push(encode_texts(values, &mut long_texts)),
             }
-            if column_layout.validity.is_some() {
-                let validity = values.iter().map(|value| u8::from(*value != Value::Null));
-                vectors.push(IntVector::U8(validity.collect()));
-            }
+            vectors.extend(column_layout.validity.map(|_| encode_validity(values)));
         }
         Ok(EncodedRows {
             row_count: self.row_count(),
@@ -189,6 +186,20 @@ impl EncodedRows {
             }
         }
         integers
+    }
+
+    /// Replaces the vectors of `column`, which has digits. Each of `values` is valid for it.
+    pub fn write_integers(&mut self, column: &ColumnLayout, values: &[Value]) {
+        let Encoding::Digits(digits) = &column.encoding else {
+            return;
+        };
+        let validity = column.validity.map(|_| encode_validity(values));
+        let vectors = encode_digits(values, digits).into_iter().chain(validity);
+        for (index, vector) in column.list_vectors().into_iter().zip(vectors) {
+            if let Some(stored) = self.vectors.get_mut(usize::from(index)) {
+                *stored = vector;
+            }
+        }
     }
 
     /// Returns the number of rows of each day of the time column, which must be `NOT NULL`.
@@ -219,6 +230,12 @@ fn add_digit_values<T: Copy + Into<I256>>(integers: &mut [i128], values: &[T], w
     for (integer, value) in integers.iter_mut().zip(values) {
         *integer = integer.wrapping_add((*value).into().as_i128().wrapping_mul(weight));
     }
+}
+
+fn encode_validity(values: &[Value]) -> IntVector {
+    IntVector::U8(Vec::from_iter(
+        values.iter().map(|x| u8::from(*x != Value::Null)),
+    ))
 }
 
 fn encode_codes(

@@ -1,10 +1,13 @@
 //! The changes that `ALTER TABLE` makes to a schema. None moves a column or a vector.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::codec::Extension;
 
 use crate::{
-    Column, ColumnHistory, ColumnIndex, MeasureNoise, Role, SchemaError, TableSchema,
+    Column, ColumnHistory, ColumnIndex, MeasureNoise, NoiseMode, Role, RowNoise, SchemaError,
+    TableSchema,
     row_noise::{append_perturbed_columns, update_perturbed_columns},
     validate_name,
 };
@@ -25,11 +28,22 @@ pub enum ColumnChange {
         #[serde(serialize_with = "Extension::<6>::serialize_variant")]
         noise: MeasureNoise,
     },
+    /// Appends the hidden columns, and makes the schema [`NoiseMode::Pending`].
+    AddRowNoise {
+        #[serde(serialize_with = "Extension::<6>::serialize_variant")]
+        noise: RowNoise,
+        measures: BTreeMap<ColumnIndex, MeasureNoise>,
+        /// Whether the table is mutable.
+        has_seed: bool,
+    },
 }
 
 /// How the schema before one `ALTER TABLE` differed from the one after it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SchemaDelta {
+    /// The earlier one, if it has another variant.
+    #[serde(with = "Extension::<6>")]
+    noise_mode: Option<NoiseMode>,
     column_count: u16,
     /// The columns that the statement renamed or dropped, with their earlier names.
     names: Vec<(ColumnIndex, String)>,
@@ -39,7 +53,9 @@ impl SchemaDelta {
     pub fn new(earlier: &TableSchema, later: &TableSchema) -> Self {
         let changed = (earlier.iter_columns())
             .filter(|(index, x)| !x.is_hidden() && later.get_column(*index) != Some(x));
+        let get_variant = |x: &TableSchema| std::mem::discriminant(&x.noise_mode());
         Self {
+            noise_mode: (get_variant(earlier) != get_variant(later)).then(|| earlier.noise_mode()),
             column_count: earlier.columns().len() as u16,
             names: changed.map(|(index, x)| (index, x.name.clone())).collect(),
         }
@@ -57,6 +73,7 @@ impl SchemaDelta {
         let convert_index = |index: u16| input_columns.partition_point(|x| *x < index) as u16;
         let names = self.names.iter().cloned();
         Self {
+            noise_mode: None,
             column_count: convert_index(self.column_count),
             names: Vec::from_iter(names.map(|(index, name)| (convert_index(index), name))),
         }
@@ -72,7 +89,10 @@ impl SchemaDelta {
             }
         }
         update_perturbed_columns(&mut columns);
-        later.replace_columns(columns)
+        match self.noise_mode {
+            Some(noise_mode) => TableSchema::from_parts(columns, noise_mode),
+            None => later.replace_columns(columns),
+        }
     }
 }
 
@@ -126,7 +146,7 @@ impl TableSchema {
                     history,
                     ..column.clone()
                 });
-                match (change, self.row_noise()) {
+                match (change, self.stored_noise()) {
                     (ColumnChange::AddMeasure { noise, .. }, Some(table)) => {
                         append_perturbed_columns(&mut columns, index, table.ratio, noise)?
                     }
@@ -155,6 +175,11 @@ impl TableSchema {
                     return Err(SchemaError::ColumnCount(0));
                 }
             }
+            ColumnChange::AddRowNoise {
+                noise,
+                measures,
+                has_seed,
+            } => return self.start_noise_migration(*noise, measures, *has_seed),
         }
         update_perturbed_columns(&mut columns);
         self.replace_columns(columns)

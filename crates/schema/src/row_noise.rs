@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Digest;
 
-use crate::{Column, ColumnIndex, DataType, Role, SchemaError, TableSchema};
+use crate::{Column, ColumnIndex, DataType, Layout, Role, SchemaError, TableSchema};
 
 /// The flags of thresholds that share a bucket have more noise.
 pub const MAX_MEASURE_THRESHOLDS: usize = 8;
@@ -35,6 +35,9 @@ pub enum NoiseMode {
     /// The table was created with `noise = false`.
     Disabled,
     Rows(RowNoise),
+    /// The table has the hidden columns, but they are 0 in some earlier rows. No plan may read them, and grants
+    /// with noise are as under [`Self::Answers`]. See `journal/noise-migration.md`.
+    Pending(RowNoise),
 }
 
 /// The settings of a table with row noise. None changes once it is set.
@@ -46,6 +49,8 @@ pub struct RowNoise {
     pub unlimited_dimension: Option<ColumnIndex>,
     /// A column that the owner declares unique, so that a row gets the same noise in each load.
     pub unique_identifier: Option<ColumnIndex>,
+    /// The columns that the table had once `ALTER TABLE` had added the noise, or 0 if it was created with it.
+    pub migrated_column_count: u16,
 }
 
 /// What the owner chooses for one measure. Both are in units of its last digit.
@@ -293,6 +298,10 @@ impl RowNoise {
                     (is_new && value.ratio == self.ratio).then(|| perturbation.build_column(source))
                 }
             };
+            let expected = expected.map(|mut x| {
+                x.history.is_added |= index < self.migrated_column_count.into();
+                x
+            });
             if expected.as_ref() != Some(column) {
                 return Err(column.report_error("is not a hidden column of this table's noise"));
             }
@@ -304,7 +313,9 @@ impl RowNoise {
             return Err(SchemaError::ThresholdCount);
         }
         for (index, column) in (0..).zip(columns).filter(|(_, x)| !x.is_hidden()) {
-            if column.role == Role::Measure && !measures.contains_key(&index) {
+            let may_precede_noise = column.history.is_dropped && index < self.migrated_column_count;
+            if column.role == Role::Measure && !may_precede_noise && !measures.contains_key(&index)
+            {
                 return Err(column.report_error("is a measure without a perturbed column"));
             }
         }
@@ -368,16 +379,70 @@ impl TableSchema {
         measures: &BTreeMap<ColumnIndex, MeasureNoise>,
         has_seed: bool,
     ) -> Result<Self, SchemaError> {
+        let columns = self.append_hidden_columns(noise.ratio, measures, has_seed)?;
+        let noise = noise.adapt_to_columns(&columns);
+        Self::from_parts(columns, NoiseMode::Rows(noise))
+    }
+
+    fn append_hidden_columns(
+        &self,
+        ratio: NoiseRatio,
+        measures: &BTreeMap<ColumnIndex, MeasureNoise>,
+        has_seed: bool,
+    ) -> Result<Vec<Column>, SchemaError> {
         let (mut columns, default) = (self.columns().to_vec(), MeasureNoise::default());
-        for (index, column) in self.iter_columns() {
+        for (index, column) in self.iter_live_columns() {
             let is_measure = column.role == Role::Measure;
             if let Some(measure) = measures.get(&index).or(is_measure.then_some(&default)) {
-                append_perturbed_columns(&mut columns, index, noise.ratio, measure)?;
+                append_perturbed_columns(&mut columns, index, ratio, measure)?;
             }
         }
         columns.extend(has_seed.then(build_seed_column));
-        let noise = noise.adapt_to_columns(&columns);
-        Self::from_parts(columns, NoiseMode::Rows(noise))
+        Ok(columns)
+    }
+
+    /// As [`Self::add_row_noise`], for an existing table. The result is [`NoiseMode::Pending`].
+    pub(crate) fn start_noise_migration(
+        &self,
+        noise: RowNoise,
+        measures: &BTreeMap<ColumnIndex, MeasureNoise>,
+        has_seed: bool,
+    ) -> Result<Self, SchemaError> {
+        if self.stored_noise().is_some() {
+            return Err(SchemaError::NoiseExists);
+        }
+        let mut columns = self.append_hidden_columns(noise.ratio, measures, has_seed)?;
+        for column in columns.iter_mut().filter(|x| x.is_hidden()) {
+            column.history.is_added = true;
+        }
+        let noise = RowNoise {
+            migrated_column_count: columns.len() as u16,
+            ..noise.adapt_to_columns(&columns)
+        };
+        Self::from_parts(columns, NoiseMode::Pending(noise))
+    }
+
+    /// Returns the schema under which grants read the hidden columns, if this one is [`NoiseMode::Pending`].
+    pub fn finish_noise_migration(&self) -> Option<Self> {
+        let NoiseMode::Pending(noise) = self.noise_mode() else {
+            return None;
+        };
+        Self::from_parts(self.columns().to_vec(), NoiseMode::Rows(noise)).ok()
+    }
+
+    pub fn is_noise_pending(&self) -> bool {
+        matches!(self.noise_mode(), NoiseMode::Pending(_))
+    }
+
+    /// Returns the vectors up to the last hidden column that `ALTER TABLE` added with the noise, or 0 if it added
+    /// none. A batch or unit with fewer is from before that statement, and has no perturbed values.
+    pub fn count_migrated_vectors(&self) -> usize {
+        let find_last_vector = || {
+            let index = self.stored_noise()?.migrated_column_count.checked_sub(1)?;
+            self.get_column(index).filter(|x| x.is_hidden())?;
+            Layout::new(self).get_column(index)?.list_vectors().pop()
+        };
+        find_last_vector().map_or(0, |vector| usize::from(vector) + 1)
     }
 
     /// Returns the schema of a new table with these columns and `noise = false`.
@@ -388,9 +453,7 @@ impl TableSchema {
     /// Returns the schema of the rows that writers take: this one without its hidden columns. A column that
     /// was added after those has a lower index there.
     pub fn to_input_schema(&self) -> Self {
-        if self.row_noise().is_none() {
-            return self.clone();
-        }
+        // `ALTER TABLE` can give any table row noise, which must not change its input schema.
         let columns = self.columns().iter().filter(|x| !x.is_hidden());
         Self::new(columns.cloned().collect()).unwrap_or_else(|_| self.clone())
     }
@@ -424,6 +487,23 @@ impl TableSchema {
         self.iter_perturbations()
             .find(|(_, x)| x.source == source && x.threshold == threshold)
             .map(|(index, _)| index)
+    }
+
+    /// Returns the dates and timestamps of a table with row noise, if a measure could be a duration between
+    /// two of them. Exact counts give each of them for an isolated row.
+    pub fn find_duration_columns(&self) -> Option<BTreeSet<ColumnIndex>> {
+        let times = (self.iter_visible_columns()).filter(|(_, column)| {
+            matches!(column.role, Role::Time | Role::Plain)
+                && column.data_type.ticks_per_day().is_some()
+        });
+        let times = BTreeSet::from_iter(times.map(|(index, _)| index));
+        (times.len() > 1 && self.iter_perturbations().next().is_some()).then_some(times)
+    }
+
+    /// Returns whether grants with row noise could read a duration under this schema, and not under the `old` one.
+    pub fn gains_duration_columns(&self, old: &Self) -> bool {
+        let has_durations = |x: &Self| x.row_noise().and(x.find_duration_columns()).is_some();
+        has_durations(self) && !has_durations(old)
     }
 
     pub fn find_seed_column(&self) -> Option<ColumnIndex> {

@@ -90,6 +90,8 @@ pub enum SchemaError {
         "a measure has at most {MAX_MEASURE_THRESHOLDS} noise_thresholds, and a table at most {MAX_TABLE_THRESHOLDS}"
     )]
     ThresholdCount,
+    #[error("the table already has row noise, whose options never change")]
+    NoiseExists,
     #[error("column {name:?} {reason}")]
     InvalidColumn { name: String, reason: &'static str },
 }
@@ -278,7 +280,7 @@ impl TableSchema {
                 return Err(column.report_error(reason));
             }
         }
-        if let NoiseMode::Rows(noise) = noise_mode {
+        if let NoiseMode::Rows(noise) | NoiseMode::Pending(noise) = noise_mode {
             noise.validate_columns(&columns)?;
         }
         Ok(Self {
@@ -291,15 +293,21 @@ impl TableSchema {
     pub(crate) fn replace_columns(&self, columns: Vec<Column>) -> Result<Self, SchemaError> {
         let noise_mode = match self.noise_mode {
             NoiseMode::Rows(noise) => NoiseMode::Rows(noise.adapt_to_columns(&columns)),
+            NoiseMode::Pending(noise) => NoiseMode::Pending(noise.adapt_to_columns(&columns)),
             mode @ (NoiseMode::Answers | NoiseMode::Disabled) => mode,
         };
         Self::from_parts(columns, noise_mode)
     }
 
-    /// Returns `None` if the table has no perturbed columns, and gets none for later measures.
+    /// Returns `None` unless every row has its perturbed values, so that plans may read them.
     pub fn row_noise(&self) -> Option<&RowNoise> {
+        self.stored_noise().filter(|_| !self.is_noise_pending())
+    }
+
+    /// Returns `None` if the table has no perturbed columns, and gets none for later measures.
+    pub fn stored_noise(&self) -> Option<&RowNoise> {
         match &self.noise_mode {
-            NoiseMode::Rows(noise) => Some(noise),
+            NoiseMode::Rows(noise) | NoiseMode::Pending(noise) => Some(noise),
             NoiseMode::Answers | NoiseMode::Disabled => None,
         }
     }
@@ -381,10 +389,8 @@ impl TryFrom<SchemaParts> for TableSchema {
             columns,
         }: SchemaParts,
     ) -> Result<Self, SchemaError> {
-        match columns
-            .iter()
-            .find(|x| x.is_hidden() && !matches!(noise_mode, NoiseMode::Rows(_)))
-        {
+        let has_noise = matches!(noise_mode, NoiseMode::Rows(_) | NoiseMode::Pending(_));
+        match columns.iter().find(|x| x.is_hidden() && !has_noise) {
             Some(column) => Err(column.report_error("is hidden in a table without row noise")),
             None => Self::from_parts(columns, noise_mode),
         }

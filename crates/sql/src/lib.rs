@@ -34,9 +34,10 @@ pub use output::{Description, Explanation, OutputColumn, ParameterUses, QueryOut
 pub use query::AssumedResult;
 pub use statement::{
     ColumnChanges, ConflictAction, ConflictUpdate, DroppedTableSelector, GrantStatement,
-    IndexDefinition, Insert, LifetimeOptions, MAX_STATEMENT_BYTES, MutationStatement, Query,
-    ReplicationOptions, Statement, ViewOptions, check_column_value, describe_options,
-    describe_row_noise, format_noise_options, normalize_identifier, parse_query_syntax,
-    parse_statement, quote_identifier, split_statements, tokenize,
+    IndexDefinition, Insert, LifetimeOptions, MAX_STATEMENT_BYTES, MutationStatement, NoiseOptions,
+    Query, ReplicationOptions, Statement, ViewOptions, advise_row_noise, check_column_value,
+    describe_options, describe_row_noise, format_noise_options, list_noise_warnings,
+    normalize_identifier, parse_query_syntax, parse_statement, quote_identifier, split_statements,
+    tokenize,
 };
 pub use value::{Datum, SqlType, TimeInterval, format_array, parse_array};

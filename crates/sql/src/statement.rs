@@ -25,12 +25,12 @@ use tallyhouse_schema::TableSchema;
 pub use alter_columns::ColumnChanges;
 pub use conflict::{ConflictAction, ConflictUpdate};
 pub use constraints::check_column_value;
-pub use grant::{GrantStatement, describe_options, describe_row_noise};
+pub use grant::{GrantStatement, describe_options, describe_row_noise, list_noise_warnings};
 pub use index::IndexDefinition;
 pub use insert::Insert;
 pub use mutation::{MutationStatement, quote_identifier};
 pub(crate) use noise_options::convert_threshold;
-pub use noise_options::format_noise_options;
+pub use noise_options::{NoiseOptions, advise_row_noise, format_noise_options};
 pub use ownership::{DroppedTableSelector, LifetimeOptions};
 pub use parser::{
     MAX_STATEMENT_BYTES, normalize_identifier, parse_query_syntax, parse_statement,
@@ -71,6 +71,11 @@ pub enum Statement {
         table: TableName,
         lifetime: LifetimeOptions,
         replication: ReplicationOptions,
+    },
+    /// `ALTER TABLE table SET (noise = true, ...)`.
+    AddRowNoise {
+        table: TableName,
+        options: NoiseOptions,
     },
     /// `ALTER TABLE table CONSENT TO (retention_days = days)`, by a writer.
     ConsentToRetention {

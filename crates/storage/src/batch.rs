@@ -42,11 +42,17 @@ pub fn get_max_batch_rows(geometry: Geometry, layout: &Layout) -> usize {
 /// As [`get_max_batch_rows`], for the vectors that the packed `rows` have. A writer with an earlier
 /// schema has fewer than the table.
 pub fn get_max_packed_rows(geometry: Geometry, initial_vector_count: usize, rows: &[u8]) -> usize {
+    compute_max_rows(
+        geometry,
+        count_packed_vectors(rows).max(initial_vector_count),
+    )
+}
+
+pub(crate) fn count_packed_vectors(rows: &[u8]) -> usize {
     // They start with the variant of `PackedRows` and the length of its `vectors`.
     let prefix =
         StreamDecoder::new(Cursor::new(&rows[..rows.len().min(8)])).decode_value::<(u32, u16)>();
-    let vector_count = prefix.map_or(0, |(_, count)| usize::from(count));
-    compute_max_rows(geometry, vector_count.max(initial_vector_count))
+    prefix.map_or(0, |(_, count)| usize::from(count))
 }
 
 fn compute_max_rows(geometry: Geometry, vector_count: usize) -> usize {
@@ -150,7 +156,11 @@ pub fn remove_unused_texts(rows: &mut EncodedRows, schema: &TableSchema) {
 
 /// As [`pack_rows`], without the trailing vectors of added columns that are 0.
 pub fn pack_table_rows(mut rows: EncodedRows, schema: &TableSchema) -> Bytes {
-    let min_count = Layout::new(schema).initial_vector_count();
+    let mut min_count = Layout::new(schema).initial_vector_count();
+    // Replicas would draw the noise again. In a mutable table, the seed keeps these vectors of a perturbed row.
+    if schema.find_seed_column().is_none() {
+        min_count = min_count.max(schema.count_migrated_vectors());
+    }
     let is_zero =
         |vector: &mut IntVector| find_bounds(vector.as_slice()) == (I256::ZERO, I256::ZERO);
     while rows.vectors.len() > min_count && rows.vectors.pop_if(is_zero).is_some() {}

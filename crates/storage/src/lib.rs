@@ -20,6 +20,7 @@ mod mapping;
 #[cfg(feature = "testing")]
 mod memory_disk;
 mod mutation;
+mod new_rows;
 mod object;
 mod packing;
 mod reader;
@@ -43,6 +44,7 @@ pub use index::ObjectSummary;
 #[cfg(feature = "testing")]
 pub use memory_disk::MemoryDisk;
 pub use mutation::{BatchRows, Mutation, count_rows_by_writer, list_writer_codes};
+pub use new_rows::unpack_new_rows;
 pub use object::{Object, ObjectMap, Origin};
 pub use packing::{PackedVector, StoredVector, concatenate_vectors, find_bounds};
 pub use reader::{

@@ -9,12 +9,12 @@ use tallyhouse_ledger_types::{
     Table, UNDATED_DAY,
 };
 use tallyhouse_primitives::{Geometry, Identity, IntSlice, codec};
-use tallyhouse_row_noise::{check_perturbed_rows, read_seeds};
+use tallyhouse_row_noise::read_seeds;
 use tallyhouse_schema::{CohortId, Dictionaries, EncodedRows, Layout, TableSchema, Value};
 
 use crate::{
     RowLabel, RowProof, clear_dropped_columns, concatenate_vectors, get_max_packed_rows,
-    unpack_rows,
+    unpack_new_rows,
 };
 
 /// What a writer signs to delete, update or upsert rows.
@@ -86,7 +86,7 @@ impl Mutation {
         geometry: Geometry,
         (table, dictionaries): (&Table, &Dictionaries),
         lane_index: u16,
-        info: &BatchInfo,
+        (info, salt): (&BatchInfo, [u8; 32]),
     ) -> Result<BatchRows, String> {
         let row_count = info.count_lane_rows() as usize;
         let schema = &table.definition.schema;
@@ -134,19 +134,21 @@ impl Mutation {
                 id: None,
                 ..*label
             });
-        let revisions = (self.revisions)
-            .map(|x| unpack_rows(&x, info.row_count as usize, schema, dictionaries));
         let mut batch = BatchRows {
             first_days,
             segments: parts.iter().map(|x| x.proof.segment).collect(),
             labels: labels.collect(),
-            revisions: revisions.transpose()?,
+            revisions: None,
             rows: EncodedRows {
                 row_count,
                 vectors: (0..layout.vector_count()).map(join_parts).collect(),
                 long_texts: parts.into_iter().flat_map(|x| x.rows.long_texts).collect(),
             },
         };
+        let seeds = read_seeds(schema, &batch.rows).unwrap_or_default();
+        batch.revisions = (self.revisions)
+            .map(|x| unpack_new_rows(&x, (info, salt), (schema, dictionaries), &seeds))
+            .transpose()?;
         let writers = get_writer_codes(&batch.rows, schema);
         if (batch.revisions.as_ref()).is_some_and(|x| {
             get_writer_codes(x, schema)
@@ -155,13 +157,6 @@ impl Mutation {
                 .ne(writers.iter())
         }) {
             return Err("an update changes the writer_column".into());
-        }
-        if let Some(revisions) = &batch.revisions {
-            let seeds = read_seeds(schema, revisions).zip(read_seeds(schema, &batch.rows));
-            if seeds.is_some_and(|(new_seeds, old_seeds)| !new_seeds.starts_with(&old_seeds)) {
-                return Err("an update changes the seed of a row's noise".into());
-            }
-            check_perturbed_rows(schema, revisions)?;
         }
         for rows in batch.revisions.iter_mut().chain([&mut batch.rows]) {
             clear_dropped_columns(rows, schema);

@@ -12,6 +12,7 @@ use tallyhouse_ledger_types::{
     LaneId, Rewrite, RewriteJob, RewriteOutput, SegmentId, TableDefinition, Unit,
 };
 use tallyhouse_primitives::{Digest, Geometry, I256, Identity, IntSlice, IntVector, Level};
+use tallyhouse_row_noise::{NoiseSecret, RowPositions, fill_hidden_columns};
 use tallyhouse_schema::{Dictionaries, EncodedRows, Layout, VectorIndex, encode_text};
 
 use self::selection::{Piece, Selection};
@@ -73,13 +74,13 @@ impl RewriteInputs {
 }
 
 impl OutputRows {
-    /// Adds the ascending `rows` of the page or block of `piece`.
+    /// Adds the ascending `rows` of the page or block of `piece`. `secret` decides the noise of those that have none.
     fn add_rows(
         &mut self,
         store: &Store,
         definition: &TableDefinition,
-        piece: &Piece,
-        rows: Vec<u32>,
+        (piece, rows): (&Piece, Vec<u32>),
+        secret: &NoiseSecret,
     ) -> Result<(), StorageError> {
         let (reader, schema) = (store.open_unit(piece.part.digest)?, &definition.schema);
         if definition.is_mutable {
@@ -95,6 +96,14 @@ impl OutputRows {
             long_texts: BTreeSet::new(),
         };
         clear_dropped_columns(&mut gathered, schema);
+        // A retraction without noise is dropped with its row before any plan reads a perturbed value.
+        if piece.part.vector_count < schema.count_migrated_vectors() && !piece.group.is_retraction {
+            let seeds = secret.derive_position_seeds(&RowPositions {
+                source: piece.part.digest,
+                indexes: rows.iter().copied().map(u64::from).collect(),
+            });
+            fill_hidden_columns(schema, &mut gathered, &seeds);
+        }
         let (digests, mut texts) = (
             BTreeSet::from_iter(iter_wide_values(&gathered.vectors)),
             BTreeMap::new(),
@@ -164,13 +173,14 @@ impl Rewriter {
     fn take_rows(&mut self, store: &Store) -> Result<OutputRows, StorageError> {
         let (mut output, mut free_count) = (OutputRows::default(), self.get_batch_rows());
         let group = self.pieces.front().map(|piece| piece.group);
+        let secret = NoiseSecret::for_nodes(self.seed);
         while free_count > 0
             && let Some(piece) = self.pieces.front_mut().filter(|x| Some(x.group) == group)
         {
             let rows = Vec::from_iter(piece.rows.iter().take(free_count));
             free_count -= rows.len();
             piece.rows.remove_smallest(rows.len() as u64);
-            output.add_rows(store, &self.inputs.definition, piece, rows)?;
+            output.add_rows(store, &self.inputs.definition, (piece, rows), &secret)?;
             self.pieces.pop_front_if(|piece| piece.rows.is_empty());
         }
         Ok(output)

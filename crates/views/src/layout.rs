@@ -222,6 +222,8 @@ fn list_index_vectors(
     let (layout, plan) = (Layout::new(schema), &definition.plan);
     let mut seen = std::collections::BTreeSet::new();
     let list_key_vectors = |key: SortKey| Some(key.list_vectors(layout.get_column(key.column)?));
+    // Perturbed columns enter the layout when the table switches to them, and stay after `DROP COLUMN`.
+    let find_source = |x: &Column| Some(schema.row_noise().and(x.get_perturbation())?.source);
     if !plan.aggregates.is_empty() {
         let columns = (plan
             .aggregates
@@ -230,19 +232,24 @@ fn list_index_vectors(
         .chain(definition.list_seed_columns(schema));
         let columns = Vec::from_iter(columns);
         let is_held = |x| columns.contains(&x) || keys.iter().any(|key| key.column == x);
-        // Dropped ones too, since `DROP COLUMN` must not change the layout.
-        let perturbed = (schema.iter_columns())
-            .filter(|(_, x)| x.get_perturbation().is_some_and(|x| is_held(x.source)));
+        let perturbed =
+            (schema.iter_columns()).filter(|(_, x)| find_source(x).is_some_and(is_held));
         let columns = (columns.iter().copied()).chain(perturbed.map(|(index, _)| index));
         let others = columns.filter_map(|x| Some(layout.get_column(x)?.list_vectors()));
         let vectors = (keys.iter().copied().filter_map(list_key_vectors)).chain(others);
         return vectors.flatten().filter(|x| seen.insert(*x)).collect();
     }
     // `ADD COLUMN` must not change the layout of an index.
-    let schema = &schema.select_stable_prefix(keys.iter().map(|x| x.column).max().unwrap_or(0));
-    let columns = || schema.iter_columns().zip(layout.columns());
+    let prefix = schema.select_stable_prefix(keys.iter().map(|x| x.column).max().unwrap_or(0));
+    let columns = || {
+        (schema.iter_columns().zip(layout.columns())).filter(|((index, column), _)| {
+            prefix
+                .get_column(find_source(column).unwrap_or(*index))
+                .is_some()
+        })
+    };
     let coarsest_keys =
-        (schema.iter_columns()).filter_map(|x| list_possible_keys(x).first().copied());
+        (prefix.iter_columns()).filter_map(|x| list_possible_keys(x).first().copied());
     let key_vectors = (keys.iter().copied().chain(coarsest_keys)).filter_map(list_key_vectors);
     let (mut texts, mut numbers): (Vec<_>, Vec<_>) =
         columns().partition(|(_, vectors)| matches!(vectors.encoding, Encoding::Text(_)));

@@ -2,7 +2,7 @@
 
 use tallyhouse_connection::Connection;
 use tallyhouse_ledger_types::TableName;
-use tallyhouse_row_noise::{NoiseSecret, RowPositions, RowSeed, perturb_rows};
+use tallyhouse_row_noise::{NoiseSecret, RowPositions, RowSeed, is_seed_missing, perturb_rows};
 use tallyhouse_schema::{BatchError, RowBatch};
 
 use crate::{draft::DraftBatch, encoder::TableEncoder};
@@ -34,6 +34,9 @@ impl TableEncoder {
             RowIdentities::Positions(positions) => (Vec::new(), positions),
             RowIdentities::Revisions(seeds) => (seeds, RowPositions::default()),
         };
+        for seed in seeds.iter_mut().filter(|x| is_seed_missing(schema, **x)) {
+            *seed = rand::random();
+        }
         let derived_seeds = secret.derive_seeds(schema, &rows, &positions);
         seeds.extend(derived_seeds.into_iter().skip(seeds.len()));
         let rows = perturb_rows(schema, rows, &seeds)?;

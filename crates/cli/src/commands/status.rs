@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::ensure;
 use futures::future::join_all;
-use tallyhouse_client::Profile;
+use tallyhouse_client::{Client, Profile, describe_noise_migration};
 use tallyhouse_deploy::query_statuses;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
@@ -130,11 +130,26 @@ async fn describe_quotas(pool: &Pool, nodes: &[NodeId]) -> Vec<String> {
     Vec::new()
 }
 
+/// Returns one line for each table of the profile's namespace that needs its owner's attention, or none if
+/// the tables cannot be read.
+async fn describe_tables(profile: &Profile) -> Vec<String> {
+    let Ok(client) = Client::from_profile(profile) else {
+        return Vec::new();
+    };
+    let tables = client
+        .list_tables((Instant::now() + STATUS_TIMEOUT).into())
+        .await;
+    (tables.iter().flatten())
+        .filter_map(|table| describe_noise_migration(table, table.head.noise_key.is_some()))
+        .collect()
+}
+
 impl Arguments {
     /// Prints the nodes' own reports, and fails as unavailable unless every node is ready.
     pub async fn run(self) -> anyhow::Result<()> {
-        let tracker = match self.profile {
-            Some(path) => Profile::load(&path)?.open_connection().tracker().clone(),
+        let profile = self.profile.map(|path| Profile::load(&path)).transpose()?;
+        let tracker = match &profile {
+            Some(profile) => profile.open_connection().tracker().clone(),
             None => Arc::new(MembershipTracker::new(
                 read_genesis_file(&self.genesis.unwrap_or_default())?.into(),
             )),
@@ -274,6 +289,9 @@ impl Arguments {
             "sent an invalid proof or keeps failing to prove",
         ));
         notes.extend(describe_quotas(&pool, &reachable).await);
+        if let Some(profile) = profile.filter(|_| ready_count > nodes.len() / 2) {
+            notes.extend(describe_tables(&profile).await);
+        }
         notes.extend(describe_formats(&versions));
         for note in notes {
             writeln!(output, "{note}")?;

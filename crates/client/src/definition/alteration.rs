@@ -12,6 +12,7 @@ use tallyhouse_sql::{ColumnChanges, LifetimeOptions, ReplicationOptions, TableNa
 use tallyhouse_writer::wait_for_drop_checks;
 use tokio::time::Instant;
 
+use super::noise_migration::TIME_COLUMNS_OPTION;
 use crate::Client;
 
 pub(super) fn build_lifetime_operations(
@@ -99,7 +100,7 @@ impl Client {
         })
     }
 
-    async fn find_own_table(
+    pub(super) async fn find_own_table(
         &self,
         name: &TableName,
         deadline: Instant,
@@ -153,7 +154,11 @@ impl Client {
     ) -> Result<Response, ClientError> {
         loop {
             let (header, table) = self.find_own_table(name, deadline).await?;
-            let changes = changes.resolve_changes(&table.definition.schema)?;
+            let old = &table.definition.schema;
+            let changes = changes.resolve_changes(old)?;
+            let new = (changes.iter()).try_fold(old.clone(), |schema, x| schema.apply_change(x));
+            let notice = (new.is_ok_and(|x| x.gains_duration_columns(old)))
+                .then(|| format!("grants with noise lose {TIME_COLUMNS_OPTION}"));
             let has_drop = (changes.iter()).any(|x| matches!(x, ColumnChange::Drop { .. }));
             let operation = Operation::ChangeColumns {
                 table: table.id,
@@ -167,7 +172,11 @@ impl Client {
                 if has_drop {
                     wait_for_drop_checks(self.connection()).await;
                 }
-                return Ok(Response::from_tag("ALTER TABLE"));
+                return Ok(Response::Command {
+                    tag: "ALTER TABLE",
+                    row_count: None,
+                    notice,
+                });
             }
         }
     }

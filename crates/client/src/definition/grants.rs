@@ -12,7 +12,7 @@ use tallyhouse_rpc::messages::state::HeaderChoice;
 use tallyhouse_sql::GrantStatement;
 use tokio::time::Instant;
 
-use crate::Client;
+use crate::{Client, describe_noise_migration};
 
 /// Keeps a new price or budget within the type of its column in `SHOW GRANTS`.
 fn check_new_amounts(
@@ -85,7 +85,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let connection = self.connection();
-        let (mut header, table) = self
+        let (mut header, mut table) = self
             .find_table_with_header(&statement.table, deadline)
             .await?;
         loop {
@@ -93,10 +93,13 @@ impl Client {
                 .read_terms(table.id, &statement.grantees, &header, deadline)
                 .await?;
             let (mut operations, notice) = build_operations(statement, &table, &current)?;
+            let has_answer_noise = operations.iter().any(|x| needs_noise_key(x, &table));
+            let advice = describe_noise_migration(&table, true).filter(|_| has_answer_noise);
+            let notice = (notice.into_iter().chain(advice)).reduce(|x, y| format!("{x}; {y}"));
             // Nodes create a noise key only for the owner. The ledger denies another key's grant.
             if table.head.noise_key.is_none()
                 && table.definition.get_owner() == connection.identity()
-                && operations.iter().any(|x| needs_noise_key(x, &table))
+                && has_answer_noise
             {
                 operations.insert(
                     0,
@@ -109,6 +112,15 @@ impl Client {
             (header, result) = connection
                 .commit_with_order(Some(order), operations, deadline)
                 .await?;
+            // The table may have switched to row noise, and so have no key any more.
+            if result.is_err() && has_answer_noise {
+                let (latest_header, latest) =
+                    (self.find_table_with_header(&statement.table, deadline)).await?;
+                if latest.id == table.id && latest.definition.schema.row_noise().is_some() {
+                    (header, table) = (latest_header, latest);
+                    continue;
+                }
+            }
             if !matches!(
                 result,
                 Err(Rejection::GrantChanged(_) | Rejection::Superseded)

@@ -10,7 +10,8 @@ use tokio::time::Instant;
 use crate::Client;
 
 impl Client {
-    /// Requests a pass of rewrites, and returns once one that started afterwards is complete.
+    /// Requests a pass of rewrites, and returns once one that started afterwards is complete, and the table's
+    /// noise is not pending.
     pub(crate) async fn vacuum_table(
         &self,
         name: &TableName,
@@ -38,7 +39,8 @@ impl Client {
             let history = read
                 .value
                 .ok_or_else(|| report_unknown_table(&definition.name))?;
-            if history.completed_height >= request_height {
+            if history.completed_height >= request_height && history.unperturbed_row_count.is_none()
+            {
                 connection.advance_write_height(height)?;
                 return Ok(Response::from_tag("VACUUM"));
             }

@@ -1,6 +1,10 @@
 //! Rewrites of a mutable table with long texts, under crashes and lying signers.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_ledger::testing::derive_user_key;
@@ -9,6 +13,7 @@ use tallyhouse_ledger_types::{
     StateReader, TableHead, TableId,
 };
 use tallyhouse_primitives::{Geometry, NodeId};
+use tallyhouse_row_noise::{check_perturbed_rows, read_seeds};
 use tallyhouse_rpc::{ErrorCause, Misbehavior, messages::ingest::Batch};
 use tallyhouse_schema::{Column, ColumnChange, DataType, Role, RowBatch, TableSchema, Value};
 use tallyhouse_storage::{Mutation, RowSearch, VerifiedRows, pack_rows};
@@ -19,13 +24,16 @@ const TIMEOUT: Duration = Duration::from_secs(600);
 const RETRACTIONS: LaneId = LaneId::Retraction(0);
 const LANES: [LaneId; 3] = [LaneId::Stream(0), LaneId::Late, LaneId::Bulk(0)];
 
-/// A table of the unique numbers `0..next_number`, some of which have been deleted.
+/// A table of the unique numbers `0..next_number`, some of which have been deleted. Its writer keeps the
+/// table's first schema.
 struct MutableTable {
     fixture: Fixture,
     /// The id of each live number.
     expected: BTreeMap<i64, RowId>,
     next_number: i64,
     session_count: u8,
+    /// The seed of each number, as it was first stored.
+    seeds: BTreeMap<i64, i64>,
 }
 
 fn build_note(number: i64) -> String {
@@ -50,6 +58,7 @@ impl MutableTable {
                 holds_writer: true,
                 ..Column::new("firm", text, Role::Dimension)
             },
+            Column::new("amount", DataType::SmallInt, Role::Measure),
         ];
         fixture.table = TableId(1);
         let mut this = Self {
@@ -57,6 +66,7 @@ impl MutableTable {
             expected: BTreeMap::new(),
             next_number: 0,
             session_count: 0,
+            seeds: BTreeMap::new(),
         };
         this.execute_operation(Operation::CreateMutableTable {
             name: "notes".into(),
@@ -122,11 +132,12 @@ impl MutableTable {
         let numbers = self.next_number..self.next_number + row_count;
         let build_row = |number: i64| {
             let texts = [build_note(number), writer.key.identity().to_string()].map(Value::Text);
-            [&[Value::Integer(number.into())][..], &texts].concat()
+            let number = [Value::Integer(number.into())];
+            [&number[..], &texts, &number].concat()
         };
         let table = state.get_table(self.fixture.table).unwrap();
-        let rows = RowBatch::from_rows(3, numbers.clone().map(build_row)).encode(
-            &table.definition.schema,
+        let rows = RowBatch::from_rows(4, numbers.clone().map(build_row)).encode(
+            &table.definition.schema.to_input_schema(),
             state.get_dictionaries(table.id).unwrap(),
         );
         let batch = (self.fixture).sign_packed_rows(
@@ -264,6 +275,33 @@ impl MutableTable {
             }
         }
         assert!(live == self.expected);
+    }
+
+    /// Checks that no row has had two seeds, and that all have their noise if the table has switched to it.
+    fn check_noise(&mut self) {
+        let table = self.fixture.get_state().get_table(self.fixture.table);
+        let schema = &table.unwrap().definition.schema.clone();
+        for part in [false, true]
+            .into_iter()
+            .flat_map(|x| self.search_rows(x, |_| true))
+            .collect::<Vec<_>>()
+        {
+            let seeds = read_seeds(schema, &part.rows).unwrap_or_default();
+            if schema.row_noise().is_some() {
+                assert!(!seeds.contains(&0));
+                check_perturbed_rows(schema, &part.rows).unwrap();
+            }
+            for (row, seed) in seeds.into_iter().enumerate().filter(|x| x.1 != 0) {
+                assert_eq!(
+                    *self.seeds.entry(read_number(&part, row)).or_insert(seed),
+                    seed
+                );
+            }
+        }
+        assert_eq!(
+            BTreeSet::from_iter(self.seeds.values()).len(),
+            self.seeds.len()
+        );
     }
 
     /// Returns the nodes with a file that has the note of one of `numbers`.
@@ -457,7 +495,16 @@ async fn run_random_scenario(seed: u64) {
         .fixture
         .network
         .set_max_job_delay(Duration::from_millis(100));
-    for _ in 0..12 {
+    for step in 0..12 {
+        if step == 4 {
+            let change = ColumnChange::AddRowNoise {
+                noise: Default::default(),
+                measures: Default::default(),
+                has_seed: true,
+            };
+            let (id, changes) = (table.fixture.table, vec![change]);
+            (table.execute_operation(Operation::ChangeColumns { table: id, changes })).await;
+        }
         match rng.random_range(0..4) {
             0 => {
                 table
@@ -481,9 +528,15 @@ async fn run_random_scenario(seed: u64) {
             }
         }
         table.check_rows();
+        table.check_noise();
     }
+    (table.wait_for_head(|head| head.rewrites.unperturbed_row_count.is_none())).await;
+    table.check_noise();
+    table.insert_rows(LANES[0], 10).await;
     table.run_vacuum().await;
     table.check_rows();
+    table.check_noise();
+    assert!(table.expected.keys().all(|x| table.seeds.contains_key(x)));
     assert_eq!(
         table.get_head().count_stored_rows(),
         table.expected.len() as u64
@@ -491,7 +544,7 @@ async fn run_random_scenario(seed: u64) {
 }
 
 #[test]
-fn rows_survive_rewrites_with_crashes_and_lying_signers() {
+fn rows_survive_rewrites_and_get_their_noise_with_crashes_and_lying_signers() {
     for seed in crate::random::read_seed_range(0..4) {
         println!("seed {seed}");
         run_simulated(run_random_scenario(seed));

@@ -112,7 +112,7 @@ pub struct TableHead {
     pub isolated_row_count: u64,
     /// The live rows.
     pub row_count: u64,
-    /// Set by the table's first grant with noise, and never changed.
+    /// Set by the table's first grant with answer noise, and removed once the table has row noise.
     #[serde(with = "Extension::<4>")]
     pub noise_key: Option<NoiseKey>,
     /// The union of all units' [`Unit::column_days`].

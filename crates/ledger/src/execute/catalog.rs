@@ -22,7 +22,7 @@ pub(super) fn reject_input(reason: impl ToString) -> Rejection {
 
 impl Executor {
     /// Updates the size of a table's metadata, and checks it against the quota.
-    fn resize_metadata(
+    pub(super) fn resize_metadata(
         &mut self,
         table: TableId,
         removed_bytes: u64,
@@ -108,7 +108,10 @@ impl Executor {
         schema: &TableSchema,
     ) -> Result<(), Rejection> {
         self.check_new_name(owner, name)?;
-        if schema.columns().iter().any(|x| x.is_optional_input()) {
+        if schema.columns().iter().any(|x| x.is_optional_input())
+            || schema.is_noise_pending()
+            || (schema.row_noise()).is_some_and(|x| x.migrated_column_count > 0)
+        {
             return Err(reject_input(
                 "a new table cannot have added or dropped columns",
             ));

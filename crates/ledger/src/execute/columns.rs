@@ -60,6 +60,12 @@ impl Executor {
         let schema = (changes.iter())
             .try_fold(old.clone(), |schema, x| schema.apply_change(x))
             .map_err(reject_input)?;
+        if schema.is_noise_pending() && schema.find_seed_column().is_some() != definition.is_mutable
+        {
+            return Err(reject_input(
+                "row noise needs a column for its seeds exactly if the table is mutable",
+            ));
+        }
         if definition.is_mutable {
             // DELETE and UPDATE plan with the row id as one more column.
             check_limit(
@@ -79,6 +85,25 @@ impl Executor {
             self.close_open_segments(table, |_| true);
         }
         self.schedule_column_erasure(table, old, &schema);
+        check_limit(
+            "the number of the table's column changes",
+            self.save_schema(table, schema)?.count_history_entries(),
+            MAX_HISTORY_ENTRIES,
+        )?;
+        self.request_noise_pass(table)
+    }
+
+    /// Gives `table` a new schema version, unless it has `schema` already. Returns its definition.
+    pub(super) fn save_schema(
+        &mut self,
+        table: TableId,
+        schema: TableSchema,
+    ) -> Result<Arc<TableDefinition>, Rejection> {
+        let definition = self.load_definition(table)?;
+        let old = &definition.schema;
+        if schema.gains_duration_columns(old) {
+            self.restrict_time_columns(table, old, &schema);
+        }
         let content = self.edit_content(table)?;
         content.vector_count = Layout::new(&schema).vector_count() as u16;
         content.schema_digest = Some(Digest::hash_value("tallyhouse/table-schema/v4", &schema));
@@ -88,13 +113,9 @@ impl Executor {
             ..TableDefinition::clone(&definition)
         };
         definition.alterations.earlier_schemas.extend(delta);
-        check_limit(
-            "the number of the table's column changes",
-            definition.count_history_entries(),
-            MAX_HISTORY_ENTRIES,
-        )?;
-        (self.state).put::<TableDefinitions>((), table, Arc::new(definition));
-        Ok(())
+        let definition = Arc::new(definition);
+        (self.state).put::<TableDefinitions>((), table, definition.clone());
+        Ok(definition)
     }
 
     pub(super) fn check_schema_version(
@@ -112,7 +133,10 @@ impl Executor {
         }
     }
 
-    fn iter_policies(&self, table: TableId) -> impl Iterator<Item = (Grantee, &AggregatePolicy)> {
+    pub(super) fn iter_policies(
+        &self,
+        table: TableId,
+    ) -> impl Iterator<Item = (Grantee, &AggregatePolicy)> {
         let leaves = self
             .state
             .entries

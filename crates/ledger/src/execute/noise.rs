@@ -1,16 +1,12 @@
-//! A table's noise key, which its first grant with noise needs.
-
-use std::sync::Arc;
+//! A table's noise key, which its first grant with answer noise needs.
 
 use tallyhouse_plan::noise::NoiseKey;
 use tallyhouse_primitives::Identity;
 use tallyhouse_schema::{NoiseMode, TableSchema};
 
-use super::{Executor, catalog::reject_input, metadata_size::count_view_bytes};
-use crate::state::entry::{TableDefinitions, TableUsages, Views};
-use tallyhouse_ledger_types::{
-    Certificate, NoiseCommitment, Rejection, StateReader, TableId, View, ViewId,
-};
+use super::{Executor, catalog::reject_input};
+use crate::state::entry::TableDefinitions;
+use tallyhouse_ledger_types::{Certificate, NoiseCommitment, Rejection, StateReader, TableId};
 
 impl Executor {
     /// A table keeps its first key: under a second one, equal rows would get new draws.
@@ -22,7 +18,10 @@ impl Executor {
     ) -> Result<(), Rejection> {
         let NoiseCommitment { table, commitment } = certificate.message;
         let schema = &self.check_owner(signer, table)?.schema;
-        if schema.noise_mode() != NoiseMode::Answers {
+        if !matches!(
+            schema.noise_mode(),
+            NoiseMode::Answers | NoiseMode::Pending(_)
+        ) {
             return Err(reject_input(
                 "a table with row noise or with noise = false has no noise key",
             ));
@@ -68,29 +67,13 @@ impl Executor {
         let Some(definition) = self.state.get::<TableDefinitions>(&(), &table).cloned() else {
             return;
         };
-        let (rules, version) = (self.get_rules(), self.version);
+        let rules = self.get_rules().into();
         for view in self.state.list_views(table) {
-            let id = (self.state.get_table_usage(table).unwrap_or_default()).created_view_count;
             if view.definition.plan.is_perturbed()
-                && id < ViewId::FIRST_DEFAULT.0
-                && let Some(definition) = view
-                    .definition
-                    .add_noise_inputs(&definition.schema, rules.into())
+                && let Some(upgraded) =
+                    (view.definition).add_noise_inputs(&definition.schema, rules)
             {
-                let (id, name) = (ViewId(id), view.name.clone());
-                let upgraded = View {
-                    id,
-                    name,
-                    definition,
-                };
-                self.recount_metadata(table);
-                self.state.update::<TableUsages>((), table, |usage| {
-                    usage.created_view_count += 1;
-                    usage.metadata_bytes += count_view_bytes(&upgraded, version);
-                    usage.metadata_bytes -= count_view_bytes(&view, version);
-                });
-                self.state.remove_view_generations(table, view.id);
-                (self.state).put::<Views>(table, view.name.clone(), Arc::new(upgraded));
+                _ = self.replace_view(table, &view, upgraded);
             }
         }
     }

@@ -115,7 +115,8 @@ impl Executor {
                 .put::<ViewNames>(namespace, view.name.clone(), table);
         }
         self.state.remove::<DroppedTables>(&namespace, &table);
-        self.update_ownership(table, |ownership| ownership.is_dropped = false)
+        self.update_ownership(table, |ownership| ownership.is_dropped = false)?;
+        self.request_noise_pass(table)
     }
 
     pub(super) fn drop_table(&mut self, owner: Identity, table: TableId) -> Result<(), Rejection> {

@@ -1,4 +1,4 @@
-//! Default indexes, and the attestations that a saved unit keeps.
+//! Default indexes, the replacement of a view, and the attestations that a saved unit keeps.
 
 use std::sync::Arc;
 
@@ -6,11 +6,11 @@ use tallyhouse_plan::{Expr, ViewDefinition};
 use tallyhouse_primitives::Level;
 use tallyhouse_schema::Role;
 
-use super::Executor;
-use crate::state::entry::{ViewNames, Views};
+use super::{Executor, metadata_size::count_view_bytes};
+use crate::state::entry::{TableUsages, ViewNames, Views};
 use tallyhouse_ledger_types::{
     MAX_DEFAULT_INDEXES, Rejection, StateReader, TableId, Unit, View, ViewAttestation, ViewId,
-    compute_inherited_root,
+    compute_inherited_root, internal::check_limit,
 };
 
 /// The limit under which records without `indexes_measures` were executed, and so must be replayed.
@@ -71,6 +71,37 @@ impl Executor {
             self.state.put::<Views>(table, name.clone(), Arc::new(view));
             self.state.put::<ViewNames>(owner, name, table);
         }
+    }
+
+    /// Gives `view` a new id and `definition`, so that holders derive it again. No quota prevents that.
+    pub(super) fn replace_view(
+        &mut self,
+        table: TableId,
+        view: &View,
+        definition: ViewDefinition,
+    ) -> Result<(), Rejection> {
+        let (is_default, version) = (view.id.is_default_index(), self.version);
+        let next_id = (self.state.get_table_usage(table).unwrap_or_default()).created_view_count;
+        if !is_default {
+            check_limit("the view id", next_id, ViewId::FIRST_DEFAULT.0 - 1)?;
+        }
+        let replacement = View {
+            id: match is_default {
+                true => view.id.get_next_default(),
+                false => ViewId(next_id),
+            },
+            name: view.name.clone(),
+            definition,
+        };
+        self.recount_metadata(table);
+        self.state.update::<TableUsages>((), table, |usage| {
+            usage.created_view_count += u32::from(!is_default);
+            usage.metadata_bytes += count_view_bytes(&replacement, version);
+            usage.metadata_bytes -= count_view_bytes(view, version);
+        });
+        self.state.remove_view_generations(table, view.id);
+        (self.state).put::<Views>(table, view.name.clone(), Arc::new(replacement));
+        Ok(())
     }
 
     /// Stores `unit`. Of each existing view it keeps its own attestation, or else an inherited one.

@@ -1,10 +1,10 @@
-//! A table's noise key.
+//! A table's noise key, and the switch to row noise.
 
 use tallyhouse_ledger::testing::*;
 use tallyhouse_ledger_types::*;
-use tallyhouse_plan::noise::NoiseSeed;
+use tallyhouse_plan::{Aggregate, AggregateFunction, DimensionUse, Expr, noise::NoiseSeed};
 use tallyhouse_primitives::{LedgerRules, codec};
-use tallyhouse_schema::{ColumnChange, RowNoise};
+use tallyhouse_schema::{Column, ColumnChange, DataType, Role, RowNoise};
 
 use crate::{
     fixture::*,
@@ -169,5 +169,135 @@ fn a_view_is_replaced_if_its_row_keys_cover_a_dropped_column() {
         let views = fixture.chain.state.list_views(table).into_iter();
         let ids = Vec::from_iter(views.filter(|x| x.is_declared()).map(|x| x.id.0));
         assert_eq!(ids, [expected_id], "format {version}");
+    }
+}
+
+fn add_row_noise(fixture: &mut Fixture, has_seed: bool) -> Result<(), Rejection> {
+    let change = ColumnChange::AddRowNoise {
+        noise: RowNoise::default(),
+        measures: Default::default(),
+        has_seed,
+    };
+    let (table, changes) = (fixture.table, vec![change]);
+    fixture.execute_as_owner(Operation::ChangeColumns { table, changes })
+}
+
+#[test]
+fn the_switch_to_row_noise_removes_the_key_and_replaces_the_views() {
+    let mut fixture = Fixture::new();
+    let (table, name, mut definition) = (fixture.table, "totals".into(), build_view());
+    definition.plan.aggregates = vec![Aggregate::from_column(AggregateFunction::Sum, 2)];
+    let create_view = Operation::CreateView {
+        table,
+        name,
+        definition,
+    };
+    for operation in [build_operation(&fixture, 3, 1), create_view] {
+        fixture.execute_as_owner(operation).unwrap();
+    }
+    let old_table = fixture.chain.state.get_table(table).unwrap();
+    assert!(add_row_noise(&mut fixture, true).is_err());
+    // A table without rows switches in the same block.
+    add_row_noise(&mut fixture, false).unwrap();
+    assert!(add_row_noise(&mut fixture, false).is_err());
+    let Table {
+        definition, head, ..
+    } = fixture.chain.state.get_table(table).unwrap();
+    assert!(definition.schema.row_noise().is_some() && head.noise_key.is_none());
+    assert!((fixture.execute_as_owner(build_operation(&fixture, 3, 1))).is_err());
+    let schemas = definition.list_schemas().unwrap();
+    assert!(schemas[0] == old_table.definition.schema && schemas[1].is_noise_pending());
+    let input_schemas = definition.to_input_definition().list_schemas().unwrap();
+    assert!(input_schemas.iter().all(|x| *x == schemas[0]));
+
+    let view = fixture.chain.state.list_views(table).remove(0);
+    assert_eq!((view.id.0, view.definition.get_noise_seed()), (1, None));
+    let mut aggregates = view.definition.plan.aggregates.iter();
+    assert!(aggregates.any(|x| x.argument == Expr::Value(3)));
+    reload_snapshot(&fixture.chain.state);
+    let name = "totals".into();
+    (fixture.execute_as_owner(Operation::DropView { table, name })).unwrap();
+    let usage = fixture.chain.state.get_table_usage(table).unwrap();
+    assert_eq!(usage.metadata_bytes, 0);
+}
+
+#[test]
+fn no_buyer_has_two_unlimited_dimensions_after_the_switch() {
+    const KIND: u16 = 0;
+    const IS_LATE: u16 = 3;
+    // Whether the grant has noise, its claim and the row count of that, and its dimension afterwards.
+    let cases = [
+        (true, Some((IS_LATE, None)), KIND),
+        (false, Some((IS_LATE, None)), IS_LATE),
+        (false, Some((IS_LATE, Some(0))), KIND),
+        (false, Some((KIND, None)), KIND),
+        (false, None, KIND),
+    ];
+    for (has_noise, claim, expected) in cases {
+        let (mut fixture, buyer) = (Fixture::new(), derive_user_key(1));
+        let (table, grantee) = (fixture.table, Grantee::Key(buyer.identity()));
+        let column = Column::new("is_late", DataType::Boolean, Role::Dimension);
+        let changes = vec![ColumnChange::Add(column)];
+        for operation in [
+            Operation::ChangeColumns { table, changes },
+            build_operation(&fixture, 3, 1),
+        ] {
+            fixture.execute_as_owner(operation).unwrap();
+        }
+        let mut terms = build_terms(0);
+        terms.policy.suppression.is_perturbed = has_noise;
+        fixture.add_grant(grantee, Grant::Aggregate(terms));
+        let claim_use = |fixture: &mut Fixture, (column, breakdown_row_count)| {
+            let requested = DimensionUse {
+                column,
+                breakdown_row_count,
+            };
+            (fixture.chain)
+                .execute_operation(&buyer, Operation::ClaimDimension { table, requested })
+        };
+        claim.inspect(|x| claim_use(&mut fixture, *x).unwrap());
+        add_row_noise(&mut fixture, false).unwrap();
+        for column in [IS_LATE, KIND] {
+            let result = claim_use(&mut fixture, (column, None));
+            assert_eq!(result.is_ok(), column == expected, "{has_noise} {claim:?}");
+        }
+        // These need no claim.
+        let state = &fixture.chain.state;
+        let policy = &state.get_aggregate_terms(table, grantee).unwrap().policy;
+        let schema = &state.get_table(table).unwrap().definition.schema.clone();
+        assert_eq!(policy.list_unlimited_dimensions(schema), [expected].into());
+    }
+}
+
+#[test]
+fn a_grant_with_noise_loses_its_time_columns_once_they_could_reveal_a_duration() {
+    for is_noise_first in [false, true] {
+        let mut fixture = Fixture::new();
+        let (table, mut terms) = (fixture.table, build_terms(0));
+        terms.policy.suppression.is_perturbed = true;
+        terms.policy.extensions.allows_all_time_columns = true;
+        (fixture.execute_as_owner(build_operation(&fixture, 3, 1))).unwrap();
+        fixture.add_grant(Grantee::Public, Grant::Aggregate(terms));
+        for (is_noise, expected) in [(is_noise_first, true), (!is_noise_first, false)] {
+            let changes = vec![ColumnChange::Add(Column::new(
+                "due",
+                DataType::Date,
+                Role::Plain,
+            ))];
+            match is_noise {
+                true => add_row_noise(&mut fixture, false).unwrap(),
+                false => {
+                    (fixture.execute_as_owner(Operation::ChangeColumns { table, changes })).unwrap()
+                }
+            }
+            let terms = fixture
+                .chain
+                .state
+                .get_aggregate_terms(table, Grantee::Public);
+            assert_eq!(
+                terms.unwrap().policy.extensions.allows_all_time_columns,
+                expected
+            );
+        }
     }
 }

@@ -118,6 +118,42 @@ fn random_histories_keep_the_live_rows() {
 }
 
 #[test]
+fn a_table_switches_to_row_noise_once_all_rows_and_retractions_have_it() {
+    for seed in 0..8 {
+        let (mut rng, mut model) = (StdRng::seed_from_u64(seed), create_default_model());
+        let has_retention = seed % 2 == 1;
+        if has_retention {
+            model.set_retention(3).unwrap();
+        }
+        for lane in [STREAM, LaneId::Late, LaneId::Bulk(0)] {
+            model.insert_segments(lane, 2);
+        }
+        (0..10).for_each(|_| run_random_step(&mut model, &mut rng, has_retention));
+        model.check_replay(|model| {
+            model.change_column(ColumnChange::AddRowNoise {
+                noise: Default::default(),
+                measures: Default::default(),
+                has_seed: true,
+            });
+            // A deletion during each job must not prevent the switch.
+            for step_count in 0.. {
+                let progress = model.fixture.get_head().rewrites.unperturbed_row_count;
+                if model.get_schema().row_noise().is_some() {
+                    return assert_eq!(progress, None);
+                }
+                assert!(progress.is_some() && step_count < 200, "seed {seed}");
+                run_random_step(model, &mut rng, has_retention);
+                model.check_state();
+                model.delete_rows(|_| rng.random_ratio(1, 300));
+                model.fixture.chain.commit_records(&[]);
+                model.run_job();
+                model.check_state();
+            }
+        });
+    }
+}
+
+#[test]
 fn a_pass_over_scattered_retractions_reads_each_segment_few_times() {
     let mut model = create_default_model();
     for _ in 0..12 {

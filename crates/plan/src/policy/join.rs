@@ -56,7 +56,7 @@ impl AggregatePolicy {
         let side_keys = [&plan.group_keys, &join.group_keys];
         for (&side, joined_schema) in sides.iter().zip(&joined_schemas) {
             (plan.to_side_plan(side).iter()).try_for_each(|x| {
-                check_no_dropped_columns(x, schema).and(x.check_no_seed(schema))
+                check_no_dropped_columns(x, schema).and(x.check_hidden_columns(schema))
             })?;
             checker.schema = schema;
             checker.first_foreign_column = side.select_item(side_columns).len() as ColumnIndex;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyhouse_schema::{ColumnIndex, Perturbation, Role, TableSchema};
+use tallyhouse_schema::{ColumnIndex, Derivation, Perturbation, Role, TableSchema};
 
 use super::{AggregatePolicy, GrantNoise, PolicyViolation, checker::PlanChecker};
 use crate::{Aggregate, AggregateFunction, Expr, QueryPlan};
@@ -21,6 +21,15 @@ impl AggregatePolicy {
             (self.allows_distinct_counts, "distinct_counts"),
         ];
         Vec::from_iter(options.into_iter().filter(|x| x.0).map(|x| x.1))
+    }
+
+    /// Returns whether this grant loses `all_time_columns` when its table's schema changes from `old` to `new`.
+    /// The option was on by default, and would void the guarantee.
+    pub fn loses_time_columns(&self, old: &TableSchema, new: &TableSchema) -> bool {
+        self.get_noise(new) == GrantNoise::Rows
+            && self.extensions.allows_all_time_columns
+            && self.list_true_value_options().is_empty()
+            && new.gains_duration_columns(old)
     }
 
     /// Returns whether `aggregate` reads several measures that no listed expression has together.
@@ -69,16 +78,21 @@ impl Aggregate {
 }
 
 impl QueryPlan {
-    /// Fails if the plan reads the seeds of a table's rows, which no privilege allows.
-    pub fn check_no_seed(&self, schema: &TableSchema) -> Result<(), PolicyViolation> {
-        let reads_seed = |seed| (self.iter_expressions()).any(|x| x.list_columns().contains(&seed));
-        match schema.find_seed_column().is_some_and(reads_seed) {
-            true => Err(PolicyViolation::new(
-                "reading the seeds of the noise",
-                "no privilege does",
-            )),
-            false => Ok(()),
+    /// Fails if the plan reads a column that no privilege allows: the seeds of a table's rows, or a perturbed
+    /// column that some rows still lack.
+    pub fn check_hidden_columns(&self, schema: &TableSchema) -> Result<(), PolicyViolation> {
+        let indexes = self.iter_expressions().flat_map(Expr::list_columns);
+        for column in indexes.filter_map(|index| schema.get_column(index)) {
+            let usage = match column.derivation {
+                Some(Derivation::Seed) => "reading the seeds of the noise",
+                Some(Derivation::Perturbed(_)) if schema.is_noise_pending() => {
+                    "reading perturbed values before all rows have them"
+                }
+                Some(Derivation::Perturbed(_)) | None => continue,
+            };
+            return Err(PolicyViolation::new(usage, "no privilege does"));
         }
+        Ok(())
     }
 }
 

@@ -228,7 +228,29 @@ fn no_grant_reads_the_seed() {
     assert_eq!(check_aggregate(&policy, count.clone()), Err(None));
     let mut plan = create_plan(&policy, vec![count]);
     plan.suppression = None;
-    assert!(plan.check_no_seed(&create_schema()).is_err());
+    assert!(plan.check_hidden_columns(&create_schema()).is_err());
+}
+
+#[test]
+fn no_grant_reads_a_perturbed_column_while_it_is_pending() {
+    let change = ColumnChange::AddRowNoise {
+        noise: RowNoise::default(),
+        measures: BTreeMap::new(),
+        has_seed: false,
+    };
+    let (schema, policy) = (
+        create_declared_schema().apply_change(&change).unwrap(),
+        create_default_policy(),
+    );
+    let check_sum = |column, schema: &TableSchema| {
+        let mut plan = create_plan(&policy, vec![build_aggregate(Sum, Value(column))]);
+        plan.suppression = Some(policy.get_plan_suppression(schema));
+        policy.check_plan(&plan, schema).is_ok()
+    };
+    assert!(policy.get_plan_suppression(&schema).is_perturbed);
+    assert!(check_sum(WEIGHT, &schema) && !check_sum(PERTURBED_WEIGHT, &schema));
+    let schema = schema.finish_noise_migration().unwrap();
+    assert!(!check_sum(WEIGHT, &schema) && check_sum(PERTURBED_WEIGHT, &schema));
 }
 
 fn draw_expression(rng: &mut ChaCha8Rng, depth: u32) -> Expr {

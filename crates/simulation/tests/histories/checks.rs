@@ -134,7 +134,7 @@ fn parse_rows(model: &Model, output: &QueryOutput) -> BTreeMap<RowKey, (Row, i64
 }
 
 fn check_rows(model: &mut Model, response: &QueryResponse) {
-    let mut rows = parse_rows(model, &response.output);
+    let (mut rows, has_noise) = (parse_rows(model, &response.output), model.has_noise());
     let signed_row_count = response.commitments[0].row_count;
     assert_eq!(signed_row_count, rows.len() as u64, "the signed row count");
     for (key, states) in &mut model.rows {
@@ -146,7 +146,7 @@ fn check_rows(model: &mut Model, response: &QueryResponse) {
             BTreeSet::from_iter(states.iter().map(|state| &state.row))
         );
         states.retain(is_match);
-        if let Some((row, actual)) = row.zip(perturbed_amount) {
+        if let Some((row, actual)) = row.zip(perturbed_amount).filter(|_| has_noise) {
             let expected = model.perturbed_amounts.entry((*key, row.amount));
             let expected = *expected.or_insert(actual);
             assert_eq!(actual, expected, "the perturbed amount of row {key:?}");

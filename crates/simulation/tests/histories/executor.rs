@@ -22,7 +22,7 @@ use crate::{
         TABLE_NAME, format_assignment, format_csv, format_day, format_filter, format_insert,
         format_json_lines, format_setup, get_identity,
     },
-    model::Model,
+    model::{Model, Noise},
     network::Network,
     operation::{Disturbance, History, OWNER, OnConflict, Operation, Step, User},
 };
@@ -114,7 +114,10 @@ impl Simulation {
             unconfirmed_writers: BTreeSet::new(),
             last_change: Instant::now(),
         };
-        for sql in format_setup(history.table) {
+        if !history.has_initial_noise {
+            simulation.model.noise = Noise::Absent;
+        }
+        for sql in format_setup(history.table, history.has_initial_noise) {
             simulation.run_sql(OWNER, sql).await;
         }
         simulation
@@ -153,9 +156,11 @@ impl Simulation {
                 format!("ALTER TABLE calls RENAME {} TO {name}", names[column])
             }
             Operation::DropColumn(column) => format!("ALTER TABLE calls DROP {}", names[column]),
+            Operation::AddNoise => "ALTER TABLE calls SET (noise = true)".into(),
             Operation::Vacuum => "VACUUM calls".into(),
             Operation::Grant(buyer, grant) => {
-                let (buyer, is_exact, price) = (get_identity(*buyer), grant.is_exact, grant.price);
+                let (buyer, price) = (get_identity(*buyer), grant.price);
+                let is_exact = grant.is_exact || !self.model.has_noise();
                 let options = format!("exact = {is_exact}, price = {price}");
                 format!("GRANT AGGREGATE ON calls TO '{buyer}' WITH ({options})")
             }
@@ -166,6 +171,7 @@ impl Simulation {
                 "SELECT port, count(*), sum(amount) FROM calls WHERE day >= '{}' GROUP BY port",
                 format_day(*first_day)
             ),
+            Operation::ReadRows if !self.model.has_noise() => "SELECT amount, * FROM calls".into(),
             Operation::ReadRows => "SELECT perturbed(amount), * FROM calls".into(),
             Operation::SettlePayments => {
                 return Box::pin(async move {

@@ -29,6 +29,7 @@ const WEIGHTED_DRAWS: &[(u32, Draw)] = &[
     (4, Generator::draw_delete),
     (4, Generator::draw_column_change),
     (2, |_| Some((OWNER, Operation::Vacuum))),
+    (2, Generator::draw_noise_addition),
     (2, Generator::draw_grant),
     (6, Generator::draw_purchase),
     (2, Generator::draw_node_restart),
@@ -49,10 +50,12 @@ struct Generator {
     files: Vec<(User, RowSet)>,
     feeds: BTreeMap<User, Vec<RowSet>>,
     is_node_down: bool,
+    lacks_noise: bool,
 }
 
 pub fn generate_history(seed: u64) -> History {
     let table = [TableKind::Keyed, TableKind::Mutable, TableKind::AppendOnly][seed as usize % 3];
+    let has_initial_noise = seed.is_multiple_of(2);
     let mut generator = Generator {
         rng: StdRng::seed_from_u64(seed),
         table,
@@ -63,6 +66,7 @@ pub fn generate_history(seed: u64) -> History {
         files: Vec::new(),
         feeds: BTreeMap::new(),
         is_node_down: false,
+        lacks_noise: !has_initial_noise,
     };
     let jitter_ms = generator.choose(&[0, 0, 3, 30]);
     let mut steps = Vec::from_iter(BUYERS.map(|x| Step::from(generator.draw_grant_to(x))));
@@ -80,6 +84,7 @@ pub fn generate_history(seed: u64) -> History {
     steps.extend(BUYERS.map(|buyer| (buyer, Operation::SettlePayments).into()));
     History {
         table,
+        has_initial_noise,
         jitter_ms,
         steps,
     }
@@ -126,6 +131,7 @@ impl Generator {
             3 | 4 if is_write => Some(Disturbance::StopChain { after_ms }),
             5 | 6 if is_write || is_purchase => {
                 let operation = match self.rng.random_ratio(1, 3) {
+                    _ if let Some((_, addition)) = self.draw_noise_addition() => addition,
                     true => Vacuum,
                     false if allows_any_column_change => self.draw_column_change()?.1,
                     false => self.draw_added_column().1,
@@ -273,6 +279,11 @@ impl Generator {
             }
             _ => Some(self.draw_added_column()),
         }
+    }
+
+    fn draw_noise_addition(&mut self) -> Option<(User, Operation)> {
+        self.written_ids.get(2)?;
+        std::mem::take(&mut self.lacks_noise).then_some((OWNER, Operation::AddNoise))
     }
 
     fn draw_grant_to(&mut self, buyer: User) -> (User, Operation) {

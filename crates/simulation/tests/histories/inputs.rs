@@ -24,7 +24,7 @@ pub fn format_day(day: i64) -> String {
     Datum::Date((FIRST_DAY + day) as i32).to_string()
 }
 
-pub fn format_setup(table: TableKind) -> [String; 2] {
+pub fn format_setup(table: TableKind, has_noise: bool) -> [String; 2] {
     let (constraint, is_mutable, privileges) = match table {
         TableKind::AppendOnly => ("NOT NULL", false, "INSERT"),
         TableKind::Mutable => ("NOT NULL", true, "INSERT, UPDATE, DELETE"),
@@ -34,7 +34,7 @@ pub fn format_setup(table: TableKind) -> [String; 2] {
         "CREATE TABLE calls (id INT {constraint}, day DATE NOT NULL, port VARCHAR NOT NULL,
             amount SMALLINT NOT NULL, firm VARCHAR)
         WITH (dimensions = 'port', measures = 'amount', time_column = 'day', writer_column = 'firm',
-            mutable = {is_mutable}, retention_days = {RETENTION_DAYS})"
+            mutable = {is_mutable}, retention_days = {RETENTION_DAYS}, noise = {has_noise})"
     );
     let writer = get_identity(WRITERS[1]);
     let grant = format!("GRANT {privileges} ON calls TO '{writer}'");

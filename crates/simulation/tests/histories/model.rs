@@ -35,8 +35,18 @@ pub enum Effect {
 /// For each row that a write names, its possible states with their effects.
 pub type Effects = BTreeMap<RowKey, Vec<(RowState, Effect)>>;
 
+#[derive(Default, Clone, Copy, PartialEq)]
+pub enum Noise {
+    #[default]
+    Initial,
+    Absent,
+    Pending,
+    Migrated,
+}
+
 #[derive(Default)]
 pub struct Model {
+    pub noise: Noise,
     pub today: i64,
     pub columns: BTreeMap<ColumnId, String>,
     /// It has no expired row.
@@ -76,6 +86,11 @@ fn assign_value(mut row: Row, assignment: &Assignment) -> Row {
 }
 
 impl Model {
+    /// Otherwise reads have no perturbed amounts, and all grants are exact.
+    pub fn has_noise(&self) -> bool {
+        matches!(self.noise, Noise::Initial | Noise::Migrated)
+    }
+
     pub fn is_expired(&self, id: i64) -> bool {
         get_row_day(id) < self.today - RETENTION_DAYS
     }
@@ -168,6 +183,10 @@ impl Model {
                     states.insert(state);
                 }
                 if let Effect::Affected(new_state) = effect {
+                    // A writer cannot derive the seed that nodes have drawn for a row.
+                    if self.noise == Noise::Migrated && new_state.row.is_none() {
+                        self.perturbed_amounts.retain(|(x, _), _| *x != key);
+                    }
                     states.insert(new_state);
                 }
             }
@@ -197,7 +216,12 @@ impl Model {
                     *states = states.iter().cloned().map(remove_value).collect();
                 }
             }
-            Operation::Grant(buyer, grant) => _ = self.grants.insert(*buyer, *grant),
+            Operation::AddNoise => self.noise = Noise::Pending,
+            Operation::Vacuum if self.noise == Noise::Pending => self.noise = Noise::Migrated,
+            Operation::Grant(buyer, grant) => {
+                let is_exact = grant.is_exact || !self.has_noise();
+                self.grants.insert(*buyer, Grant { is_exact, ..*grant });
+            }
             Operation::Revoke(buyer) => _ = self.grants.remove(buyer),
             Operation::SkipDay => {
                 self.today += 1;

@@ -18,6 +18,8 @@ pub const IDS_PER_DAY: i64 = 100_000;
 #[derive(Debug)]
 pub struct History {
     pub table: TableKind,
+    /// Otherwise the table gets its noise from [`Operation::AddNoise`].
+    pub has_initial_noise: bool,
     /// Each message takes 1 ms. Those of clients also take a random time up to this.
     pub jitter_ms: u64,
     pub steps: Vec<Step>,
@@ -50,6 +52,8 @@ pub enum Operation {
     AddColumn(ColumnId, String),
     RenameColumn(ColumnId, String),
     DropColumn(ColumnId),
+    /// Starts the migration to row noise, which the next complete `VACUUM` awaits.
+    AddNoise,
     Vacuum,
     Grant(User, Grant),
     Revoke(User),

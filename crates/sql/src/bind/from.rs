@@ -197,7 +197,7 @@ impl<'a> Binder<'a> {
         let schema = view.and_then(|view| view.schema.as_ref());
         let (mut ids, mut columns) = self.define_columns(schema.unwrap_or(&table.schema));
         ids.resize_with(table.schema.columns().len(), || self.allocator.allocate());
-        if table.access == Access::Select {
+        if table.access == Access::Select && table.schema.row_noise().is_some() {
             super::perturbed::attach_perturbed_columns(&mut columns, &table.schema, &ids);
         }
         columns

@@ -179,9 +179,21 @@ pub(super) async fn parse_view<C: Catalog>(
         },
     };
     let mut schemas = catalog.list_earlier_schemas(&qualified).await?;
+    // A view from before its table had row noise got these sums later.
+    let mut plan = definition.plan.clone();
+    plan.aggregates.retain(|aggregate| {
+        let columns = &aggregate.argument.list_columns() | &aggregate.is_valid.list_columns();
+        !(columns.into_iter()).any(|x| {
+            table
+                .info
+                .schema
+                .get_column(x)
+                .is_some_and(|x| x.is_hidden())
+        })
+    });
     if !schemas.is_empty() {
         schemas.push(table.info.schema.clone());
-        let (owned_table, plan) = (table.clone(), definition.plan.clone());
+        let (owned_table, plan) = (table.clone(), plan.clone());
         let schema_version = parse_schema_version(&definition.sql);
         let find_schema = move || match schema_version {
             Some(version) => schemas.into_iter().nth(version),
@@ -205,7 +217,10 @@ pub(super) async fn parse_view<C: Catalog>(
     }
     // The stored plan was derived from the original text, before format 3.
     table.info.format_version = table.info.format_version.min(2);
-    let stored = definition.clone();
+    let stored = ViewDefinition {
+        plan,
+        ..definition.clone()
+    };
     // Returns `None` if the stored text does not give the stored plan.
     let check_unambiguous = move || {
         let has_stored_plan = |sql: &str| {

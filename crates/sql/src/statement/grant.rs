@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use sqlparser::{keywords::Keyword, parser::Parser, tokenizer::Token};
 use tallyhouse_ledger_types::{AggregateTerms, Grant, Grantee, Privilege};
 use tallyhouse_plan::{AggregatePolicy, ContributorMinimum, GrantNoise, format_column_sets};
-use tallyhouse_schema::{ColumnIndex, NoiseMode, Role, TableSchema};
+use tallyhouse_schema::{NoiseMode, Role, TableSchema};
 
 use super::{
     options::{Options, resolve_columns},
@@ -201,23 +201,12 @@ fn has_default_noise(schema: &TableSchema) -> bool {
     schema.noise_mode() != NoiseMode::Disabled
 }
 
-/// Returns the dates and timestamps of a table with row noise, if a measure could be a duration between
-/// two of them. Exact counts give each of them for an isolated row.
-fn find_duration_columns(schema: &TableSchema) -> Option<BTreeSet<ColumnIndex>> {
-    let times = (schema.iter_visible_columns()).filter(|(_, column)| {
-        matches!(column.role, Role::Time | Role::Plain)
-            && column.data_type.ticks_per_day().is_some()
-    });
-    let times = BTreeSet::from_iter(times.map(|(index, _)| index));
-    (times.len() > 1 && schema.iter_perturbations().next().is_some()).then_some(times)
-}
-
 /// Returns the terms of a new grant, before `options` apply.
 fn create_default_terms(options: &Options, schema: &TableSchema) -> Result<AggregateTerms> {
     let mut policy = AggregatePolicy::default();
     policy.suppression.is_perturbed = has_default_noise(schema);
     policy.extensions.allows_all_time_columns =
-        options.get_value("exact")? == Some(true) || find_duration_columns(schema).is_none();
+        options.get_value("exact")? == Some(true) || schema.find_duration_columns().is_none();
     Ok(AggregateTerms {
         policy,
         price: 0,
@@ -267,6 +256,9 @@ fn apply_options(
     if let Some(is_enabled) = options.get_value("all_options")? {
         set_all_options(policy, is_enabled, schema);
         policy.suppression.is_perturbed = has_default_noise(schema) && !is_enabled;
+        policy.extensions.allows_all_time_columns &= is_enabled
+            || options.get_value("exact")? == Some(true)
+            || schema.find_duration_columns().is_none();
     }
     for (name, get_field, _) in FLAGS {
         options.update_value(name, get_field(policy))?;
@@ -361,7 +353,7 @@ pub fn describe_row_noise(schema: &TableSchema) -> Option<String> {
 }
 
 /// Returns the warnings for the terms of `policy` that weaken the guarantee of row noise.
-fn list_noise_warnings(policy: &AggregatePolicy, schema: &TableSchema) -> Vec<String> {
+pub fn list_noise_warnings(policy: &AggregatePolicy, schema: &TableSchema) -> Vec<String> {
     let mut warnings = Vec::new();
     let options = policy.list_true_value_options();
     let has_measures = schema.iter_perturbations().next().is_some();
@@ -371,7 +363,7 @@ fn list_noise_warnings(policy: &AggregatePolicy, schema: &TableSchema) -> Vec<St
             options.join(", ")
         ));
     }
-    if let Some(times) = find_duration_columns(schema)
+    if let Some(times) = schema.find_duration_columns()
         && policy.extensions.allows_all_time_columns
     {
         warnings.push(format!(
@@ -381,6 +373,15 @@ fn list_noise_warnings(policy: &AggregatePolicy, schema: &TableSchema) -> Vec<St
         ));
     }
     let mut others = policy.list_unlimited_dimensions(schema);
+    let mut columns = others.iter().filter_map(|x| schema.get_column(*x));
+    if let Some(column) = columns.find(|x| x.data_type.ticks_per_day().is_some())
+        && let Some((_, time_column)) = schema.find_time_column().filter(|_| has_measures)
+    {
+        warnings.push(format!(
+            "buyers can recover each row's {} and {}, and so any measure that is a duration between them",
+            column.name, time_column.name
+        ));
+    }
     others.retain(|x| Some(*x) != schema.row_noise().and_then(|x| x.unlimited_dimension));
     let names = format_column_sets([&others], schema);
     warnings.extend((!names.is_empty()).then(|| {

@@ -1,4 +1,4 @@
-//! The options of row noise in `CREATE TABLE` and `ADD COLUMN`.
+//! The options of row noise in `CREATE TABLE` and `ALTER TABLE`.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use sqlparser::{
 };
 use tallyhouse_schema::{
     Column, ColumnChange, ColumnIndex, DataType, MeasureNoise, NoiseMode, NoiseRatio, Role,
-    RowNoise, TableSchema,
+    RowNoise, SchemaError, TableSchema,
 };
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
     quote_identifier,
 };
 use crate::{
-    Datum, SqlState, SqlType,
+    Datum, SqlError, SqlState, SqlType,
     error::{Result, bail},
     value::numeric,
 };
@@ -79,7 +79,10 @@ fn find_measure(
     option: &str,
 ) -> Result<(ColumnIndex, DataType)> {
     let is_named = |column: &Column| matches!(operand, Expr::Identifier(name) if column.name == normalize_identifier(name));
-    match (0..).zip(columns).find(|(_, column)| is_named(column)) {
+    match (0..)
+        .zip(columns)
+        .find(|(_, column)| column.is_visible() && is_named(column))
+    {
         Some((index, column)) if column.role == Role::Measure => Ok((index, column.data_type)),
         _ => bail!(
             InvalidParameter,
@@ -102,7 +105,9 @@ fn convert_measures(
                 right,
             } => (vec![find_measure(left, columns, FLOOR_OPTION)?], &**right),
             number => {
-                let all = (0..).zip(columns).filter(|(_, x)| x.role == Role::Measure);
+                let all = (0..)
+                    .zip(columns)
+                    .filter(|(_, x)| x.is_visible() && x.role == Role::Measure);
                 (all.map(|(index, x)| (index, x.data_type)).collect(), number)
             }
         };
@@ -145,12 +150,8 @@ fn convert_measures(
     Ok(measures)
 }
 
-/// Returns `schema`, that of a new table, with the hidden columns that `options` imply.
-pub fn apply_noise_options(
-    schema: &TableSchema,
-    options: &Options,
-    is_mutable: bool,
-) -> Result<TableSchema> {
+/// Returns the table's settings, or `None` for `noise = false`.
+fn convert_table_options(schema: &TableSchema, options: &Options) -> Result<Option<RowNoise>> {
     let resolve = |option| {
         resolve_columns(options.get_text(option).unwrap_or(""), |x| {
             schema.find_column(x)
@@ -168,12 +169,12 @@ pub fn apply_noise_options(
         .iter()
         .chain(&MEASURE_NOISE_OPTIONS);
     let other_option = other_options.find(|name| options.get_text(name).is_some());
-    let result = match (options.get_value(NOISE_OPTION)?, other_option) {
+    match (options.get_value(NOISE_OPTION)?, other_option) {
         (Some(false), Some(option)) => bail!(
             InvalidParameter,
             "the option {option} cannot be combined with {NOISE_OPTION} = false"
         ),
-        (Some(false), None) => schema.disable_noise(),
+        (Some(false), None) => Ok(None),
         (Some(true) | None, _) => {
             let has_text = |x: &NoiseRatio, text| x.get_value().to_string() == text;
             let ratio = match options.get_text(RATIO_OPTION) {
@@ -188,20 +189,104 @@ pub fn apply_noise_options(
                     "invalid value {text:?} for the option {RATIO_OPTION}: expected 2, 4 or 8"
                 ),
             };
-            let first_dimension = resolve("dimensions")?.first().copied();
-            let noise = RowNoise {
+            let dimensions =
+                (schema.iter_visible_columns()).filter(|(_, x)| x.role == Role::Dimension);
+            let mut dimensions = resolve("dimensions")?
+                .into_iter()
+                .chain(dimensions.map(|x| x.0));
+            Ok(Some(RowNoise {
                 ratio,
-                unlimited_dimension: resolve_single(DIMENSION_OPTION)?.or(first_dimension),
+                unlimited_dimension: resolve_single(DIMENSION_OPTION)?.or(dimensions.next()),
                 unique_identifier: resolve_single(IDENTIFIER_OPTION)?,
-            };
-            schema.add_row_noise(
-                noise,
-                &convert_measures(schema.columns(), options)?,
-                is_mutable,
-            )
+                migrated_column_count: 0,
+            }))
+        }
+    }
+}
+
+fn convert_schema_error(error: SchemaError) -> SqlError {
+    SqlState::InvalidDefinition.with_message(error.to_string())
+}
+
+/// Returns `schema`, that of a new table, with the hidden columns that `options` imply.
+pub fn apply_noise_options(
+    schema: &TableSchema,
+    options: &Options,
+    is_mutable: bool,
+) -> Result<TableSchema> {
+    let result = match convert_table_options(schema, options)? {
+        None => schema.disable_noise(),
+        Some(noise) => {
+            let measures = convert_measures(schema.columns(), options)?;
+            schema.add_row_noise(noise, &measures, is_mutable)
         }
     };
-    result.map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))
+    result.map_err(convert_schema_error)
+}
+
+/// The options of `ALTER TABLE table SET (noise = true, ...)`.
+#[derive(Debug, Clone, PartialEq)]
+pub struct NoiseOptions(Options);
+
+impl NoiseOptions {
+    /// Returns `None` if `options` has none of row noise. `other_names` are those of the other possible ones.
+    pub(super) fn from_options(options: &Options, other_names: &[&str]) -> Result<Option<Self>> {
+        let is_set = |name: &&&str| options.get_text(name).is_some();
+        let mut names = TABLE_NOISE_OPTIONS.iter().chain(&MEASURE_NOISE_OPTIONS);
+        let Some(name) = names.find(is_set) else {
+            return Ok(None);
+        };
+        if let Some(other_name) = other_names.iter().find(is_set) {
+            bail!(
+                InvalidParameter,
+                "the options {name} and {other_name} need separate statements"
+            );
+        }
+        if options.get_value(NOISE_OPTION)? != Some(true) {
+            bail!(
+                Unsupported,
+                "ALTER TABLE can only give a table row noise, by {NOISE_OPTION} = true; its options never change afterwards, and a grant WITH (exact = true) reads true values"
+            );
+        }
+        Ok(Some(Self(options.clone())))
+    }
+
+    /// Returns the change that gives a table with `schema` row noise, or `None` if it has that noise already.
+    pub fn resolve_change(
+        &self,
+        schema: &TableSchema,
+        is_mutable: bool,
+    ) -> Result<Option<ColumnChange>> {
+        let input_schema = schema.to_input_schema();
+        let change = ColumnChange::AddRowNoise {
+            noise: convert_table_options(&input_schema, &self.0)?.unwrap_or_default(),
+            measures: convert_measures(input_schema.columns(), &self.0)?,
+            has_seed: is_mutable,
+        };
+        let changed = input_schema
+            .apply_change(&change)
+            .map_err(convert_schema_error)?;
+        let Some(current) = schema.stored_noise().and(format_noise_options(schema)) else {
+            return Ok(Some(change));
+        };
+        let mut names = TABLE_NOISE_OPTIONS[1..]
+            .iter()
+            .chain(&MEASURE_NOISE_OPTIONS);
+        if names.any(|name| self.0.get_text(name).is_some())
+            && format_noise_options(&changed).as_ref() != Some(&current)
+        {
+            bail!(InvalidDefinition, "{}: {current}", SchemaError::NoiseExists);
+        }
+        Ok(None)
+    }
+}
+
+/// Returns the advice for the owner of the table `name`, which has answer noise.
+pub fn advise_row_noise(name: &str) -> String {
+    format!(
+        "table {name:?} has answer noise, which is slow and which many queries can average away; ALTER TABLE {} SET ({NOISE_OPTION} = true) gives it row noise, under which counts are exact",
+        quote_identifier(name)
+    )
 }
 
 /// Returns the change that adds `column` with `options`.
@@ -223,7 +308,7 @@ pub fn format_noise_options(schema: &TableSchema) -> Option<String> {
     let noise = match schema.noise_mode() {
         NoiseMode::Answers => return None,
         NoiseMode::Disabled => return Some(format!("{NOISE_OPTION} = false")),
-        NoiseMode::Rows(noise) => noise,
+        NoiseMode::Rows(noise) | NoiseMode::Pending(noise) => noise,
     };
     let get_column = |index: ColumnIndex| &schema.columns()[usize::from(index)];
     let format_name = |index| {

@@ -14,6 +14,7 @@ use super::{
     create_table,
     dialect::{StrictDialect, correct_tokens},
     grant,
+    noise_options::{MEASURE_NOISE_OPTIONS, NoiseOptions, TABLE_NOISE_OPTIONS},
     options::Options,
     ownership::{DroppedTableSelector, LifetimeOptions, parse_new_owner},
     retention::parse_consent,
@@ -365,10 +366,16 @@ fn parse_alter_table(parser: &mut Parser) -> Result<Statement> {
         let changes = ColumnChanges::parse(parser)?;
         return Ok(Statement::AlterColumns { table, changes });
     }
-    let names = [
+    let other_names = [
         &ReplicationOptions::NAMES[..],
         &LifetimeOptions::NAMES,
         &[create_table::MUTABLE_OPTION],
+    ]
+    .concat();
+    let names = [
+        &other_names[..],
+        &TABLE_NOISE_OPTIONS,
+        &MEASURE_NOISE_OPTIONS,
     ]
     .concat();
     let options = Options::parse_after(parser, Keyword::SET, &names)?;
@@ -377,6 +384,9 @@ fn parse_alter_table(parser: &mut Parser) -> Result<Statement> {
             Unsupported,
             "only CREATE TABLE can set mutable, so that writers know of it before they save rows"
         );
+    }
+    if let Some(options) = NoiseOptions::from_options(&options, &other_names)? {
+        return Ok(Statement::AddRowNoise { table, options });
     }
     Ok(Statement::AlterTable {
         table,

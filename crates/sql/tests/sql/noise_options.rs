@@ -1,6 +1,6 @@
-//! The options of row noise in `CREATE TABLE` and `ADD COLUMN`.
+//! The options of row noise in `CREATE TABLE` and `ALTER TABLE`.
 
-use tallyhouse_schema::{NoiseMode, NoiseRatio, RowNoise, TableSchema};
+use tallyhouse_schema::{ColumnChange, NoiseMode, NoiseRatio, RowNoise, TableSchema};
 use tallyhouse_sql::{Datum, SqlError, Statement, format_noise_options, parse_statement};
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
@@ -28,7 +28,7 @@ fn options_set_the_table_and_each_measure() {
     let defaults = RowNoise {
         ratio: NoiseRatio::Four,
         unlimited_dimension: Some(2),
-        unique_identifier: None,
+        ..RowNoise::default()
     };
     assert_eq!(schema.row_noise(), Some(&defaults));
     assert_eq!(
@@ -45,6 +45,7 @@ fn options_set_the_table_and_each_measure() {
         ratio: NoiseRatio::Eight,
         unlimited_dimension: Some(1),
         unique_identifier: Some(0),
+        migrated_column_count: 0,
     };
     assert_eq!(schema.row_noise(), Some(&expected));
     assert_eq!(
@@ -205,4 +206,40 @@ fn only_a_select_holder_reads_perturbed_values_and_only_from_the_table() {
         let message = database.run_statement(user, sql).unwrap_err().message;
         assert!(message.contains(cause), "{sql}: {message}");
     }
+}
+
+#[test]
+fn an_existing_table_gets_row_noise_once() {
+    let alter_table = |schema: &TableSchema, options: &str| {
+        let sql = format!("ALTER TABLE t SET ({options})");
+        let Statement::AddRowNoise { options, .. } = parse_statement(&sql)? else {
+            panic!("{sql}");
+        };
+        let change = options.resolve_change(schema, false)?;
+        Ok::<_, SqlError>(change.map(|x| schema.apply_change(&x).unwrap()))
+    };
+    let drop_column = |name: &str| ColumnChange::Drop { name: name.into() };
+    let schema = create_schema("noise = false").unwrap();
+    let schema = (["firm", "Fee"].into_iter()).fold(schema, |x, name| {
+        x.apply_change(&drop_column(name)).unwrap()
+    });
+    for options in [
+        "noise = false",
+        "noise_ratio = 2",
+        "noise = true, retention_days = 5",
+    ] {
+        assert!(alter_table(&schema, options).is_err(), "{options}");
+    }
+    let options = "noise = true, noise_floor = 5, noise_thresholds = 'delay < 60'";
+    let schema = alter_table(&schema, options).unwrap().unwrap();
+    assert_eq!(
+        list_perturbations(&schema),
+        ["perturbed(delay) 5", "perturbed(delay < 60) 5"]
+    );
+    assert_eq!(schema.stored_noise().unwrap().unlimited_dimension, Some(2));
+    for options in [options, "noise = true"] {
+        assert_eq!(alter_table(&schema, options).unwrap(), None);
+    }
+    let error = alter_table(&schema, "noise = true, noise_ratio = 2").unwrap_err();
+    assert!(error.to_string().contains("never change"), "{error}");
 }

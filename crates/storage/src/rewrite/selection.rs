@@ -17,6 +17,8 @@ pub(super) struct Part {
     /// The id of its first row, unless a rewrite has stored the ids.
     first_id: RowId,
     row_count: u32,
+    /// The vectors that the table had when it was written.
+    pub vector_count: usize,
 }
 
 /// The rows that may share a segment.
@@ -110,6 +112,7 @@ impl RewriteInputs {
                     digest: object.digest(),
                     first_id: RowId::new(segment.lane, first_row),
                     row_count,
+                    vector_count: unit.commitments.len(),
                 });
                 first_row += u64::from(row_count);
             }

@@ -1,9 +1,13 @@
 //! Chooses the next job of a pass, and the nodes that may run it.
 //!
 //! A job takes the retraction segments that start at the least partition, and all rows of that partition. The
-//! retractions that it leaves are sorted by partition, so later jobs read few that they do not drop.
+//! retractions that it leaves are sorted by partition, so later jobs read few that they do not drop. A pass ends
+//! with a job for each partition that has rows without their perturbed values.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyhouse_ledger_types::{
     CompressedPoint, LaneId, MAX_BLOCK_BYTES, MAX_JOB_RETRACTION_SEGMENTS, MIN_RUN_SEGMENTS,
@@ -114,10 +118,19 @@ impl Executor {
             let first = pass.next_partition?;
             (rows.iter()).find(|(x, segment)| *x >= first && state.is_segment_closed(*segment))
         };
-        let partition = match retractions.first() {
-            Some((partition, _)) => *partition,
-            None if let Some((partition, _)) = find_unvisited() => Some(*partition),
-            None => return Ok(None),
+        let partition = match (retractions.first(), find_unvisited()) {
+            (Some((partition, _)), _) => *partition,
+            (None, Some((partition, _))) => Some(*partition),
+            (None, None) => {
+                let units = self.list_unperturbed_units(table).into_iter();
+                let segments =
+                    BTreeSet::from_iter(units.map(|x| x.id.get_segment(geometry, table)));
+                rows.retain(|(_, x)| segments.contains(x) && state.is_segment_closed(*x));
+                let Some((partition, _)) = rows.first() else {
+                    return Ok(None);
+                };
+                Some(*partition)
+            }
         };
         rows.retain(|(x, segment)| Some(*x) == partition && state.is_segment_closed(*segment));
         let mut rows = Vec::from_iter(rows.iter().filter_map(|x| state.describe_input(x.1)));

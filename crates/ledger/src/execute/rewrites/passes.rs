@@ -135,6 +135,7 @@ impl Executor {
             Some(pass) => pass,
             None => self.start_pass(table, queue.next_scope.take())?.into(),
         };
+        self.record_noise_progress(table)?;
         match self.plan_job(table, &pass)? {
             Some(job) if self.fits_block(&job)? => {
                 (queue.pass, queue.job) = (Some(pass), Some(job.into()));
@@ -152,6 +153,9 @@ impl Executor {
             None => {
                 let history = &mut self.edit_content(table)?.rewrites;
                 history.completed_height = history.started_height;
+                if self.continue_noise_migration(table, &pass)? {
+                    queue.next_scope.get_or_insert(RewriteScope::Retractions);
+                }
             }
         }
         if queue == RewriteQueue::default() {
@@ -194,6 +198,8 @@ impl Executor {
                 .map(|segment| (segment.lane, segment.index))
                 .collect(),
             next_partition: (scope == Some(RewriteScope::AllSegments)).then(Partition::default),
+            completes_noise: self.load_definition(table)?.schema.is_noise_pending()
+                && self.list_unperturbed_units(table).is_empty(),
         })
     }
 
@@ -202,7 +208,11 @@ impl Executor {
         self.end_job_epoch(job, output_count);
         self.state.update::<RewriteQueues>((), job.table, |queue| {
             queue.job = None;
-            if let Some(pass) = queue.pass.as_mut().filter(|_| job.retractions.is_empty()) {
+            if let Some(pass) = queue.pass.as_mut().filter(|_| job.retractions.is_empty())
+                && pass
+                    .next_partition
+                    .is_some_and(|x| Some(x) <= job.partition)
+            {
                 Arc::make_mut(pass).next_partition = job.partition.map(|x| Partition(x.0 + 1));
             }
         });

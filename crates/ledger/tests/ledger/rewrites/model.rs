@@ -26,6 +26,8 @@ pub struct Model {
     /// Those that were appended and not retracted, including expired ones.
     pub expected: BTreeSet<Row>,
     change_count: u64,
+    /// The rows that have no perturbed values, and those that had none when they were retracted.
+    unperturbed_ids: [BTreeSet<RowId>; 2],
 }
 
 fn bound_days(rows: &[Row]) -> DayRange {
@@ -59,11 +61,17 @@ impl Model {
             rows: BTreeMap::new(),
             expected: BTreeSet::new(),
             change_count: 0,
+            unperturbed_ids: Default::default(),
         }
     }
 
     pub fn get_state(&self) -> &State {
         &self.fixture.chain.state
+    }
+
+    pub fn get_schema(&self) -> TableSchema {
+        let table = self.get_state().get_table(self.fixture.table).unwrap();
+        table.definition.schema.clone()
     }
 
     pub fn get_job(&self) -> Option<RewriteJob> {
@@ -129,6 +137,9 @@ impl Model {
             cohort,
         }));
         self.append_to_lane(lane, &rows);
+        if self.get_schema().stored_noise().is_none() {
+            self.unperturbed_ids[0].extend(rows.iter().map(|row| row.id));
+        }
         self.expected.extend(rows);
     }
 
@@ -141,6 +152,8 @@ impl Model {
             self.append_to_lane(LaneId::Retraction(rows[0].cohort as u16), rows);
         }
         rows.iter().for_each(|row| _ = self.expected.remove(row));
+        let [row_ids, retracted_ids] = &mut self.unperturbed_ids;
+        retracted_ids.extend(rows.iter().map(|x| x.id).filter(|x| row_ids.contains(x)));
     }
 
     fn build_outputs(
@@ -228,6 +241,13 @@ impl Model {
     pub fn run_job(&mut self) -> Option<RewriteJob> {
         let job = self.get_job()?;
         let rewrite = self.build_rewrite(&job);
+        if self.get_schema().stored_noise().is_some() {
+            for input in (job.rows.iter()).filter(|x| !rewrite.kept_segments.contains(&x.segment)) {
+                for row in self.read_segment(input.segment) {
+                    self.unperturbed_ids[0].remove(&row.id);
+                }
+            }
+        }
         self.commit_rewrite(&self.select_signers(&job), rewrite)
             .unwrap();
         Some(job)
@@ -270,6 +290,12 @@ impl Model {
             if segment.lane.is_rewritten() {
                 assert_eq!(state.compute_holder_deficit(segment), 0);
             }
+            let unperturbed_ids = &self.unperturbed_ids[usize::from(segment.lane.is_retraction())];
+            assert!(
+                self.get_schema().row_noise().is_none()
+                    || !rows.iter().any(|row| unperturbed_ids.contains(&row.id)),
+                "segment {segment} lacks perturbed values"
+            );
             stored_count += rows.len() as u64;
             for row in rows.into_iter().filter(|row| self.is_live(row)) {
                 *counts.entry(row).or_default() +=

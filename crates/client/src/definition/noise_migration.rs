@@ -1,0 +1,101 @@
+//! `ALTER TABLE table SET (noise = true)`, and what its owner sees of it.
+
+use std::collections::BTreeSet;
+
+use tallyhouse_answer::Response;
+use tallyhouse_client_types::ClientError;
+use tallyhouse_connection::StatementScope;
+use tallyhouse_ledger_types::{Grant, Operation, StateQuery, StateReader, Table};
+use tallyhouse_schema::{NoiseMode, TableSchema};
+use tallyhouse_sql::{
+    NoiseOptions, TableName, advise_row_noise, describe_row_noise, list_noise_warnings,
+};
+use tokio::time::Instant;
+
+use crate::Client;
+
+pub(super) const TIME_COLUMNS_OPTION: &str =
+    "all_time_columns, which would reveal each measure that is a duration between two dates";
+
+/// Returns the progress of the migration of `table` to row noise, or the advice to start it if the table
+/// `has_noisy_grant`.
+pub fn describe_noise_migration(table: &Table, has_noisy_grant: bool) -> Option<String> {
+    let (name, rewrites) = (&table.definition.name.name, table.head.rewrites);
+    let Some(row_count) = rewrites.unperturbed_row_count else {
+        let has_answer_noise = table.definition.schema.noise_mode() == NoiseMode::Answers;
+        return (has_answer_noise && has_noisy_grant).then(|| advise_row_noise(name));
+    };
+    let progress = match row_count {
+        _ if rewrites.abandoned_height > rewrites.completed_height => {
+            "it has too many columns to be rewritten".into()
+        }
+        0 => "nodes are dropping the rows that were deleted meanwhile".into(),
+        _ => format!(
+            "{row_count} of its {} stored rows have yet to be rewritten",
+            table.head.count_stored_rows()
+        ),
+    };
+    Some(format!(
+        "table {name:?} is getting row noise, and keeps answer noise until then: {progress}"
+    ))
+}
+
+/// Returns what `grants` will mean once a table with the `pending` schema has switched.
+fn describe_switch(pending: &TableSchema, grants: &[Grant]) -> Option<String> {
+    let schema = pending.finish_noise_migration()?;
+    let list_warnings = |grant: &Grant| match grant {
+        Grant::Aggregate(terms) if terms.policy.suppression.is_perturbed => {
+            let (mut policy, mut warnings) = (terms.policy.clone(), Vec::new());
+            if policy.loses_time_columns(pending, &schema) {
+                policy.extensions.allows_all_time_columns = false;
+                warnings.push(format!("it loses {TIME_COLUMNS_OPTION}"));
+            }
+            [warnings, list_noise_warnings(&policy, &schema)].concat()
+        }
+        _ => Vec::new(),
+    };
+    let warnings = BTreeSet::from_iter(grants.iter().flat_map(list_warnings));
+    let warnings = (warnings.iter()).map(|x| format!("of an existing grant with noise: {x}"));
+    let start = "all grants with noise switch once nodes have rewritten the rows, which DESCRIBE shows and VACUUM awaits; only exact grants keep a dimension that they have claimed";
+    let parts = std::iter::once(start.into()).chain(describe_row_noise(&schema));
+    Some(Vec::from_iter(parts.chain(warnings)).join("; "))
+}
+
+impl Client {
+    /// Starts the migration, and does not await it.
+    pub(crate) async fn add_row_noise(
+        &self,
+        name: &TableName,
+        options: &NoiseOptions,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        loop {
+            let (header, table) = self.find_own_table(name, deadline).await?;
+            let (id, definition) = (table.id, &table.definition);
+            let mut notice = describe_noise_migration(&table, false);
+            if let Some(change) =
+                options.resolve_change(&definition.schema, definition.is_mutable)?
+            {
+                let schema = definition.schema.apply_change(&change);
+                let queries = vec![StateQuery::Grants(id)];
+                let grants = self.read_current_state(queries, deadline, |state| {
+                    Vec::from_iter(state.list_grants(id).into_iter().map(|(_, grant)| grant))
+                });
+                notice = describe_switch(&schema.map_err(ClientError::invalid)?, &grants.await?);
+                let operation = Operation::ChangeColumns {
+                    table: id,
+                    changes: vec![change],
+                };
+                let scope = StatementScope::Table(id);
+                if !(self.execute_in_schema(header, scope, &table, operation, deadline)).await? {
+                    continue;
+                }
+            }
+            return Ok(Response::Command {
+                tag: "ALTER TABLE",
+                row_count: None,
+                notice,
+            });
+        }
+    }
+}
