@@ -35,6 +35,8 @@ pub struct QueryResponse {
     pub verify_time: Duration,
     /// The credits that were paid for the answer.
     pub price: u64,
+    /// Names a query in the nodes' logs. Absent for a saved answer.
+    pub statement_id: Option<u32>,
     /// Orders the answers and receipts of one connection: a later one never names an older version.
     pub delivery_sequence: u64,
     /// Says if the query used up its grant's choice of a dimension.

@@ -69,6 +69,9 @@ pub fn summarize_response(response: &QueryResponse, now_ms: u64) -> String {
             response.verify_time.as_secs_f64() * 1e3,
         );
     }
+    if let Some(id) = response.statement_id {
+        summary += &format!("; statement {id}");
+    }
     if response.price > 0 {
         summary += &format!("; paid {}", format_count(response.price, "credit"));
     }

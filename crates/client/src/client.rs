@@ -154,7 +154,10 @@ impl Client {
         let statement = parse_statement(sql)?;
         self.connection.check_conflict()?;
         // A query raises the marks of the tables that it reads.
-        let is_query = matches!(statement, Statement::Query(_) | Statement::Explain(_));
+        let is_query = matches!(
+            statement,
+            Statement::Query(_) | Statement::Explain(_) | Statement::Analyze(_)
+        );
         let outcome =
             (self.dispatch_statement(sql, statement, options, check_output, deadline)).await;
         match is_query {
@@ -181,8 +184,11 @@ impl Client {
                     Instant::now() + timeout,
                 ))
                 .await;
-                self.run_query(sql, &query, &bindings, check_output, deadline)
+                self.run_query((sql, &query), &bindings, check_output, None, deadline)
                     .await?
+            }
+            Statement::Analyze(query) => {
+                Box::pin(self.analyze_query((sql, &query), &bindings, deadline)).await?
             }
             Statement::Explain(query) => self.explain_query(&query, &bindings, deadline).await?,
             Statement::ShowTables => self.show_tables(deadline).await?,
@@ -332,6 +338,7 @@ impl Client {
         let columns = match &parse_statement(expanded.as_deref().unwrap_or(sql))? {
             statement @ (Statement::Query(query)
             | Statement::Explain(query)
+            | Statement::Analyze(query)
             | Statement::CreateView { query, .. }) => {
                 let describe = |catalog: Arc<RemoteCatalog<'a>>| async move {
                     query.describe(catalog.as_ref(), types).await
@@ -341,7 +348,7 @@ impl Client {
                     .await?;
                 if matches!(statement, Statement::CreateView { .. }) {
                     description.columns.clear();
-                } else if matches!(statement, Statement::Explain(_)) {
+                } else if matches!(statement, Statement::Explain(_) | Statement::Analyze(_)) {
                     description.columns = Listing::Plan.list_columns();
                     description.uses_time_zone = false;
                 }

@@ -248,6 +248,7 @@ impl Network {
         };
         QueryReply {
             slow_coordinators: Vec::new(),
+            stages: Vec::new(),
             answer: codec::encode(&answer).into(),
             voucher: None,
             ticket: None,

@@ -105,7 +105,7 @@ impl Client {
                     unreachable!("the text is a SELECT");
                 };
                 let response = self
-                    .run_query(&sql, &query, bindings, &|_| Ok(()), deadline)
+                    .run_query((&sql, &query), bindings, &|_| Ok(()), None, deadline)
                     .await?;
                 for (position, (index, _)) in columns.iter().enumerate() {
                     let groups = response.output.rows.iter().map(|row| {

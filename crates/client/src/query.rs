@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use crate::{
     Client,
     admission::StatementProgress,
+    analysis::PlanTraces,
     client::OutputCheck,
     delivery::Delivery,
     remote::{OVERTAKEN_SQLSTATE, Purchases, RemoteSource, StatementStreams},
@@ -41,6 +42,10 @@ pub(crate) struct Attempt {
     pub start: Instant,
     /// Of a query's text and parameters.
     pub statement_digest: Digest,
+    /// Names the statement in the nodes' logs.
+    pub statement_id: u32,
+    /// Set under `EXPLAIN ANALYZE`.
+    pub traces: Option<Arc<PlanTraces>>,
     /// The ids of the plans that nodes have refused for memory. A query may be able to do without them.
     /// The value is [`AnswerSource::can_divide_plan`](AnswerSource::can_divide_plan).
     pub oversized_plans: Arc<Mutex<BTreeMap<Digest, bool>>>,
@@ -56,6 +61,8 @@ impl Attempt {
             slow_downloads: Arc::default(),
             start: Instant::now(),
             statement_digest: Digest::default(),
+            statement_id: rand::random(),
+            traces: None,
             oversized_plans: Arc::default(),
             minimum: HeaderMinimum {
                 height: client.connection().get_write_height()?,
@@ -173,10 +180,10 @@ impl Client {
 
     pub(crate) async fn run_query<'a>(
         &'a self,
-        sql: &str,
-        query: &Query,
+        (sql, query): (&str, &Query),
         bindings: &Bindings,
         check_output: &OutputCheck<'_>,
+        traces: Option<Arc<PlanTraces>>,
         deadline: Instant,
     ) -> Result<QueryResponse, ClientError> {
         let connection = self.connection();
@@ -185,8 +192,10 @@ impl Client {
                 "tallyhouse/statement/v1",
                 &(sql, &bindings.parameters),
             ),
+            traces,
             ..Attempt::new(self)?
         };
+        let statement_id = attempt.statement_id;
         let mut stale: Option<(QueryOutput, QueryRecord<Arc<Charge>>)> = None;
         // An attempt's claim stands, so that a later attempt no longer notices it.
         let notice = &Mutex::new(None);
@@ -196,6 +205,9 @@ impl Client {
             let delay = repetitions.lock().describe_delay(max_age);
             if let Some(delay) = delay.filter(|_| error.kind == ErrorKind::Unavailable) {
                 error.message += &format!(" ({delay})");
+            }
+            if error.kind == ErrorKind::Unavailable {
+                error.message += &format!(" (statement {statement_id})");
             }
             error
         };
@@ -269,6 +281,7 @@ impl Client {
                 (Advance::Current { sequence }, Ok(())) => {
                     response.price = payments.into_iter().map(PreparedCharge::commit).sum();
                     response.delivery_sequence = sequence;
+                    response.statement_id = Some(statement_id);
                     response.saved_answer = Some(SavedAnswer::new(
                         self.connection().genesis(),
                         &self.connection().tracker().get_epochs(),

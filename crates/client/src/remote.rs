@@ -53,6 +53,7 @@ use self::{
 use crate::{
     Client,
     admission::StatementProgress,
+    analysis::{PlanTrace, PlanTraces},
     caches::{PlanRequest, QueryCaches},
     delivery::Delivery,
     query::Attempt,
@@ -76,6 +77,7 @@ struct Reply {
     ticket: Option<AnswerTicket>,
     charge: Option<Charge>,
     stream: Option<PendingStream>,
+    stages: Vec<(String, Duration)>,
 }
 
 /// The network as of one header, which the first read of a table selects.
@@ -94,6 +96,8 @@ pub(crate) struct RemoteSource<'a> {
     minimum: HeaderMinimum,
     start: Instant,
     statement_digest: Digest,
+    statement_id: u32,
+    traces: Option<Arc<PlanTraces>>,
     oversized_plans: Arc<parking_lot::Mutex<BTreeMap<Digest, bool>>>,
     deadline: Instant,
     /// The first table that was read, and the height that it selected.
@@ -131,6 +135,8 @@ impl<'a> RemoteSource<'a> {
             minimum,
             start,
             statement_digest,
+            statement_id,
+            traces,
             oversized_plans,
         }: Attempt,
         deadline: Instant,
@@ -151,6 +157,8 @@ impl<'a> RemoteSource<'a> {
             deadline,
             start,
             statement_digest,
+            statement_id,
+            traces,
             oversized_plans,
             header: Mutex::default(),
             pending_replies: RwLock::default(),
@@ -409,7 +417,14 @@ impl<'a> RemoteSource<'a> {
                 download_time,
             );
             match result {
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => {
+                    if let Some(traces) = &self.traces {
+                        let times = (start.elapsed(), reply.stages);
+                        let trace = PlanTrace::new(query, &answer, coordinator, times);
+                        traces.lock().push(trace);
+                    }
+                    return Ok(answer);
+                }
                 Err(error) => {
                     // The statement's other answers stay reserved.
                     if self.purchases.lock().len() <= 1 {
@@ -496,7 +511,7 @@ impl<'a> RemoteSource<'a> {
             .map(|x| self.wallet.get_funds_height(x.table.id));
         let request = QueryRequest {
             coordinator,
-            nonce: rand::random(),
+            nonce: QueryRequest::draw_nonce(self.statement_id),
             first_dictionary_lengths: query.first_dictionary_lengths.clone(),
             height: table.header().height,
             claim_height: funds_heights.fold(claim_height, u64::max),
@@ -540,6 +555,7 @@ impl<'a> RemoteSource<'a> {
             ticket: reply.ticket,
             stream,
             charge,
+            stages: reply.stages,
         })
     }
 }

@@ -122,9 +122,11 @@ impl Effect {
     fn from_statement(statement: &Statement) -> Self {
         use Statement::*;
         match statement {
-            Query(_) | Explain(_) | ShowTables | ShowDroppedTables | ShowOwner(_) | Describe(_)
-            | ShowViews(_) | AuditView(_) | AuditNoise(_) | ShowUsage(_) | ShowReplication(_)
-            | ShowRetention(_) | ShowQuotas(_) | ShowGrants(_) => Self::Nothing,
+            Query(_) | Explain(_) | Analyze(_) | ShowTables | ShowDroppedTables | ShowOwner(_)
+            | Describe(_) | ShowViews(_) | AuditView(_) | AuditNoise(_) | ShowUsage(_)
+            | ShowReplication(_) | ShowRetention(_) | ShowQuotas(_) | ShowGrants(_) => {
+                Self::Nothing
+            }
             Insert(insert) if !insert.has_conflict_clause() => Self::Rows {
                 table: insert.table.clone(),
                 row_count: insert.row_count(),

@@ -195,6 +195,7 @@ fn convert_response<'py>(
     fields.set_item("notice", &response.notice)?;
     fields.set_item("warning", response.describe_withheld_data())?;
     fields.set_item("price", response.price)?;
+    fields.set_item("statement_id", response.statement_id)?;
     fields.set_item("proof_bytes", response.proof_bytes)?;
     fields.set_item("verify_ms", response.verify_time.as_secs_f64() * 1e3)?;
     Ok(fields)

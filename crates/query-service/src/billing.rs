@@ -426,6 +426,7 @@ impl Billing {
         let Some(sale) = sale.filter(Sale::is_counted) else {
             return Ok(QueryReply {
                 slow_coordinators: Vec::new(),
+                stages: Vec::new(),
                 answer: answer.into(),
                 ticket: None,
                 voucher,
@@ -444,6 +445,7 @@ impl Billing {
         self.tickets.insert(ticket, Arc::new(pending));
         Ok(QueryReply {
             slow_coordinators: Vec::new(),
+            stages: Vec::new(),
             answer: Bytes::new(),
             ticket: Some(ticket),
             voucher,

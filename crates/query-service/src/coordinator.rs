@@ -159,6 +159,7 @@ impl QueryService {
             .scheduler
             .list_slow_coordinators(coordinators.unwrap_or_default());
         ticket.end_stage("reply");
+        reply.stages = ticket.list_stages();
         Ok(reply)
     }
 

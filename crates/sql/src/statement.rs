@@ -45,6 +45,8 @@ use crate::TableName;
 pub enum Statement {
     Query(Query),
     Explain(Query),
+    /// `EXPLAIN ANALYZE`, which also runs the query.
+    Analyze(Query),
     CreateTable {
         table: TableName,
         schema: TableSchema,

@@ -36,6 +36,7 @@ mod query;
 mod retractions;
 mod sources;
 mod stream;
+mod summary;
 mod tree;
 mod verify;
 
@@ -59,6 +60,7 @@ pub use layout_check::LayoutChecker;
 pub use query::CompiledQuery;
 pub use sources::{BoundView, Source};
 pub use stream::{EarlyVerdicts, PieceDecoder, PieceInputs, StreamedPiece};
+pub use summary::{ScanSummary, summarize_answer};
 pub use tallyhouse_circuit::VerifiedPiece;
 pub use tallyhouse_opening::RootHint;
 pub use verify::{

@@ -9,7 +9,7 @@ use tallyhouse_ledger_types::{
     CompressedPoint, GenerationId, ViewAttestation, ViewId, compute_inherited_root,
     extend_block_chain,
 };
-use tallyhouse_primitives::{Digest, Level, codec::Extension};
+use tallyhouse_primitives::{Digest, Geometry, Level, codec::Extension};
 use tallyhouse_schema::VectorIndex;
 
 use crate::{KeyRange, OpenedVectors, PartFilter, Separator, format1, merkle::PrunedTree};
@@ -204,6 +204,27 @@ impl Cover {
             }
             Body::Tree(proof) => proof.key_count.into(),
         }
+    }
+
+    /// Returns the view's rows in the parts that the cover opens, and verifies nothing.
+    pub fn count_view_rows(&self, geometry: Geometry) -> usize {
+        let trees = match &self.body {
+            Body::Format1 => &[],
+            Body::Inherited(proof) => &proof.trees[..],
+            Body::Tree(proof) => std::slice::from_ref(proof),
+        };
+        let count_rows = |node: &Node| match node {
+            Node::Page(_) => geometry.row_capacity(Level::Page),
+            Node::Block(..) => geometry.row_capacity(Level::Block),
+            Node::Segment(..) => geometry.row_capacity(Level::Segment),
+            Node::Pruned(_)
+            | Node::Branch(_)
+            | Node::SkippedBlock(_)
+            | Node::Shard(_)
+            | Node::SkippedSegment(_)
+            | Node::Bounds(_) => 0,
+        };
+        trees.iter().flat_map(|x| &x.nodes).map(count_rows).sum()
     }
 
     /// Returns an upper bound on the number of parts, and verifies nothing.

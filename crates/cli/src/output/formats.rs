@@ -214,6 +214,7 @@ pub fn build_json_object(response: &QueryResponse) -> Value {
         "is_partial": output.partial_operation.is_some(),
         "commitments": Vec::from_iter(commitments),
         "price": response.price,
+        "statement_id": response.statement_id,
         "proof_bytes": response.proof_bytes,
         "verify_ms": response.verify_time.as_micros() as f64 / 1e3,
     })

@@ -65,6 +65,38 @@ async fn wait_for_view_count(fixture: &Fixture, view_count: usize) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn explain_analyze_pays_for_the_query_and_lists_the_rows_that_it_read() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("price = 5").await;
+    let analyze_query = async |prefix| {
+        let sql = format!("{prefix} SELECT port, count(*) FROM calls GROUP BY 1");
+        let response = run_sql(&fixture.buyer, &sql).await.unwrap();
+        let text = format_rows(&response).join("\n");
+        let id = response.statement_id.unwrap();
+        assert!(text.contains(&format!("Statement {id}: ")), "{text}");
+        assert!(
+            text.contains("Proof #1 on calls") && text.contains(" final "),
+            "{text}"
+        );
+        assert_eq!((response.price, response.commitments.len()), (5, 1));
+        text
+    };
+    let whole_scan = format!("Read {ROW_COUNT} rows of table calls");
+    let text = analyze_query("EXPLAIN ANALYZE").await;
+    assert!(text.ends_with(&whole_scan), "{text}");
+
+    create_views(&fixture).await;
+    wait_for_views(&fixture).await;
+    fixture.read_table(&fixture.buyer).await;
+    let text = analyze_query("EXPLAIN (ANALYZE)").await;
+    assert!(text.contains(" rows of materialized view daily"), "{text}");
+    assert!(!text.contains(&whole_scan), "{text}");
+    let nodes = fixture.network.list_nodes().into_iter();
+    let metrics = String::from_iter(nodes.map(|node| fixture.read_metrics(node)));
+    assert!(metrics.contains("query_latency_seconds_bucket{le=\"30.0\",outcome=\"answered\"}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn views_are_backfilled_and_read_without_changing_answers() {
     let fixture = Fixture::start_with_rows().await;
     let owner = &fixture.owner;

@@ -75,6 +75,7 @@ class Answer:
     is_exact: bool
     margin_confidence: float
     price: int
+    statement_id: int | None = field(compare=False)
     proof_bytes: int
     verify_ms: float
     affected_row_count: int | None
@@ -176,6 +177,7 @@ def build_answer(fields: dict[str, Any]) -> Answer:
         is_exact=fields["is_exact"],
         margin_confidence=fields["margin_confidence"],
         price=fields["price"],
+        statement_id=fields["statement_id"],
         proof_bytes=fields["proof_bytes"],
         verify_ms=fields["verify_ms"],
         affected_row_count=fields.get("affected_row_count"),

@@ -228,8 +228,11 @@ impl TreeProver {
             Err(WitnessError::TooManyGroups(_)) => return Ok(None),
             outcome => outcome.map_err(RpcError::invalid)??,
         };
-        // An index reads rows that were last hashed by an earlier query.
-        if covers.iter().any(Option::is_some) {
+        // An index reads rows that were last hashed by an earlier query. All other reads hash their own.
+        let is_index = |cover: &Cover| {
+            (query.views.bound.get(&cover.view)).is_none_or(|x| x.layout().get_rollup().is_none())
+        };
+        if covers.iter().flatten().any(is_index) {
             let mut batch = BatchVerifier::new(key.verifier_key());
             (statement.verify_result(&result, &proof, &mut batch))
                 .map_err(RpcError::unavailable)?;

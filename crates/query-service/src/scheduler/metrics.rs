@@ -3,13 +3,21 @@
 use std::{sync::atomic::AtomicU64, time::Duration};
 
 use prometheus_client::{
-    metrics::{counter::Counter, family::Family, gauge::Gauge},
+    metrics::{
+        counter::Counter,
+        family::{Family, MetricConstructor},
+        gauge::Gauge,
+        histogram::Histogram,
+    },
     registry::Registry,
 };
+use tallyhouse_rpc::ErrorKind;
 
 use super::TaskKind;
 
 const MIN_BUCKET_MS: u128 = 8;
+const LATENCY_BUCKET_SECONDS: [f64; 11] =
+    [0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1.0, 2.0, 5.0, 10.0, 30.0];
 const KINDS: [(TaskKind, &str); 7] = [
     (TaskKind::Plan, "plan"),
     (TaskKind::Piece, "piece"),
@@ -23,8 +31,27 @@ const KINDS: [(TaskKind, &str); 7] = [
 type ByLabel = Family<[(&'static str, &'static str); 1], Counter<f64, AtomicU64>>;
 type ByLatency = Family<Vec<(&'static str, String)>, Counter<f64, AtomicU64>>;
 
+#[derive(Clone)]
+struct LatencyHistograms(Family<[(&'static str, &'static str); 1], Histogram, LatencyBuckets>);
+
+#[derive(Clone)]
+struct LatencyBuckets;
+
+impl MetricConstructor<Histogram> for LatencyBuckets {
+    fn new_metric(&self) -> Histogram {
+        Histogram::new(LATENCY_BUCKET_SECONDS)
+    }
+}
+
+impl Default for LatencyHistograms {
+    fn default() -> Self {
+        Self(Family::new_with_constructor(LatencyBuckets))
+    }
+}
+
 #[derive(Default)]
 pub struct Metrics {
+    latencies: LatencyHistograms,
     tasks: ByLabel,
     cpu_seconds: ByLabel,
     queue_seconds: ByLabel,
@@ -47,6 +74,8 @@ impl Metrics {
         let metrics = Self::default();
         let registry = registry.sub_registry_with_prefix("query");
         registry.register("tasks", "Completed tasks", metrics.tasks.clone());
+        let help = "Time from a request to its reply at the coordinator, by outcome";
+        registry.register("latency_seconds", help, metrics.latencies.0.clone());
         let help = "CPU time of tasks, cancelled ones included";
         registry.register("cpu_seconds", help, metrics.cpu_seconds.clone());
         let help = "Time that completed tasks waited for their start";
@@ -71,6 +100,17 @@ impl Metrics {
     pub fn record_task(&self, kind: TaskKind, queue_time: Duration) {
         add_value(&self.tasks, kind, 1.0);
         add_value(&self.queue_seconds, kind, queue_time.as_secs_f64());
+    }
+
+    /// `outcome` is `None` if the client has left.
+    pub fn record_latency(&self, outcome: Option<Result<(), ErrorKind>>, latency: Duration) {
+        let outcome = match outcome {
+            Some(Ok(())) => "answered",
+            Some(Err(_)) => "failed",
+            None => "cancelled",
+        };
+        let histogram = self.latencies.0.get_or_create(&[("outcome", outcome)]);
+        histogram.observe(latency.as_secs_f64());
     }
 
     pub fn record_query(

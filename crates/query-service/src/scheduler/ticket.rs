@@ -96,7 +96,7 @@ impl Ticket {
     }
 
     pub fn for_request(request: &Signed<QueryRequest>) -> Self {
-        let log_id = u128::from_le_bytes(request.message.nonce) as u32;
+        let log_id = request.message.get_statement_id();
         Self::new(request.signer, request.message.table, log_id)
     }
 
@@ -140,6 +140,14 @@ impl Ticket {
 
     pub(super) fn get_progress(&self, kind: TaskKind) -> Arc<JobProgress> {
         self.state.lock().progress.entry(kind).or_default().clone()
+    }
+
+    /// Returns the name of each stage that has ended, and its duration in whole milliseconds.
+    pub fn list_stages(&self) -> Vec<(String, Duration)> {
+        let round_down = |time: Duration| Duration::from_millis(time.as_millis() as u64);
+        let state = self.state.lock();
+        let stages = state.timeline.iter_stages();
+        Vec::from_iter(stages.map(|(name, time)| (name.into(), round_down(time))))
     }
 
     pub fn end_stage(&self, name: &'static str) {

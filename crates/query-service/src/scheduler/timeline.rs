@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{ErrorKind, RpcError};
 
-use super::{Scheduler, Ticket};
+use super::{Scheduler, Ticket, fairness::Account};
 
 /// A query that takes longer at its coordinator is logged at the default level.
 const SLOW_QUERY_TIME: Duration = Duration::from_secs(1);
@@ -49,7 +49,7 @@ impl Timeline {
         }
     }
 
-    fn iter_stages(&self) -> impl Iterator<Item = (&'static str, Duration)> {
+    pub fn iter_stages(&self) -> impl Iterator<Item = (&'static str, Duration)> {
         let ends = self.stage_ends.iter();
         ends.scan(Duration::ZERO, |start, &(name, end)| {
             Some((name, end - std::mem::replace(start, end)))
@@ -121,11 +121,15 @@ impl Drop for QueryReport<'_> {
             ("local_queue", timeline.queue_time),
         ];
         metrics.record_query((is_slow, total_time), timeline.iter_stages(), times);
+        metrics.record_latency(self.outcome, total_time);
         let details = fmt::from_fn(|formatter| {
             match self.outcome {
                 Some(Ok(())) => write!(formatter, "outcome=Answered")?,
                 Some(Err(kind)) => write!(formatter, "outcome={kind:?}")?,
                 None => write!(formatter, "outcome=Cancelled")?,
+            }
+            if let [_, Account::Table(table)] = ticket.accounts {
+                write!(formatter, " table={table}")?;
             }
             write!(
                 formatter,

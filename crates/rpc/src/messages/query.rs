@@ -26,7 +26,8 @@ pub struct QueryRequest {
     /// The only node that may serve the request, and to which workers send partial results. It is
     /// a candidate of the table's first stream lane.
     pub coordinator: NodeId,
-    /// A random value. The coordinator accepts it once, so a captured request cannot be replayed.
+    /// A random value, which ends in the [statement's id](Self::get_statement_id). The coordinator
+    /// accepts it once, so a captured request cannot be replayed.
     pub nonce: [u8; 16],
     /// Set if the plan has changed with the dictionaries: their lengths when it was first sent. Nodes
     /// then prove pieces with code limits, and find them by the plan's values up to these lengths.
@@ -40,6 +41,17 @@ pub struct QueryRequest {
     pub plan: QueryPlan,
     /// A finer plan whose pieces to use, such as the first level of a `ROLLUP`. The grant must allow it.
     pub source_plan: Option<QueryPlan>,
+}
+
+impl QueryRequest {
+    pub fn draw_nonce(statement_id: u32) -> [u8; 16] {
+        (rand::random::<u128>() << u32::BITS | u128::from(statement_id)).to_be_bytes()
+    }
+
+    /// Returns the number by which the client's output and the nodes' logs name the SQL statement.
+    pub fn get_statement_id(&self) -> u32 {
+        u128::from_be_bytes(self.nonce) as u32
+    }
 }
 
 impl Signable for QueryRequest {
@@ -75,6 +87,9 @@ pub struct QueryReply {
     /// The table's coordinators whose processors are far slower than most. It is unverified.
     #[serde(with = "Extension::<4>")]
     pub slow_coordinators: Vec<NodeId>,
+    /// The name and the duration of each of the coordinator's stages. They are unverified.
+    #[serde(with = "Extension::<6>")]
+    pub stages: Vec<(String, Duration)>,
     /// The latest voucher that the coordinator has from this buyer.
     pub voucher: Option<Signed<Voucher>>,
 }

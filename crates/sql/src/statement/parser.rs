@@ -225,7 +225,15 @@ fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
         })
     };
     Ok(if parser.parse_keyword(EXPLAIN) {
-        Statement::Explain(parse_query(parser)?)
+        let parse_option = |parser: &mut Parser| {
+            parser.expect_token(&Token::LParen)?;
+            parser.expect_keyword_is(ANALYZE)?;
+            parser.expect_token(&Token::RParen)
+        };
+        match parser.parse_keyword(ANALYZE) || parser.maybe_parse(parse_option)?.is_some() {
+            true => Statement::Analyze(parse_query(parser)?),
+            false => Statement::Explain(parse_query(parser)?),
+        }
     } else if parser.parse_keywords(&[CREATE, TABLE]) {
         let if_not_exists = parser.parse_keywords(&[IF, NOT, EXISTS]);
         let table = parse_name(parser)?;
