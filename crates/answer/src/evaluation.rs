@@ -1,5 +1,6 @@
 //! The evaluation of one query at one header, from a node's answers or from saved ones.
 
+mod dictionaries;
 mod division;
 mod join;
 mod remedy;
@@ -21,8 +22,8 @@ use tallyhouse_ledger_types::{CertifiedHeader, Genesis, StateProof, TableName};
 use tallyhouse_opening::VerifierKey;
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity};
-use tallyhouse_schema::TableSchema;
-use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, TableInfo};
+use tallyhouse_schema::{ColumnIndex, TableSchema};
+use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, TableInfo, UnreadDictionary};
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
 /// A verified answer to one plan.
@@ -62,6 +63,13 @@ pub trait AnswerSource: Sync {
         &self,
         name: &TableName,
     ) -> impl Future<Output = Result<TableSnapshot, ClientError>> + Send;
+
+    /// Adds the dictionaries of `columns`, which [`Self::read_table`] has omitted.
+    fn add_dictionaries(
+        &self,
+        table: &mut TableSnapshot,
+        columns: &[ColumnIndex],
+    ) -> impl Future<Output = Result<(), ClientError>> + Send;
 
     /// Returns the materialized view `name`, if it exists.
     fn read_view(
@@ -223,7 +231,17 @@ format!("this query used up the grant's choice of a dimension: {name:?} is now u
 
 /// Returns what the SQL planner knows about the table.
 fn build_table_info(table: &TableSnapshot) -> TableInfo {
+    let describe_unread = |x| {
+        (
+            x,
+            UnreadDictionary::new(table.table.head.get_dictionary(x).length),
+        )
+    };
     TableInfo {
+        unread_dictionaries: table
+            .iter_unread_dictionaries()
+            .map(describe_unread)
+            .collect(),
         schema: table.table.definition.schema.clone(),
         dictionaries: table.dictionaries.clone(),
         days: table.table.head.days,
@@ -478,6 +496,7 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         name: &tallyhouse_sql::TableName,
         plan: &QueryPlan,
     ) -> Result<Arc<PlanOutput>, ClientError> {
+        self.check_dictionaries()?;
         let table = self.open_plan_tables(name, plan).await?;
         match self.round_time_bounds(&table, plan) {
             Some(rounded) => {

@@ -18,7 +18,7 @@ use tallyhouse_ledger_types::{
 use tallyhouse_opening::VerifierKey;
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{AnswerRules, Digest, Identity, codec};
-use tallyhouse_schema::{Dictionaries, Dictionary};
+use tallyhouse_schema::{ColumnIndex, Dictionaries, Dictionary};
 use tallyhouse_sql::{Bindings, Datum, SqlType, Statement, WindowScope, parse_statement};
 use tallyhouse_verifier::{Answer, NoCache};
 
@@ -279,14 +279,13 @@ impl SavedAnswer {
             parameter_types: self.parameter_types.clone(),
             window_scope,
         };
-        let output =
-            query
-                .execute(&catalog, &bindings)
-                .await
-                .map_err(|error| match error.kind {
-                    ErrorKind::Verification => error,
-                    _ => ClientError::verification(error),
-                })?;
+        let output = catalog
+            .execute_query(&query, &bindings)
+            .await
+            .map_err(|error| match error.kind {
+                ErrorKind::Verification => error,
+                _ => ClientError::verification(error),
+            })?;
         let response = QueryResponse::new(output, &catalog.take_record());
         expectations.check_tables(&response.commitments)?;
         expectations.check_views(self.views.keys())?;
@@ -345,25 +344,38 @@ impl AnswerSource for SavedSource<'_> {
             read_table_access(state, name, self.saved.requester)
         })?;
         let (table, access) = read.ok_or_else(|| report_unknown_table(name))?;
-        let mut dictionaries = Dictionaries::new();
-        for column in table.head.dictionaries.keys() {
-            let saved = saved_dictionaries
-                .get(column)
-                .cloned()
-                .unwrap_or_else(Dictionary::default);
-            dictionaries.insert(*column, table.head.verify_dictionary(*column, &saved, [])?);
-        }
-        let evidence = StateEvidence {
-            certified: self.certified.clone(),
-            proof: proof.clone(),
-        };
-        Ok(TableSnapshot {
+        let mut snapshot = TableSnapshot {
             joined: None,
             table,
             access,
-            dictionaries,
-            evidence,
-        })
+            dictionaries: Dictionaries::new(),
+            evidence: StateEvidence {
+                certified: self.certified.clone(),
+                proof: proof.clone(),
+            },
+        };
+        let is_required = |x: &ColumnIndex| {
+            saved_dictionaries.contains_key(x) || !snapshot.can_omit_dictionary(*x)
+        };
+        let columns = Vec::from_iter(snapshot.iter_unread_dictionaries().filter(is_required));
+        self.add_dictionaries(&mut snapshot, &columns).await?;
+        Ok(snapshot)
+    }
+
+    /// A dictionary that the file lacks counts as empty, and so fails its check.
+    async fn add_dictionaries(
+        &self,
+        snapshot: &mut TableSnapshot,
+        columns: &[ColumnIndex],
+    ) -> Result<(), ClientError> {
+        let saved_table = self.saved.tables.get(&snapshot.table.definition.name);
+        for column in columns {
+            let saved = saved_table.and_then(|(_, dictionaries)| dictionaries.get(column));
+            let saved = saved.cloned().unwrap_or_else(Dictionary::default);
+            let dictionary = snapshot.table.head.verify_dictionary(*column, &saved, [])?;
+            snapshot.dictionaries.insert(*column, dictionary);
+        }
+        Ok(())
     }
 
     async fn read_view(

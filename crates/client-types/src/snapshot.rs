@@ -9,7 +9,7 @@ use tallyhouse_ledger_types::{
 };
 use tallyhouse_plan::{DimensionUse, QueryPlan};
 use tallyhouse_primitives::{Digest, Identity};
-use tallyhouse_schema::Dictionaries;
+use tallyhouse_schema::{ColumnIndex, Dictionaries};
 
 use crate::{ClientError, UNKNOWN_TABLE_SQLSTATE};
 
@@ -24,6 +24,7 @@ pub struct StateEvidence {
 pub struct TableSnapshot {
     pub table: Table,
     pub access: Access,
+    /// That of a query lacks those of [`Self::iter_unread_dictionaries`].
     pub dictionaries: Dictionaries,
     pub evidence: StateEvidence,
     /// While a plan with a join is answered: its right table, at the same header.
@@ -33,6 +34,19 @@ pub struct TableSnapshot {
 impl TableSnapshot {
     pub fn header(&self) -> &Header {
         &self.evidence.certified.header
+    }
+
+    /// Returns whether only the SQL planner reads the dictionary of `column`. The verifier also reads those
+    /// of numbers and dates.
+    pub fn can_omit_dictionary(&self, column: ColumnIndex) -> bool {
+        let column = self.table.definition.schema.get_column(column);
+        column.is_some_and(|column| column.integer_range().is_none())
+    }
+
+    /// Returns the columns whose dictionaries are in the table's head, and not in this snapshot.
+    pub fn iter_unread_dictionaries(&self) -> impl Iterator<Item = ColumnIndex> {
+        let columns = self.table.head.dictionaries.keys().copied();
+        columns.filter(|column| !self.dictionaries.contains_key(column))
     }
 
     /// Returns the terms that queries are subject to, if the identity holds only an aggregate grant.

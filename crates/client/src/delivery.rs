@@ -20,7 +20,9 @@ use std::{
 use moka::sync::Cache;
 use parking_lot::Mutex;
 use tallyhouse_client_types::{ClientError, TableSnapshot};
-use tallyhouse_connection::{Advance, Connection, Hold, HoldStrength, READ_HEDGE_DELAY};
+use tallyhouse_connection::{
+    Advance, Connection, DictionaryChoice, Hold, HoldStrength, READ_HEDGE_DELAY,
+};
 use tallyhouse_ledger_types::{TableHead, TableId, TableName};
 use tallyhouse_rpc::messages::state::HeaderChoice;
 use tokio::{
@@ -87,11 +89,17 @@ impl TableSlot {
             ..
         } = choice
         {
-            return connection.read_table(name, choice).await;
+            return connection
+                .read_partial_table(name, choice, DictionaryChoice::Cheap)
+                .await;
         }
         let table = match self.prefetcher.read_table(connection, name, choice).await {
             Some(table) => table,
-            None => connection.read_table(name, choice).await?,
+            None => {
+                connection
+                    .read_partial_table(name, choice, DictionaryChoice::Cheap)
+                    .await?
+            }
         };
         if table.header().is_release_point() {
             self.prefetcher.record_use(connection, name, table.header());
@@ -137,7 +145,8 @@ impl Delivery {
         self.reservations.lock().clear();
     }
 
-    /// Returns a table from a concurrent statement if `choice` allows, or else from the network.
+    /// Returns a table from a concurrent statement if `choice` allows, or else from the network. It may
+    /// have only the [cheap](DictionaryChoice::Cheap) dictionaries.
     pub async fn read_table(
         &self,
         name: &TableName,

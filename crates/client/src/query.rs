@@ -8,7 +8,7 @@ use tallyhouse_answer::{QueryRecord, QueryResponse, RecordingCatalog, SavedAnswe
 use tallyhouse_client_types::{
     ClientError, ErrorKind, NETWORK_OVERLOADED_SQLSTATE, UNKNOWN_TABLE_SQLSTATE,
 };
-use tallyhouse_connection::{Advance, HeaderMinimum, retry_until};
+use tallyhouse_connection::{Advance, DictionaryChoice, HeaderMinimum, retry_until};
 use tallyhouse_primitives::Digest;
 use tallyhouse_sql::{Bindings, Catalog, NamedRelation, Query, QueryOutput, TableName};
 use tallyhouse_verifier::check_freshness;
@@ -44,6 +44,8 @@ pub(crate) struct Attempt {
     pub statement_digest: Digest,
     /// Names the statement in the nodes' logs.
     pub statement_id: u32,
+    /// Only [`RecordingCatalog::execute_query`] can do with less than all.
+    pub dictionary_choice: DictionaryChoice,
     /// Set under `EXPLAIN ANALYZE`.
     pub traces: Option<Arc<PlanTraces>>,
     /// The ids of the plans that nodes have refused for memory. A query may be able to do without them.
@@ -62,6 +64,7 @@ impl Attempt {
             start: Instant::now(),
             statement_digest: Digest::default(),
             statement_id: rand::random(),
+            dictionary_choice: DictionaryChoice::All,
             traces: None,
             oversized_plans: Arc::default(),
             minimum: HeaderMinimum {
@@ -192,6 +195,7 @@ impl Client {
                 "tallyhouse/statement/v1",
                 &(sql, &bindings.parameters),
             ),
+            dictionary_choice: DictionaryChoice::Cheap,
             traces,
             ..Attempt::new(self)?
         };
@@ -218,7 +222,7 @@ impl Client {
                     Some(record) if has_equal_tables(&catalog, record).await? => Ok(None),
                     _ => {
                         check_progress(&catalog, repetitions, max_age).await?;
-                        let result = query.execute(catalog.as_ref(), bindings).await.map(Some);
+                        let result = catalog.execute_query(query, bindings).await.map(Some);
                         let (form, duration) = catalog.source.describe_work(result.is_ok());
                         let work = AttemptWork {
                             form,

@@ -25,7 +25,7 @@ use tallyhouse_answer::{
     list_dictionary_lengths,
 };
 use tallyhouse_client_types::{ClientError, NODE_OVERLOADED_SQLSTATE, TableSnapshot};
-use tallyhouse_connection::{Connection, HeaderMinimum};
+use tallyhouse_connection::{Connection, DictionaryChoice, HeaderMinimum};
 use tallyhouse_ledger_types::{
     Access, AggregateTerms, StateProof, StateQuery, Table, TableId, TableName,
 };
@@ -39,6 +39,7 @@ use tallyhouse_rpc::{
     },
     summarize_attempt_errors,
 };
+use tallyhouse_schema::ColumnIndex;
 use tallyhouse_wallet::{Charge, PriceLimit, Wallet};
 use tokio::{
     sync::{Mutex, RwLock},
@@ -97,6 +98,7 @@ pub(crate) struct RemoteSource<'a> {
     start: Instant,
     statement_digest: Digest,
     statement_id: u32,
+    dictionary_choice: DictionaryChoice,
     traces: Option<Arc<PlanTraces>>,
     oversized_plans: Arc<parking_lot::Mutex<BTreeMap<Digest, bool>>>,
     deadline: Instant,
@@ -136,6 +138,7 @@ impl<'a> RemoteSource<'a> {
             start,
             statement_digest,
             statement_id,
+            dictionary_choice,
             traces,
             oversized_plans,
         }: Attempt,
@@ -158,6 +161,7 @@ impl<'a> RemoteSource<'a> {
             start,
             statement_digest,
             statement_id,
+            dictionary_choice,
             traces,
             oversized_plans,
             header: Mutex::default(),
@@ -183,6 +187,16 @@ impl<'a> RemoteSource<'a> {
         choice
     }
 
+    async fn read_snapshot(
+        &self,
+        name: &TableName,
+        choice: HeaderChoice,
+    ) -> Result<TableSnapshot, ClientError> {
+        let mut table = self.delivery.read_table(name, choice).await?;
+        let read = (self.connection).add_chosen_dictionaries(&mut table, self.dictionary_choice);
+        read.await.map(|()| table)
+    }
+
     /// Reads the first table of a query, at a header from which the query can be answered.
     async fn read_first_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
         let (mut min_height, mut early_table) = (self.minimum.height, None);
@@ -195,7 +209,7 @@ impl<'a> RemoteSource<'a> {
                     .await
                     .ok()
             };
-            let table = join(self.delivery.read_table(name, choice), coordinators)
+            let table = join(self.read_snapshot(name, choice), coordinators)
                 .await
                 .0?;
             if table.get_aggregate_terms().is_some() {
@@ -581,10 +595,7 @@ impl AnswerSource for RemoteSource<'_> {
             *header = Some((name.clone(), table.header().height));
             return Ok(table);
         };
-        let table = self
-            .delivery
-            .read_table(name, HeaderChoice::AtHeight(*height))
-            .await?;
+        let table = (self.read_snapshot(name, HeaderChoice::AtHeight(*height))).await?;
         if table.lacks_release_point() {
             self.caches.release_tables.insert(first_name.clone(), ());
             return Err(ClientError::unavailable(
@@ -593,6 +604,14 @@ impl AnswerSource for RemoteSource<'_> {
         }
         check_not_overtaken(self.delivery.hold_table(&table).await?)?;
         Ok(table)
+    }
+
+    async fn add_dictionaries(
+        &self,
+        table: &mut TableSnapshot,
+        columns: &[ColumnIndex],
+    ) -> Result<(), ClientError> {
+        self.connection.add_dictionaries(table, columns).await
     }
 
     async fn read_view(

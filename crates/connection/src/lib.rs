@@ -18,3 +18,4 @@ pub use high_water::{Advance, HighWaterMarks};
 pub use holds::{Hold, HoldStrength};
 pub use profile::{Profile, ProfileFile, ReaderProfile};
 pub use state_cell::StateCell;
+pub use tables::DictionaryChoice;

@@ -14,7 +14,7 @@ use tallyhouse_client_types::{
 use tallyhouse_ledger_types::{Access, StateQuery, Table, TableHead, TableId, TableName};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::messages::state::{HeaderChoice, ReadDictionary};
-use tallyhouse_schema::{ColumnIndex, Dictionary};
+use tallyhouse_schema::{ColumnIndex, Dictionaries, Dictionary};
 
 use crate::{
     Connection,
@@ -23,6 +23,8 @@ use crate::{
 
 /// Concurrent statements read headers that are a few seconds apart.
 const MAX_DICTIONARY_VERSIONS: usize = 16;
+/// About 100 KB of values, which take less time than the round trip of a later read.
+const MAX_CHEAP_DICTIONARY_LENGTH: u32 = 4_096;
 /// The time to transfer and verify one value, on a slow client.
 const TIME_PER_VALUE: Duration = Duration::from_micros(10);
 
@@ -33,6 +35,14 @@ type DictionaryVersions = tokio::sync::Mutex<BTreeMap<u32, Dictionary>>;
 #[derive(Default)]
 pub(crate) struct DictionaryCache(Mutex<HashMap<(TableId, ColumnIndex), Arc<DictionaryVersions>>>);
 
+/// The dictionaries that a read of a table includes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum DictionaryChoice {
+    All,
+    /// All but the long dictionaries of texts that this connection has never read.
+    Cheap,
+}
+
 impl Connection {
     /// Reads a table, with one hedged round of attempts. Fails if the table does not exist.
     pub async fn read_table(
@@ -40,10 +50,20 @@ impl Connection {
         name: &TableName,
         header: HeaderChoice,
     ) -> Result<TableSnapshot, ClientError> {
+        (self.read_partial_table(name, header, DictionaryChoice::All)).await
+    }
+
+    /// As [`Self::read_table`], with only the dictionaries of `choice`.
+    pub async fn read_partial_table(
+        &self,
+        name: &TableName,
+        header: HeaderChoice,
+        choice: DictionaryChoice,
+    ) -> Result<TableSnapshot, ClientError> {
         let read = self.read_state(header, vec![self.build_table_query(name)], |state| {
             read_table_access(state, name, self.identity())
         });
-        self.complete_table(name, read.await?).await
+        self.complete_table(name, read.await?, choice).await
     }
 
     pub fn build_table_query(&self, name: &TableName) -> StateQuery {
@@ -53,33 +73,54 @@ impl Connection {
         }
     }
 
-    /// Adds the dictionaries to the result of [`read_table_access`].
+    /// Adds the dictionaries of `choice` to the result of [`read_table_access`].
     pub async fn complete_table(
         &self,
         name: &TableName,
         read: StateRead<Option<(Table, Access)>>,
+        choice: DictionaryChoice,
     ) -> Result<TableSnapshot, ClientError> {
         let height = read.header().height;
         let (table, access) = read.value.ok_or_else(|| report_unknown_table(name))?;
         self.check_table_head(height, &table.head)?;
-        let columns = table.head.dictionaries.keys();
-        let dictionaries =
-            try_join_all(columns.map(|column| self.read_dictionary(&table.head, *column, height)))
-                .await?;
-        let dictionaries = table
-            .head
-            .dictionaries
-            .keys()
-            .copied()
-            .zip(dictionaries)
-            .collect();
-        Ok(TableSnapshot {
+        let mut snapshot = TableSnapshot {
             joined: None,
             table,
             access,
-            dictionaries,
+            dictionaries: Dictionaries::new(),
             evidence: read.evidence,
-        })
+        };
+        self.add_chosen_dictionaries(&mut snapshot, choice).await?;
+        Ok(snapshot)
+    }
+
+    /// Reads those dictionaries of `choice` that `snapshot` lacks.
+    pub async fn add_chosen_dictionaries(
+        &self,
+        snapshot: &mut TableSnapshot,
+        choice: DictionaryChoice,
+    ) -> Result<(), ClientError> {
+        let is_chosen = |column: &ColumnIndex| {
+            let (head, key) = (&snapshot.table.head, (snapshot.table.id, *column));
+            choice == DictionaryChoice::All
+                || !snapshot.can_omit_dictionary(*column)
+                || head.get_dictionary(*column).length <= MAX_CHEAP_DICTIONARY_LENGTH
+                || self.dictionaries.0.lock().contains_key(&key)
+        };
+        let columns = Vec::from_iter(snapshot.iter_unread_dictionaries().filter(is_chosen));
+        self.add_dictionaries(snapshot, &columns).await
+    }
+
+    pub async fn add_dictionaries(
+        &self,
+        snapshot: &mut TableSnapshot,
+        columns: &[ColumnIndex],
+    ) -> Result<(), ClientError> {
+        let (head, height) = (&snapshot.table.head, snapshot.header().height);
+        let reads = (columns.iter()).map(|column| self.read_dictionary(head, *column, height));
+        let dictionaries = try_join_all(reads).await?;
+        (snapshot.dictionaries).extend(columns.iter().copied().zip(dictionaries));
+        Ok(())
     }
 
     async fn read_dictionary(

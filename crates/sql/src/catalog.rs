@@ -1,6 +1,13 @@
 //! What the caller provides: verified table metadata and verified plan results.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -114,10 +121,43 @@ pub struct TableName {
     pub name: String,
 }
 
+/// A dictionary whose values the catalog has not read. Clones share one flag.
+///
+/// # Soundness
+///
+/// Once [`Self::is_needed`] holds, all later plans and results of the statement are void. The catalog
+/// reads the dictionary, and runs the statement again.
+#[derive(Debug, Clone)]
+pub struct UnreadDictionary {
+    length: u32,
+    is_needed: Arc<AtomicBool>,
+}
+
+impl UnreadDictionary {
+    pub fn new(length: u32) -> Self {
+        let is_needed = Arc::default();
+        Self { length, is_needed }
+    }
+
+    pub fn is_needed(&self) -> bool {
+        self.is_needed.load(Ordering::Acquire)
+    }
+}
+
+impl PartialEq for UnreadDictionary {
+    fn eq(&self, other: &Self) -> bool {
+        self.length == other.length
+    }
+}
+
+impl Eq for UnreadDictionary {}
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TableInfo {
     pub schema: TableSchema,
     pub dictionaries: Dictionaries,
+    /// The dictionaries of texts that `dictionaries` lacks, although they have entries.
+    pub unread_dictionaries: BTreeMap<ColumnIndex, UnreadDictionary>,
     /// Contains the day of every non-NULL value of the time column.
     pub days: DayRange,
     /// The same for those other date and timestamp columns whose range is known.
@@ -205,6 +245,7 @@ impl TableInfo {
         Self {
             schema,
             dictionaries: Dictionaries::new(),
+            unread_dictionaries: BTreeMap::new(),
             days: DayRange::EMPTY,
             other_days: BTreeMap::new(),
             row_count: 0,
@@ -226,8 +267,21 @@ impl TableInfo {
         }
     }
 
+    /// Every read of a dictionary's values uses this. See [`UnreadDictionary`].
+    pub(crate) fn read_dictionary(&self, column: ColumnIndex) -> Option<&Dictionary> {
+        if let Some(unread) = self.unread_dictionaries.get(&column) {
+            unread.is_needed.store(true, Ordering::Release);
+        }
+        self.dictionaries.get(&column)
+    }
+
+    pub(crate) fn get_dictionary_length(&self, column: ColumnIndex) -> Option<u32> {
+        let unread_length = self.unread_dictionaries.get(&column).map(|x| x.length);
+        unread_length.or(self.dictionaries.get(&column).map(Dictionary::len))
+    }
+
     pub(crate) fn compute_bounds(&self) -> TableBounds {
-        let get_max_code = |column| self.dictionaries.get(&column).map_or(0, Dictionary::len);
+        let get_max_code = |column| self.get_dictionary_length(column).unwrap_or(0);
         TableBounds::new(&self.schema, get_max_code, None)
     }
 }

@@ -191,3 +191,59 @@ async fn perturbed_results_are_the_same_beside_lying_coordinators() {
         assert!(has_liar_replied.initialized(), "{mode}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_client_reads_a_long_dictionary_only_if_its_query_needs_it() {
+    let fixture = Fixture::start().await;
+    let get_name = |id: i64| format!("Consignee of the northern terminal no. {id}");
+    let format_row = |id| format!("('{}', '{}', {id})", get_name(id), PORTS[id as usize % 2]);
+    let create = "CREATE TABLE orders (customer VARCHAR, port VARCHAR, amount INTEGER) WITH (dimensions = 'customer, port')";
+    run_sql(&fixture.owner, create).await.unwrap();
+    for rows in Vec::from_iter((0..5_000).map(format_row)).chunks(1_000) {
+        let insert = format!("INSERT INTO orders VALUES {}", rows.join(", "));
+        run_sql(&fixture.owner, &insert).await.unwrap();
+    }
+    let (name, last_name) = (get_name(77), get_name(4_999));
+    let cases = [
+        (
+            "SELECT count(*) FROM orders GROUP BY port",
+            "2500;2500",
+            false,
+        ),
+        ("SELECT count(customer) FROM orders", "5000", false),
+        (
+            &format!("SELECT sum(amount) FROM orders WHERE customer = '{name}'"),
+            "77",
+            true,
+        ),
+        (
+            "SELECT count(*) FROM orders WHERE customer LIKE '% 7_'",
+            "10",
+            true,
+        ),
+        (
+            "SELECT customer FROM orders WHERE amount = (SELECT max(amount) FROM orders)",
+            &last_name,
+            true,
+        ),
+        (
+            "SELECT sum(a.amount) FROM orders a JOIN orders b ON a.amount = b.amount WHERE b.customer LIKE '% 7_'",
+            "745",
+            true,
+        ),
+    ];
+    for (sql, expected, needs_dictionary) in cases {
+        let response = run_sql(&fixture.open_client("owner"), sql).await.unwrap();
+        assert_eq!(format_rows(&response).join(";"), expected, "{sql}");
+        let bytes = response.saved_answer.unwrap().to_bytes();
+        let has_dictionary = bytes.windows(name.len()).any(|x| x == name.as_bytes());
+        assert_eq!(has_dictionary, needs_dictionary, "{sql}");
+        let mut saved = SavedAnswer::from_bytes(&bytes).unwrap();
+        let offline = saved.verify(fixture.network.genesis()).await.unwrap();
+        assert_eq!(format_rows(&offline).join(";"), expected, "{sql}");
+        // Without the dictionary, no value would match, and the count would need no proof.
+        saved.sql = format!("SELECT count(*) FROM orders WHERE customer = '{name}'");
+        let error = saved.verify(fixture.network.genesis()).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Verification, "{sql}");
+    }
+}

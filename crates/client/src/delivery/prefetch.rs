@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyhouse_client_types::{TableSnapshot, read_table_access};
-use tallyhouse_connection::{CALL_TIMEOUT, Connection};
+use tallyhouse_connection::{CALL_TIMEOUT, Connection, DictionaryChoice};
 use tallyhouse_ledger_types::{Header, StateQuery, TableName};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
@@ -112,6 +112,9 @@ impl Prefetcher {
             *self.0.lock() = None;
             return None;
         };
-        connection.complete_table(name, read).await.ok()
+        connection
+            .complete_table(name, read, DictionaryChoice::Cheap)
+            .await
+            .ok()
     }
 }

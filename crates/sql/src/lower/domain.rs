@@ -248,8 +248,7 @@ impl Lowerer<'_> {
         let data_type = self.table.schema.columns()[usize::from(index)].data_type;
         let values = self
             .table
-            .dictionaries
-            .get(&index)
+            .read_dictionary(index)
             .into_iter()
             .flat_map(Dictionary::iter_values);
         let datums = values.map(|value| Datum::from_value(value, data_type).unwrap_or(Datum::Null));

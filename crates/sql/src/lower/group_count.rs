@@ -26,9 +26,9 @@ impl Lowerer<'_> {
             Expr::Value(column)
                 if self.get_noise() == GrantNoise::Answers
                     && !self.table.schema.columns()[usize::from(*column)].is_nullable
-                    && let Some(dictionary) = self.table.dictionaries.get(column) =>
+                    && let Some(length) = self.table.get_dictionary_length(*column) =>
             {
-                dictionary.len().into()
+                length.into()
             }
             _ => u64::MAX,
         };

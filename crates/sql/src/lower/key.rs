@@ -82,8 +82,7 @@ impl Lowerer<'_> {
                 index,
                 Coding::Dictionary(
                     self.table
-                        .dictionaries
-                        .get(&index)
+                        .read_dictionary(index)
                         .cloned()
                         .unwrap_or_default(),
                     column.data_type,

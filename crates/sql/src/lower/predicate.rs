@@ -190,8 +190,7 @@ impl Lowerer<'_> {
             .filter(|_| expected && self.uses_table_state)?;
         let dictionary = self
             .table
-            .dictionaries
-            .get(&index)
+            .read_dictionary(index)
             .filter(|_| column.has_dictionary())?;
         let to_value = |datum: &Datum| match datum {
             Datum::Text(text) => Some(Value::Text(text.to_string())),

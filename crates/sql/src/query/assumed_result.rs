@@ -30,7 +30,7 @@ impl AssumedResult {
     fn choose_value(self, table: &TableInfo, index: ColumnIndex) -> Option<I256> {
         let column = table.schema.get_column(index)?;
         if column.has_dictionary() {
-            return (!table.dictionaries.get(&index)?.is_empty()).then_some(I256::ONE);
+            return (table.get_dictionary_length(index)? > 0).then_some(I256::ONE);
         }
         if let Some(ticks) = column.data_type.ticks_per_day() {
             let days = table.other_days.get(&index).unwrap_or(&table.days);

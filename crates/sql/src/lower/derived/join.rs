@@ -203,6 +203,8 @@ fn describe_joined_table(join: &TableJoin) -> Result<TableInfo> {
             .iter()
             .map(|(x, y)| (x + offset, y.clone())),
     );
+    let unread = right.unread_dictionaries.iter();
+    (table.unread_dictionaries).extend(unread.map(|(x, y)| (x + offset, y.clone())));
     let time_days = right
         .schema
         .find_time_column()
