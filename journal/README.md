@@ -34,6 +34,7 @@ Each file records one decision: the problem, the options with their measurements
 - [Fault testing of streamed answers, runs, noise and the lifecycle](fault-testing-streams-and-lifecycle.md)
 - [Fault testing](fault-testing.md)
 - [Exactly-once feeds](feeds.md)
+- [Credits for stream lanes, and the replacement of sequencers](flow-control.md)
 - [Binding an input's fields to columns](field-binding.md)
 - [Files that were misread without an error](file-formats.md)
 - [Queries that read several views](filter-parts.md)

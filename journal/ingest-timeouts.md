@@ -37,7 +37,4 @@ A load keeps 2 to 64 batches in flight, and at least 1 under overload. The windo
 - A download times out after 5 s, not counting the time in which it arrives at 256 kbit/s or more.
 - While any table receives streamed rows, a download pauses after each object: for as long as the object took if that was 50 ms, and up to four times as long. While chunks take four blocks or more to be saved, it pauses 20 times as long. No pause exceeds 1.5 s, and a segment that has lost half its copies gets none.
 
-## Lanes
-
-- Each pair of stream lanes has its own candidates. Writers start in lane 0, and spread once all their batches take over 1 s for 10 blocks behind a quarter of a chunk or more, unless that backlog is shrinking. They return to as few lanes as carry the table's rate at half of their measured capacity. Submitted batches keep their lane, and lanes have no common row order.
-- A writer that causes most of such a backlog adds lanes instead, and sends each batch to its shortest queue. Any writer leaves a sequencer that omits a batch from over 16 small chunks.
+[Flow control](flow-control.md) has those of the choice of lanes.

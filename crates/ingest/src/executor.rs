@@ -3,6 +3,7 @@
 use std::{
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::{Arc, Mutex, mpsc},
+    time::Duration,
 };
 
 use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
@@ -15,6 +16,9 @@ const MIN_STREAM_THREADS: usize = 4;
 /// A streaming lane's job of fewer digits runs on one thread. Idle Rayon threads yield their core in
 /// a loop, so on a busy machine every parallel step would wait for other threads' time slices.
 const MIN_PARALLEL_DIGITS: usize = 1 << 20;
+
+/// The time to commit to one digit on one core with AVX2. A lane that is slower measures its capacity.
+const DIGIT_COMMIT_TIME: Duration = Duration::from_nanos(100);
 
 /// The share of the memory budget for the unpacked rows of wide batches, in each kind of lane. Building
 /// their units takes as much again.
@@ -44,9 +48,9 @@ pub(crate) enum Executor {
 pub(crate) struct InlineExecutor {
     pub rng: parking_lot::Mutex<rand::rngs::StdRng>,
     /// Each job first waits for a random time up to this, as on a saturated machine.
-    pub max_delay: Arc<parking_lot::Mutex<std::time::Duration>>,
+    pub max_delay: Arc<parking_lot::Mutex<Duration>>,
     /// Each job that uses the disk also waits for this long.
-    pub disk_delay: Arc<parking_lot::Mutex<std::time::Duration>>,
+    pub disk_delay: Arc<parking_lot::Mutex<Duration>>,
     pub processor: Arc<crate::testing::Processor>,
 }
 
@@ -102,6 +106,16 @@ impl Executor {
             #[cfg(feature = "testing")]
             Self::Inline(inline) => inline.rng.lock().random(),
         }
+    }
+
+    /// Returns the time that one core is assumed to need for `digit_count` digits.
+    pub fn estimate_commit_time(&self, digit_count: usize) -> Duration {
+        let digit_time = match self {
+            Self::Threads { .. } => DIGIT_COMMIT_TIME,
+            #[cfg(feature = "testing")]
+            Self::Inline(inline) => inline.processor.get_digit_time(),
+        };
+        digit_time.mul_f64(digit_count as f64)
     }
 
     /// Waits for the memory to unpack rows of `digit_count` digits, which may be thousands of times their

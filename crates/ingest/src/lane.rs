@@ -1,5 +1,6 @@
 //! A candidate's work on one lane: queueing batches, and watching the sequencer.
 
+mod allocation;
 mod certificate;
 mod clock;
 mod mutations;
@@ -17,6 +18,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use allocation::{Allocations, handle_credit_request};
 pub(crate) use clock::estimate_digit_count;
 use parking_lot::Mutex;
 pub(crate) use replica::{CHUNK_LIFETIME_BLOCKS, handle_proposal};

@@ -25,7 +25,7 @@ use crate::{
     SecretCounter, ViewDeriver,
     executor::Executor,
     lane,
-    lane::{ActiveLane, Observations, RetractionCache},
+    lane::{ActiveLane, Allocations, Observations, RetractionCache},
     metrics::Metrics,
     receipt,
     repair::{self, Repair},
@@ -49,6 +49,7 @@ pub(crate) struct Node {
     pub metrics: Metrics,
     pub repair: Repair,
     pub lanes: Mutex<BTreeMap<(TableId, LaneId), Arc<ActiveLane>>>,
+    pub allocations: Allocations,
     pub observations: Observations,
     pub retractions: RetractionCache,
     pub rewrites: Rewrites,
@@ -100,6 +101,7 @@ impl Node {
             metrics,
             repair: Repair::new(&context.chain.get_membership()),
             lanes: Mutex::default(),
+            allocations: Allocations::default(),
             observations: Observations::default(),
             retractions: RetractionCache::default(),
             rewrites: Rewrites::default(),
@@ -121,6 +123,7 @@ impl Node {
         derive_views: ViewDeriver,
     ) {
         let router = &self.context.router;
+        router.register_method(self, lane::handle_credit_request);
         router.register_method(self, lane::handle_submission);
         router.register_method(self, lane::handle_proposal);
         router.register_method(self, lane::handle_pending_check);

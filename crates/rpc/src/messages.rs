@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod chain;
+pub mod credit;
 pub mod health;
 pub mod ingest;
 pub mod membership;

@@ -6,14 +6,14 @@ use tallyhouse_client_types::ClientError;
 use tallyhouse_ledger_types::{FeedPosition, LaneId};
 use tallyhouse_primitives::{Digest, codec};
 
-pub(crate) const FEED_LANES: [LaneId; 2] = [LaneId::Stream(0), LaneId::Late];
 /// So many consecutive rows that are over a day ahead move the feed's current day. Fewer are outliers.
 const MIN_AHEAD_ROWS: u8 = 16;
 /// The digests are polynomials in the records' hashes. They detect mistakes of their own writer.
 const DIGEST_MODULUS: u128 = (1 << 61) - 1;
 const DIGEST_BASE: u128 = 0x1357_9bdf_0246_8ad3;
 
-/// The state of a feed after its records before `offset`. Its encoding has at most 56 bytes.
+/// The state of a feed after its records before `offset`. Its encoding has at most 55 bytes
+/// below 2^49 late rows.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub offset: u64,
@@ -28,7 +28,7 @@ pub(crate) struct Checkpoint {
 /// Depends only on the source, so that all processes of a feed send a row to the same lane.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Routing {
-    /// For each of [`FEED_LANES`].
+    /// Of the current and of the late rows.
     pub row_counts: [u64; 2],
     current_day: Option<i32>,
     ahead_count: u8,
@@ -41,6 +41,27 @@ pub(crate) struct LanePosition {
     pub base: Checkpoint,
     /// Directly after the lane's last row.
     pub end: Checkpoint,
+    /// The index of the stream lane that continues the feed plus 1, or 0 if that is this position's
+    /// lane. The positions of earlier releases end in zeros.
+    next_lane_number: u8,
+}
+
+impl LanePosition {
+    pub fn new(base: Checkpoint, end: Checkpoint, next_lane: Option<LaneId>) -> Self {
+        let next_lane_number = match next_lane {
+            Some(LaneId::Stream(index)) => index + 1,
+            _ => 0,
+        };
+        Self {
+            base,
+            end,
+            next_lane_number,
+        }
+    }
+
+    pub fn get_next_lane(&self) -> Option<LaneId> {
+        self.next_lane_number.checked_sub(1).map(LaneId::Stream)
+    }
 }
 
 /// Hides positions, whose digests and days would let others test a guess about a row. The cipher
@@ -198,12 +219,12 @@ mod tests {
             value_digest: DIGEST_MODULUS as u64,
             last_text_hash: u32::MAX,
             routing: Routing {
-                row_counts: [1 << 55; 2],
+                row_counts: [1 << 55, (1 << 49) - 1],
                 current_day: Some(i32::MIN),
                 ahead_count: MIN_AHEAD_ROWS,
             },
         };
-        let position = LanePosition { base: end, end };
+        let position = LanePosition::new(end, end, Some(LaneId::Stream(63)));
         let [cipher, other] = [1, 2].map(|byte| PositionCipher::new(Digest([byte; 32])));
         let encrypted = cipher.encrypt_position(&position);
         assert_eq!(cipher.decrypt_position(&encrypted), Ok(position));

@@ -34,8 +34,9 @@ const IDENTIFIER_BYTES: usize = 17;
 const TEXT_BYTES: usize = 36;
 /// Smaller batches are encoded on the calling task.
 const MIN_BLOCKING_ROWS: usize = 512;
-/// One block holds the commitments of this many pages, however many columns are added during a stream.
-const MAX_STREAM_BATCH_PAGES: usize = 8;
+/// Several lanes save a larger write in parallel. One block holds the commitments of twice as many pages,
+/// however many columns are added during a stream.
+const MAX_STREAM_BATCH_PAGES: usize = 4;
 
 /// Rows that are ready to be signed.
 #[derive(Clone)]
@@ -373,13 +374,15 @@ impl BatchCutter {
 
     /// As [`Self::new`], for a writer whose cuts need not be those of an earlier run.
     pub fn for_stream(encoder: &TableEncoder) -> Self {
-        let page_bits = encoder.client.genesis().geometry().page_bits;
         Self {
-            max_batch_rows: encoder
-                .max_batch_rows
-                .min(MAX_STREAM_BATCH_PAGES << page_bits),
+            max_batch_rows: Self::get_max_stream_rows(encoder),
             ..Self::new(encoder)
         }
+    }
+
+    pub fn get_max_stream_rows(encoder: &TableEncoder) -> usize {
+        let page_bits = encoder.client.genesis().geometry().page_bits;
+        (encoder.max_batch_rows).min(MAX_STREAM_BATCH_PAGES << page_bits)
     }
 
     /// Adds `rows`, and returns the batches that they complete, each with its first row's index.

@@ -1,11 +1,19 @@
 //! Exactly-once feeds. See `journal/feeds.md`.
 //!
-//! Each partition of a feed has one permanent session in each of two lanes, and each batch saves the
-//! source's position after its last row. A writer compares its source with both saved positions, and
-//! then sends the rows that the sessions lack. If another process's batch is saved in place of its
+//! Each partition of a feed has a permanent session in each lane that it uses, and each batch saves the
+//! source's position after its last row. A writer compares its source with the positions of its current
+//! and its late rows, and then sends the rows that the sessions lack. If another process's batch is saved in place of its
 //! own, it reads the positions again and repeats that for its unconfirmed records.
 
-use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use futures::{
     FutureExt, Stream, StreamExt,
@@ -13,29 +21,23 @@ use futures::{
     stream::FuturesOrdered,
 };
 use tallyhouse_client_types::ClientError;
-use tallyhouse_connection::{Connection, retry_until};
-use tallyhouse_ledger_types::{
-    LaneId, PositionTag, Rejection, SessionId, StateQuery, StateReader, Table, TableDefinition,
-    TableName, build_session_id,
-};
+use tallyhouse_connection::Connection;
+use tallyhouse_ledger_types::{LaneId, PositionTag, Table, TableDefinition, TableName};
 use tallyhouse_primitives::Digest;
 use tallyhouse_row_noise::RowPositions;
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
-use tokio::{
-    sync::{Semaphore, watch},
-    time::Instant,
-};
+use tokio::sync::{Semaphore, watch};
 
 use crate::{
     LoadReport, SourceMarks,
-    checkpoint::{Checkpoint, FEED_LANES, LanePosition, PositionCipher},
+    checkpoint::{Checkpoint, LanePosition, PositionCipher, hash_record},
     encoder::{BatchCutter, PackedBatch, TableEncoder},
     feed_cursor::{FeedCursor, FeedRecords, PlannedRecords},
+    feed_sessions::FeedSessions,
     keyed::{Atomicity, FeedSession, KeyedWrite, KeyedWriter, OnConflict, report_missing_key},
     noise::RowIdentities,
     outcome::{BatchFailure, BatchOutcome},
-    receipt::SessionMark,
-    sender::BatchSender,
+    stream_lanes::StreamLanes,
 };
 
 /// The limit on the memory of the sent and unsaved rows of all partitions, packed and unpacked.
@@ -49,8 +51,11 @@ pub struct Feed {
     pub(crate) encoder: Arc<TableEncoder>,
     name: String,
     buffer: Arc<Semaphore>,
-    /// Saves all rows if the table has a primary key. Its lane replaces the first of [`FEED_LANES`].
+    /// Saves all rows if the table has a primary key. Its lane replaces the stream lanes.
     keyed: Option<Arc<KeyedWriter>>,
+    stream_lanes: Arc<StreamLanes>,
+    /// The number of writers that have been opened.
+    writer_count: Arc<AtomicUsize>,
     on_conflict: OnConflict,
 }
 
@@ -62,8 +67,9 @@ pub struct FeedWriter {
     cipher: Arc<PositionCipher>,
     /// Identifies the position after the rows that have been passed to `feed.keyed`.
     keyed_position_tag: PositionTag,
-    /// For each of [`FEED_LANES`].
-    senders: Vec<BatchSender>,
+    sessions: FeedSessions,
+    /// For [`StreamLanes::find_fixed_lane`].
+    lane_index: usize,
     cursor: FeedCursor,
     /// Stores [`FeedCursor::loaded_prefix`], if the source can be a file that was loaded without a key.
     prefix_marks: Option<SourceMarks<Checkpoint>>,
@@ -102,6 +108,8 @@ impl Feed {
         let encoder = TableEncoder::open(connection, table, timeout).await?;
         Ok(Self {
             keyed: KeyedWriter::from_encoder(&encoder),
+            stream_lanes: StreamLanes::new(&encoder, 0),
+            writer_count: Arc::default(),
             on_conflict: OnConflict::Fail,
             encoder,
             name: name.to_owned(),
@@ -145,14 +153,19 @@ impl Feed {
     pub async fn open_writer(&self, partition: Option<&str>) -> Result<FeedWriter, ClientError> {
         let secret = self.derive_secret(partition);
         let nonce = Digest::hash_value("tallyhouse/feed-session/v4", &secret);
+        let nonce = std::array::from_fn(|index| nonce.0[index]);
+        let writer_index = self.writer_count.fetch_add(1, Ordering::Relaxed);
+        (self.stream_lanes).set_max_lane_count((writer_index + 1).try_into().unwrap_or(u8::MAX));
+        let feed_hash = hash_record(&self.derive_secret(None).0);
         let schemas = self.table().definition.list_schemas();
         let mut writer = FeedWriter {
             feed: self.clone(),
-            nonce: std::array::from_fn(|index| nonce.0[index]),
+            nonce,
             source: Digest::hash_value("tallyhouse/feed-source/v6", &(&self.name, partition)),
             cipher: PositionCipher::new(secret).into(),
             keyed_position_tag: PositionTag::default(),
-            senders: Vec::new(),
+            sessions: FeedSessions::new(self.encoder.clone(), nonce),
+            lane_index: usize::from(feed_hash as u8) + writer_index,
             cursor: FeedCursor::new(&schemas.map_err(ClientError::invalid)?),
             prefix_marks: None,
             confirmed: Checkpoint::default(),
@@ -369,49 +382,15 @@ impl FeedWriter {
         }
     }
 
-    /// Continues both sessions from a state of at least `min_height`, and the cursor from `confirmed`.
+    /// Continues the sessions from a state of at least `min_height`, and the cursor from `confirmed`.
     async fn read_positions(&mut self, min_height: u64) -> Result<(), ClientError> {
-        let encoder = &self.feed.encoder;
-        let (client, table, writer) =
-            (&encoder.client, encoder.table.id, encoder.client.identity());
-        let (nonce, mut lanes) = (self.nonce, FEED_LANES);
-        if self.feed.keyed.is_some() {
-            lanes[0] = LaneId::for_upserts(encoder.get_snapshot().table.head.retention.as_ref());
-        }
-        let get_session_id = move |lane: LaneId| match lane.is_retraction() {
-            true => SessionId::for_upserts(lane, SessionId::NEVER_EXPIRES, nonce),
-            false => build_session_id(lane, SessionId::NEVER_EXPIRES, nonce),
-        };
-        let read_sessions = || {
-            let queries = lanes.map(|lane| StateQuery::Session {
-                table,
-                writer,
-                session: get_session_id(lane),
-            });
-            let header = client.choose_recent_header(false, min_height);
-            client.read_state(header, queries.into(), move |state| {
-                let get_mark = |lane| state.get_session(table, writer, get_session_id(lane));
-                let marks = lanes.map(|lane| get_mark(lane).unwrap_or(SessionMark::new(lane)));
-                (marks, state.get_table_head(table).cloned())
-            })
-        };
-        let read = retry_until(Instant::now() + encoder.timeout, read_sessions).await?;
-        let (height, (marks, head)) = (read.header().height, read.value);
-        let head = head.ok_or(Rejection::UnknownTable(table))?;
-        client.advance_write_height(height)?;
-        client.advance_marks(height, vec![head.clone()]).await?;
-        self.report.record_state(height, head);
-        let mut positions = [LanePosition::default(); 2];
-        self.senders.clear();
-        self.keyed_position_tag = marks[0].get_tip().position_tag;
-        for (mark, position) in marks.into_iter().zip(&mut positions) {
-            if let Some(encrypted) = &mark.position {
-                *position = self.cipher.decrypt_position(encrypted)?;
-            }
-            let config = encoder.build_sender_config(mark.lane, get_session_id(mark.lane));
-            self.senders
-                .push(BatchSender::continue_session(config, mark, height));
-        }
+        let snapshot = self.feed.encoder.get_snapshot();
+        let keyed_lane = (self.feed.keyed.as_ref())
+            .map(|_| LaneId::for_upserts(snapshot.table.head.retention.as_ref()));
+        let read = (self.sessions).read_positions(&self.cipher, keyed_lane, min_height);
+        let (head, positions) = read.await?;
+        self.report.record_state(self.sessions.height, head);
+        self.keyed_position_tag = self.sessions.get_position_tag();
         self.cursor.restart_at(self.confirmed, positions)
     }
 
@@ -454,7 +433,7 @@ impl FeedWriter {
         let must_wait = self.allows_deletions
             && !self.outcomes.is_empty()
             && !(self.confirmed.routing).has_independent_rows(&next.end.routing);
-        self.cursor.is_verified() && !must_wait
+        self.cursor.is_verified() && !must_wait && self.sessions.next_lane.is_none()
     }
 
     async fn send_records(&mut self) -> Result<(), ClientError> {
@@ -473,11 +452,12 @@ impl FeedWriter {
                 self.outcomes.push_back(outcomes.boxed());
                 continue;
             }
+            self.sessions.next_lane = self.choose_next_lane().await;
             // A position covers the earlier rows of both lanes, so none is sent unless all are valid.
             let lanes = [self.pack_batches(0).await?, self.pack_batches(1).await?];
             let column_count = self.feed.encoder.schema().columns().len();
             let mut outcomes = Vec::new();
-            for (sender, batches) in self.senders.iter().zip(lanes) {
+            for (is_late, batches) in [false, true].into_iter().zip(lanes) {
                 for batch in batches {
                     let value_count = batch.row_count as usize * column_count;
                     let byte_count =
@@ -488,6 +468,7 @@ impl FeedWriter {
                         .clone()
                         .acquire_many_owned(byte_count as u32)
                         .await;
+                    let sender = self.sessions.get_sender(is_late);
                     outcomes.push(
                         sender.send_batch(batch, permit.expect("the semaphore is never closed")),
                     );
@@ -496,6 +477,20 @@ impl FeedWriter {
             self.outcomes.push_back(join_all(outcomes).boxed());
         }
         Ok(())
+    }
+
+    /// Reports the current rows of the first unsent records, and returns the lane to which the feed moves
+    /// after them.
+    async fn choose_next_lane(&mut self) -> Option<LaneId> {
+        let rows = &self.unconfirmed[self.outcomes.len()].lanes[0];
+        let lanes = &self.feed.stream_lanes;
+        let batches = rows.chunks(BatchCutter::get_max_stream_rows(&self.feed.encoder));
+        let tickets = lanes.request_tickets(batches.map(|x| x.len() as u32).collect());
+        if lanes.find_fixed_lane(self.lane_index).is_none() {
+            tickets.await;
+        }
+        (lanes.find_fixed_lane(self.lane_index))
+            .filter(|lane| *lane != self.sessions.lane && !rows.is_empty())
     }
 
     /// Returns the write of the first unsent records.
@@ -512,10 +507,7 @@ impl FeedWriter {
             nonce: self.nonce,
             position_tag: self.keyed_position_tag,
             build_position: Box::new(move |row| {
-                cipher.encrypt_position(&LanePosition {
-                    base,
-                    end: ends[row],
-                })
+                cipher.encrypt_position(&LanePosition::new(base, ends[row], None))
             }),
         };
         if let Some(last_row) = rows.row_count().checked_sub(1) {
@@ -545,10 +537,12 @@ impl FeedWriter {
                     batch_rows.iter().map(|x| planned.records.offsets[x.index]),
                 ),
             });
-            let position = Some(self.cipher.encrypt_position(&LanePosition {
-                base: self.pinned_base.unwrap_or(self.confirmed),
-                end: batch_rows[batch_rows.len() - 1].end,
-            }));
+            let is_last = lane_index == 0 && first_row as usize + batch_rows.len() == unsaved.len();
+            let position = Some(self.cipher.encrypt_position(&LanePosition::new(
+                self.pinned_base.unwrap_or(self.confirmed),
+                batch_rows[batch_rows.len() - 1].end,
+                self.sessions.next_lane.filter(|_| is_last),
+            )));
             let draft = encoder.draft_batch(rows, identities, 0).await?;
             batches.push(PackedBatch {
                 position,
@@ -597,6 +591,9 @@ impl FeedWriter {
                 .pop_front()
                 .expect("each outcome has records")
                 .end;
+            if self.outcomes.is_empty() {
+                self.sessions.complete_move();
+            }
             return self.send_records().await;
         };
         let height = failure.conflict_height.ok_or(failure.cause)?;

@@ -502,7 +502,7 @@ mod tests {
                             _ => 0,
                         };
                         for &UnsavedRow { end, .. } in &rows[..row_count] {
-                            positions[lane] = LanePosition { base, end };
+                            positions[lane] = LanePosition::new(base, end, None);
                             save_counts[end.offset as usize - 1] += 1;
                         }
                     }
@@ -531,7 +531,7 @@ mod tests {
             plan_source(Default::default(), &source),
         );
         let end = parts[parts.len() - 1].1.end;
-        let positions = [LanePosition { base, end }, LanePosition::default()];
+        let positions = [LanePosition::new(base, end, None), LanePosition::default()];
         let parts = plan_source(positions, &source[2..].to_vec());
         assert_eq!(parts[0].1.lanes.each_ref().map(Vec::len), [0, 1]);
     }
@@ -552,7 +552,7 @@ mod tests {
                 ..FeedCursor::default()
             };
             let base = Checkpoint::default();
-            let positions = [LanePosition { base, end }, LanePosition::default()];
+            let positions = [LanePosition::new(base, end, None), LanePosition::default()];
             cursor.restart_at(base, positions).unwrap();
             assert_eq!(cursor.get_resume_offset(), expected);
         }
@@ -573,10 +573,11 @@ mod tests {
         let positions = [(0, &[7, 8, 9][..]), (1, &[])].map(|(lane, text_hashes)| {
             let records = build_records([20, 10, 20], text_hashes);
             let planned = FeedCursor::default().plan_records(records, &schema);
-            LanePosition {
-                base: Checkpoint::default(),
-                end: planned.unwrap().lanes[lane].last().unwrap().end,
-            }
+            LanePosition::new(
+                Checkpoint::default(),
+                planned.unwrap().lanes[lane].last().unwrap().end,
+                None,
+            )
         });
         for (text_hashes, is_accepted) in [([7, 8, 9], true), ([7, 0, 9], false)] {
             let mut cursor = FeedCursor::default();
@@ -611,7 +612,7 @@ mod tests {
         let (base, end) = (Checkpoint::default(), saved.unwrap().end);
         for value in [2, 3] {
             let mut cursor = FeedCursor::new(&schemas);
-            let positions = [LanePosition { base, end }, LanePosition::default()];
+            let positions = [LanePosition::new(base, end, None), LanePosition::default()];
             cursor.restart_at(base, positions).unwrap();
             let replay = build_records(&[Some(1), None, Some(7), Some(value)], vec![99]);
             assert_eq!(cursor.plan_records(replay, &schemas[1]).is_ok(), value == 2);
@@ -636,7 +637,7 @@ mod tests {
                 FeedCursor::default().plan_records(build_records(saved_context, 1), &schema);
             let (base, end) = (Checkpoint::default(), saved.unwrap().end);
             let mut cursor = FeedCursor::default();
-            let positions = [LanePosition { base, end }, LanePosition::default()];
+            let positions = [LanePosition::new(base, end, None), LanePosition::default()];
             cursor.restart_at(base, positions).unwrap();
             let replay = cursor.plan_records(build_records(7, 2), &schema);
             assert_eq!(replay.is_ok(), is_accepted, "context {saved_context}");

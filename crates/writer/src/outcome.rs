@@ -1,6 +1,6 @@
 //! What a write reports to its caller.
 
-use std::{fmt, ops::Range, time::Duration};
+use std::{fmt, ops::Range};
 
 use tallyhouse_client_types::ClientError;
 use tallyhouse_ledger_types::{LaneId, TableHead};
@@ -10,8 +10,6 @@ use tallyhouse_ledger_types::{LaneId, TableHead};
 pub struct BatchReceipt {
     pub lane: LaneId,
     pub row_count: u32,
-    /// The rows that `lane` has at `height`.
-    pub lane_row_count: u64,
     /// The height and timestamp of a finalized header whose state contains the batch.
     pub height: u64,
     pub timestamp_ms: u64,
@@ -23,9 +21,6 @@ pub struct BatchReceipt {
     pub is_first_version: bool,
     /// Whether an earlier run of the same load saved the batch.
     pub was_saved_before: bool,
-    /// The time from a node's acceptance of the batch to its block, which excludes the upload and
-    /// a late receipt. It is `None` if it is unknown, or if the sequencer was replaced meanwhile.
-    pub lane_delay: Option<Duration>,
 }
 
 #[derive(Debug, Clone)]

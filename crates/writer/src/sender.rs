@@ -5,7 +5,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicBool, Ordering},
     },
     time::Duration,
 };
@@ -29,7 +29,7 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_storage::MAX_BATCH_BYTES;
 use tokio::{
-    sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    sync::{mpsc, oneshot},
     time::{Instant, timeout_at},
 };
 
@@ -166,11 +166,14 @@ impl SenderConfig {
 /// Returns the rows that replace those of a batch, if any.
 type Revision = BoxFuture<'static, Result<Option<PackedBatch>, ClientError>>;
 
+/// Released when its batch is saved or has failed.
+type Permit = Box<dyn Send + Sync>;
+
 struct Request {
     batch: PackedBatch,
     revision: Option<Revision>,
     reply: oneshot::Sender<BatchOutcome>,
-    permit: OwnedSemaphorePermit,
+    permit: Permit,
 }
 
 /// The handle of a session's task. The task ends when the session fails, or when the handle is
@@ -178,7 +181,6 @@ struct Request {
 pub(crate) struct BatchSender {
     requests: mpsc::UnboundedSender<Request>,
     last_errors: Arc<Mutex<LastErrors>>,
-    saved_count: Arc<AtomicU64>,
     abandonment: Arc<Abandonment>,
 }
 
@@ -234,18 +236,13 @@ impl BatchSender {
             fenced_deadline: Mutex::default(),
         });
         let task = SessionTask::new(config, mark, min_height);
-        let (last_errors, saved_count) = (task.last_errors.clone(), task.saved_count.clone());
+        let last_errors = task.last_errors.clone();
         tokio::spawn(task.run(receiver));
         Self {
             abandonment,
             requests,
             last_errors,
-            saved_count,
         }
-    }
-
-    pub fn count_saved_batches(&self) -> u64 {
-        self.saved_count.load(Ordering::Relaxed)
     }
 
     pub fn has_failed(&self) -> bool {
@@ -254,21 +251,21 @@ impl BatchSender {
 
     /// Queues `batch` as the session's next. `permit` bounds the queue: it is held until the
     /// batch is saved or has failed. If the future is dropped, the writer's next fence voids the batch.
-    pub fn send_batch(
+    pub fn send_batch<P: Send + Sync + 'static>(
         &self,
         batch: PackedBatch,
-        permit: OwnedSemaphorePermit,
-    ) -> impl Future<Output = BatchOutcome> + use<> {
+        permit: P,
+    ) -> impl Future<Output = BatchOutcome> + use<P> {
         self.queue_batch(batch, None, permit)
     }
 
     /// As [`Self::send_batch`]. The session runs `revision` just before it signs the batch.
-    pub fn queue_batch(
+    pub fn queue_batch<P: Send + Sync + 'static>(
         &self,
         batch: PackedBatch,
         revision: Option<Revision>,
-        permit: OwnedSemaphorePermit,
-    ) -> impl Future<Output = BatchOutcome> + use<> {
+        permit: P,
+    ) -> impl Future<Output = BatchOutcome> + use<P> {
         let (reply, outcome) = oneshot::channel();
         let is_queued = self
             .requests
@@ -276,7 +273,7 @@ impl BatchSender {
                 batch,
                 revision,
                 reply,
-                permit,
+                permit: Box::new(permit),
             })
             .is_ok();
         let guard = AbandonmentGuard(Some(self.abandonment.clone()));
@@ -294,12 +291,12 @@ impl BatchSender {
 
     /// As [`Self::send_batch`]. At `deadline` the batch is fenced and reported as unconfirmed. Poll all
     /// batches of a statement together, or the session signs the others again.
-    pub fn send_batch_until(
+    pub fn send_batch_until<P: Send + Sync + 'static>(
         &self,
         batch: PackedBatch,
-        permit: OwnedSemaphorePermit,
+        permit: P,
         deadline: Instant,
-    ) -> impl Future<Output = BatchOutcome> + use<> {
+    ) -> impl Future<Output = BatchOutcome> + use<P> {
         let last_errors = self.last_errors.clone();
         let timeout = Duration::from_millis((deadline - Instant::now()).as_millis() as u64);
         let (abandonment, outcome) = (self.abandonment.clone(), self.send_batch(batch, permit));
@@ -321,16 +318,8 @@ impl BatchSender {
 struct UnsavedBatch {
     batch: Batch,
     reply: oneshot::Sender<BatchOutcome>,
-    _permit: OwnedSemaphorePermit,
+    _permit: Permit,
     slot: Option<WindowSlot>,
-    /// When a node first accepted the batch, and the lane's epoch then.
-    acceptance: Option<Acceptance>,
-}
-
-#[derive(Clone, Copy)]
-struct Acceptance {
-    time_ms: u64,
-    epoch: u64,
 }
 
 enum Event {
@@ -362,10 +351,8 @@ struct SessionTask {
     proven: Option<Box<ProvenSession>>,
     /// The mark after the batches that have left `unsaved`.
     mark: SessionMark,
-    /// Its `next_sequence`, for the handle.
-    saved_count: Arc<AtomicU64>,
     /// Batches that `proven` counts, while this process has not yet produced all that it counts.
-    unverified: Vec<(BatchInfo, Option<Acceptance>, oneshot::Sender<BatchOutcome>)>,
+    unverified: Vec<(BatchInfo, oneshot::Sender<BatchOutcome>)>,
     /// The height of `proven`, once its mark differs from this process's batches.
     conflict_height: Option<u64>,
     unsaved: VecDeque<UnsavedBatch>,
@@ -413,7 +400,6 @@ impl SessionTask {
             proven: None,
             mark,
             conflict_height: None,
-            saved_count: Arc::default(),
             unverified: Vec::new(),
             unsaved: VecDeque::new(),
             marker: None,
@@ -585,7 +571,6 @@ impl SessionTask {
             reply,
             _permit: permit,
             slot,
-            acceptance: None,
         });
     }
 
@@ -604,14 +589,11 @@ impl SessionTask {
             {
                 slot.record_latency();
             }
-            self.unverified
-                .push((entry.batch.info, entry.acceptance, entry.reply));
+            self.unverified.push((entry.batch.info, entry.reply));
         }
         if let Some(marker) = self.marker.take_if(|_| self.unsaved.is_empty()) {
             marker.remove();
         }
-        self.saved_count
-            .store(self.mark.next_sequence, Ordering::Relaxed);
         // A load produces the same batches again, and a feed does not.
         let is_catching_up =
             self.mark.position.is_none() && self.mark.next_sequence < proven.mark.next_sequence;
@@ -626,24 +608,17 @@ impl SessionTask {
             return Err(report_different_input());
         }
         let head = proven.get_head()?;
-        let saved_at_ms =
-            (proven.header.timestamp_ms).saturating_add_signed(self.min_receipt_age_ms);
-        for (info, acceptance, reply) in self.unverified.drain(..) {
+        for (info, reply) in self.unverified.drain(..) {
             let is_first_version =
                 (proven.parent_saved_count).is_some_and(|count| count <= info.sequence);
-            let lane_delay = acceptance
-                .filter(|acceptance| is_first_version && acceptance.epoch == proven.lane.epoch)
-                .map(|x| Duration::from_millis(saved_at_ms.saturating_sub(x.time_ms)));
             let _ = reply.send(Ok(BatchReceipt {
                 lane: self.config.lane,
                 row_count: info.row_count,
-                lane_row_count: proven.lane.row_count,
                 height: proven.header.height,
                 timestamp_ms: proven.header.timestamp_ms,
                 head: head.clone(),
                 is_first_version,
                 was_saved_before: info.sequence >= self.sent_end,
-                lane_delay,
             }));
         }
         self.refusals.clear();
@@ -1015,9 +990,6 @@ impl SessionTask {
                 result,
             } => {
                 self.uploads.record_reply(upload_id, result.is_ok());
-                if let (Ok(()), Some(epoch)) = (&result, current_epoch) {
-                    self.record_acceptance(&sequences, epoch);
-                }
                 self.has_refusal |= result.as_ref().is_err_and(|error| !error.is_retryable());
                 if epoch.is_some_and(|epoch| self.is_recipient(node, epoch)) {
                     self.handle_sequencer_reply(&sequences, &result);
@@ -1034,15 +1006,6 @@ impl SessionTask {
             }
         }
         Ok(())
-    }
-
-    fn record_acceptance(&mut self, sequences: &Range<u64>, epoch: u64) {
-        let time_ms = self.config.client.clock().now_ms();
-        for entry in &mut self.unsaved {
-            if sequences.contains(&entry.batch.info.sequence) {
-                (entry.acceptance).get_or_insert(Acceptance { time_ms, epoch });
-            }
-        }
     }
 
     fn record_receipt_age(&mut self, proven: &ProvenSession) {

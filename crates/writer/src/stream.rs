@@ -12,11 +12,11 @@ use std::{
 };
 
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt, TryStreamExt,
     future::{BoxFuture, join_all},
+    stream,
 };
 use parking_lot::Mutex;
-use rand::{SeedableRng, rngs::StdRng};
 use tallyhouse_client_types::ClientError;
 use tallyhouse_connection::Connection;
 use tallyhouse_ledger_types::{
@@ -36,11 +36,12 @@ use crate::{
     DimensionValues, LoadReport,
     encoder::{BatchCutter, TableEncoder, convert_batch_error},
     keyed::{Atomicity, KeyedWrite, KeyedWriter, OnConflict, WriteQueue, report_missing_key},
-    lane_choice::LaneChoice,
+    lateness::Lateness,
     noise::RowIdentities,
     outcome::{BatchOutcome, BatchReceipt, WriteError, insert_range},
     retention::{add_day_counts, get_first_day},
     sender::BatchSender,
+    stream_lanes::StreamLanes,
 };
 
 /// The limit on unsaved bytes. Further writes wait, which is the writer's backpressure.
@@ -50,6 +51,8 @@ pub(crate) const SESSION_USE_MS: u64 = 600_000;
 /// Rows within this many days of the table's newest day are not late.
 const CURRENT_DAY_SPAN: i64 = 1;
 const MAX_CACHED_WRITERS: usize = 64;
+/// The batches of one write that are encoded at a time, each on its own thread.
+const MAX_CONCURRENT_DRAFTS: usize = 8;
 
 /// The rows of a write that became one batch. A signed state contains them exactly if its
 /// `get_session(table, writer, session)` has a `next_sequence` above `sequence`.
@@ -68,7 +71,6 @@ pub struct PendingWrite {
     /// Replaces `parts` if the table has a primary key.
     keyed_outcome: Option<BoxFuture<'static, Result<Vec<BatchReceipt>, WriteError>>>,
     newest_day: Arc<AtomicI64>,
-    lane_choice: Arc<Mutex<LaneChoice>>,
 }
 
 struct LaneSession {
@@ -85,8 +87,9 @@ pub struct TableWriter {
     keyed: Option<Arc<KeyedWriter>>,
     keyed_queue: OnceLock<WriteQueue>,
     on_conflict: OnConflict,
-    lane_choice: Arc<Mutex<LaneChoice>>,
-    lane_rng: Mutex<StdRng>,
+    lateness: Mutex<Lateness>,
+    /// Indexed by [`Lateness::is_unordered`].
+    stream_lanes: [Arc<StreamLanes>; 2],
     sessions: Mutex<BTreeMap<LaneId, LaneSession>>,
     buffer: Arc<Semaphore>,
     /// The newest day that the table is known to have.
@@ -171,13 +174,9 @@ impl TableWriter {
         timeout: Duration,
     ) -> Result<Self, ClientError> {
         let encoder = TableEncoder::open(connection, name, timeout).await?;
-        let lane_count = connection.genesis().parameters().stream_lane_count;
         Ok(Self {
-            lane_choice: Arc::new(Mutex::new(LaneChoice::new(
-                lane_count,
-                encoder.max_batch_rows as u64,
-            ))),
-            lane_rng: Mutex::new(StdRng::from_rng(&mut rand::rng())),
+            lateness: Mutex::default(),
+            stream_lanes: [0, 1].map(|first_index| StreamLanes::new(&encoder, first_index)),
             sessions: Mutex::default(),
             buffer: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
             newest_day: Arc::new(AtomicI64::new(encoder.table.head.days.last.into())),
@@ -199,8 +198,8 @@ impl TableWriter {
 
     /// Makes the choice among lanes repeatable. Concurrent writers need different values of `seed`.
     pub fn with_lane_seed(self, seed: u64) -> Self {
-        let lane_rng = Mutex::new(StdRng::seed_from_u64(seed));
-        Self { lane_rng, ..self }
+        (self.stream_lanes.iter()).for_each(|lanes| lanes.set_stream_id(seed));
+        self
     }
 
     /// The table as it was when the writer was opened.
@@ -229,7 +228,7 @@ impl TableWriter {
         self.submit_rows(rows).await?.wait_for_receipts().await
     }
 
-    /// Starts to save `rows`, and waits only for new dictionary entries and for buffer space. Late
+    /// Starts to save `rows`, and waits only for new dictionary entries and for credit. Late
     /// rows go to the late lane, so different blocks can save the parts. An error saves nothing.
     pub async fn submit_rows(&self, rows: RowBatch) -> Result<PendingWrite, ClientError> {
         self.submit_source_rows(rows, Digest(rand::random()), 0)
@@ -373,10 +372,8 @@ impl TableWriter {
         let current_days = newest_day.min(today) - CURRENT_DAY_SPAN..=today + CURRENT_DAY_SPAN;
         let is_late = |day: &Option<i64>| day.is_some_and(|day| !current_days.contains(&day));
         let late_count = days.iter().filter(|day| is_late(day)).count();
-        let is_split = self
-            .lane_choice
-            .lock()
-            .record_lateness(late_count, days.len());
+        let lane_count = self.encoder.client.genesis().parameters().stream_lane_count;
+        let is_split = self.lateness.lock().record_rows(late_count, days.len()) || lane_count == 1;
         Ok(days.iter().map(|day| is_split && is_late(day)).collect())
     }
 
@@ -406,14 +403,21 @@ impl TableWriter {
         (source, first_index): (Digest, u64),
         deadline: Option<Instant>,
     ) -> Result<PendingWrite, ClientError> {
-        let (mut drafts, mut values) = (Vec::new(), DimensionValues::default());
-        for batch in batches {
+        let current_batches = batches.iter().filter(|batch| !batch.is_late);
+        let tickets = self.stream_lanes[usize::from(self.lateness.lock().is_unordered)]
+            .request_tickets(current_batches.map(|x| x.indexes.len() as u32).collect());
+        let pending_drafts = Vec::from_iter(batches.into_iter().map(|batch| async move {
             let indexes =
                 Vec::from_iter(batch.indexes.iter().map(|x| first_index.wrapping_add(*x)));
             let identities = RowIdentities::Positions(RowPositions { source, indexes });
-            let draft = self.encoder.draft_batch(batch.rows, identities, 0).await?;
-            values.merge_values(self.encoder.list_new_values(&draft).await?);
-            drafts.push((batch.is_late, batch.indexes, draft));
+            let draft = self.encoder.draft_batch(batch.rows, identities, 0).await;
+            draft.map(|draft| (batch.is_late, batch.indexes, draft))
+        }));
+        let drafts = stream::iter(pending_drafts).buffered(MAX_CONCURRENT_DRAFTS);
+        let (drafts, mut values): (Vec<_>, _) =
+            (drafts.try_collect().await?, DimensionValues::default());
+        for (_, _, draft) in &drafts {
+            values.merge_values(self.encoder.list_new_values(draft).await?);
         }
         let all_drafts = Vec::from_iter(drafts.iter().map(|(_, _, draft)| draft));
         wait_before_sending(deadline, self.encoder.register_values(values, &all_drafts)).await??;
@@ -421,29 +425,21 @@ impl TableWriter {
         for (is_late, indexes, draft) in drafts {
             packed.push((is_late, indexes, self.encoder.finalize_batch(draft).await?));
         }
-        let mut pending = self.start_write();
+        let (mut pending, mut tickets) = (self.start_write(), tickets.await.into_iter());
         for (is_late, indexes, batch) in packed {
+            let mut ticket = (!is_late).then(|| tickets.next()).flatten();
+            let lane = match &mut ticket {
+                Some(ticket) => wait_before_sending(deadline, ticket.wait_for_lane()).await?,
+                None => LaneId::Late,
+            };
             let permit = (self.buffer.clone()).acquire_many_owned(batch.rows.len() as u32);
             let permit = wait_before_sending(deadline, permit).await?;
-            let permit = permit.expect("the semaphore is never closed");
+            let permit = (permit.expect("the semaphore is never closed"), ticket);
             let now_ms = self.encoder.client.clock().now_ms();
             let mut sessions = self.sessions.lock();
             sessions.retain(|_, session| {
                 !session.sender.has_failed() && now_ms < session.start_ms + SESSION_USE_MS
             });
-            let count_unsaved = |lane| {
-                (sessions.get(&lane))
-                    .map_or(0, |x| x.next_sequence - x.sender.count_saved_batches())
-            };
-            // A batch cannot change its lane later, because any node that has it can get it saved.
-            let lane = match is_late {
-                true => LaneId::Late,
-                false => (self.lane_choice.lock()).choose_lane(
-                    batch.row_count.into(),
-                    &mut *self.lane_rng.lock(),
-                    count_unsaved,
-                ),
-            };
             let session = sessions
                 .entry(lane)
                 .or_insert_with(|| self.start_session(lane, now_ms));
@@ -479,7 +475,6 @@ impl TableWriter {
             outcomes: Vec::new(),
             keyed_outcome: None,
             newest_day: self.newest_day.clone(),
-            lane_choice: self.lane_choice.clone(),
         }
     }
 
@@ -531,7 +526,6 @@ impl PendingWrite {
                 Ok(receipt) => {
                     self.newest_day
                         .fetch_max(receipt.head.days.last.into(), Ordering::Relaxed);
-                    self.lane_choice.lock().record_receipt(&receipt);
                     receipts.push(receipt);
                     &mut saved_rows
                 }

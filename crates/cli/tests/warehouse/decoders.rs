@@ -13,8 +13,8 @@ use tallyhouse_query_service::messages::{
 use tallyhouse_rpc::{
     Rpc, RpcError,
     messages::{
-        audit::*, chain::*, health::*, ingest::*, payment::*, query::*, state::*, stream::*,
-        sync::*, usage::*, version::*,
+        audit::*, chain::*, credit::*, health::*, ingest::*, payment::*, query::*, state::*,
+        stream::*, sync::*, usage::*, version::*,
     },
 };
 use tallyhouse_verifier::Answer;
@@ -33,7 +33,7 @@ macro_rules! fuzz_calls {
 
 fuzz_calls! {
     chain_calls: SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion, ListQuotas;
-    ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, CheckPendingChunk, GetRewriteSignature, ProbeLink, FetchObject;
+    ingest_calls: RequestCredit, SubmitBatches, GetReceipt, ProposeChunk, CheckPendingChunk, GetRewriteSignature, ProbeLink, FetchObject;
     query_calls: AnswerQuery, FetchAnswer, ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts, SummarizeValues;
     stream_calls: AwaitStream, FetchFrame;
     scheduler_calls: SetWaiterCount, ShareDemand;

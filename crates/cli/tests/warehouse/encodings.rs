@@ -23,6 +23,7 @@ fn encodings_match_their_pins() {
         CreateNoiseSecret, StoreNoiseSecret, FetchNoiseSecret,
         tallyhouse_rpc::messages::membership::GetMembership,
         tallyhouse_rpc::messages::membership::ListConflictingVotes,
+        tallyhouse_rpc::messages::credit::RequestCredit,
         FindRows, GetRewriteSignature,
         SubmitRecord, GetHeader, GetStatus, GetClock, GetVersion, ListQuotas, SubmitBatches, GetReceipt,
         ProposeChunk, CheckPendingChunk, GetRewriteSignature, ProbeLink, FetchObject, AnswerQuery, FetchAnswer,

@@ -1,6 +1,6 @@
 //! Feeds whose processes are killed, run concurrently, or replay another source.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -120,6 +120,82 @@ async fn killed_and_concurrent_processes_save_each_row_once_and_in_order() {
             2
         );
     }
+}
+
+/// The speed of the first lane's sequencer varies, so the feed leaves that lane and returns to it.
+#[tokio::test(start_paused = true)]
+async fn feeds_that_change_lanes_amid_killed_and_concurrent_processes_save_each_row_once() {
+    const ROW_COUNT: u64 = 2_500;
+    let mut used_lanes = BTreeSet::new();
+    for seed in 0..3 {
+        let mut config = build_genesis_config(7, 1);
+        (
+            config.max_faulty_clusters,
+            config.parameters.stream_lane_count,
+        ) = (2, 16);
+        let mut fixture = Fixture::start_network(config).await;
+        let (table, mut rng) = (fixture.name.clone(), StdRng::seed_from_u64(seed));
+        let sequencer = (fixture.network.ledger.state).get_lane(fixture.table, LaneId::Stream(0));
+        let processor = fixture.network.nodes[&sequencer.unwrap().get_sequencer()]
+            .processor
+            .clone();
+        for (round, max_lifetime_ms) in [2_000; 8].into_iter().chain([1_000_000]).enumerate() {
+            // Concurrent processes of one feed count as several streams.
+            processor.set_digit_time(Duration::from_micros(100) * (round as u32 % 3));
+            let processes = Vec::from_iter((0..4).map(|_| {
+                let lifetime = rng.random_range(max_lifetime_ms / 2..max_lifetime_ms);
+                let connection = fixture.open_connection(0);
+                let process = run_process(connection, &table, ROW_COUNT, rng.random());
+                timeout(Duration::from_millis(lifetime), process)
+            }));
+            let results = fixture.network.run_until(join_all(processes)).await;
+            results.into_iter().flatten().for_each(|x| _ = x.unwrap());
+        }
+        let lanes = fixture.read_lanes();
+        assert!(lanes.values().all(|ids| ids.is_sorted()));
+        assert_eq!(fixture.read_ids(), Vec::from_iter(1..=ROW_COUNT.into()));
+        used_lanes.extend(lanes.into_keys());
+    }
+    assert!(used_lanes.len() > 2, "{used_lanes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_partitions_of_a_feed_use_several_lanes_only_while_it_is_fast() {
+    let mut config = build_genesis_config(7, 1);
+    (
+        config.max_faulty_clusters,
+        config.parameters.stream_lane_count,
+    ) = (2, 16);
+    let mut fixture = Fixture::start_network(config).await;
+    for node in fixture.network.nodes.values() {
+        node.processor.set_digit_time(Duration::from_micros(100));
+    }
+    let connection = fixture.open_connection(0);
+    let feed = Feed::open(&connection, &fixture.name, "events", TIMEOUT);
+    let feed = &fixture.network.run_until(feed).await.unwrap();
+    // Each partition has 200 rows/s for 3 s, and then 10 for 20 s. A lane is assumed to save 312.
+    let partitions = (0..4).map(|partition| async move {
+        let writer = feed.open_writer(Some(&partition.to_string())).await?;
+        let fast_parts = (0..600).step_by(40).map(|start| start..start + 40);
+        let parts = fast_parts.chain((600..800).step_by(2).map(|start| start..start + 2));
+        let input = stream::iter(parts).then(|offsets| async move {
+            sleep(Duration::from_millis(200)).await;
+            let first_id = 800 * partition + i128::from(offsets.start) + 1;
+            let rows = build_rows(first_id..first_id + offsets.clone().count() as i128);
+            Ok(FeedRecords {
+                rows,
+                ..build_records(offsets)
+            })
+        });
+        writer.save_records(input, |_| {}).await
+    });
+    let results = fixture.network.run_until(join_all(partitions)).await;
+    results.into_iter().for_each(|x| _ = x.unwrap());
+    assert_eq!(fixture.read_ids(), Vec::from_iter(1..=3_200));
+    let lanes = fixture.read_lanes();
+    assert_eq!(lanes.len(), 5, "{:?}", lanes.keys());
+    let last_ids = [799, 1_599, 2_399, 3_199];
+    assert!((last_ids.iter()).all(|id| lanes[&LaneId::Stream(0)].contains(id)));
 }
 
 #[tokio::test(start_paused = true)]

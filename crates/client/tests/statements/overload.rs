@@ -245,6 +245,36 @@ async fn an_overloaded_sequencer_that_censors_one_writer_is_replaced() {
     assert!(latency < Duration::from_secs(30), "{latency:?}");
 }
 
+/// In the default geometry these are 50,000 and 500,000 rows/s, and a lane saves 80,000.
+#[tokio::test(start_paused = true)]
+async fn a_stream_starts_at_its_full_rate_in_as_few_lanes_as_it_needs() {
+    let mut fixture = Fixture::start(48, 2, 16).await;
+    fixture.set_row_time(SLOW_ROW_TIME / 5, 1);
+    fixture.network.lock_faults().jitter_ms = 40;
+    for (rate, lane_counts) in [(390, 1..2), (3_900, 12..17)] {
+        let stream = fixture.start_stream(rate, rate / 80, 3);
+        let writes = fixture.finish_stream(stream).await;
+        let (lanes, latency) = (list_used_lanes(&writes), find_max_latency(&writes));
+        assert!(lane_counts.contains(&lanes.len()), "{lanes:?}");
+        assert!(lanes.iter().all(|lane| fixture.get_lane(*lane).epoch == 0));
+        assert!(latency < Duration::from_secs(3), "{latency:?}");
+    }
+}
+
+/// The first lane's sequencer expects a capacity that its replicas do not have.
+#[tokio::test(start_paused = true)]
+async fn batches_beyond_the_window_wait_for_further_lanes() {
+    let mut fixture = Fixture::start(24, 1, 16).await;
+    fixture.set_row_time(SLOW_ROW_TIME / 2, 1);
+    let sequencer = fixture.get_lane(LaneId::Stream(0)).get_sequencer();
+    let processor = &fixture.network.nodes[&sequencer].processor;
+    processor.set_digit_time(SLOW_ROW_TIME / 10 / DIGITS_PER_ROW);
+    let stream = fixture.start_stream(750, 25, 30);
+    let writes = fixture.finish_stream(stream).await;
+    let latency = find_max_latency(&writes);
+    assert!(latency < Duration::from_secs(20), "{latency:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn writers_spread_over_slow_lanes_and_return_when_the_rate_falls() {
     let mut fixture = Fixture::start(24, 1, 16).await;

@@ -173,12 +173,14 @@ pub(super) fn request_signatures(
 }
 
 /// Submits the certificate of `chunk` once it has enough signatures, until the ledger decides.
+/// `build_start` is `None` for a renewed chunk.
 pub(super) async fn certify_chunk(
     node: Arc<Node>,
     active: Arc<ActiveLane>,
     chunk: Arc<SignedChunk>,
     mut replies: mpsc::Receiver<Reply>,
     is_certified: Arc<AtomicBool>,
+    build_start: Option<Instant>,
 ) {
     let (genesis, membership) = (&node.context.genesis, node.context.chain.get_membership());
     let check_decided = || {
@@ -213,6 +215,10 @@ pub(super) async fn certify_chunk(
         }
     }
     drop(replies);
+    if let Some(start) = build_start {
+        let (lane, row_count) = ((active.table, active.id), chunk.header.count_rows());
+        (node.allocations).record_chunk(&node.get_state(), lane, row_count, start);
+    }
     is_certified.store(true, Ordering::Relaxed);
     active.change.notify_waiters();
     if node.is_misbehaving(Misbehavior::WithholdCertificate) {

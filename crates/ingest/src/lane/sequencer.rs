@@ -87,7 +87,7 @@ impl Sequencer {
             let mut proposal = Arc::new(proposal);
             if let Ok(chunk) = renew_chunk(node, active, &mut proposal).await {
                 let signatures = request_signatures(node, active, lane, &proposal);
-                self.add_chunk(node, active, chunk, &proposal, signatures);
+                self.add_chunk(node, active, chunk, &proposal, signatures, None);
                 return None;
             }
         }
@@ -144,7 +144,8 @@ impl Sequencer {
         if batches.is_empty() {
             return None;
         }
-        self.next_chunk_time = Some(Instant::now() + interval);
+        let start = Instant::now();
+        self.next_chunk_time = Some(start + interval);
         let mut proposal = Arc::new(ProposeChunk {
             table: lane.table,
             lane: lane.id,
@@ -181,7 +182,7 @@ impl Sequencer {
                 if lane.id.get_stream_set().is_some() {
                     active.precompute_block(node, &chunk.end.open_units);
                 }
-                self.add_chunk(node, active, chunk, &proposal, signatures);
+                self.add_chunk(node, active, chunk, &proposal, signatures, Some(start));
             }
             Err(error) => {
                 // Writers resend in the next epoch. If every disk is full, forwarded batches would
@@ -203,6 +204,7 @@ impl Sequencer {
         chunk: Arc<SignedChunk>,
         proposal: &ProposeChunk,
         signatures: mpsc::Receiver<Reply>,
+        build_start: Option<Instant>,
     ) {
         let mut proposal = ProposeChunk {
             block_hints: Bytes::new(),
@@ -221,6 +223,7 @@ impl Sequencer {
             chunk,
             signatures,
             is_certified,
+            build_start,
         ));
     }
 }

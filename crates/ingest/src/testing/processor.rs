@@ -17,8 +17,12 @@ impl Processor {
         *self.digit_time.lock() = digit_time;
     }
 
+    pub(crate) fn get_digit_time(&self) -> Duration {
+        *self.digit_time.lock()
+    }
+
     pub(crate) async fn process_digits(&self, digit_count: usize) {
-        let duration = self.digit_time.lock().mul_f64(digit_count as f64);
+        let duration = self.get_digit_time().mul_f64(digit_count as f64);
         if !duration.is_zero() {
             let _core = self.core.lock().await;
             tokio::time::sleep(duration).await;
