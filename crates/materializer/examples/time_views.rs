@@ -10,6 +10,7 @@
 
 use std::{error::Error, fs, path::PathBuf};
 
+use tallyhouse_circuit::Rollup;
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ledger_types::ViewId;
 use tallyhouse_materializer::{
@@ -22,9 +23,17 @@ use tallyhouse_materializer::{
 use tallyhouse_plan::{Expr, QueryPlan, ViewDefinition, ViewKind};
 use tallyhouse_primitives::{Digest, Level, codec};
 use tallyhouse_runtime::get_thread_cpu_time;
-use tallyhouse_schema::{Dictionaries, Role, TableSchema};
+use tallyhouse_schema::{Dictionaries, Layout, Role, TableSchema};
 use tallyhouse_storage::{StorageError, Store};
 use tallyhouse_views::ViewLayout;
+
+/// A node with a budget of 4 GiB has about this much memory for one grouping.
+const MAX_GROUPING_BYTES: usize = 160 << 20;
+/// The later automatic views are only grouped together.
+const MAX_TIMED_CUBOIDS: usize = 2;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1);
@@ -50,6 +59,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             plan,
             ..ViewDefinition::for_index(String::new(), Vec::new())
         }));
+    let mut cuboids = Vec::new();
     for (index, definition) in (0..).zip(definitions) {
         if !indexes.is_empty() && !indexes.contains(&index) {
             continue;
@@ -58,16 +68,20 @@ fn main() -> Result<(), Box<dyn Error>> {
         let names = Vec::from_iter(columns.map(|x| &*schema.columns()[usize::from(x)].name));
         print!("{index} {:?} ({}):", definition.kind, names.join(", "));
         let layout = ViewLayout::new(key.geometry(), &schema, &definition)?;
+        let view = PreparedView::new(ViewId(index), layout, &schema);
         let run = RunDerivation {
             key,
             units,
-            view: &PreparedView::new(ViewId(index), layout, &schema),
+            view: &view,
             dictionaries: &dictionaries,
             merge_id: Digest::default(),
             segments: &segments,
         };
         if definition.kind == ViewKind::Automatic {
-            time_cuboid(&run)?;
+            if cuboids.len() < MAX_TIMED_CUBOIDS {
+                time_cuboid(&run)?;
+            }
+            cuboids.extend(view.layout.get_rollup().cloned());
         } else {
             time_segment(&run)?;
             if definition.is_derived_by_run() {
@@ -76,6 +90,34 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
         println!();
     }
+    let segments = segments.iter().map(|content| units.open_unit(*content));
+    let grouping = Grouping {
+        units: &segments.collect::<Result<Vec<_>, _>>()?,
+        table: &Layout::new(&schema),
+        max_cell_rows: key.geometry().row_capacity(Level::Segment),
+        max_bytes: MAX_GROUPING_BYTES,
+        spill_directory: Some(&directory),
+    };
+    if !cuboids.is_empty() {
+        time_grouping(&grouping, &cuboids)?;
+    }
+    Ok(())
+}
+
+/// Groups the rows for all `rollups` in one call.
+fn time_grouping(grouping: &Grouping, rollups: &[Rollup]) -> Result<(), StorageError> {
+    let cuboids = Vec::from_iter(rollups.iter().map(|rollup| Cuboid {
+        rollup,
+        max_cell_count: usize::MAX,
+    }));
+    print!("{} automatic views, for each:", cuboids.len());
+    let group_rows = || grouping.group_rows(&cuboids, |_, cells| cells.map(|x| x[0].len()));
+    let divisor = grouping.units.len() * cuboids.len();
+    let cell_counts = print_time("group", divisor, group_rows)?;
+    println!(
+        " cells {}",
+        cell_counts.into_iter().sum::<Result<usize, _>>()? / divisor
+    );
     Ok(())
 }
 
@@ -111,6 +153,7 @@ fn time_cuboid(run: &RunDerivation) -> Result<(), StorageError> {
         table: &view.table_layout,
         max_cell_rows: geometry.row_capacity(Level::Segment),
         max_bytes: usize::MAX,
+        spill_directory: None,
     };
     let cuboid = Cuboid {
         rollup: view.layout.get_rollup().expect("it is no index"),
@@ -154,7 +197,8 @@ fn time_cuboid(run: &RunDerivation) -> Result<(), StorageError> {
 fn time_run(run: &RunDerivation) -> Result<(), StorageError> {
     let count = run.segments.len();
     let buckets = &print_time("| run: partition", count, || run.partition_rows())?;
-    let indexes = count as u32 * 3 / 4..count as u32;
+    // The shards of frequent keys are adjacent, and cost more.
+    let indexes = (0..count as u32).step_by(4);
     let compute_claims = |index| Ok((index, run.compute_shard(index, buckets)?.commitments));
     let claims: Result<_, StorageError> = print_time("compute", indexes.len(), || {
         indexes.clone().map(compute_claims).collect()

@@ -62,6 +62,7 @@ impl Derivation<'_> {
             table: &self.view.table_layout,
             max_cell_rows: self.key.geometry().row_capacity(Level::Segment),
             max_bytes: self.max_vector_bytes,
+            spill_directory: None,
         };
         grouping.group_single(Cuboid {
             rollup,

@@ -14,7 +14,7 @@ use tallyhouse_plan::{
     Expr, StepFunction,
     noise::{hash_weighted_sum, list_row_key_coefficients},
 };
-use tallyhouse_primitives::{I256, IntSlice, match_int_slice};
+use tallyhouse_primitives::{I256, IntSlice, IntVector, match_int_slice};
 use tallyhouse_schema::{ColumnIndex, ColumnLayout, Encoding, Layout, VectorIndex};
 use tallyhouse_storage::{StorageError, UnitReader, find_bounds};
 
@@ -24,6 +24,20 @@ pub(crate) const BATCH_ROW_COUNT: usize = 512;
 const MAX_NARROW_BITS: u32 = 62;
 /// A step function with more steps is evaluated by binary search.
 const MAX_COMPARED_STEPS: usize = 8;
+
+/// A step function whose starts span at most this many inputs is evaluated by a table.
+const MAX_TABLED_INPUTS: u64 = 1 << 16;
+
+/// Evaluates `$body` with the vector instructions of the processor. Its loops must be inlined.
+macro_rules! vectorize {
+    ($body:expr) => {
+        tallyhouse_field::Backend::default().vectorize(
+            #[inline(always)]
+            || $body,
+        )
+    };
+}
+pub(crate) use vectorize;
 
 /// The values of an expression in consecutive rows.
 pub(crate) struct Values {
@@ -65,6 +79,14 @@ enum Operation<'a> {
 struct NarrowSteps {
     starts: Vec<i64>,
     values: Vec<i64>,
+    /// Empty, or the index of the value of each input from the one before the first start to the last start.
+    table: Vec<u32>,
+}
+
+/// Some registers of a program, with all that they depend on.
+pub(crate) struct RegisterSelection {
+    is_selected: Vec<bool>,
+    pub vectors: Vec<VectorIndex>,
 }
 
 /// Expressions over one table, as distinct operations of which each reads only earlier ones.
@@ -77,7 +99,7 @@ pub(crate) struct Program<'a> {
 
 impl Values {
     fn from_narrow(values: Vec<i64>) -> Self {
-        let magnitudes = values.iter().fold(0, |all, x| all | x.unsigned_abs());
+        let magnitudes = vectorize!(values.iter().fold(0, |all, x| all | x.unsigned_abs()));
         let bit_count = u64::BITS - magnitudes.leading_zeros();
         let array = match bit_count <= MAX_NARROW_BITS {
             true => ValueArray::Narrow(values),
@@ -96,20 +118,24 @@ impl Values {
         Self { bit_count, array }
     }
 
-    /// Returns the weighted sum of `terms` in `row_count` rows. An empty term is 0.
+    /// Returns the weighted sum of `terms` in `row_count` rows.
     fn from_terms(terms: &[(IntSlice<'_>, i128)], row_count: usize) -> Self {
         fn add_term<S, T: Copy + Into<I256>>(
             sums: &mut [S],
             term: &[T],
             add: impl Fn(&mut S, I256),
         ) {
-            (sums.iter_mut().zip(term)).for_each(|(sum, x)| add(sum, (*x).into()));
+            vectorize!(for (sum, x) in sums.iter_mut().zip(term) {
+                add(sum, (*x).into());
+            });
         }
-        let magnitudes = terms.iter().map(|(term, weight)| {
+        let mut magnitude = I256::ZERO;
+        let terms = &Vec::from_iter(terms.iter().filter(|(term, weight)| {
             let (min, max) = find_bounds(*term);
-            min.abs().max(max.abs()) * weight
-        });
-        if magnitudes.sum::<I256>() <= I256::from(i64::MAX) {
+            magnitude += min.abs().max(max.abs()) * weight;
+            min != 0 || max != 0
+        }));
+        if magnitude <= I256::from(i64::MAX) {
             let mut sums = vec![0i64; row_count];
             for (term, weight) in terms {
                 let add = |sum: &mut i64, x: I256| {
@@ -132,7 +158,7 @@ impl Values {
         Self::from_terms(&[(values, 1)], values.len())
     }
 
-    /// Returns the [`Expr::Value`] of `column`. A vector that is 0 in all `rows` may be empty.
+    /// Returns the [`Expr::Value`] of `column`.
     pub fn read_column<'a>(
         column: &ColumnLayout,
         get_vector: impl Fn(VectorIndex) -> IntSlice<'a>,
@@ -165,7 +191,9 @@ impl Values {
         let outputs = outputs.into_iter();
         match &self.array {
             ValueArray::Narrow(values) => {
-                (outputs.zip(values)).for_each(|(output, x)| update(output, (*x).into()));
+                vectorize!(for (output, x) in outputs.zip(values) {
+                    update(output, (*x).into());
+                });
             }
             ValueArray::Wide(values) => outputs
                 .zip(values)
@@ -182,7 +210,11 @@ impl Values {
 
     fn combine_with(&self, operator: Operator, other: &Self) -> Self {
         fn combine<T: Copy>(left: &[T], right: &[T], operate: impl Fn(T, T) -> T) -> Vec<T> {
-            (left.iter().zip(right).map(|(x, y)| operate(*x, *y))).collect()
+            let mut outputs = left.to_vec();
+            vectorize!(for (x, y) in outputs.iter_mut().zip(right) {
+                *x = operate(*x, *y);
+            });
+            outputs
         }
         macro_rules! apply_operator {
             ($type:ty, $left:expr, $right:expr) => {
@@ -216,28 +248,61 @@ impl NarrowSteps {
         let limit = I256::ONE << MAX_NARROW_BITS;
         let narrow_value = |x: i128| (I256::from(x).abs() < limit).then_some(x as i64);
         let starts = function.iter_steps().map(|(x, _)| x.clamp(-limit, limit));
+        let (starts, mut table) = (Vec::from_iter(starts.map(I256::as_i64)), Vec::new());
+        if let [first, .., last] = starts[..]
+            && starts.len() > MAX_COMPARED_STEPS
+            && last.abs_diff(first) <= MAX_TABLED_INPUTS
+        {
+            table.extend(
+                (first - 1..=last).map(|x| starts.partition_point(|start| *start <= x) as u32),
+            );
+        }
+        let values = function.iter_values().map(narrow_value);
         Some(Self {
-            starts: starts.map(I256::as_i64).collect(),
-            values: function
-                .iter_values()
-                .map(narrow_value)
-                .collect::<Option<_>>()?,
+            starts,
+            values: values.collect::<Option<_>>()?,
+            table,
         })
     }
 
     fn evaluate_inputs(&self, inputs: &[i64]) -> Vec<i64> {
-        if self.starts.len() > MAX_COMPARED_STEPS {
-            let look_up = |x: &i64| self.values[self.starts.partition_point(|start| start <= x)];
+        let Self {
+            starts,
+            values,
+            table,
+        } = self;
+        if !table.is_empty() {
+            let (first, last) = (starts[0] - 1, starts[starts.len() - 1]);
+            let look_up = |x: &i64| {
+                values[table[(*x).min(last).max(first).abs_diff(first) as usize] as usize]
+            };
             return inputs.iter().map(look_up).collect();
         }
-        let mut outputs = vec![self.values[0]; inputs.len()];
-        for (start, pair) in self.starts.iter().zip(self.values.windows(2)) {
-            let (last_before, rise) = (start - 1, pair[1] - pair[0]);
-            for (output, input) in outputs.iter_mut().zip(inputs) {
-                *output = output.wrapping_add(rise & (last_before.wrapping_sub(*input) >> 63));
-            }
+        if starts.len() > MAX_COMPARED_STEPS {
+            let look_up = |x: &i64| values[starts.partition_point(|start| start <= x)];
+            return inputs.iter().map(look_up).collect();
         }
+        let mut outputs = vec![values[0]; inputs.len()];
+        vectorize!(for (start, pair) in starts.iter().zip(values.windows(2)) {
+            for (output, input) in outputs.iter_mut().zip(inputs) {
+                *output = if input < start { *output } else { pair[1] };
+            }
+        });
         outputs
+    }
+}
+
+impl RegisterSelection {
+    /// Returns all rows of the selected vectors of `unit`.
+    pub fn read_vectors(
+        &self,
+        unit: &UnitReader,
+    ) -> Result<BTreeMap<VectorIndex, IntVector>, StorageError> {
+        (self
+            .vectors
+            .iter()
+            .map(|x| Ok((*x, unit.read_dense_vector(*x)?))))
+        .collect()
     }
 }
 
@@ -319,41 +384,51 @@ impl<'a> Program<'a> {
         self.add_operation(operation)
     }
 
-    /// Calls `visit` with consecutive batches of the `rows` of a page or `block`, and the values of each
-    /// register in that batch. The caller must call [`UnitReader::check_readable`] afterwards.
+    pub fn select_registers(&self, registers: impl Iterator<Item = Register>) -> RegisterSelection {
+        let (mut is_selected, mut vectors) = (vec![false; self.operations.len()], BTreeSet::new());
+        let mut unvisited = Vec::from_iter(registers);
+        while let Some(register) = unvisited.pop() {
+            if std::mem::replace(&mut is_selected[register], true) {
+                continue;
+            }
+            match &self.operations[register] {
+                Operation::Constant(_) => {}
+                Operation::Vector(vector) => _ = vectors.insert(*vector),
+                Operation::Column(column) => {
+                    vectors.extend(self.table.columns()[usize::from(*column)].list_vectors());
+                }
+                Operation::IsNonZero(input) | Operation::Step(input, _) => unvisited.push(*input),
+                Operation::Binary(_, left, right) => unvisited.extend([left, right]),
+                Operation::RowKey(operands) => unvisited.extend(operands),
+            }
+        }
+        RegisterSelection {
+            is_selected,
+            vectors: vectors.into_iter().collect(),
+        }
+    }
+
+    /// Calls `visit` with consecutive batches of the `row_count` rows of `vectors`, and the values of each
+    /// register in that batch. Those outside `selection` are empty.
     pub fn evaluate_rows(
         &self,
-        block: &UnitReader,
-        rows: Range<usize>,
+        selection: &RegisterSelection,
+        vectors: &BTreeMap<VectorIndex, IntVector>,
+        row_count: usize,
         mut visit: impl FnMut(Range<usize>, &[Values]),
-    ) -> Result<(), StorageError> {
-        let vectors = self
-            .operations
-            .iter()
-            .flat_map(|operation| match operation {
-                Operation::Vector(vector) => vec![*vector],
-                Operation::Column(column) => {
-                    self.table.columns()[usize::from(*column)].list_vectors()
-                }
-                _ => Vec::new(),
-            });
-        let vectors = BTreeSet::from_iter(vectors).into_iter();
-        let vectors = vectors.map(|vector| Ok((vector, block.read_vector(vector)?)));
-        let vectors = vectors.collect::<Result<BTreeMap<_, _>, StorageError>>()?;
-        let get_vector = |vector| {
-            let run = vectors[&vector].iter_runs().next();
-            run.map_or(IntSlice::U8(&[]), |(_, values)| values)
-        };
-        let mut registers = Vec::with_capacity(self.operations.len());
-        for start in rows.clone().step_by(BATCH_ROW_COUNT) {
-            let batch = start..rows.end.min(start + BATCH_ROW_COUNT);
-            registers.clear();
-            while registers.len() < self.operations.len() {
-                registers.push(self.evaluate_next(&registers, get_vector, batch.clone()));
+    ) {
+        let get_vector = |vector| vectors[&vector].as_slice();
+        let mut registers =
+            Vec::from_iter((self.operations.iter()).map(|_| Values::from_wide(Vec::new())));
+        let selected = Vec::from_iter((0..registers.len()).filter(|x| selection.is_selected[*x]));
+        for start in (0..row_count).step_by(BATCH_ROW_COUNT) {
+            let batch = start..row_count.min(start + BATCH_ROW_COUNT);
+            for &register in &selected {
+                registers[register] =
+                    self.evaluate_next(&registers[..register], get_vector, batch.clone());
             }
             visit(batch, &registers);
         }
-        Ok(())
     }
 
     /// Evaluates the operation that follows those of `registers`.

@@ -1,39 +1,39 @@
 //! The grouping of rows into the *cells* of materialized and automatic views, which are *cuboids* here.
 //!
-//! A chunk of rows is decoded once into the keys and terms that any cuboid reads (`terms`). Each cuboid
-//! then assigns those rows to its cells (`assignment`), and adds them to its aggregates (`accumulators`).
+//! Cuboids that share keys take one `pass` over the rows, which it reads in the order of a hash of those keys
+//! (`classes`). It decodes each chunk of rows once, into the keys and terms that any cuboid reads (`terms`). Each
+//! cuboid then assigns those rows to its `cells` (`assignment`), and adds them to its `accumulators`.
 //! `journal/cuboid-derivation.md` has the measurements.
 
 mod accumulators;
 mod assignment;
 mod cells;
+mod classes;
 mod extreme;
+mod output;
+mod pass;
 mod sets;
 mod terms;
 
-use std::io;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::Path,
+};
 
-use parking_lot::Mutex;
-use rayon::prelude::*;
 use tallyhouse_circuit::Rollup;
 use tallyhouse_primitives::IntVector;
 use tallyhouse_schema::Layout;
 use tallyhouse_storage::{StorageError, UnitReader};
 
 use self::{
-    cells::CellBuilder,
-    terms::{DecodedRows, TermProgram},
+    cells::CompiledCuboid,
+    pass::{Pass, SEGMENT_CLASS_BITS},
+    terms::TermProgram,
 };
-pub(crate) use self::{
-    extreme::{Extreme, KeyedRows},
-    sets::compact_groups,
-};
-use crate::{evaluation::BATCH_ROW_COUNT, memory::describe_memory_limit};
-
-/// Each chunk loads the cells of each cuboid into the processor's cache again.
-const MAX_CHUNK_ROWS: usize = 1 << 20;
-/// The decoded rows may have this fraction of the memory, and the cells the rest.
-const CHUNK_MEMORY_DIVISOR: usize = 4;
+use crate::memory::describe_memory_limit;
+pub(crate) use extreme::{Extreme, KeyedRows};
+pub(crate) use sets::compact_groups;
 
 /// The rows that are grouped, on the current Rayon pool.
 ///
@@ -49,8 +49,10 @@ pub struct Grouping<'a> {
     ///
     /// Circuits bound a stored sum as that of one segment, so this is at most its rows.
     pub max_cell_rows: usize,
-    /// For all cuboids together. Those that do not fit take further passes over the rows.
+    /// For all cuboids together, besides a byte for each row. Those that do not fit take further passes over the rows.
     pub max_bytes: usize,
+    /// If it is set, complete cells wait in a temporary file there, so that a pass can have many more cuboids.
+    pub spill_directory: Option<&'a Path>,
 }
 
 #[derive(Clone, Copy)]
@@ -70,15 +72,6 @@ pub enum CellLimit {
 
 /// The vectors of a view, in the order of its key vectors and then of its buckets.
 pub type Cells = Result<Vec<IntVector>, CellLimit>;
-
-/// The state of a cuboid in one pass over the rows.
-enum Progress {
-    /// With the bytes that it has reserved.
-    Active(Box<CellBuilder>, usize),
-    /// It has left the memory to the other cuboids of the pass.
-    Deferred,
-    Failed(CellLimit),
-}
 
 impl From<CellLimit> for StorageError {
     fn from(limit: CellLimit) -> Self {
@@ -100,22 +93,20 @@ impl Grouping<'_> {
         cuboids: &[Cuboid],
         finish: impl Fn(usize, Cells) -> T + Sync,
     ) -> Result<Vec<T>, StorageError> {
+        let mut program = TermProgram::new(self.table);
+        let compiled = cuboids
+            .iter()
+            .map(|x| CompiledCuboid::new(*x, self.units, &mut program));
+        let cuboids = compiled.collect::<Result<Vec<_>, _>>()?;
         let mut results = Vec::from_iter(cuboids.iter().map(|_| None));
         while results.iter().any(Option::is_none) {
-            let indexes = Vec::from_iter((0..cuboids.len()).filter(|x| results[*x].is_none()));
-            let states = self.run_pass(&Vec::from_iter(indexes.iter().map(|x| cuboids[*x])))?;
-            let finish_cuboid = |(index, state)| {
-                let cells = match state {
-                    Progress::Active(builder, _) => {
-                        (builder.into_vectors()).ok_or(CellLimit::Memory(self.max_bytes))
-                    }
-                    Progress::Deferred => return None,
-                    Progress::Failed(limit) => Err(limit),
-                };
-                Some((index, finish(index, cells)))
-            };
-            let states = indexes.into_par_iter().zip(states).with_max_len(1);
-            for (index, result) in Vec::from_par_iter(states.filter_map(finish_cuboid)) {
+            let unfinished = cuboids
+                .iter()
+                .enumerate()
+                .filter(|x| results[x.0].is_none());
+            let (members, shared_keys) = self.choose_pass(unfinished.collect());
+            let pass = Pass::new(self, &program)?;
+            for (index, result) in pass.group_rows(&members, &shared_keys, &finish)? {
                 results[index] = Some(result);
             }
         }
@@ -126,91 +117,43 @@ impl Grouping<'_> {
         Ok(self.group_rows(&[cuboid], |_, cells| cells)?.remove(0))
     }
 
-    /// At least one of `cuboids` is not deferred.
-    fn run_pass(&self, cuboids: &[Cuboid]) -> Result<Vec<Progress>, StorageError> {
-        let (mut blocks, mut program, mut states) =
-            (Vec::new(), TermProgram::new(self.table), Vec::new());
-        for unit in self.units {
-            blocks.extend(unit.list_blocks()?);
-        }
-        for cuboid in cuboids {
-            let builder = CellBuilder::new(self, &blocks, cuboid.rollup, &mut program)?;
-            states.push(Progress::Active(builder.into(), 0));
-        }
-        let (max_chunk_bytes, thread_count) = (
-            self.max_bytes / CHUNK_MEMORY_DIVISOR,
-            rayon::current_num_threads(),
-        );
-        let task_rows = (max_chunk_bytes / thread_count / program.estimate_row_bytes())
-            .clamp(BATCH_ROW_COUNT, MAX_CHUNK_ROWS);
-        let tasks = Vec::from_iter(blocks.iter().flat_map(|block| {
-            let end = block.info().row_count as usize;
-            (0..end)
-                .step_by(task_rows)
-                .map(move |start| (block, start..end.min(start + task_rows)))
-        }));
-        let (mut chunk, mut batches) = (Vec::new(), tasks.chunks(thread_count).peekable());
-        let reserved_bytes = Mutex::new(0);
-        while let Some(tasks) = batches.next()
-            && states.iter().any(|x| matches!(x, Progress::Active(..)))
-        {
-            let decoded = tasks
-                .par_iter()
-                .map(|(block, rows)| program.decode_rows(block, rows.clone()));
-            chunk.extend(decoded.collect::<Result<Vec<_>, _>>()?);
-            let row_count: usize = chunk.iter().map(|rows| rows.row_count).sum();
-            let byte_count: usize = chunk.iter().map(DecodedRows::count_bytes).sum();
-            if row_count >= MAX_CHUNK_ROWS
-                || 2 * byte_count > max_chunk_bytes
-                || batches.peek().is_none()
-            {
-                let states = states.par_iter_mut().zip(cuboids).with_max_len(1);
-                states.for_each(|(state, cuboid)| {
-                    self.add_chunk(state, cuboid, &chunk, &reserved_bytes)
-                });
-                chunk.clear();
-            }
-        }
-        self.units.iter().try_for_each(UnitReader::check_readable)?;
-        Ok(states)
-    }
-
-    /// `reserved_bytes` are those of all cuboids of the pass.
-    fn add_chunk(
+    /// Returns some of `cuboids`, and the keys by which their rows are divided into classes.
+    ///
+    /// Cuboids whose cells fit the cache anyway need no such keys. For the others, it picks the keys that most
+    /// of them have, until those have enough bits.
+    fn choose_pass<'c>(
         &self,
-        state: &mut Progress,
-        cuboid: &Cuboid,
-        chunk: &[DecodedRows],
-        reserved_bytes: &Mutex<usize>,
-    ) {
-        let Progress::Active(builder, own_bytes) = state else {
-            return;
-        };
-        let assigned = Vec::from_iter(chunk.iter().map(|rows| (rows, builder.assign_rows(rows))));
-        let (cell_count, max_cell_bytes) = (
-            builder.count_cells(),
-            self.max_bytes - self.max_bytes / CHUNK_MEMORY_DIVISOR,
-        );
-        let mut byte_count = builder.prepare_chunk(chunk);
-        // Every signer must find that there are too many cells, however little memory it has.
-        if byte_count > max_cell_bytes {
-            builder.accumulators = None;
-            byte_count = builder.prepare_chunk(chunk);
+        cuboids: Vec<(usize, &'c CompiledCuboid<'c>)>,
+    ) -> (Vec<(usize, &'c CompiledCuboid<'c>)>, Vec<usize>) {
+        let max_small_bits = self
+            .max_cell_rows
+            .ilog2()
+            .saturating_sub(SEGMENT_CLASS_BITS);
+        let (small, mut large): (Vec<_>, Vec<_>) =
+            (cuboids.into_iter()).partition(|(_, x)| x.count_key_bits() <= max_small_bits);
+        if !small.is_empty() {
+            return (small, Vec::new());
         }
-        let mut reserved_bytes = reserved_bytes.lock();
-        *reserved_bytes -= *own_bytes;
-        if cell_count > cuboid.max_cell_count {
-            *state = Progress::Failed(CellLimit::Count(cuboid.max_cell_count));
-        } else if byte_count > max_cell_bytes {
-            *state = Progress::Failed(CellLimit::Memory(self.max_bytes));
-        } else if byte_count > max_cell_bytes - *reserved_bytes {
-            *state = Progress::Deferred;
-        } else {
-            (*own_bytes, *reserved_bytes) = (byte_count, *reserved_bytes + byte_count);
-            drop(reserved_bytes);
-            if let Some(accumulators) = &mut builder.accumulators {
-                accumulators.add_rows(&assigned, cell_count);
+        let (mut chosen_keys, mut missing_bits) = (Vec::new(), SEGMENT_CLASS_BITS);
+        while missing_bits > 0 {
+            let keys = large.iter().flat_map(|(_, cuboid)| &cuboid.keys);
+            let keys =
+                keys.filter(|(key, scale)| scale.bit_count > 0 && !chosen_keys.contains(key));
+            let mut scores = BTreeMap::<_, u32>::new();
+            for (key, scale) in keys {
+                *scores.entry((*key, scale.bit_count)).or_default() +=
+                    scale.bit_count.min(missing_bits);
             }
+            let Some(((key, bit_count), _)) = scores.into_iter().max_by_key(|x| x.1) else {
+                break;
+            };
+            large.retain(|(_, cuboid)| cuboid.has_key(key));
+            chosen_keys.push(key);
+            missing_bits = missing_bits.saturating_sub(bit_count);
         }
+        let keys = large[0].1.keys.iter().map(|(key, _)| *key);
+        let shared_keys =
+            BTreeSet::from_iter(keys.filter(|key| large.iter().all(|x| x.1.has_key(*key))));
+        (large, shared_keys.into_iter().collect())
     }
 }

@@ -10,7 +10,7 @@ use std::{
     io::{self, Write},
     ops::Range,
     os::unix::fs::FileExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::Arc,
     time::Instant,
 };
@@ -171,6 +171,12 @@ impl ViewStore {
         Ok(store)
     }
 
+    /// The directory may have been deleted. Any other error recurs when a file is created.
+    pub(crate) fn ensure_directory(&self) -> &Path {
+        _ = fs::create_dir(&self.directory);
+        &self.directory
+    }
+
     pub fn has_view(&self, unit_content: Digest, view: &PreparedView) -> bool {
         self.has_file(compute_file_id(unit_content, view))
     }
@@ -270,9 +276,7 @@ impl ViewStore {
     }
 
     pub fn write_bytes(&self, id: Digest, bytes: &[u8]) -> io::Result<()> {
-        // The directory may have been deleted. Any other error recurs below.
-        _ = fs::create_dir(&self.directory);
-        check_free_space(&self.directory, bytes.len())?;
+        check_free_space(self.ensure_directory(), bytes.len())?;
         let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
         file.write_all(bytes)?;
         file.persist(self.directory.join(id.to_string()))?;

@@ -1,5 +1,7 @@
 //! The sorting, selection and narrowing of the vectors of a view.
 
+use std::ops::RangeInclusive;
+
 use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, match_int_slice};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_storage::{concatenate_vectors, find_bounds};
@@ -8,6 +10,8 @@ use crate::PreparedView;
 
 /// The widest range of values that is sorted by counting.
 const MAX_COUNTED_SPAN: u32 = 1 << 20;
+/// Moves the lowest bit of each byte of a word to the word's highest byte.
+const FLAG_PACKING_FACTOR: u64 = 0x0102_0408_1020_4080;
 
 /// Stores `values` in the narrowest variant that holds them.
 pub(crate) fn collect_vector<T: Into<I256>>(values: impl Iterator<Item = T> + Clone) -> IntVector {
@@ -21,6 +25,28 @@ pub(crate) fn collect_vector<T: Into<I256>>(values: impl Iterator<Item = T> + Cl
 /// As [`collect_vector`], and several times faster.
 pub(crate) fn narrow_vector(values: Vec<i64>) -> IntVector {
     concatenate_vectors(&[IntSlice::I64(&values)])
+}
+
+/// Returns the indexes of those `buckets` that are in `range`.
+pub(crate) fn iter_bucket_rows(
+    buckets: &[u8],
+    range: RangeInclusive<u8>,
+) -> impl Iterator<Item = u32> {
+    let (first, span) = (*range.start(), range.end() - range.start());
+    ((0..).step_by(64).zip(buckets.chunks(64))).flat_map(move |(first_row, chunk)| {
+        let mut flags = [0; 64];
+        (flags.iter_mut().zip(chunk))
+            .for_each(|(flag, x)| *flag = u8::from(x.wrapping_sub(first) <= span));
+        let words = flags.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+        let mut mask = words.rfold(0, |mask, x| {
+            mask << 8 | x.wrapping_mul(FLAG_PACKING_FACTOR) >> 56
+        });
+        std::iter::from_fn(move || {
+            let row = (mask != 0).then(|| first_row + mask.trailing_zeros())?;
+            mask &= mask - 1;
+            Some(row)
+        })
+    })
 }
 
 /// Sorts `rows` stably by their buckets, which are below `bucket_count`.

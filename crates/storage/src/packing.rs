@@ -4,6 +4,7 @@ use std::{array::from_fn, iter::repeat_n};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tallyhouse_field::Backend;
 use tallyhouse_primitives::{
     I256, IntSlice, IntVector,
     codec::{Extension, wide_integer},
@@ -286,8 +287,11 @@ fn write_integers(values: impl ExactSizeIterator<Item = I256>, width: usize) -> 
 /// Returns the smallest and the largest value, or zeros if there is none.
 pub fn find_bounds(values: IntSlice<'_>) -> (I256, I256) {
     fn find<T: Copy + Ord + Default + Into<I256>>(values: &[T]) -> (I256, I256) {
-        let min = values.iter().copied().min().unwrap_or_default();
-        let max = values.iter().copied().max().unwrap_or_default();
+        let first = values.first().copied().unwrap_or_default();
+        let (min, max) = Backend::default().vectorize(
+            #[inline(always)]
+            || (values.iter()).fold((first, first), |(min, max), x| (min.min(*x), max.max(*x))),
+        );
         (min.into(), max.into())
     }
     match_int_slice!(values, values => find(values))

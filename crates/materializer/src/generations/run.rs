@@ -24,13 +24,12 @@ use crate::{
     sort_keys::KeyDecoder,
     sorting::{SortedRows, sort_pages},
     store::ShardOrigin,
+    vectors::iter_bucket_rows,
 };
 
 /// Limits the memory of a check of many shards.
 pub(super) const MAX_CONCURRENT_SORTS: usize = 4;
 const BUCKET_COUNT: usize = 1 << u8::BITS;
-/// Moves the lowest bit of each byte of a word to the word's highest byte.
-const FLAG_PACKING_FACTOR: u64 = 0x0102_0408_1020_4080;
 const SAMPLES_PER_BUCKET: usize = 64;
 
 /// The inputs from which the shards of one run are derived, on the current Rayon pool.
@@ -69,20 +68,8 @@ impl RowBuckets {
     fn select_rows(&self, first_rank: usize, row_count: usize) -> (Vec<u32>, usize) {
         let [first, last] = [first_rank, first_rank + row_count - 1]
             .map(|rank| (self.starts.partition_point(|start| *start <= rank) - 1) as u8);
-        let (mut rows, span) = (Vec::with_capacity(row_count + row_count / 4), last - first);
-        for (first_row, chunk) in (0..).step_by(64).zip(self.buckets.chunks(64)) {
-            let mut flags = [0; 64];
-            (flags.iter_mut().zip(chunk))
-                .for_each(|(flag, x)| *flag = u8::from(x.wrapping_sub(first) <= span));
-            let words = flags.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-            let mut mask = words.rfold(0, |mask, x| {
-                mask << 8 | x.wrapping_mul(FLAG_PACKING_FACTOR) >> 56
-            });
-            while mask != 0 {
-                rows.push(first_row + mask.trailing_zeros());
-                mask &= mask - 1;
-            }
-        }
+        let mut rows = Vec::with_capacity(row_count + row_count / 4);
+        iter_bucket_rows(&self.buckets, first..=last).for_each(|row| rows.push(row));
         (rows, first_rank - self.starts[usize::from(first)])
     }
 }

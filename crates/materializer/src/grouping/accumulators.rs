@@ -1,7 +1,6 @@
 //! The aggregates of the cells of one cuboid.
 //!
-//! Each limb of a term has a *lane* of 64 bits in each cell. One pass over many rows updates only a few
-//! lanes, so that as many cells as possible stay in the processor's cache.
+//! Each limb of a term has a *lane* of 64 bits in each cell. One loop over the rows updates a few lanes.
 
 use rayon::prelude::*;
 use tallyhouse_circuit::gadgets::Direction;
@@ -13,20 +12,20 @@ use super::{
 };
 use crate::vectors::{collect_vector, narrow_vector};
 
-const LANES_PER_PASS: usize = 4;
+const LANES_PER_LOOP: usize = 4;
 
 /// Never straddles two cache lines.
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
-struct CellLanes([u64; LANES_PER_PASS]);
+struct CellLanes([u64; LANES_PER_LOOP]);
 
 /// Lanes that are all updated by one function, for which the limb 0 changes no result.
 #[derive(Default)]
 struct Lanes {
     /// The indexes of the term and of the limb of each lane.
     sources: Vec<(usize, usize)>,
-    /// For each pass, its lanes in each cell.
-    passes: Vec<Vec<CellLanes>>,
+    /// For each loop, its lanes in each cell.
+    loops: Vec<Vec<CellLanes>>,
 }
 
 pub(super) struct Accumulators {
@@ -54,7 +53,7 @@ fn keep_greatest(extreme: u64, limb: i32) -> u64 {
 fn update_cells(
     cells: &mut [CellLanes],
     row_cells: &[u32],
-    limbs: [&[i32]; LANES_PER_PASS],
+    limbs: [&[i32]; LANES_PER_LOOP],
     update: impl Fn(u64, i32) -> u64,
 ) {
     let [first, second, third, fourth] = limbs.map(|limb| &limb[..row_cells.len()]);
@@ -72,13 +71,13 @@ impl Lanes {
         cell_count: usize,
         update: impl Fn(u64, i32) -> u64 + Sync + Copy,
     ) {
-        (self.passes).resize(self.sources.len().div_ceil(LANES_PER_PASS), Vec::new());
+        (self.loops).resize(self.sources.len().div_ceil(LANES_PER_LOOP), Vec::new());
         let zeros = vec![0; chunk.iter().map(|x| x.0.row_count).max().unwrap_or(0)];
-        let passes = (self.passes.par_iter_mut()).zip(self.sources.par_chunks(LANES_PER_PASS));
-        passes.for_each(|(cells, sources)| {
+        let loops = (self.loops.par_iter_mut()).zip(self.sources.par_chunks(LANES_PER_LOOP));
+        loops.for_each(|(cells, sources)| {
             cells.resize(cell_count, CellLanes::default());
             for (rows, row_cells) in chunk {
-                let limbs: [_; LANES_PER_PASS] = std::array::from_fn(|lane| {
+                let limbs: [_; LANES_PER_LOOP] = std::array::from_fn(|lane| {
                     let (term, limb) = sources.get(lane)?;
                     (rows.terms[*term].limbs.get(*limb)).filter(|limb| !limb.is_empty())
                 });
@@ -91,12 +90,12 @@ impl Lanes {
     }
 
     /// Returns the index of each limb of `term` that has a lane, with a function from a cell to that lane.
-    fn list_lanes(&self, term: usize) -> Vec<(usize, impl Fn(u32) -> u64)> {
+    fn list_lanes(&self, term: usize) -> Vec<(usize, impl Fn(usize) -> u64)> {
         let lanes = (self.sources.iter().enumerate()).filter(|(_, source)| source.0 == term);
         Vec::from_iter(lanes.map(|(lane, (_, limb))| {
-            let cells = &self.passes[lane / LANES_PER_PASS];
-            (*limb, move |cell: u32| {
-                cells[cell as usize].0[lane % LANES_PER_PASS]
+            let cells = &self.loops[lane / LANES_PER_LOOP];
+            (*limb, move |cell: usize| {
+                cells[cell].0[lane % LANES_PER_LOOP]
             })
         }))
     }
@@ -127,9 +126,9 @@ impl Accumulators {
             let is_wide = !wide_extremes.is_empty() || values.any(|x| !x.wide_values.is_empty());
             wide_count += usize::from(is_wide);
         }
-        let pass_counts =
-            [&self.sums, &self.extremes].map(|x| x.sources.len().div_ceil(LANES_PER_PASS));
-        size_of::<CellLanes>() * (pass_counts[0] + pass_counts[1])
+        let loop_counts =
+            [&self.sums, &self.extremes].map(|x| x.sources.len().div_ceil(LANES_PER_LOOP));
+        size_of::<CellLanes>() * (loop_counts[0] + loop_counts[1])
             + size_of::<Extreme>() * wide_count
     }
 
@@ -156,12 +155,12 @@ impl Accumulators {
         }
     }
 
-    /// Returns the extremes, their tie counts and the sums of `cells`.
-    pub fn build_vectors(&self, cells: &[u32]) -> Vec<IntVector> {
+    /// Returns the extremes, their tie counts and the sums of all `cell_count` cells.
+    pub fn build_vectors(&self, cell_count: usize) -> Vec<IntVector> {
         let build_aggregate = |((index, term), wide): (&(usize, Term), &Vec<Extreme>)| match *term {
-            Term::Sum(_) => (None, self.build_sums(*index, cells)),
+            Term::Sum(_) => (None, self.build_sums(*index, cell_count)),
             Term::Extreme { direction, .. } => {
-                let (values, tie_counts) = self.build_extremes(*index, direction, wide, cells);
+                let (values, tie_counts) = self.build_extremes(*index, direction, wide, cell_count);
                 (Some(values), tie_counts)
             }
         };
@@ -170,8 +169,8 @@ impl Accumulators {
         extremes.into_iter().flatten().chain(others).collect()
     }
 
-    fn build_sums(&self, term: usize, cells: &[u32]) -> IntVector {
-        let (lanes, cells) = (self.sums.list_lanes(term), cells.iter().copied());
+    fn build_sums(&self, term: usize, cell_count: usize) -> IntVector {
+        let (lanes, cells) = (self.sums.list_lanes(term), 0..cell_count);
         if let [(0, get_lane)] = &lanes[..] {
             return narrow_vector(cells.map(|cell| get_lane(cell).cast_signed()).collect());
         }
@@ -188,12 +187,12 @@ impl Accumulators {
         term: usize,
         direction: Direction,
         wide_extremes: &[Extreme],
-        cells: &[u32],
+        cell_count: usize,
     ) -> (IntVector, IntVector) {
         let lanes = self.extremes.list_lanes(term);
-        let extremes = Vec::from_iter(cells.iter().map(|cell| {
-            let mut extreme = (wide_extremes.get(*cell as usize).copied()).unwrap_or_default();
-            let lane = lanes.first().map_or(0, |(_, get_lane)| get_lane(*cell));
+        let extremes = Vec::from_iter((0..cell_count).map(|cell| {
+            let mut extreme = (wide_extremes.get(cell).copied()).unwrap_or_default();
+            let lane = lanes.first().map_or(0, |(_, get_lane)| get_lane(cell));
             if lane >> 32 != 0 {
                 let value = decode_extreme(direction, (lane >> 32) as i32).into();
                 let count = (lane as u32).into();

@@ -5,8 +5,8 @@ use std::ops::Range;
 use tallyhouse_primitives::{I256, IntVector};
 
 use crate::{
-    evaluation::{BATCH_ROW_COUNT, Values},
-    vectors::collect_vector,
+    evaluation::{BATCH_ROW_COUNT, Values, vectorize},
+    vectors::{collect_vector, narrow_vector},
 };
 
 const INITIAL_TABLE_BITS: u32 = 10;
@@ -19,7 +19,7 @@ const MAX_DENSE_EXTRA_BITS: u32 = 3;
 #[derive(Clone, Copy)]
 pub(super) struct KeyScale {
     min: I256,
-    bit_count: u32,
+    pub bit_count: u32,
 }
 
 /// The open cell of one combination of keys.
@@ -76,6 +76,14 @@ impl KeyScale {
 
     /// Returns the key's values in `row_count` rows that have these `codes`.
     pub fn decode_values(self, codes: &[Vec<u32>], row_count: usize) -> IntVector {
+        if let ([codes], Ok(min)) = (codes, i32::try_from(self.min)) {
+            return narrow_vector(
+                codes
+                    .iter()
+                    .map(|x| i64::from(min) + i64::from(*x))
+                    .collect(),
+            );
+        }
         collect_vector((0..row_count).map(|row| {
             let codes = codes.iter().rev().map(|codes| I256::from(codes[row]));
             self.min + codes.fold(I256::ZERO, |high, code| high << u32::BITS | code)
@@ -166,14 +174,18 @@ impl CellTable {
         cells: &mut [u32],
     ) {
         let mut words = [0u64; BATCH_ROW_COUNT];
-        for (codes, bit_count) in codes.iter().zip(&self.code_bit_counts) {
-            for (word, code) in words.iter_mut().zip(&codes[rows.clone()]) {
-                *word = match IS_WORD_HASHED {
-                    true => (*word ^ *word >> 32).wrapping_mul(self.odd_seed) ^ u64::from(*code),
-                    false => word.wrapping_shl(*bit_count) | u64::from(*code),
-                };
+        vectorize!(
+            for (codes, bit_count) in codes.iter().zip(&self.code_bit_counts) {
+                for (word, code) in words.iter_mut().zip(&codes[rows.clone()]) {
+                    *word = match IS_WORD_HASHED {
+                        true => {
+                            (*word ^ *word >> 32).wrapping_mul(self.odd_seed) ^ u64::from(*code)
+                        }
+                        false => word.wrapping_shl(*bit_count) | u64::from(*code),
+                    };
+                }
             }
-        }
+        );
         let (hash_word, max_cell_rows) = (self.get_hasher(), self.max_cell_rows);
         let (entries, mut first_rows) = (&mut self.entries[..], Vec::new());
         let (mask, first_cell) = (entries.len() - 1, self.cell_count);

@@ -1,4 +1,4 @@
-//! The cells of one cuboid while its rows are added.
+//! The cells of one cuboid and one class, while their rows are added.
 
 use rayon::prelude::*;
 use tallyhouse_circuit::Rollup;
@@ -6,24 +6,28 @@ use tallyhouse_primitives::IntVector;
 use tallyhouse_storage::{StorageError, UnitReader, concatenate_vectors};
 
 use super::{
-    Grouping,
+    Cuboid, Grouping,
     accumulators::Accumulators,
     assignment::{CellTable, KeyScale},
     sets::RowSets,
-    terms::{DecodedRows, TermProgram},
+    terms::{DecodedRows, Term, TermProgram},
 };
-use crate::vectors::{select_rows, sort_by_keys};
 
-/// The aggregates of a cell are held in lanes, and then in vectors that are sorted and packed.
-const CELL_COPY_COUNT: usize = 2;
+/// A cuboid with the index of each of its keys and terms in a program.
+pub(super) struct CompiledCuboid<'a> {
+    pub rollup: &'a Rollup,
+    pub max_cell_count: usize,
+    /// Empty if the rollup has extreme columns.
+    pub keys: Vec<(usize, KeyScale)>,
+    pub terms: Vec<(usize, Term)>,
+}
 
 enum Assignment {
     Keyed {
-        /// Each key's index in the program.
         keys: Vec<(usize, KeyScale)>,
         table: CellTable,
     },
-    /// For a rollup with extreme columns, the cell of a row depends on later rows.
+    /// For a rollup with extreme columns, the cell of a row depends on later rows. It has only one class.
     Listed {
         sets: RowSets,
         /// The rollup's vectors of the table, in each cell.
@@ -34,8 +38,36 @@ enum Assignment {
 
 pub(super) struct CellBuilder {
     assignment: Assignment,
-    /// `None` if the cells are only counted.
-    pub accumulators: Option<Accumulators>,
+    accumulators: Accumulators,
+}
+
+impl<'a> CompiledCuboid<'a> {
+    /// Adds what `cuboid` reads from `units` to `program`.
+    pub fn new(
+        cuboid: Cuboid<'a>,
+        units: &[UnitReader],
+        program: &mut TermProgram<'a>,
+    ) -> Result<Self, StorageError> {
+        let keys = match cuboid.rollup.extreme_columns.is_empty() {
+            true => program.add_keys(cuboid.rollup, units)?,
+            false => Vec::new(),
+        };
+        let terms = program.add_terms(cuboid.rollup).into_iter();
+        Ok(Self {
+            rollup: cuboid.rollup,
+            max_cell_count: cuboid.max_cell_count,
+            keys: keys.into_iter().map(|x| (x, program.keys[x].1)).collect(),
+            terms: terms.map(|x| (x, program.terms[x])).collect(),
+        })
+    }
+
+    pub fn count_key_bits(&self) -> u32 {
+        self.keys.iter().map(|(_, scale)| scale.bit_count).sum()
+    }
+
+    pub fn has_key(&self, key: usize) -> bool {
+        self.keys.iter().any(|(other, _)| *other == key)
+    }
 }
 
 impl Assignment {
@@ -51,13 +83,11 @@ impl Assignment {
         let vectors: Vec<_> =
             (indexes.par_iter().map(read_vector)).collect::<Result<_, StorageError>>()?;
         let vectors = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
-        let keys = &vectors[..rollup.key_vectors.len()];
-        let mut sets = RowSets::new(keys, vectors[0].len());
+        let mut sets = RowSets::new(&vectors[..rollup.key_vectors.len()], vectors[0].len());
         sets.separate_extremes(grouping.table, rollup, |vector| {
             vectors[(indexes.iter().position(|x| *x == vector)).expect("the rollup has the vector")]
         });
         sets.limit_counts(|_| 1, grouping.max_cell_rows);
-        sets.sort_sets(keys);
         Ok(Self::Listed {
             copies: vectors.par_iter().map(|x| sets.copy_rows(*x)).collect(),
             sets,
@@ -67,34 +97,39 @@ impl Assignment {
 }
 
 impl CellBuilder {
-    /// Adds what `rollup` reads to `program`. `blocks` are those of `grouping`.
-    pub fn new<'a>(
+    pub fn new(grouping: &Grouping, cuboid: &CompiledCuboid) -> Self {
+        let (keys, scales) = (cuboid.keys.clone(), cuboid.keys.iter().map(|x| x.1));
+        let table = CellTable::new(scales, grouping.max_cell_rows);
+        Self {
+            assignment: Assignment::Keyed { keys, table },
+            accumulators: Accumulators::new(cuboid.terms.clone()),
+        }
+    }
+
+    pub fn for_first_class(
         grouping: &Grouping,
-        blocks: &[UnitReader],
-        rollup: &'a Rollup,
-        program: &mut TermProgram<'a>,
+        cuboid: &CompiledCuboid,
     ) -> Result<Self, StorageError> {
-        let assignment = match rollup.extreme_columns.is_empty() {
-            true => {
-                let keys = program.add_keys(rollup, blocks)?.into_iter();
-                let keys = Vec::from_iter(keys.map(|index| (index, program.keys[index].1)));
-                let table = CellTable::new(keys.iter().map(|x| x.1), grouping.max_cell_rows);
-                Assignment::Keyed { keys, table }
-            }
-            false => Assignment::list_rows(grouping, rollup)?,
-        };
-        let terms = program.add_terms(rollup).into_iter();
-        let terms = Vec::from_iter(terms.map(|index| (index, program.terms[index])));
-        Ok(Self {
-            assignment,
-            accumulators: Some(Accumulators::new(terms)),
-        })
+        let mut builder = Self::new(grouping, cuboid);
+        if !cuboid.rollup.extreme_columns.is_empty() {
+            builder.assignment = Assignment::list_rows(grouping, cuboid.rollup)?;
+        }
+        Ok(builder)
     }
 
     pub fn count_cells(&self) -> usize {
         match &self.assignment {
             Assignment::Keyed { table, .. } => table.cell_count,
             Assignment::Listed { sets, .. } => sets.sample_rows.len(),
+        }
+    }
+
+    pub fn count_assignment_bytes(&self) -> usize {
+        match &self.assignment {
+            Assignment::Keyed { table, .. } => table.count_bytes(),
+            Assignment::Listed { sets, copies, .. } => {
+                size_of::<u32>() * (sets.set_indexes.len() + copies.len() * sets.sample_rows.len())
+            }
         }
     }
 
@@ -117,38 +152,32 @@ impl CellBuilder {
         }
     }
 
-    /// Prepares the accumulators for `chunk`, whose rows have been assigned, and returns all bytes that the
-    /// cells will then need.
-    pub fn prepare_chunk(&mut self, chunk: &[DecodedRows]) -> usize {
-        let cell_bytes = (self.accumulators.as_mut()).map_or(0, |x| x.add_lanes(chunk));
-        let assignment_bytes = match &self.assignment {
-            Assignment::Keyed { table, .. } => table.count_bytes(),
-            Assignment::Listed { sets, copies, .. } => {
-                size_of::<u32>() * (sets.set_indexes.len() + copies.len() * sets.sample_rows.len())
-            }
-        };
-        assignment_bytes + CELL_COPY_COUNT * cell_bytes * self.count_cells()
+    /// Prepares the accumulators for `chunk`, whose rows have been assigned, and returns all bytes that they
+    /// will then need.
+    pub fn add_lanes(&mut self, chunk: &[DecodedRows]) -> usize {
+        self.accumulators.add_lanes(chunk) * self.count_cells()
     }
 
-    /// Returns the vectors of the view, unless the cells were only counted.
-    pub fn into_vectors(self) -> Option<Vec<IntVector>> {
-        let (cell_count, accumulators) = (self.count_cells(), self.accumulators?);
-        let (mut vectors, order) = match self.assignment {
-            Assignment::Listed { copies, .. } => (copies, Vec::from_iter(0..cell_count as u32)),
+    /// See [`Accumulators::add_rows`].
+    pub fn add_rows(&mut self, chunk: &[(&DecodedRows, Vec<u32>)]) {
+        self.accumulators.add_rows(chunk, self.count_cells());
+    }
+
+    /// Returns the vectors of the view. Cells with equal keys are in the order in which they were opened.
+    pub fn into_vectors(self) -> Vec<IntVector> {
+        let cell_count = self.count_cells();
+        let mut vectors = match self.assignment {
+            Assignment::Listed { copies, .. } => copies,
             Assignment::Keyed { keys, table } => {
                 let mut codes = &table.cell_codes[..];
-                let keys = Vec::from_iter(keys.iter().map(|(_, scale)| {
+                Vec::from_iter(keys.iter().map(|(_, scale)| {
                     let own_codes;
                     (own_codes, codes) = codes.split_at(scale.iter_bit_counts().count());
                     scale.decode_values(own_codes, cell_count)
-                }));
-                let keys = Vec::from_iter(keys.iter().map(IntVector::as_slice));
-                let order = sort_by_keys(&keys, cell_count);
-                let sorted = keys.iter().map(|key| select_rows(*key, &order, cell_count));
-                (sorted.collect(), order)
+                }))
             }
         };
-        vectors.extend(accumulators.build_vectors(&order));
-        Some(vectors)
+        vectors.extend(self.accumulators.build_vectors(cell_count));
+        vectors
     }
 }

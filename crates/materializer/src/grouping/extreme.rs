@@ -5,7 +5,10 @@ use tallyhouse_primitives::IntVector;
 use tallyhouse_schema::Layout;
 use tallyhouse_storage::{StorageError, UnitReader};
 
-use crate::{evaluation::Program, vectors::collect_vector};
+use crate::{
+    evaluation::Program,
+    vectors::{collect_vector, narrow_vector},
+};
 
 /// The extreme of some values, and how many of them have it.
 #[derive(Clone, Copy, Default)]
@@ -66,9 +69,13 @@ impl Extreme {
 
     /// Returns the vectors of the values and of the tie counts.
     pub fn build_vectors(extremes: &[Self]) -> (IntVector, IntVector) {
+        let values = match extremes.iter().all(|x| i64::try_from(x.value).is_ok()) {
+            true => narrow_vector(extremes.iter().map(|x| x.value as i64).collect()),
+            false => collect_vector(extremes.iter().map(|x| x.value)),
+        };
         (
-            collect_vector(extremes.iter().map(|x| x.value)),
-            collect_vector(extremes.iter().map(|x| (x.count - 1).max(0))),
+            values,
+            narrow_vector(extremes.iter().map(|x| (x.count - 1).max(0)).collect()),
         )
     }
 }
@@ -91,10 +98,14 @@ impl KeyedRows {
             keys: vec![Vec::new(); keys.len()],
             extremes: vec![Vec::new(); extremes.len()],
         };
+        let selection =
+            program.select_registers(keys.iter().chain(extremes.as_flattened()).copied());
         for block in unit.list_blocks()? {
+            let vectors = selection.read_vectors(&block)?;
             program.evaluate_rows(
-                &block,
-                0..block.info().row_count as usize,
+                &selection,
+                &vectors,
+                block.info().row_count as usize,
                 |_, registers| {
                     for (values, key) in rows.keys.iter_mut().zip(&keys) {
                         values.extend(registers[*key].as_slice().iter().map(|x| x.as_i32()));
@@ -107,9 +118,9 @@ impl KeyedRows {
                         }));
                     }
                 },
-            )?;
+            );
         }
-        unit.check_readable().map(|()| rows)
+        Ok(rows)
     }
 
     pub fn iter_keys(&self) -> impl Iterator<Item = Vec<i32>> {

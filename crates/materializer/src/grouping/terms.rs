@@ -1,15 +1,18 @@
 //! The keys and terms that some cuboids read, each computed once for each row.
 
-use std::ops::Range;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use tallyhouse_circuit::{Rollup, gadgets::Direction};
 use tallyhouse_plan::Expr;
-use tallyhouse_primitives::I256;
-use tallyhouse_schema::Layout;
+use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_schema::{Layout, VectorIndex};
 use tallyhouse_storage::{StorageError, UnitReader};
 
 use super::assignment::KeyScale;
-use crate::evaluation::{Program, Register, ValueArray, Values};
+use crate::evaluation::{Program, Register, RegisterSelection, ValueArray, Values, vectorize};
 
 /// A summand is split into *limbs* of this many bits, of which the highest has the sign.
 pub(super) const LIMB_BITS: u32 = 31;
@@ -32,6 +35,13 @@ pub(super) struct TermProgram<'a> {
     pub terms: Vec<Term>,
 }
 
+/// Some keys and terms of a program.
+pub(super) struct Selection {
+    pub registers: RegisterSelection,
+    keys: BTreeSet<usize>,
+    terms: BTreeSet<usize>,
+}
+
 /// One term of consecutive rows.
 #[derive(Default)]
 pub(super) struct TermValues {
@@ -41,7 +51,7 @@ pub(super) struct TermValues {
     pub wide_values: Vec<(u32, i128)>,
 }
 
-/// The keys and terms of consecutive rows.
+/// The keys and terms of some rows. Those that were not selected are empty.
 pub(super) struct DecodedRows {
     pub row_count: usize,
     /// The codes of each key.
@@ -79,17 +89,17 @@ impl<'a> TermProgram<'a> {
         }
     }
 
-    /// Returns the index of each key vector and bucket of `rollup`, whose rows are those of `blocks`.
+    /// Returns the index of each key vector and bucket of `rollup`, whose rows are those of `units`.
     pub fn add_keys(
         &mut self,
         rollup: &'a Rollup,
-        blocks: &[UnitReader],
+        units: &[UnitReader],
     ) -> Result<Vec<usize>, StorageError> {
         let mut keys = Vec::new();
         for vector in &rollup.key_vectors {
             let (mut min, mut max) = (I256::MAX, I256::MIN);
-            for block in blocks {
-                let (low, high) = block.get_bounds(*vector)?;
+            for unit in units {
+                let (low, high) = unit.get_bounds(*vector)?;
                 (min, max) = (min.min(low), max.max(high));
             }
             keys.push((self.program.add_vector(*vector), (min, max)));
@@ -124,36 +134,75 @@ impl<'a> TermProgram<'a> {
         terms.into_iter().map(add_term).collect()
     }
 
-    /// Returns the usual size of a row of [`DecodedRows`].
-    pub fn estimate_row_bytes(&self) -> usize {
-        size_of::<u32>() * (1 + self.keys.len() + 2 * self.terms.len())
+    pub fn select_outputs(
+        &self,
+        keys: impl IntoIterator<Item = usize>,
+        terms: impl IntoIterator<Item = usize>,
+    ) -> Selection {
+        let (keys, terms) = (BTreeSet::from_iter(keys), BTreeSet::from_iter(terms));
+        let registers = terms.iter().flat_map(|term| match self.terms[*term] {
+            Term::Sum(register) => [register; 2],
+            Term::Extreme {
+                value, validity, ..
+            } => [value, validity],
+        });
+        let registers = registers.chain(keys.iter().map(|key| self.keys[*key].0));
+        Selection {
+            registers: self.program.select_registers(registers),
+            keys,
+            terms,
+        }
     }
 
+    /// `vectors` are those that `selection` reads.
     pub fn decode_rows(
         &self,
-        block: &UnitReader,
-        rows: Range<usize>,
-    ) -> Result<DecodedRows, StorageError> {
-        let row_count = rows.len();
-        let allocate_codes = |(_, scale): &(_, KeyScale)| {
-            Vec::from_iter((scale.iter_bit_counts()).map(|_| Vec::with_capacity(row_count)))
-        };
-        let mut keys = Vec::from_iter(self.keys.iter().map(allocate_codes));
+        selection: &Selection,
+        vectors: &BTreeMap<VectorIndex, IntVector>,
+        row_count: usize,
+    ) -> DecodedRows {
+        let mut keys = vec![Vec::new(); self.keys.len()];
+        for key in &selection.keys {
+            let bit_counts = self.keys[*key].1.iter_bit_counts();
+            keys[*key].extend(bit_counts.map(|_| Vec::with_capacity(row_count)));
+        }
         let mut terms = Vec::from_iter(self.terms.iter().map(|_| TermValues::default()));
-        (self.program).evaluate_rows(block, rows.clone(), |batch, registers| {
-            for ((register, scale), codes) in self.keys.iter().zip(&mut keys) {
-                scale.append_codes(&registers[*register], codes);
-            }
-            let batch = batch.start - rows.start..batch.end - rows.start;
-            for (term, values) in self.terms.iter().zip(&mut terms) {
-                values.store_batch(*term, registers, batch.clone(), row_count);
-            }
-        })?;
-        Ok(DecodedRows {
+        (self.program).evaluate_rows(
+            &selection.registers,
+            vectors,
+            row_count,
+            |batch, registers| {
+                for key in &selection.keys {
+                    let (register, scale) = self.keys[*key];
+                    scale.append_codes(&registers[register], &mut keys[*key]);
+                }
+                for term in &selection.terms {
+                    terms[*term].store_batch(
+                        self.terms[*term],
+                        registers,
+                        batch.clone(),
+                        row_count,
+                    );
+                }
+            },
+        );
+        DecodedRows {
             row_count,
             keys,
             terms,
-        })
+        }
+    }
+}
+
+impl Selection {
+    /// Returns the usual size of a row's index and of its values in the vectors that are read.
+    pub fn estimate_stored_bytes(&self) -> usize {
+        2 * size_of::<u32>() + size_of::<u16>() * self.registers.vectors.len()
+    }
+
+    /// Returns the usual size of a row of [`DecodedRows`].
+    pub fn estimate_decoded_bytes(&self) -> usize {
+        size_of::<u32>() * (1 + self.keys.len() + self.terms.len())
     }
 }
 
@@ -185,8 +234,11 @@ impl TermValues {
                     };
                     let shift = LIMB_BITS * index;
                     match &values.array {
-                        ValueArray::Narrow(values) => (limb.iter_mut().zip(values))
-                            .for_each(|(limb, x)| *limb = x.wrapping_shr(shift) as i32 & mask),
+                        ValueArray::Narrow(values) => {
+                            vectorize!(for (limb, x) in limb.iter_mut().zip(values) {
+                                *limb = x.wrapping_shr(shift) as i32 & mask;
+                            })
+                        }
                         ValueArray::Wide(values) => (limb.iter_mut().zip(values))
                             .for_each(|(limb, x)| *limb = x.wrapping_shr(shift).as_i32() & mask),
                     }
@@ -212,14 +264,5 @@ impl TermValues {
                 });
             }
         }
-    }
-}
-
-impl DecodedRows {
-    pub fn count_bytes(&self) -> usize {
-        let limbs = self.terms.iter().flat_map(|term| &term.limbs);
-        let value_count = (self.keys.iter().flatten().map(Vec::len)).chain(limbs.map(Vec::len));
-        let wide_bytes = self.terms.iter().map(|x| size_of_val(&x.wide_values[..]));
-        size_of::<u32>() * (self.row_count + value_count.sum::<usize>()) + wide_bytes.sum::<usize>()
     }
 }

@@ -48,6 +48,7 @@ impl Fixture {
             table: &view.table_layout,
             max_cell_rows: KEY.geometry().row_capacity(Level::Segment),
             max_bytes: usize::MAX,
+            spill_directory: None,
         };
         let cuboid = Cuboid {
             rollup: view.layout.get_rollup().unwrap(),

@@ -221,7 +221,7 @@ fn cells_equal_a_plain_evaluation_whatever_the_threads_the_memory_and_the_other_
     let rows = read_rows(&fixture, table);
     let units =
         Vec::from_iter((fixture.units.iter()).map(|x| fixture.store.open_unit(x.content).unwrap()));
-    let mut limits = Vec::new();
+    let (directory, mut limits) = (tempfile::tempdir().unwrap(), Vec::new());
     for seed in 0..6 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let rollups = Vec::from_iter((0..10).map(|_| generate_rollup(rng, &rows, table)));
@@ -234,12 +234,13 @@ fn cells_equal_a_plain_evaluation_whatever_the_threads_the_memory_and_the_other_
             rollup,
             max_cell_count: cells.len() - usize::from(rng.random_ratio(1, 8)),
         }));
-        for (thread_count, max_bytes) in [(1, usize::MAX), (3, 2 << 20)] {
+        for (thread_count, max_bytes) in [(1, usize::MAX), (3, 256 << 10)] {
             let grouping = Grouping {
                 units: &units,
                 table,
                 max_cell_rows,
                 max_bytes,
+                spill_directory: (seed % 2 == 0).then_some(directory.path()),
             };
             let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
             let actual = (pool.build().unwrap())
@@ -253,7 +254,7 @@ fn cells_equal_a_plain_evaluation_whatever_the_threads_the_memory_and_the_other_
                     Ok(cells) => cells == expected,
                     Err(limit) => {
                         grouping.group_single(*cuboid).unwrap() == Err(*limit)
-                            && *limit == CellLimit::Memory(2 << 20)
+                            && *limit == CellLimit::Memory(256 << 10)
                     }
                 };
                 assert!(

@@ -43,7 +43,7 @@ fn a_memory_limit_stops_a_derivation_or_leaves_its_result_unchanged() {
     // The larger view has no parts, which is known although its sums do not fit.
     for aggregate_count in [2, 60] {
         assert!(
-            derive(aggregate_count, 640 << 10).unwrap()
+            derive(aggregate_count, 160 << 10).unwrap()
                 == derive(aggregate_count, usize::MAX).unwrap()
         );
     }

@@ -182,6 +182,7 @@ impl Materializer {
                 table: &newest_view.table_layout,
                 max_cell_rows: geometry.row_capacity(Level::Segment),
                 max_bytes,
+                spill_directory: Some(self.files.ensure_directory()),
             };
             grouping
                 .group_rows(&cuboids, store_cells)?

@@ -26,7 +26,7 @@ use crate::{
 const REFRESH_INTERVAL_PER_SEGMENT: Duration = Duration::from_millis(4);
 /// One pass over the rows fills this many cuboids. A node takes its sources in turn, so that teams can start
 /// on the first cuboids meanwhile.
-const MAX_CUBOIDS_PER_JOB: usize = 48;
+const MAX_CUBOIDS_PER_JOB: usize = 256;
 
 /// The parts of a target that can have a generation, and when they were read from the state.
 type DividedTarget = (Arc<[Partition]>, Instant);
